@@ -1,0 +1,1 @@
+//! Scenarios, link model, attackers and history checker.

@@ -1,0 +1,1 @@
+//! MPEG-TS framing, pacing and start points.

@@ -1,0 +1,1 @@
+//! Drivers that run Proofcast viewers and splitters on real sockets.

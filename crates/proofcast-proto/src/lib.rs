@@ -1,0 +1,1 @@
+//! The Proofcast wire format, proofs and state machines, free of I/O.

@@ -1,0 +1,1 @@
+//! Durable epochs and bans in SQLite or etcd.

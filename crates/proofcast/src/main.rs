@@ -1,0 +1,3 @@
+//! Live video relay that proves forgers guilty and expels them.
+
+fn main() {}
