@@ -1,1 +1,54 @@
 //! The Proofcast wire format, proofs and state machines, free of I/O.
+//!
+//! [`Viewer`] and [`Splitter`] take time and randomness as arguments, so the same code runs on
+//! sockets and in virtual time. A driver repeats these steps:
+//!
+//! 1. Pass every input to a `handle_*` method.
+//! 2. Call `handle_timeout` if the time from `poll_timeout` has come.
+//! 3. Call `poll_transmit` until it returns `None`, and send each datagram.
+//! 4. Call `poll_event` until it returns `None`, and carry out each event.
+//!
+//! Control connections and splitter-to-splitter links carry whole messages in order. The driver
+//! frames them and authenticates both ends.
+
+mod clock;
+mod config;
+mod erasure;
+mod id;
+mod keys;
+mod manifest;
+mod proof;
+mod rate_limit;
+pub mod splitter;
+mod stream_link;
+mod time;
+pub mod viewer;
+pub mod wire;
+
+pub use config::{ConfigError, DeliveryConfig, Schedule};
+pub use id::{AccountId, BlockId, ChunkNumber, ConnectionId, Epoch, SessionId, Slot};
+pub use keys::{
+    Certificate, EpochCertificate, KeyError, PeerId, PublicKey, Role, SecretKey, Signature,
+    StreamId, VerifiedEpoch,
+};
+pub use manifest::{
+    BlockHeader, Content, ContentKind, Manifest, SealedBlock, VerifiedChunk, VerifiedManifest,
+};
+pub use proof::{Proof, ProofError, RelayStatement, Verdict};
+pub use splitter::{Splitter, SplitterConfig, SplitterEvent, SplitterStatus};
+pub use stream_link::{StreamLink, StreamLinkError};
+pub use time::Time;
+pub use viewer::{Viewer, ViewerConfig, ViewerEvent, ViewerProtocol, ViewerStatus};
+pub use wire::DatagramOutcome;
+
+/// The version of the wire protocol. It is part of every signed statement and derived key.
+pub const PROTOCOL_VERSION: u8 = 1;
+
+/// The size of one MPEG-TS packet. Chunks hold whole packets.
+pub const PACKET_SIZE: usize = 188;
+
+/// The largest chunk payload: seven packets, which leaves room for headers on PPPoE with IPv6.
+pub const CHUNK_SIZE: usize = 7 * PACKET_SIZE;
+
+/// The most data and parity chunks in a block, so that a set of them is one `u64`.
+pub const MAX_BLOCK_CHUNKS: usize = 64;

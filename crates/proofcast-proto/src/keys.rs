@@ -1,0 +1,323 @@
+//! Ed25519 keys and the certificate chain: root, splitter, epoch.
+
+use std::fmt;
+use std::str::FromStr;
+
+use data_encoding::{HEXLOWER, HEXLOWER_PERMISSIVE};
+use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use serde::{Deserialize, Serialize};
+
+use crate::wire::{Malformed, Reader};
+use crate::{Epoch, PROTOCOL_VERSION};
+
+/// An Ed25519 secret key.
+#[derive(Clone, Debug)]
+pub struct SecretKey(SigningKey);
+
+/// An Ed25519 public key. Its text form is 64 hexadecimal digits.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PublicKey(pub [u8; 32]);
+
+/// A viewer is identified by its public key.
+pub type PeerId = PublicKey;
+
+/// A stream is identified by its broadcaster's root public key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StreamId(pub PublicKey);
+
+/// An Ed25519 signature: the point `R` and the scalar `S`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signature(pub [[u8; 32]; 2]);
+
+/// The root key's word that `subject` has `role`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Certificate {
+    pub role: Role,
+    pub subject: PublicKey,
+    pub signature: Signature,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    Splitter = 1,
+    Monitor = 2,
+}
+
+/// A certified splitter's word that `key` signs the manifests of `epoch`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochCertificate {
+    pub splitter: Certificate,
+    pub epoch: Epoch,
+    /// The first epoch of the unbroken series of takeovers that led to this one.
+    pub lineage: Epoch,
+    pub key: PublicKey,
+    pub signature: Signature,
+}
+
+/// An epoch whose certificate chain leads to the root key. Only verification constructs it.
+#[derive(Clone, Debug)]
+pub struct VerifiedEpoch {
+    stream: StreamId,
+    certificate: EpochCertificate,
+}
+
+#[derive(Debug, thiserror::Error, PartialEq, Eq)]
+pub enum KeyError {
+    #[error("a public key must be 64 hexadecimal digits")]
+    InvalidText,
+    #[error("the certificate is for role {actual:?}, expected {expected:?}")]
+    WrongRole { expected: Role, actual: Role },
+    #[error("the signature does not verify under the expected key")]
+    InvalidSignature,
+}
+
+/// The type tag that separates the signed statements from each other.
+#[derive(Clone, Copy)]
+pub(crate) enum Domain {
+    Certificate = 1,
+    Epoch = 2,
+    Manifest = 3,
+    Relay = 4,
+    Content = 5,
+}
+
+impl SecretKey {
+    pub fn from_bytes(seed: &[u8; 32]) -> Self {
+        Self(SigningKey::from_bytes(seed))
+    }
+
+    pub fn to_bytes(&self) -> [u8; 32] {
+        self.0.to_bytes()
+    }
+
+    pub fn public_key(&self) -> PublicKey {
+        PublicKey(self.0.verifying_key().to_bytes())
+    }
+
+    pub(crate) fn sign(&self, statement: &[u8]) -> Signature {
+        let signature = self.0.sign(statement);
+        Signature([*signature.r_bytes(), *signature.s_bytes()])
+    }
+
+    /// Computes X25519 with the Montgomery forms of both keys. Returns `None` for a weak `peer`.
+    pub(crate) fn compute_shared_secret(&self, peer: &PublicKey) -> Option<[u8; 32]> {
+        let point = peer
+            .decompress()?
+            .to_edwards()
+            .mul_clamped(self.0.to_scalar_bytes());
+        Some(point.to_montgomery().to_bytes())
+    }
+}
+
+impl PublicKey {
+    /// Returns whether the bytes are the canonical encoding of a point of prime order. Any other
+    /// key could make signatures on which verifiers disagree.
+    pub fn is_valid(&self) -> bool {
+        self.decompress()
+            .map(|key| key.to_edwards())
+            .is_some_and(|point| point.compress().0 == self.0 && point.is_torsion_free())
+    }
+
+    pub(crate) fn verify(&self, statement: &[u8], signature: &Signature) -> Result<(), KeyError> {
+        let signature = ed25519_dalek::Signature::from_components(signature.0[0], signature.0[1]);
+        self.decompress()
+            .and_then(|key| key.verify_strict(statement, &signature).ok())
+            .ok_or(KeyError::InvalidSignature)
+    }
+
+    fn decompress(&self) -> Option<VerifyingKey> {
+        VerifyingKey::from_bytes(&self.0)
+            .ok()
+            .filter(|key| !key.is_weak())
+    }
+}
+
+impl fmt::Display for PublicKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&HEXLOWER.encode(&self.0))
+    }
+}
+
+impl fmt::Debug for PublicKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+impl FromStr for PublicKey {
+    type Err = KeyError;
+
+    fn from_str(text: &str) -> Result<Self, KeyError> {
+        let bytes = HEXLOWER_PERMISSIVE.decode(text.as_bytes()).ok();
+        bytes
+            .and_then(|bytes| bytes.try_into().ok())
+            .map(Self)
+            .ok_or(KeyError::InvalidText)
+    }
+}
+
+impl Signature {
+    pub fn as_bytes(&self) -> &[u8] {
+        self.0.as_flattened()
+    }
+
+    pub(crate) fn read(reader: &mut Reader) -> Result<Self, Malformed> {
+        Ok(Self([reader.read_array()?, reader.read_array()?]))
+    }
+}
+
+impl Certificate {
+    pub fn issue(root: &SecretKey, role: Role, subject: PublicKey) -> Self {
+        let statement = Self::encode_statement(StreamId(root.public_key()), role, subject);
+        Self {
+            role,
+            subject,
+            signature: root.sign(&statement),
+        }
+    }
+
+    pub fn verify(&self, stream: StreamId, expected: Role) -> Result<(), KeyError> {
+        if self.role != expected {
+            return Err(KeyError::WrongRole {
+                expected,
+                actual: self.role,
+            });
+        }
+        stream.0.verify(
+            &Self::encode_statement(stream, self.role, self.subject),
+            &self.signature,
+        )
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        [
+            &[self.role as u8][..],
+            &self.subject.0,
+            self.signature.as_bytes(),
+        ]
+        .concat()
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Malformed> {
+        Reader::read_all(bytes, Self::read)
+    }
+
+    fn read(reader: &mut Reader) -> Result<Self, Malformed> {
+        let role = match reader.read_u8()? {
+            1 => Role::Splitter,
+            2 => Role::Monitor,
+            _ => return Err(Malformed("unknown certificate role")),
+        };
+        Ok(Self {
+            role,
+            subject: PublicKey(reader.read_array()?),
+            signature: Signature::read(reader)?,
+        })
+    }
+
+    fn encode_statement(stream: StreamId, role: Role, subject: PublicKey) -> Vec<u8> {
+        Domain::Certificate.encode_statement(stream, &[&[role as u8], &subject.0])
+    }
+}
+
+impl EpochCertificate {
+    pub fn verify(&self, stream: StreamId) -> Result<VerifiedEpoch, KeyError> {
+        self.splitter.verify(stream, Role::Splitter)?;
+        self.splitter
+            .subject
+            .verify(&self.encode_statement(stream), &self.signature)?;
+        Ok(VerifiedEpoch {
+            stream,
+            certificate: self.clone(),
+        })
+    }
+
+    /// Certifies `key` for `epoch`. `splitter_key` must be the subject of `splitter`.
+    pub fn issue(
+        stream: StreamId,
+        splitter_key: &SecretKey,
+        splitter: Certificate,
+        epoch: Epoch,
+        lineage: Epoch,
+        key: PublicKey,
+    ) -> Self {
+        let mut certificate = Self {
+            splitter,
+            epoch,
+            lineage,
+            key,
+            signature: Signature([[0; 32]; 2]),
+        };
+        certificate.signature = splitter_key.sign(&certificate.encode_statement(stream));
+        certificate
+    }
+
+    pub(crate) fn to_bytes(&self) -> Vec<u8> {
+        [
+            &self.splitter.to_bytes(),
+            &self.encode_fields(),
+            self.signature.as_bytes(),
+        ]
+        .concat()
+    }
+
+    pub(crate) fn read(reader: &mut Reader) -> Result<Self, Malformed> {
+        Ok(Self {
+            splitter: Certificate::read(reader)?,
+            epoch: Epoch(reader.read_u32()?),
+            lineage: Epoch(reader.read_u32()?),
+            key: PublicKey(reader.read_array()?),
+            signature: Signature::read(reader)?,
+        })
+    }
+
+    fn encode_statement(&self, stream: StreamId) -> Vec<u8> {
+        Domain::Epoch.encode_statement(stream, &[&self.encode_fields()])
+    }
+
+    fn encode_fields(&self) -> Vec<u8> {
+        [
+            &self.epoch.0.to_be_bytes()[..],
+            &self.lineage.0.to_be_bytes(),
+            &self.key.0,
+        ]
+        .concat()
+    }
+}
+
+impl VerifiedEpoch {
+    pub fn stream(&self) -> StreamId {
+        self.stream
+    }
+
+    pub fn number(&self) -> Epoch {
+        self.certificate.epoch
+    }
+
+    pub fn certificate(&self) -> &EpochCertificate {
+        &self.certificate
+    }
+
+    /// Returns the prefix of the epoch key that a relay turn carries. It keeps a relay from signing
+    /// under the wrong key should a restored store ever give two splitters one epoch number.
+    pub fn get_key_prefix(&self) -> [u8; 8] {
+        std::array::from_fn(|index| self.certificate.key.0[index])
+    }
+}
+
+impl Domain {
+    /// Returns the 11 bytes that start every signed or hashed statement.
+    pub fn get_prefix(self) -> [u8; 11] {
+        let mut prefix = *b"proofcast\0\0";
+        prefix[9..].copy_from_slice(&[self as u8, PROTOCOL_VERSION]);
+        prefix
+    }
+
+    pub fn encode_statement(self, stream: StreamId, fields: &[&[u8]]) -> Vec<u8> {
+        let mut statement = [&self.get_prefix()[..], &stream.0.0].concat();
+        fields
+            .iter()
+            .for_each(|field| statement.extend_from_slice(field));
+        statement
+    }
+}

@@ -1,0 +1,293 @@
+//! Authenticity: one signed manifest vouches for every chunk of a block.
+
+use bytes::{BufMut, Bytes};
+use sha2::{Digest, Sha256};
+
+use crate::keys::Domain;
+use crate::wire::{Malformed, Reader};
+use crate::{
+    BlockId, CHUNK_SIZE, ChunkNumber, MAX_BLOCK_CHUNKS, PACKET_SIZE, SecretKey, Signature,
+    StreamId, Time, VerifiedEpoch, erasure,
+};
+
+/// A forger needs a second preimage, not a collision, so 128 bits of each digest suffice.
+const HASH_SIZE: usize = 16;
+const HEADER_SIZE: usize = 29;
+const SIGNATURE_SIZE: usize = 64;
+
+/// A numbered payload that has not been verified, with the digest that binds it to its stream.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Content {
+    kind: ContentKind,
+    number: ChunkNumber,
+    payload: Bytes,
+    digest: [u8; 32],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ContentKind {
+    Chunk = 0,
+    /// The number names the manifest's block. Its index tells the relayed copies apart.
+    Manifest = 1,
+}
+
+/// Where a block belongs in the stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BlockHeader {
+    pub block: BlockId,
+    /// The count of media bytes that precede this block in its timeline.
+    pub position: u64,
+    /// On the splitter's monotonic clock.
+    pub sealed_at: Time,
+    /// How long before `sealed_at` the first byte reached the splitter.
+    pub age_ms: u16,
+}
+
+/// A well-formed manifest whose signature has not been checked.
+#[derive(Clone, Debug)]
+pub struct Manifest {
+    header: BlockHeader,
+    length: usize,
+    chunk_count: usize,
+    bytes: Bytes,
+    signature: Signature,
+}
+
+/// A manifest signed by its epoch's key. Only verification constructs it.
+#[derive(Clone, Debug)]
+pub struct VerifiedManifest(Manifest);
+
+/// A chunk that a verified manifest lists. Only verification constructs it.
+#[derive(Clone, Debug)]
+pub struct VerifiedChunk(Content);
+
+/// A block as the splitter sends it.
+#[derive(Clone, Debug)]
+pub struct SealedBlock {
+    pub header: BlockHeader,
+    pub media: Bytes,
+    pub manifest: Bytes,
+    /// The data chunks and then the parity chunks.
+    pub chunks: Vec<Content>,
+}
+
+impl Content {
+    pub fn new(stream: StreamId, kind: ContentKind, number: ChunkNumber, payload: Bytes) -> Self {
+        let digest = Sha256::new()
+            .chain_update(Domain::Content.get_prefix())
+            .chain_update(stream.0.0)
+            .chain_update([kind as u8])
+            .chain_update(number.0.to_be_bytes())
+            .chain_update(&payload)
+            .finalize()
+            .into();
+        Self {
+            kind,
+            number,
+            payload,
+            digest,
+        }
+    }
+
+    pub fn kind(&self) -> ContentKind {
+        self.kind
+    }
+
+    pub fn number(&self) -> ChunkNumber {
+        self.number
+    }
+
+    pub fn payload(&self) -> &Bytes {
+        &self.payload
+    }
+
+    pub fn digest(&self) -> &[u8; 32] {
+        &self.digest
+    }
+}
+
+impl ContentKind {
+    pub(crate) fn from_byte(byte: u8) -> Result<Self, Malformed> {
+        match byte {
+            0 => Ok(Self::Chunk),
+            1 => Ok(Self::Manifest),
+            _ => Err(Malformed("unknown content kind")),
+        }
+    }
+}
+
+impl Manifest {
+    pub fn parse(bytes: Bytes) -> Result<Self, Malformed> {
+        Reader::read_all(&bytes, |reader| {
+            let header = BlockHeader {
+                block: BlockId(reader.read_u64()?),
+                position: reader.read_u64()?,
+                sealed_at: Time::from_micros(reader.read_u64()? as i64),
+                age_ms: reader.read_u16()?,
+            };
+            let length = usize::from(reader.read_u16()?) * PACKET_SIZE;
+            let chunk_count = length.div_ceil(CHUNK_SIZE) + usize::from(reader.read_u8()?);
+            if chunk_count > MAX_BLOCK_CHUNKS {
+                return Err(Malformed("a manifest lists more than 64 chunks"));
+            }
+            reader.read_bytes(chunk_count * HASH_SIZE)?;
+            Ok(Self {
+                header,
+                length,
+                chunk_count,
+                bytes: bytes.clone(),
+                signature: Signature::read(reader)?,
+            })
+        })
+    }
+
+    pub fn header(&self) -> &BlockHeader {
+        &self.header
+    }
+
+    /// The count of media bytes in the block.
+    pub fn length(&self) -> usize {
+        self.length
+    }
+
+    pub fn data_count(&self) -> usize {
+        self.length.div_ceil(CHUNK_SIZE)
+    }
+
+    /// The count of data and parity chunks.
+    pub fn chunk_count(&self) -> usize {
+        self.chunk_count
+    }
+
+    pub fn as_bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// Returns the size of the data chunk at `index`. Only the last one may be short.
+    pub fn get_data_size(&self, index: usize) -> usize {
+        self.length
+            .saturating_sub(index * CHUNK_SIZE)
+            .min(CHUNK_SIZE)
+    }
+}
+
+impl VerifiedManifest {
+    /// Returns the manifest if `bytes` are the manifest of `block` under the key of `epoch`.
+    pub fn verify(epoch: &VerifiedEpoch, block: BlockId, bytes: Bytes) -> Option<Self> {
+        let manifest = Manifest::parse(bytes).ok()?;
+        if manifest.header.block != block || block.epoch() != epoch.number() {
+            return None;
+        }
+        let body = &manifest.bytes[..manifest.bytes.len() - SIGNATURE_SIZE];
+        let statement = Domain::Manifest.encode_statement(epoch.stream(), &[body]);
+        epoch
+            .certificate()
+            .key
+            .verify(&statement, &manifest.signature)
+            .ok()?;
+        Some(Self(manifest))
+    }
+
+    /// Returns whether this manifest lists `digest` for `number`.
+    pub fn lists_digest(&self, number: ChunkNumber, digest: &[u8; 32]) -> bool {
+        number.block() == self.header.block
+            && number.index() < self.chunk_count
+            && self.bytes[HEADER_SIZE + number.index() * HASH_SIZE..]
+                .starts_with(&digest[..HASH_SIZE])
+    }
+
+    /// Verifies `content`, or returns it if this manifest does not list it.
+    pub fn verify_chunk(&self, content: Content) -> Result<VerifiedChunk, Content> {
+        if self.lists_digest(content.number, &content.digest) {
+            Ok(VerifiedChunk(content))
+        } else {
+            Err(content)
+        }
+    }
+}
+
+impl std::ops::Deref for VerifiedManifest {
+    type Target = Manifest;
+
+    fn deref(&self) -> &Manifest {
+        &self.0
+    }
+}
+
+impl VerifiedChunk {
+    pub fn content(&self) -> &Content {
+        &self.0
+    }
+}
+
+impl SealedBlock {
+    /// Splits `media`, which must be whole packets, adds parity and signs the manifest.
+    /// `parity_count` is reduced to what fits in the block.
+    pub fn seal(
+        stream: StreamId,
+        epoch_key: &SecretKey,
+        header: BlockHeader,
+        media: Bytes,
+        parity_count: usize,
+    ) -> Self {
+        assert!(
+            media.len().is_multiple_of(PACKET_SIZE) && media.len() <= MAX_BLOCK_CHUNKS * CHUNK_SIZE,
+            "media must be whole packets and fit one block"
+        );
+        let mut payloads: Vec<Bytes> = media
+            .chunks(CHUNK_SIZE)
+            .map(|chunk| media.slice_ref(chunk))
+            .collect();
+        let parity = erasure::encode_parity(
+            &payloads,
+            parity_count.min(MAX_BLOCK_CHUNKS - payloads.len()),
+        );
+
+        let mut manifest = Vec::new();
+        manifest.put_u64(header.block.0);
+        manifest.put_u64(header.position);
+        manifest.put_i64(header.sealed_at.as_micros());
+        manifest.put_u16(header.age_ms);
+        manifest.put_u16((media.len() / PACKET_SIZE) as u16);
+        manifest.put_u8(parity.len() as u8);
+
+        payloads.extend(parity.into_iter().map(Bytes::from));
+        let chunks: Vec<Content> = payloads
+            .into_iter()
+            .enumerate()
+            .map(|(index, payload)| {
+                Content::new(
+                    stream,
+                    ContentKind::Chunk,
+                    header.block.get_chunk_number(index),
+                    payload,
+                )
+            })
+            .collect();
+        for chunk in &chunks {
+            manifest.put_slice(&chunk.digest[..HASH_SIZE]);
+        }
+        let signature = epoch_key.sign(&Domain::Manifest.encode_statement(stream, &[&manifest]));
+        manifest.put_slice(signature.as_bytes());
+        Self {
+            header,
+            media,
+            manifest: manifest.into(),
+            chunks,
+        }
+    }
+
+    pub fn data_count(&self) -> usize {
+        self.media.len().div_ceil(CHUNK_SIZE)
+    }
+
+    /// Returns the manifest as the content of relayed copy `copy_index`.
+    pub fn create_manifest_content(&self, stream: StreamId, copy_index: usize) -> Content {
+        Content::new(
+            stream,
+            ContentKind::Manifest,
+            self.header.block.get_chunk_number(copy_index),
+            self.manifest.clone(),
+        )
+    }
+}

@@ -1,0 +1,146 @@
+//! Bounds on the work that a remote party can cause.
+
+use std::time::Duration;
+
+use crate::Time;
+use crate::time::millis;
+
+/// The time constant with which a member's past usage is forgotten.
+const USAGE_DECAY_SECONDS: f64 = 3.0;
+
+/// A pacer may run this far ahead, so that one wakeup sends several datagrams.
+const PACING_QUANTUM: Duration = millis(8);
+
+/// A pacer makes up for a timer that fires this late.
+const TIMER_SLACK: Duration = millis(2);
+
+#[derive(Clone, Debug)]
+pub(crate) struct TokenBucket {
+    rate_per_second: f64,
+    capacity: f64,
+    tokens: f64,
+    updated_at: Time,
+}
+
+/// A token bucket shared fairly without a queue: the more a member has used lately, the more
+/// tokens it must leave for the others. A flood therefore cannot empty it for a light user.
+#[derive(Clone, Debug)]
+pub(crate) struct FairBudget(TokenBucket);
+
+/// One member's recent use of a [`FairBudget`].
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Usage {
+    amount: f64,
+    updated_at: Time,
+}
+
+/// Spaces datagrams at a bit rate.
+#[derive(Clone, Debug)]
+pub(crate) struct Pacer {
+    idle_at: Time,
+}
+
+impl TokenBucket {
+    pub fn new(rate_per_second: f64, capacity: f64) -> Self {
+        Self {
+            rate_per_second,
+            capacity,
+            tokens: capacity,
+            updated_at: Time::MAX,
+        }
+    }
+
+    pub fn try_take(&mut self, now: Time, amount: f64) -> bool {
+        self.try_take_above(now, amount, 0.0)
+    }
+
+    pub fn is_full(&mut self, now: Time) -> bool {
+        self.try_take_above(now, 0.0, self.capacity)
+    }
+
+    fn try_take_above(&mut self, now: Time, amount: f64, reserve: f64) -> bool {
+        let refill = (now - self.updated_at).as_secs_f64() * self.rate_per_second;
+        self.tokens = (self.tokens + refill).min(self.capacity);
+        self.updated_at = now;
+        let is_available = self.tokens >= amount + reserve;
+        if is_available {
+            self.tokens -= amount;
+        }
+        is_available
+    }
+}
+
+impl FairBudget {
+    pub fn new(rate_per_second: f64, capacity: f64) -> Self {
+        Self(TokenBucket::new(rate_per_second, capacity))
+    }
+
+    pub fn set_rate(&mut self, now: Time, rate_per_second: f64, capacity: f64) {
+        self.0.try_take(now, 0.0);
+        self.0.rate_per_second = rate_per_second;
+        self.0.capacity = capacity;
+    }
+
+    /// Takes one token for the member that owns `usage`.
+    pub fn try_take(&mut self, now: Time, usage: &mut Usage) -> bool {
+        usage.amount *= (-(now - usage.updated_at).as_secs_f64() / USAGE_DECAY_SECONDS).exp();
+        usage.updated_at = now;
+        let capacity = self.0.capacity;
+        let reserve = 0.75 * capacity * usage.amount / (usage.amount + capacity / 4.0);
+        let is_available = self.0.try_take_above(now, 1.0, reserve);
+        // Refused attempts count too, or flooders would converge to the usage of a light user.
+        usage.amount += 1.0;
+        is_available
+    }
+}
+
+impl Pacer {
+    pub fn new() -> Self {
+        Self { idle_at: Time::MIN }
+    }
+
+    pub fn can_send(&self, now: Time) -> bool {
+        self.idle_at <= now + PACING_QUANTUM
+    }
+
+    /// Returns when everything sent so far has left at the paced rate.
+    pub fn idle_at(&self) -> Time {
+        self.idle_at
+    }
+
+    pub fn record_send(&mut self, now: Time, byte_count: usize, rate_kbps: u32) {
+        self.idle_at =
+            self.idle_at.max(now - TIMER_SLACK) + compute_send_duration(byte_count, rate_kbps);
+    }
+}
+
+/// Returns how long `byte_count` bytes occupy a link of `rate_kbps`.
+pub(crate) fn compute_send_duration(byte_count: usize, rate_kbps: u32) -> Duration {
+    Duration::from_micros(byte_count as u64 * 8_000 / u64::from(rate_kbps.max(1)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn flood_neither_exceeds_the_rate_nor_starves_a_light_user() {
+        let mut budget = FairBudget::new(500.0, 64.0);
+        let mut flooders = [Usage::default(); 100];
+        let mut light_user = Usage::default();
+        let mut granted_count = 0;
+        for step in 0..1_000 {
+            let now = Time::ZERO + millis(step * 10);
+            for flooder in &mut flooders {
+                granted_count += u32::from(budget.try_take(now, flooder));
+            }
+            if step % 100 == 99 {
+                assert!(
+                    (0..6).all(|_| budget.try_take(now, &mut light_user)),
+                    "step {step}"
+                );
+            }
+        }
+        assert!((4_000..=5_064).contains(&granted_count), "{granted_count}");
+    }
+}

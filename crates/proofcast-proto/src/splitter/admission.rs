@@ -1,0 +1,402 @@
+//! Control connections: who is admitted, redirected or refused.
+
+use std::collections::{HashMap, VecDeque};
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use rand::Rng;
+
+use super::member::{Member, MemberRecord, Standing};
+use super::members::Location;
+use super::signals::Source;
+use super::{BanKey, Splitter, SplitterEvent};
+use crate::rate_limit::TokenBucket;
+use crate::time::millis;
+use crate::wire::{Join, Refusal, SplitterMessage, ViewerMessage, Welcome, decode_message};
+use crate::{AccountId, ConnectionId, PROTOCOL_VERSION, PeerId, Role, SessionId, Time};
+
+const JOIN_TIMEOUT: Duration = millis(5_000);
+
+/// A household's devices. More would let one account crowd a team.
+const MAX_SESSIONS_PER_ACCOUNT: usize = 4;
+
+/// A forger that leaves at once is still banned together with its account within this time.
+const DEPARTURE_RETENTION: Duration = millis(600_000);
+const MAX_DEPARTURE_COUNT: usize = 500_000;
+const PREFIX_PRUNE_INTERVAL: Duration = millis(10_000);
+
+#[derive(Default)]
+pub(super) struct Admission {
+    connections: HashMap<ConnectionId, Connection>,
+    join_deadlines: VecDeque<(Time, ConnectionId)>,
+    prefix_budgets: HashMap<IpAddr, TokenBucket>,
+    next_prune_at: Time,
+    /// The account and the departure time of each recent member.
+    departed_peers: HashMap<PeerId, (Option<AccountId>, Time)>,
+    departures: VecDeque<(Time, PeerId)>,
+}
+
+#[derive(Clone, Copy)]
+struct Connection {
+    address: SocketAddr,
+    peer_id: PeerId,
+    session: Option<SessionId>,
+}
+
+impl Splitter {
+    /// Registers a connection whose remote end has proven that it holds the key `peer_id`.
+    pub fn handle_control_opened(
+        &mut self,
+        now: Time,
+        connection: ConnectionId,
+        address: SocketAddr,
+        peer_id: PeerId,
+    ) {
+        self.admission.connections.insert(
+            connection,
+            Connection {
+                address,
+                peer_id,
+                session: None,
+            },
+        );
+        self.admission
+            .join_deadlines
+            .push_back((now + JOIN_TIMEOUT, connection));
+    }
+
+    pub fn handle_control_message(&mut self, now: Time, id: ConnectionId, message: &[u8]) {
+        let Some(&connection) = self.admission.connections.get(&id) else {
+            return;
+        };
+        match (decode_message(message), connection.session) {
+            (Ok(ViewerMessage::Join(join)), None) => {
+                match self.admit_viewer(now, connection, &join) {
+                    Ok(session) => {
+                        self.send_welcome(now, id, session, &join);
+                    }
+                    Err(reply) => {
+                        self.output.counters.refusal_count +=
+                            u64::from(matches!(reply, SplitterMessage::Refusal(_)));
+                        self.output.send_control(now, id, &reply);
+                        self.close_connection(now, id);
+                    }
+                }
+            }
+            (Ok(ViewerMessage::Report(proof)), Some(session)) => {
+                self.queue_report(now, session, &proof)
+            }
+            (Ok(ViewerMessage::Tunnel(datagram)), Some(session)) => {
+                self.process_datagram(now, Source::Tunnel(session), &datagram);
+            }
+            (Ok(ViewerMessage::Leave), Some(session)) => self.dismiss_member(now, session, None),
+            _ => self.close_connection(now, id),
+        }
+    }
+
+    /// The member stays on the roster for a while, because it may resume on a new connection.
+    pub fn handle_control_closed(&mut self, now: Time, id: ConnectionId) {
+        let session = self
+            .admission
+            .connections
+            .remove(&id)
+            .and_then(|connection| connection.session);
+        if let Some(member) = session.and_then(|session| self.members.get_member_mut(session)) {
+            member.connection = None;
+            member.connection_changed_at = now;
+            member.mark_silent(now);
+        }
+    }
+
+    pub(super) fn close_connection(&mut self, now: Time, connection: ConnectionId) {
+        self.handle_control_closed(now, connection);
+        self.output
+            .events
+            .push_back(SplitterEvent::Disconnect { connection });
+    }
+
+    /// Takes a member off the roster, and tells it why if `refusal` is set.
+    pub(super) fn dismiss_member(
+        &mut self,
+        now: Time,
+        session: SessionId,
+        refusal: Option<Refusal>,
+    ) {
+        let Some(member) = self.members.remove_member(session) else {
+            return;
+        };
+        self.admission
+            .departed_peers
+            .insert(member.record.peer_id, (member.record.account, now));
+        self.admission
+            .departures
+            .push_back((now, member.record.peer_id));
+        if let Some(connection) = member.connection {
+            if let Some(refusal) = refusal {
+                self.output
+                    .send_control(now, connection, &SplitterMessage::Refusal(refusal));
+            }
+            self.close_connection(now, connection);
+        }
+    }
+
+    /// Returns what a ban of `peer_id` covers, if it is or recently was a member.
+    pub(super) fn find_ban_key(&mut self, peer_id: PeerId) -> Option<BanKey> {
+        let member = self
+            .members
+            .find_session(&peer_id)
+            .and_then(|session| self.members.get_member_mut(session));
+        let departed_account = self
+            .admission
+            .departed_peers
+            .get(&peer_id)
+            .map(|(account, _)| *account);
+        Some(BanKey {
+            peer_id,
+            account: member
+                .map(|member| member.record.account)
+                .or(departed_account)?,
+        })
+    }
+
+    pub(super) fn expire_admissions(&mut self, now: Time) {
+        while let Some((_, id)) = self
+            .admission
+            .join_deadlines
+            .pop_front_if(|(deadline, _)| now >= *deadline)
+        {
+            if self
+                .admission
+                .connections
+                .get(&id)
+                .is_some_and(|connection| connection.session.is_none())
+            {
+                self.close_connection(now, id);
+            }
+        }
+        let admission = &mut self.admission;
+        while let Some(&(departed_at, peer_id)) = admission.departures.front()
+            && (now - departed_at > DEPARTURE_RETENTION
+                || admission.departures.len() > MAX_DEPARTURE_COUNT)
+        {
+            admission.departures.pop_front();
+            if admission
+                .departed_peers
+                .get(&peer_id)
+                .is_some_and(|(_, latest)| *latest == departed_at)
+            {
+                admission.departed_peers.remove(&peer_id);
+            }
+        }
+        if now >= admission.next_prune_at {
+            admission.next_prune_at = now + PREFIX_PRUNE_INTERVAL;
+            admission
+                .prefix_budgets
+                .retain(|_, budget| !budget.is_full(now));
+        }
+    }
+
+    /// Returns the viewer's new or resumed session, or the reply that turns it away.
+    fn admit_viewer(
+        &mut self,
+        now: Time,
+        connection: Connection,
+        join: &Join,
+    ) -> Result<SessionId, SplitterMessage> {
+        let peer_id = connection.peer_id;
+        require(
+            join.version == PROTOCOL_VERSION,
+            Refusal::IncompatibleVersion(PROTOCOL_VERSION),
+        )?;
+        require(
+            !self.bans.is_banned(BanKey {
+                peer_id,
+                account: None,
+            }),
+            Refusal::Banned,
+        )?;
+        if self.tenure.is_none() {
+            let address = self
+                .find_active_server(now)
+                .and_then(|index| self.config.select_address(index, connection.address));
+            return Err(
+                address.map_or(SplitterMessage::Refusal(Refusal::NotActive), |address| {
+                    SplitterMessage::Redirect(vec![address])
+                }),
+            );
+        }
+        let previous_session = self.members.find_session(&peer_id);
+        if let Some(resume) = join
+            .resume
+            .as_ref()
+            .filter(|resume| Some(resume.session) == previous_session)
+        {
+            return Ok(resume.session);
+        }
+        let is_monitor = join.monitor_credential.is_some();
+        let account = self.check_credentials(peer_id, join)?;
+        let placement_hash = self.compute_placement_hash(peer_id, account);
+        if let Some(addresses) = self
+            .select_other_group(now, placement_hash)
+            .filter(|_| !is_monitor || self.is_draining)
+        {
+            return Err(SplitterMessage::Redirect(addresses));
+        }
+        let is_exempt = is_monitor || account.is_some() || self.find_ban_key(peer_id).is_some();
+        require(
+            is_exempt || self.take_prefix_token(now, connection.address.ip()),
+            Refusal::RateLimited,
+        )?;
+        if let Some(session) = previous_session {
+            self.dismiss_member(now, session, Some(Refusal::Replaced));
+        }
+        require(
+            self.members.list_account_sessions(account).len() < MAX_SESSIONS_PER_ACCOUNT,
+            Refusal::RateLimited,
+        )?;
+        self.resize_teams(self.members.count() + 1);
+        let team_index = self
+            .select_team(now, placement_hash, is_monitor)
+            .ok_or(SplitterMessage::Refusal(Refusal::AtCapacity))?;
+        let record = MemberRecord {
+            session: SessionId(self.random.random()),
+            session_key: self.random.random(),
+            peer_id,
+            account,
+            placement_hash,
+            is_monitor,
+            nonce: self.random.random(),
+            revision: self.draw_revision(),
+            address: None,
+            needs_small_datagrams: false,
+            needs_direct_feed: false,
+            uplink_kbps: None,
+            standing: Standing::Unproven,
+            demotion_level: 0,
+        };
+        let session = record.session;
+        let slot = self.members.teams[team_index].find_free_slot();
+        self.members
+            .insert_member(Location { team_index, slot }, Member::new(now, record));
+        self.output.counters.admission_count += 1;
+        self.output.events.push_back(SplitterEvent::Admitted {
+            peer_id,
+            team_index,
+        });
+        Ok(session)
+    }
+
+    /// Returns the account of the viewer's ticket, where tickets are required.
+    fn check_credentials(
+        &self,
+        peer_id: PeerId,
+        join: &Join,
+    ) -> Result<Option<AccountId>, SplitterMessage> {
+        require(peer_id.is_valid(), Refusal::InvalidCredential)?;
+        if let Some(credential) = &join.monitor_credential {
+            require(
+                credential.subject == peer_id
+                    && credential.verify(self.config.stream, Role::Monitor).is_ok(),
+                Refusal::InvalidCredential,
+            )?;
+            return Ok(None);
+        }
+        let Some(verify_ticket) = &self.config.ticket_verifier else {
+            return Ok(None);
+        };
+        let account = join
+            .ticket
+            .as_deref()
+            .and_then(|ticket| verify_ticket(ticket));
+        require(account.is_some(), Refusal::InvalidTicket)?;
+        require(
+            !self.bans.is_banned(BanKey { peer_id, account }),
+            Refusal::Banned,
+        )?;
+        Ok(account)
+    }
+
+    fn take_prefix_token(&mut self, now: Time, address: IpAddr) -> bool {
+        let prefix = match address.to_canonical() {
+            IpAddr::V4(address) => IpAddr::V4((address.to_bits() & u32::MAX << 8).into()),
+            IpAddr::V6(address) => IpAddr::V6((address.to_bits() & u128::MAX << 80).into()),
+        };
+        let limits = &self.config.limits;
+        let create_budget = || {
+            TokenBucket::new(
+                limits.prefix_joins_per_second.into(),
+                limits.prefix_join_burst.into(),
+            )
+        };
+        self.admission
+            .prefix_budgets
+            .entry(prefix)
+            .or_insert_with(create_budget)
+            .try_take(now, 1.0)
+    }
+
+    fn send_welcome(
+        &mut self,
+        now: Time,
+        id: ConnectionId,
+        session: SessionId,
+        join: &Join,
+    ) -> Option<()> {
+        if let Some(previous) = self.members.get_member_mut(session)?.connection {
+            self.close_connection(now, previous);
+        }
+        let connection = self.admission.connections.get_mut(&id)?;
+        connection.session = Some(session);
+        let tenure = self.tenure.as_ref()?;
+        let epoch = tenure.create_start(
+            now,
+            self.config
+                .select_address(self.config.server_index, connection.address)?,
+            self.members.count(),
+        );
+        let location = self.members.get_location(session)?;
+        let member = self.members.get_member_at(location)?;
+        member.connection = Some(id);
+        member.connection_changed_at = now;
+        member.heard_at = now;
+        member.epoch = tenure.epoch.number();
+        member.is_redirected = false;
+        let (start_block, start_block_sealed_at) =
+            tenure.select_start_block(now, &self.feed, join.resume.is_some());
+        let welcome = Welcome {
+            session,
+            session_key: member.record.session_key,
+            epoch,
+            standbys: self
+                .config
+                .list_other_servers()
+                .filter_map(|index| self.config.select_address(index, connection.address))
+                .collect(),
+            delivery: self.config.delivery.clone(),
+            start_block,
+            start_block_sealed_at,
+            next_block: tenure.next_block,
+        };
+        self.output
+            .send_control(now, id, &SplitterMessage::Welcome(Box::new(welcome)));
+        let own_entry = Some((location.slot, member.record.nonce));
+        let revisions = join
+            .resume
+            .as_ref()
+            .filter(|resume| resume.own_entry == own_entry)
+            .map(|resume| &resume.revisions[..]);
+        let roster =
+            self.members.teams[location.team_index].create_roster(location.slot, revisions)?;
+        self.output
+            .send_control(now, id, &SplitterMessage::Roster(roster));
+        Some(())
+    }
+}
+
+fn require(condition: bool, refusal: Refusal) -> Result<(), SplitterMessage> {
+    if condition {
+        Ok(())
+    } else {
+        Err(SplitterMessage::Refusal(refusal))
+    }
+}

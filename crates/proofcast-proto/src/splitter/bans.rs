@@ -1,0 +1,269 @@
+//! Reports, bans and expulsions. Only [`Proof::verify`] and the store can add a ban.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
+use std::time::Duration;
+
+use super::replication::ServerMessage;
+use super::{Ban, BanKey, Splitter, SplitterEvent};
+use crate::rate_limit::{FairBudget, Usage};
+use crate::time::millis;
+use crate::wire::{Refusal, Signal, SplitterMessage};
+use crate::{AccountId, PeerId, Proof, SessionId, Time};
+
+/// The reporter resubmits what does not fit.
+const MAX_REPORTS_PER_MEMBER: usize = 4;
+
+/// Proof checks take at most about a tenth of a core.
+const PROOF_CHECKS_PER_TICK: usize = 6;
+
+/// A member is expelled once its ban is durable, or after this long if the store is slow.
+const COMMIT_TIMEOUT: Duration = millis(200);
+
+/// Anyone can make keys and sign forgeries with them offline, so bans of identities that this
+/// group never admitted are rate-limited. Real ones follow a restart that forgot the rosters.
+const STRANGER_BANS_PER_SECOND: f64 = 1.0;
+const STRANGER_BAN_BURST: f64 = 1_000.0;
+
+pub(super) struct Bans {
+    pub is_loaded: bool,
+    peers: HashSet<PeerId>,
+    accounts: HashSet<AccountId>,
+    pending: BTreeMap<PeerId, PendingBan>,
+    expulsion_deadlines: VecDeque<(Time, BanKey)>,
+    /// Members with queued reports. Those that ever sent a false one are in the second queue.
+    reporters: [VecDeque<SessionId>; 2],
+    stranger_budget: FairBudget,
+}
+
+struct PendingBan {
+    ban: Ban,
+    reporters: BTreeSet<SessionId>,
+}
+
+/// One member's reports that await their check.
+#[derive(Default)]
+pub(super) struct ReportQueue {
+    proofs: VecDeque<Proof>,
+    has_false_report: bool,
+    stranger_usage: Usage,
+}
+
+impl Bans {
+    pub fn new() -> Self {
+        Self {
+            is_loaded: false,
+            peers: HashSet::new(),
+            accounts: HashSet::new(),
+            pending: BTreeMap::new(),
+            expulsion_deadlines: VecDeque::new(),
+            reporters: Default::default(),
+            stranger_budget: FairBudget::new(STRANGER_BANS_PER_SECOND, STRANGER_BAN_BURST),
+        }
+    }
+
+    pub fn count(&self) -> usize {
+        self.peers.len()
+    }
+
+    pub fn is_banned(&self, key: BanKey) -> bool {
+        self.peers.contains(&key.peer_id)
+            || key
+                .account
+                .is_some_and(|account| self.accounts.contains(&account))
+    }
+
+    pub fn list_pending(&self) -> impl Iterator<Item = &Ban> {
+        self.pending.values().map(|pending| &pending.ban)
+    }
+
+    /// Returns whether the identity was not banned before.
+    fn insert_key(&mut self, key: BanKey) -> bool {
+        self.accounts.extend(key.account);
+        self.peers.insert(key.peer_id)
+    }
+}
+
+impl Splitter {
+    /// Takes bans that are durable in the store, whichever process put them there.
+    pub fn handle_bans_stored(&mut self, now: Time, keys: impl IntoIterator<Item = BanKey>) {
+        for key in keys {
+            self.bans.insert_key(key);
+            self.expel_members(now, key);
+            for reporter in self
+                .bans
+                .pending
+                .remove(&key.peer_id)
+                .into_iter()
+                .flat_map(|pending| pending.reporters)
+            {
+                self.confirm_ban(now, reporter, key.peer_id);
+            }
+        }
+    }
+
+    /// Says that every stored ban has been passed in. The splitter admits nobody before this call.
+    pub fn handle_bans_loaded(&mut self) {
+        self.bans.is_loaded = true;
+    }
+
+    /// Puts a proven ban in force, and sends it to the store and to the other processes.
+    pub(super) fn add_ban(&mut self, now: Time, ban: Ban) {
+        if !self.bans.insert_key(ban.key) {
+            return;
+        }
+        self.bans
+            .expulsion_deadlines
+            .push_back((now + COMMIT_TIMEOUT, ban.key));
+        self.send_to_servers(
+            self.config.list_other_servers(),
+            &ServerMessage::Ban(ban.clone()),
+        );
+        self.output
+            .events
+            .push_back(SplitterEvent::CommitBan(ban.clone()));
+        self.bans.pending.insert(
+            ban.key.peer_id,
+            PendingBan {
+                ban,
+                reporters: BTreeSet::new(),
+            },
+        );
+    }
+
+    pub(super) fn queue_report(&mut self, now: Time, session: SessionId, proof: &[u8]) {
+        let Some(member) = self.members.get_member_mut(session) else {
+            return;
+        };
+        let Ok(proof) = Proof::from_bytes(proof) else {
+            self.output.counters.rejected_report_count += 1;
+            return;
+        };
+        let queue = &mut member.reports;
+        if !member.message_budget.try_take(now, 1.0) || queue.proofs.len() >= MAX_REPORTS_PER_MEMBER
+        {
+            return;
+        }
+        if queue.proofs.is_empty() {
+            self.bans.reporters[usize::from(queue.has_false_report)].push_back(session);
+        }
+        queue.proofs.push_back(proof);
+    }
+
+    /// Checks queued reports, one per reporter in turn, and expels those whose commit is overdue.
+    pub(super) fn check_reports(&mut self, now: Time) {
+        let mut check_count = 0;
+        while check_count < PROOF_CHECKS_PER_TICK
+            && let Some(session) = self.bans.reporters.iter_mut().find_map(VecDeque::pop_front)
+        {
+            let Some(queue) = self
+                .members
+                .get_member_mut(session)
+                .map(|member| &mut member.reports)
+            else {
+                continue;
+            };
+            let Some(proof) = queue.proofs.pop_front() else {
+                continue;
+            };
+            if !queue.proofs.is_empty() {
+                self.bans.reporters[usize::from(queue.has_false_report)].push_back(session);
+            }
+            if !self.bans.peers.contains(&proof.accused) {
+                check_count += 1;
+                self.check_proof(now, session, &proof);
+            }
+            if let Some(pending) = self.bans.pending.get_mut(&proof.accused) {
+                pending.reporters.insert(session);
+            } else if self.bans.peers.contains(&proof.accused) {
+                self.confirm_ban(now, session, proof.accused);
+            }
+        }
+        while let Some((_, key)) = self
+            .bans
+            .expulsion_deadlines
+            .pop_front_if(|(deadline, _)| now >= *deadline)
+        {
+            self.expel_members(now, key);
+        }
+    }
+
+    fn check_proof(&mut self, now: Time, reporter: SessionId, proof: &Proof) -> Option<()> {
+        let known_key = self.find_ban_key(proof.accused);
+        let queue = &mut self.members.get_member_mut(reporter)?.reports;
+        let Ok(verdict) = proof.verify(self.config.stream) else {
+            queue.has_false_report = true;
+            self.output.counters.rejected_report_count += 1;
+            return None;
+        };
+        let stranger_key = BanKey {
+            peer_id: verdict.guilty_peer,
+            account: None,
+        };
+        let key = known_key.or_else(|| {
+            self.bans
+                .stranger_budget
+                .try_take(now, &mut queue.stranger_usage)
+                .then_some(stranger_key)
+        })?;
+        self.output
+            .events
+            .push_back(SplitterEvent::ForgeryProven(verdict));
+        self.add_ban(
+            now,
+            Ban {
+                key,
+                proof: proof.to_bytes().into(),
+            },
+        );
+        Some(())
+    }
+
+    fn confirm_ban(&mut self, now: Time, reporter: SessionId, peer_id: PeerId) {
+        if let Some(connection) = self
+            .members
+            .get_member_mut(reporter)
+            .and_then(|member| member.connection)
+        {
+            self.output
+                .send_control(now, connection, &SplitterMessage::BanConfirmed(peer_id));
+        }
+    }
+
+    fn expel_members(&mut self, now: Time, key: BanKey) {
+        let sessions: Vec<_> = self
+            .members
+            .list_account_sessions(key.account)
+            .iter()
+            .copied()
+            .chain(self.members.find_session(&key.peer_id))
+            .collect();
+        for session in sessions {
+            self.announce_expulsion(session);
+            self.dismiss_member(now, session, Some(Refusal::Banned));
+        }
+    }
+
+    /// Tells the team by datagram, ahead of the roster delta that makes it reliable.
+    fn announce_expulsion(&mut self, session: SessionId) -> Option<()> {
+        let location = self
+            .members
+            .get_location(session)
+            .filter(|_| self.tenure.is_some())?;
+        let team = &self.members.teams[location.team_index];
+        let record = &team.get_member(location.slot)?.record;
+        self.output.counters.expulsion_count += 1;
+        self.output.events.push_back(SplitterEvent::Expelled {
+            peer_id: record.peer_id,
+        });
+        for (_, teammate) in team.iterate_members() {
+            self.output.send_signal(
+                teammate.record.session,
+                Signal::Expel {
+                    slot: location.slot,
+                    nonce: record.nonce,
+                },
+            );
+        }
+        Some(())
+    }
+}

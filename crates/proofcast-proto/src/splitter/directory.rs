@@ -1,0 +1,111 @@
+//! The other splitter groups of the broadcast, as the store lists them.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{GroupStatus, Splitter, SplitterEvent};
+use crate::Time;
+use crate::time::millis;
+use crate::wire::{decode_message, encode_message};
+
+const PUBLISH_INTERVAL: Duration = millis(1_000);
+
+/// A group whose record has not changed for this long is down, or the store is. Either way this
+/// process admits that group's viewers itself.
+const GROUP_TIMEOUT: Duration = millis(3_500);
+
+#[derive(Default)]
+pub(super) struct Directory {
+    /// Each record with the time at which it was seen to change.
+    groups: BTreeMap<String, (GroupRecord, Time)>,
+    next_publish_at: Time,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct GroupRecord {
+    /// On the publisher's clock. It only makes each record differ from the last.
+    published_at: Time,
+    /// The active splitter's addresses first.
+    addresses: Vec<SocketAddr>,
+    pub status: GroupStatus,
+}
+
+impl Directory {
+    pub fn list_live_groups(&self, now: Time) -> impl Iterator<Item = &GroupRecord> {
+        self.groups
+            .values()
+            .filter(move |(_, changed_at)| now - *changed_at < GROUP_TIMEOUT)
+            .map(|(record, _)| record)
+    }
+}
+
+impl Splitter {
+    /// Takes one record of the store's directory, as published by [`SplitterEvent::PublishGroup`].
+    pub fn handle_group_record(&mut self, now: Time, record: &[u8]) {
+        let Some(record) = decode_message::<GroupRecord>(record)
+            .ok()
+            .filter(|record| record.status.name != self.config.group_name)
+        else {
+            return;
+        };
+        let changed_at = match self.directory.groups.get(&record.status.name) {
+            None => Time::MIN,
+            Some((known, _)) if known.published_at == record.published_at => return,
+            Some(_) => now,
+        };
+        self.directory
+            .groups
+            .insert(record.status.name.clone(), (record, changed_at));
+    }
+
+    /// While draining, the group sends its viewers to the other groups, as long as those have room.
+    pub fn set_draining(&mut self, is_draining: bool) {
+        self.is_draining = is_draining;
+        self.directory.next_publish_at = Time::MIN;
+    }
+
+    pub(super) fn publish_group(&mut self, now: Time) {
+        if now < self.directory.next_publish_at {
+            return;
+        }
+        self.directory.next_publish_at = now + PUBLISH_INTERVAL;
+        let server_indices =
+            std::iter::once(self.config.server_index).chain(self.config.list_other_servers());
+        let addresses = server_indices
+            .flat_map(|index| &self.config.servers[index])
+            .copied()
+            .collect();
+        let record = encode_message(&GroupRecord {
+            published_at: now,
+            addresses,
+            status: self.get_group_status(now),
+        });
+        self.output.events.push_back(SplitterEvent::PublishGroup {
+            name: self.config.group_name.clone(),
+            record,
+        });
+    }
+
+    /// Returns the addresses of the group that rendezvous hashing selects, unless it is this one.
+    pub(super) fn select_other_group(
+        &self,
+        now: Time,
+        placement_hash: u64,
+    ) -> Option<Vec<SocketAddr>> {
+        let compute_rank = |group: &GroupStatus| {
+            let has_room = !group.is_draining && group.viewer_count < group.viewer_capacity;
+            has_room.then(|| {
+                self.compute_secret_hash(&[&placement_hash.to_be_bytes(), group.name.as_bytes()])
+            })
+        };
+        let (rank, record) = self
+            .directory
+            .list_live_groups(now)
+            .map(|record| (compute_rank(&record.status), record))
+            .max_by_key(|(rank, _)| *rank)?;
+        (rank > compute_rank(&self.get_group_status(now))).then(|| record.addresses.clone())
+    }
+}

@@ -1,0 +1,240 @@
+//! Seals each block once and hands its chunks to every team's relays.
+
+use std::time::Duration;
+
+use super::output::Output;
+use super::receipts::{Assignment, Dispatch};
+use super::schedule::Plan;
+use super::team::Team;
+use super::{Splitter, SplitterEvent};
+use crate::time::millis;
+use crate::wire::{Message, Slice};
+use crate::{Content, DeliveryConfig, SealedBlock, Time};
+
+/// From the end of a burst to its last arrival, plus the path from the splitter to the relay.
+const PATH_ALLOWANCE: Duration = millis(120);
+
+/// A burst may take this much longer than its member's measured uplink predicts.
+const BURST_ALLOWANCE: Duration = millis(100);
+
+/// One more chunk of a block carries probes for every this many members that wait for one.
+const PROBE_BACKLOG_PER_CHUNK: usize = 24;
+const MAX_PROBE_CHUNK_COUNT: usize = 4;
+
+/// A shortfall is reported once it has lasted this long, and its end likewise.
+const SHORTFALL_REPORT_DELAY: Duration = millis(3_000);
+
+/// Sends contents through one team under one plan.
+pub(super) struct Dispatcher<'a> {
+    pub now: Time,
+    pub key_prefix: [u8; 8],
+    pub team: &'a mut Team,
+    pub plan: Plan,
+    pub output: &'a mut Output,
+}
+
+impl Splitter {
+    pub(super) fn seal_block(&mut self, now: Time) {
+        let delivery = &self.config.delivery;
+        let Some(tenure) = self
+            .tenure
+            .as_mut()
+            .filter(|tenure| now >= tenure.get_seal_time(&self.feed, delivery))
+        else {
+            return;
+        };
+        let plans: Vec<Plan> = self
+            .members
+            .teams
+            .iter_mut()
+            .map(|team| Plan::new(now, team, delivery, self.feed.rate_kbps(), &mut self.random))
+            .collect();
+        let block = tenure.seal_block(now, &self.feed, delivery, |data_count| {
+            plans
+                .iter()
+                .map(|plan| {
+                    count_parity_chunks(plan, delivery, data_count) + count_probe_chunks(plan)
+                })
+                .max()
+                .unwrap_or(0)
+        });
+        self.output.counters.sealed_block_count += 1;
+        self.output.events.push_back(SplitterEvent::BlockSealed {
+            block: block.header.block,
+            manifest: block.manifest.clone(),
+        });
+        let manifests: Vec<Content> = (0..delivery.manifest_copy_count as usize)
+            .map(|index| block.create_manifest_content(self.config.stream, index))
+            .collect();
+        for (team_index, (team, plan)) in self.members.teams.iter_mut().zip(plans).enumerate() {
+            let mut dispatcher = Dispatcher {
+                now,
+                key_prefix: tenure.epoch.get_key_prefix(),
+                team,
+                plan,
+                output: &mut self.output,
+            };
+            dispatcher.dispatch_block(&block, &manifests, delivery);
+            dispatcher.report_shortfall(team_index);
+        }
+    }
+}
+
+impl Dispatcher<'_> {
+    /// Gives `content` for `slice` to the next relay. Where the team lacks the uplink, the splitter
+    /// sends it to the slice itself.
+    pub fn assign_turn(&mut self, content: &Content, slice: Slice) -> Option<Assignment> {
+        self.team.fill_debt = (self.team.fill_debt + self.team.status.shortfall_ratio).min(2.0);
+        if self.team.fill_debt >= 1.0
+            && self
+                .output
+                .take_fallback_budget(self.now, self.plan.burst_size)
+        {
+            self.team.fill_debt -= 1.0;
+            for (_, member) in self
+                .team
+                .iterate_members()
+                .filter(|(slot, member)| slice.contains(*slot) && member.is_in_mesh())
+            {
+                self.output.send_direct(member.record.session, content);
+            }
+            return None;
+        }
+        let slot = self.plan.take_turn(self.team)?;
+        self.send_turn(slot, content, slice)
+    }
+
+    fn dispatch_block(
+        &mut self,
+        block: &SealedBlock,
+        manifests: &[Content],
+        delivery: &DeliveryConfig,
+    ) {
+        let data_count = block.data_count();
+        let sent_count = (data_count + count_parity_chunks(&self.plan, delivery, data_count))
+            .min(block.chunks.len());
+        let (chunks, spare_chunks) = block.chunks.split_at(sent_count);
+        self.feed_direct_members(&manifests[0], chunks, data_count);
+
+        let receipt_delay = (self.plan.longest_burst + PATH_ALLOWANCE + BURST_ALLOWANCE)
+            .min(millis(delivery.play_deadline_ms.into()) / 2);
+        self.team.receipt_delay_ms = receipt_delay.as_millis() as u16;
+        let count = self.plan.slice_count;
+        let slices = (0..count).map(move |index| Slice { index, count });
+        let mut assignments = Vec::new();
+        for content in manifests.iter().chain(chunks) {
+            assignments.extend(
+                slices
+                    .clone()
+                    .filter_map(|slice| self.assign_turn(content, slice)),
+            );
+        }
+        for content in spare_chunks.iter().take(count_probe_chunks(&self.plan)) {
+            assignments.extend(slices.clone().filter_map(|slice| {
+                self.plan
+                    .probe_slots
+                    .pop()
+                    .and_then(|slot| self.send_turn(slot, content, slice))
+            }));
+        }
+        // A turn that queues behind others, as in a backlog, is late through no fault of its relay.
+        assignments.retain(|assignment| {
+            assignment.finish_at + PATH_ALLOWANCE + BURST_ALLOWANCE / 2 <= self.now + receipt_delay
+        });
+        if !assignments.is_empty() {
+            self.team.dispatches.push_back(Dispatch::new(
+                block.header.block,
+                self.now + receipt_delay,
+                assignments,
+                sent_count - data_count,
+            ));
+        }
+    }
+
+    fn feed_direct_members(&mut self, manifest: &Content, chunks: &[Content], data_count: usize) {
+        let mut direct_count = 0;
+        for (_, member) in self
+            .team
+            .iterate_members()
+            .filter(|(_, member)| !member.is_silent(self.now))
+        {
+            let is_in_small_team = self.team.is_fed_directly && member.is_in_mesh();
+            // TLS loses nothing, so it needs no parity.
+            let chunks = if member.record.address.is_some() {
+                chunks
+            } else {
+                &chunks[..data_count]
+            };
+            let is_alone = self.team.member_count() == 1;
+            if is_in_small_team
+                || (member.record.needs_direct_feed
+                    && (is_alone || self.output.take_fallback_budget(self.now, chunks.len() + 1)))
+            {
+                direct_count += 1;
+                std::iter::once(manifest)
+                    .chain(chunks)
+                    .for_each(|content| self.output.send_direct(member.record.session, content));
+            }
+        }
+        self.team.status.direct_count = direct_count;
+    }
+
+    fn send_turn(
+        &mut self,
+        slot: crate::Slot,
+        content: &Content,
+        slice: Slice,
+    ) -> Option<Assignment> {
+        let member = self.team.get_member_mut(slot)?;
+        member.busy_until = member.busy_until.max(self.now) + self.plan.get_burst_duration(member);
+        let session = member.record.session;
+        self.output.send_urgent(
+            session,
+            Message::Turn {
+                content: content.clone(),
+                key_prefix: self.key_prefix,
+                slice,
+            },
+            None,
+        );
+        Some(Assignment {
+            slot,
+            session,
+            kind: content.kind(),
+            index: content.number().index(),
+            slice,
+            finish_at: member.busy_until,
+        })
+    }
+
+    fn report_shortfall(&mut self, team_index: usize) {
+        let is_short = self.team.status.shortfall_ratio > 0.0;
+        if is_short == self.team.is_short || self.team.shortfall_agreed_at == Time::MAX {
+            self.team.shortfall_agreed_at = self.now;
+        } else if self.now - self.team.shortfall_agreed_at >= SHORTFALL_REPORT_DELAY {
+            self.team.is_short = is_short;
+            self.output
+                .events
+                .push_back(SplitterEvent::CapacityChanged {
+                    team_index,
+                    is_short,
+                });
+        }
+    }
+}
+
+fn count_parity_chunks(plan: &Plan, delivery: &DeliveryConfig, data_count: usize) -> usize {
+    match delivery.fixed_parity_count {
+        Some(parity_count) => {
+            (data_count * parity_count as usize).div_ceil(delivery.block_chunk_count as usize)
+        }
+        None => (data_count as f64 * plan.parity_ratio).ceil() as usize,
+    }
+}
+
+fn count_probe_chunks(plan: &Plan) -> usize {
+    plan.probe_slots
+        .len()
+        .div_ceil(PROBE_BACKLOG_PER_CHUNK)
+        .min(MAX_PROBE_CHUNK_COUNT)
+}

@@ -1,0 +1,202 @@
+//! One admitted viewer.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::bans::ReportQueue;
+use crate::rate_limit::{TokenBucket, Usage};
+use crate::time::millis;
+use crate::wire::{Link, RosterEntry};
+use crate::{AccountId, ConnectionId, Epoch, PeerId, SessionId, Time};
+
+/// A viewer pings every 800 ms and retries after 200 ms. One that is silent for longer gets no
+/// turns and does not count toward the team's capacity.
+const SILENCE_THRESHOLD: Duration = millis(1_400);
+
+/// Several times what an honest viewer sends.
+const MESSAGES_PER_SECOND: f64 = 100.0;
+
+const FIRST_DEMOTION: Duration = millis(8_000);
+const MAX_DEMOTION_LEVEL: u8 = 8;
+
+/// A failed turn adds this to the score and a delivered one subtracts 1. So a member is demoted
+/// after two failures in a row, or eventually when more than a quarter of its turns fail.
+const FAILURE_WEIGHT: u8 = 3;
+const DEMOTION_SCORE: u8 = 6;
+
+/// This many delivered turns forgive one demotion.
+const TURNS_PER_LEVEL: u32 = 200;
+
+pub(super) struct Member {
+    pub record: MemberRecord,
+    pub link: Link,
+    pub connection: Option<ConnectionId>,
+    /// When the control connection was last opened or lost.
+    pub connection_changed_at: Time,
+    /// The address that this process has proven. Behind a symmetric NAT it differs per process.
+    pub own_path: Option<SocketAddr>,
+    pub heard_at: Time,
+    /// The epoch of the member's last ping.
+    pub epoch: Epoch,
+    pub entered_team_at: Time,
+    /// The team's roster version that the member has been sent.
+    pub roster_version: u64,
+    pub roster_update_count: u8,
+    pub is_redirected: bool,
+    pub is_sampled: bool,
+    pub next_sample_draw_at: Time,
+    pub errored_second_count: Option<u8>,
+    pub message_budget: TokenBucket,
+    pub repair_usage: Usage,
+    /// Chunks that a directly fed member may fetch for its start point, beside the repair budget.
+    pub startup_allowance: u32,
+    pub reports: ReportQueue,
+    /// The schedule's virtual time of the member's next turn.
+    pub next_turn: u64,
+    /// When the turns assigned so far should have left the member's uplink.
+    pub busy_until: Time,
+    demoted_until: Time,
+    failure_score: u8,
+    delivered_turn_count: u32,
+}
+
+/// The part of a member that standbys hold.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct MemberRecord {
+    pub session: SessionId,
+    pub session_key: [u8; 32],
+    pub peer_id: PeerId,
+    pub account: Option<AccountId>,
+    pub placement_hash: u64,
+    pub is_monitor: bool,
+    pub nonce: u32,
+    pub revision: u32,
+    /// The proven address in the roster. `None` before the proof, and where UDP is blocked.
+    pub address: Option<SocketAddr>,
+    pub needs_small_datagrams: bool,
+    pub needs_direct_feed: bool,
+    /// The member's own claim. Only receipts earn it turns.
+    pub uplink_kbps: Option<u32>,
+    pub standing: Standing,
+    pub demotion_level: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Standing {
+    Unproven,
+    Proven,
+    Demoted,
+}
+
+impl Member {
+    pub fn new(now: Time, record: MemberRecord) -> Self {
+        Self {
+            link: Link::to_viewer(&record.session_key),
+            connection: None,
+            connection_changed_at: now,
+            own_path: None,
+            heard_at: now,
+            epoch: Epoch(0),
+            entered_team_at: now,
+            roster_version: 0,
+            roster_update_count: 0,
+            is_redirected: false,
+            is_sampled: false,
+            next_sample_draw_at: now,
+            errored_second_count: None,
+            message_budget: TokenBucket::new(MESSAGES_PER_SECOND, MESSAGES_PER_SECOND),
+            repair_usage: Usage::default(),
+            startup_allowance: 2_048,
+            reports: ReportQueue::default(),
+            next_turn: 0,
+            busy_until: now,
+            demoted_until: now + record.get_demotion_duration(),
+            failure_score: 0,
+            delivered_turn_count: 0,
+            record,
+        }
+    }
+
+    /// Takes over the active splitter's newer record.
+    pub fn replace_record(&mut self, now: Time, record: MemberRecord) {
+        if record.demotion_level > self.record.demotion_level {
+            self.demoted_until = now + record.get_demotion_duration();
+        }
+        self.record = record;
+    }
+
+    /// Returns where datagrams go, or `None` if they go through the control connection.
+    pub fn get_udp_address(&self) -> Option<SocketAddr> {
+        self.record
+            .address
+            .map(|address| self.own_path.unwrap_or(address))
+    }
+
+    pub fn is_silent(&self, now: Time) -> bool {
+        now - self.heard_at > SILENCE_THRESHOLD
+    }
+
+    /// Treats the member as silent until it is heard again.
+    pub fn mark_silent(&mut self, now: Time) {
+        self.heard_at = self.heard_at.min(now - SILENCE_THRESHOLD);
+    }
+
+    pub fn is_in_mesh(&self) -> bool {
+        self.record.address.is_some() && !self.record.needs_direct_feed
+    }
+
+    /// Returns whether a delivered probe would make the member a relay.
+    pub fn awaits_probe(&self, now: Time) -> bool {
+        self.record.standing != Standing::Proven && now >= self.demoted_until
+    }
+
+    /// Records the verdict on the member's turns in one block, and returns whether it was demoted.
+    pub fn record_turn(&mut self, now: Time, was_delivered: bool) -> bool {
+        if now < self.demoted_until && self.record.standing == Standing::Demoted {
+            return false;
+        }
+        if was_delivered {
+            self.record.standing = Standing::Proven;
+            self.failure_score = self.failure_score.saturating_sub(1);
+            self.delivered_turn_count += 1;
+            if self.delivered_turn_count.is_multiple_of(TURNS_PER_LEVEL) {
+                self.record.demotion_level = self.record.demotion_level.saturating_sub(1);
+            }
+            return false;
+        }
+        self.failure_score += FAILURE_WEIGHT;
+        if self.failure_score < DEMOTION_SCORE && self.record.standing == Standing::Proven {
+            return false;
+        }
+        self.failure_score = 0;
+        self.record.standing = Standing::Demoted;
+        self.record.demotion_level = (self.record.demotion_level + 1).min(MAX_DEMOTION_LEVEL);
+        self.demoted_until = now + self.record.get_demotion_duration();
+        true
+    }
+}
+
+impl MemberRecord {
+    pub fn create_roster_entry(&self) -> Option<RosterEntry> {
+        let &Self {
+            peer_id,
+            nonce,
+            revision,
+            needs_small_datagrams,
+            ..
+        } = self;
+        Some(RosterEntry {
+            peer_id,
+            nonce,
+            revision,
+            address: self.address?,
+            needs_small_datagrams,
+        })
+    }
+
+    fn get_demotion_duration(&self) -> Duration {
+        FIRST_DEMOTION * (1 << self.demotion_level.min(MAX_DEMOTION_LEVEL) >> 1)
+    }
+}

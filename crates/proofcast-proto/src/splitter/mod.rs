@@ -1,0 +1,151 @@
+//! The splitter state machine: one process that hosts many teams, as the active splitter or a standby.
+
+mod admission;
+mod api;
+mod bans;
+mod directory;
+mod dispatch;
+mod failover;
+mod feed;
+mod member;
+mod members;
+mod output;
+mod placement;
+mod receipts;
+mod replication;
+mod schedule;
+mod signals;
+mod status;
+mod team;
+mod tenure;
+mod upkeep;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+pub use api::{Ban, BanKey, Limits, SplitterConfig, SplitterEvent, TicketVerifier};
+pub use replication::MAX_SERVER_MESSAGE_SIZE;
+pub use status::{GroupStatus, SplitterCounters, SplitterRole, SplitterStatus, TeamStatus};
+
+use crate::time::millis;
+use crate::{ConfigError, PACKET_SIZE, Time};
+
+const TICK_INTERVAL: Duration = millis(10);
+
+/// A longer gap between ticks means that this process was paused, so others' silence proves nothing.
+const PAUSE_THRESHOLD: Duration = millis(250);
+
+/// The crate documentation gives the call order. A driver also relays to and from the store: see
+/// [`SplitterEvent::ReserveEpoch`], [`SplitterEvent::CommitBan`] and [`Splitter::handle_bans_loaded`].
+pub struct Splitter {
+    config: SplitterConfig,
+    random: StdRng,
+    cookie_secret: [u8; 32],
+    feed: feed::Feed,
+    /// Set while this process is active.
+    tenure: Option<tenure::Tenure>,
+    /// Set while this process is a standby.
+    leader: Option<failover::Leader>,
+    reservation: failover::Reservation,
+    servers: Vec<replication::Server>,
+    members: members::Members,
+    admission: admission::Admission,
+    bans: bans::Bans,
+    directory: directory::Directory,
+    output: output::Output,
+    started_at: Time,
+    /// When this process last became active or woke from a pause.
+    resumed_at: Time,
+    next_tick_at: Time,
+    next_heartbeat_at: Time,
+    shutdown_started_at: Option<Time>,
+    is_draining: bool,
+}
+
+impl Splitter {
+    /// `seed` must be unpredictable outside a simulation.
+    pub fn new(now: Time, config: SplitterConfig, seed: [u8; 32]) -> Result<Self, ConfigError> {
+        config.validate()?;
+        let mut random = StdRng::from_seed(seed);
+        Ok(Self {
+            cookie_secret: random.random(),
+            feed: feed::Feed::default(),
+            tenure: None,
+            leader: None,
+            reservation: failover::Reservation::default(),
+            servers: config
+                .servers
+                .iter()
+                .map(|_| replication::Server::default())
+                .collect(),
+            members: members::Members::default(),
+            admission: admission::Admission::default(),
+            bans: bans::Bans::new(),
+            directory: directory::Directory::default(),
+            output: output::Output::new(&config.limits),
+            started_at: now,
+            resumed_at: now,
+            next_tick_at: now,
+            next_heartbeat_at: now,
+            shutdown_started_at: None,
+            is_draining: false,
+            config,
+            random,
+        })
+    }
+
+    /// Adds media to the feed. `is_start_point` says that a player can start at its first packet.
+    ///
+    /// # Panics
+    /// If `packets` is not a whole number of MPEG-TS packets.
+    pub fn handle_media(&mut self, now: Time, packets: Bytes, is_start_point: bool) {
+        assert!(
+            packets.len().is_multiple_of(PACKET_SIZE),
+            "packets must be whole MPEG-TS packets"
+        );
+        self.output.counters.ingested_byte_count += packets.len() as u64;
+        self.feed.push_segment(now, packets, is_start_point);
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        if now >= self.next_tick_at {
+            if now - self.next_tick_at > PAUSE_THRESHOLD {
+                self.resumed_at = now;
+            }
+            self.next_tick_at = now + TICK_INTERVAL;
+            self.update_role(now);
+            self.check_reports(now);
+            self.expire_admissions(now);
+            if self.tenure.is_some() {
+                self.judge_blocks(now);
+                self.maintain_teams(now);
+                self.publish_group(now);
+            }
+            self.send_heartbeats(now);
+        }
+        self.seal_block(now);
+    }
+
+    /// Returns when to call `handle_timeout` and `poll_transmit` again.
+    pub fn poll_timeout(&self) -> Time {
+        let seal_at = self.tenure.as_ref().map_or(Time::MAX, |tenure| {
+            tenure.get_seal_time(&self.feed, &self.config.delivery)
+        });
+        self.next_tick_at
+            .min(seal_at)
+            .min(self.output.poll_timeout())
+    }
+
+    /// Replaces `datagram` with the next datagram and returns its destination.
+    pub fn poll_transmit(&mut self, now: Time, datagram: &mut Vec<u8>) -> Option<SocketAddr> {
+        self.output.poll_transmit(now, &mut self.members, datagram)
+    }
+
+    pub fn poll_event(&mut self) -> Option<SplitterEvent> {
+        self.output.events.pop_front()
+    }
+}

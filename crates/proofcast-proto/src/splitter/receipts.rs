@@ -1,0 +1,234 @@
+//! Judges each block's relay turns by the receipts of the sampled members.
+//!
+//! Receipts are only claims, so they decide turns and never membership, and only by majority.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::dispatch::Dispatcher;
+use super::schedule::Plan;
+use super::team::Team;
+use super::{Splitter, SplitterEvent};
+use crate::time::millis;
+use crate::wire::{Receipt, Slice};
+use crate::{BlockId, ContentKind, SessionId, Slot, Time};
+
+/// A member's clock lags by its path from the splitter, and its receipt has to travel back.
+const RECEIPT_ALLOWANCE: Duration = millis(130);
+
+/// No turn is judged on fewer independent receipts.
+const MIN_WITNESS_COUNT: usize = 3;
+
+/// The weight of one block in the team's loss estimate.
+const LOSS_GAIN: f64 = 0.15;
+
+pub(super) struct Dispatch {
+    block: BlockId,
+    judge_at: Time,
+    assignments: Vec<Assignment>,
+    parity_count: usize,
+    receipts: BTreeMap<Slot, Receipt>,
+}
+
+pub(super) struct Assignment {
+    pub slot: Slot,
+    pub session: SessionId,
+    pub kind: ContentKind,
+    pub index: usize,
+    pub slice: Slice,
+    /// When the burst should have left the relay.
+    pub finish_at: Time,
+}
+
+impl Dispatch {
+    pub fn new(
+        block: BlockId,
+        receipts_due_at: Time,
+        assignments: Vec<Assignment>,
+        parity_count: usize,
+    ) -> Self {
+        Self {
+            block,
+            judge_at: receipts_due_at + RECEIPT_ALLOWANCE,
+            assignments,
+            parity_count,
+            receipts: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the receipts from `slice`, without those that miss far more than the others: their
+    /// senders have an outage of their own, or lie.
+    fn select_witnesses(&self, slice: Slice) -> Vec<(Slot, Receipt)> {
+        let count_arrivals = |receipt: &Receipt| {
+            receipt.chunk_mask.count_ones() + receipt.manifest_mask.count_ones()
+        };
+        let mut witnesses: Vec<_> = self
+            .receipts
+            .iter()
+            .map(|(slot, receipt)| (*slot, *receipt))
+            .filter(|(slot, _)| slice.contains(*slot))
+            .collect();
+        witnesses.sort_by_key(|(_, receipt)| count_arrivals(receipt));
+        let upper_quartile = witnesses
+            .get(witnesses.len() * 3 / 4)
+            .map_or(0, |(_, receipt)| count_arrivals(receipt));
+        witnesses.retain(|(_, receipt)| count_arrivals(receipt) * 3 > upper_quartile);
+        witnesses
+    }
+}
+
+impl Assignment {
+    /// Returns the share of the witnesses that missed the burst, if there are enough of them.
+    fn compute_miss_ratio(&self, witnesses: &[(Slot, Receipt)]) -> Option<f64> {
+        let (mut witness_count, mut miss_count) = (0, 0);
+        for (_, receipt) in witnesses.iter().filter(|(slot, _)| *slot != self.slot) {
+            let mask = match self.kind {
+                ContentKind::Chunk => receipt.chunk_mask,
+                ContentKind::Manifest => receipt.manifest_mask.into(),
+            };
+            witness_count += 1;
+            miss_count += usize::from(mask >> self.index & 1 == 0);
+        }
+        let is_conclusive = witness_count >= MIN_WITNESS_COUNT
+            && (miss_count * 2 <= witness_count || miss_count >= MIN_WITNESS_COUNT);
+        is_conclusive.then(|| miss_count as f64 / witness_count as f64)
+    }
+}
+
+impl Team {
+    pub fn add_receipt(&mut self, slot: Slot, receipt: Receipt) -> Option<()> {
+        self.get_member(slot).filter(|member| member.is_sampled)?;
+        self.dispatches
+            .iter_mut()
+            .find(|dispatch| dispatch.block == receipt.block)?
+            .receipts
+            .insert(slot, receipt);
+        Some(())
+    }
+}
+
+impl Splitter {
+    pub(super) fn judge_blocks(&mut self, now: Time) {
+        for team_index in 0..self.members.teams.len() {
+            while let Some(dispatch) = self.members.teams[team_index]
+                .dispatches
+                .pop_front_if(|dispatch| now >= dispatch.judge_at)
+            {
+                // A member's turns in one block share one verdict, because one outage can take them all.
+                let mut verdicts = BTreeMap::new();
+                let count = dispatch
+                    .assignments
+                    .first()
+                    .map_or(0, |assignment| assignment.slice.count);
+                for index in 0..count {
+                    self.judge_slice(
+                        now,
+                        team_index,
+                        &dispatch,
+                        Slice { index, count },
+                        &mut verdicts,
+                    );
+                }
+                for (session, balance) in verdicts {
+                    self.apply_verdict(now, session, balance > 0 || !self.config.delivery.demotion);
+                }
+            }
+        }
+    }
+
+    /// Adds 1 to a member's entry in `verdicts` for a delivered turn, and subtracts 2 for a failed one.
+    fn judge_slice(
+        &mut self,
+        now: Time,
+        team_index: usize,
+        dispatch: &Dispatch,
+        slice: Slice,
+        verdicts: &mut BTreeMap<SessionId, i32>,
+    ) {
+        let witnesses = dispatch.select_witnesses(slice);
+        let mut failed_indices = Vec::new();
+        let mut judged_count = 0;
+        for assignment in dispatch
+            .assignments
+            .iter()
+            .filter(|assignment| assignment.slice == slice)
+        {
+            let Some(miss_ratio) = assignment.compute_miss_ratio(&witnesses) else {
+                continue;
+            };
+            let has_failed = miss_ratio > 0.5;
+            *verdicts.entry(assignment.session).or_default() += if has_failed { -2 } else { 1 };
+            if assignment.kind == ContentKind::Chunk {
+                judged_count += 1;
+                failed_indices.extend(has_failed.then_some(assignment.index));
+            }
+        }
+        if judged_count > 0 {
+            let team = &mut self.members.teams[team_index];
+            team.loss_ratio += (failed_indices.len() as f64 / f64::from(judged_count)
+                - team.loss_ratio)
+                * LOSS_GAIN;
+        }
+        let is_short = witnesses
+            .iter()
+            .filter(|(_, receipt)| receipt.is_short)
+            .count()
+            * 2
+            > witnesses.len();
+        if is_short && self.config.delivery.redispatch {
+            failed_indices
+                .truncate((failed_indices.len() + 1).saturating_sub(dispatch.parity_count));
+            self.redispatch_chunks(now, team_index, dispatch.block, slice, &failed_indices);
+        }
+    }
+
+    fn redispatch_chunks(
+        &mut self,
+        now: Time,
+        team_index: usize,
+        block: BlockId,
+        slice: Slice,
+        indices: &[usize],
+    ) -> Option<()> {
+        let tenure = self.tenure.as_ref()?;
+        let block = tenure.get_block(block).filter(|_| !indices.is_empty())?;
+        let team = &mut self.members.teams[team_index];
+        let plan = Plan::new(
+            now,
+            team,
+            &self.config.delivery,
+            self.feed.rate_kbps(),
+            &mut self.random,
+        );
+        self.output.counters.redispatched_chunk_count += indices.len() as u64;
+        let mut dispatcher = Dispatcher {
+            now,
+            key_prefix: tenure.epoch.get_key_prefix(),
+            team,
+            plan,
+            output: &mut self.output,
+        };
+        for index in indices {
+            dispatcher.assign_turn(&block.chunks[*index], slice);
+        }
+        Some(())
+    }
+
+    fn apply_verdict(&mut self, now: Time, session: SessionId, was_delivered: bool) -> Option<()> {
+        let location = self.members.get_location(session)?;
+        let team = &mut self.members.teams[location.team_index];
+        let member = team.get_member_mut(location.slot)?;
+        let previous_standing = member.record.standing;
+        let is_demoted = member.record_turn(now, was_delivered);
+        if is_demoted {
+            self.output.counters.demotion_count += 1;
+            self.output.events.push_back(SplitterEvent::Demoted {
+                peer_id: member.record.peer_id,
+            });
+        }
+        if is_demoted || member.record.standing != previous_standing {
+            team.unreplicated_slots.insert(location.slot);
+        }
+        Some(())
+    }
+}

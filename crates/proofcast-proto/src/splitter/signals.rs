@@ -1,0 +1,260 @@
+//! Datagrams from viewers: pings, receipts and repair requests of last resort.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use rand::Rng;
+
+use super::Splitter;
+use super::members::Location;
+use crate::id::create_mask;
+use crate::time::millis;
+use crate::wire::{Datagram, Message, Origin, Ping, Pong, RepairRequest, Signal, compute_cookie};
+use crate::{DatagramOutcome, SessionId, Time};
+
+/// How many members of a team send receipts at a time, beside its monitors. With 20% liars, a
+/// majority of a half team's sample lies in fewer than one case in a thousand.
+const RECEIPT_SAMPLE_SIZE: f64 = 48.0;
+const SAMPLE_PERIOD: Duration = millis(3_000);
+
+/// A standby is told of a member's uplink when it has changed by this fraction.
+const UPLINK_CHANGE_DIVISOR: u32 = 8;
+
+/// A padded ping draws a padded pong, so it takes more of the member's message budget.
+const PADDED_SIGNAL_COST: f64 = 10.0;
+
+/// How a datagram arrived.
+#[derive(Clone, Copy)]
+pub(super) enum Source {
+    Udp(SocketAddr),
+    /// On the control connection of this session.
+    Tunnel(SessionId),
+}
+
+impl Splitter {
+    pub fn handle_datagram(
+        &mut self,
+        now: Time,
+        source: SocketAddr,
+        datagram: &[u8],
+    ) -> DatagramOutcome {
+        self.process_datagram(now, Source::Udp(source), datagram)
+    }
+
+    pub(super) fn process_datagram(
+        &mut self,
+        now: Time,
+        source: Source,
+        bytes: &[u8],
+    ) -> DatagramOutcome {
+        let outcome = match self.open_datagram(now, source, bytes) {
+            Ok((location, signal)) => self
+                .handle_signal(now, source, location, signal)
+                .map_or(DatagramOutcome::Ignored, |()| DatagramOutcome::Accepted),
+            Err(outcome) => outcome,
+        };
+        self.output.counters.datagrams.record_outcome(outcome)
+    }
+
+    fn open_datagram(
+        &mut self,
+        now: Time,
+        source: Source,
+        bytes: &[u8],
+    ) -> Result<(Location, Signal), DatagramOutcome> {
+        let datagram =
+            Datagram::parse(self.config.stream, bytes).map_err(|_| DatagramOutcome::Malformed)?;
+        let location = match (datagram.origin, source) {
+            (Origin::Viewer(session), Source::Tunnel(owner)) if session != owner => None,
+            (Origin::Viewer(session), _) => self.members.get_location(session),
+            _ => None,
+        };
+        let (location, member) = location
+            .and_then(|location| Some((location, self.members.get_member_at(location)?)))
+            .ok_or(DatagramOutcome::Unauthenticated)?;
+        let Message::Signal(signal) = member.link.open(self.config.stream, datagram)? else {
+            return Err(DatagramOutcome::Ignored);
+        };
+        if !member.message_budget.try_take(
+            now,
+            if signal.is_padded() {
+                PADDED_SIGNAL_COST
+            } else {
+                1.0
+            },
+        ) {
+            return Err(DatagramOutcome::RateLimited);
+        }
+        Ok((location, signal))
+    }
+
+    fn handle_signal(
+        &mut self,
+        now: Time,
+        source: Source,
+        location: Location,
+        signal: Signal,
+    ) -> Option<()> {
+        match signal {
+            Signal::Ping(ping) => self.handle_ping(now, source, location, &ping),
+            Signal::Receipt(receipt) => {
+                self.members.teams[location.team_index].add_receipt(location.slot, receipt)
+            }
+            Signal::RepairRequest(request) => self.serve_request(now, location, &request),
+            Signal::LivenessReply {
+                probe_sent_at,
+                manifest,
+            } => {
+                self.leader
+                    .as_mut()?
+                    .handle_liveness_reply(now, probe_sent_at, manifest);
+                Some(())
+            }
+            Signal::Superseded(certificate) => self.handle_superseded(now, &certificate),
+            _ => None,
+        }
+    }
+
+    fn handle_ping(
+        &mut self,
+        now: Time,
+        source: Source,
+        location: Location,
+        ping: &Ping,
+    ) -> Option<()> {
+        let member = self.members.get_member_at(location)?;
+        let session = member.record.session;
+        let address = match source {
+            Source::Udp(address) => Some(address),
+            Source::Tunnel(_) => None,
+        };
+        let cookie = address.map(|address| compute_cookie(&self.cookie_secret, session.0, address));
+        let is_path_proven = cookie.is_none_or(|cookie| cookie == ping.cookie);
+        if is_path_proven {
+            member.own_path = address;
+            member.epoch = ping.epoch;
+        }
+        if let Some(tenure) = &mut self.tenure {
+            tenure.heard_at = now;
+            if is_path_proven {
+                self.apply_report(now, location, address, ping);
+                self.announce_epoch(now, location);
+            }
+        }
+        let team = &self.members.teams[location.team_index];
+        let member = team.get_member(location.slot)?;
+        let is_fed_directly = team.is_fed_directly || member.record.needs_direct_feed;
+        let pong = Pong {
+            ping_id: ping.id,
+            cookie: cookie.unwrap_or_default(),
+            received_at: now,
+            next_block: self.tenure.as_ref().map(|tenure| tenure.next_block),
+            receipt_delay_ms: (member.is_sampled && !is_fed_directly)
+                .then_some(team.receipt_delay_ms),
+            roster_update_count: member.connection.map(|_| member.roster_update_count),
+            is_fed_directly,
+            // Only a proven address gets a large reply, so a spoofed ping amplifies nothing.
+            is_padded: ping.needs_padded_reply && ping.is_padded && is_path_proven,
+        };
+        self.output
+            .send_urgent(session, Message::Signal(Signal::Pong(pong)), address);
+        Some(())
+    }
+
+    /// Takes over what a member says of itself. `address` is proven, or `None` for the tunnel.
+    fn apply_report(
+        &mut self,
+        now: Time,
+        location: Location,
+        address: Option<SocketAddr>,
+        ping: &Ping,
+    ) -> Option<()> {
+        let revision = self.draw_revision();
+        let team = &mut self.members.teams[location.team_index];
+        let sample_probability = (RECEIPT_SAMPLE_SIZE / team.member_count() as f64).min(1.0);
+        let member = team.get_member_mut(location.slot)?;
+
+        let elapsed = now - std::mem::replace(&mut member.heard_at, now);
+        if let Some(previous_count) = member
+            .errored_second_count
+            .replace(ping.errored_second_count)
+        {
+            let counters = &mut self.output.counters;
+            counters.viewer_millisecond_count += elapsed.as_millis() as u64;
+            counters.errored_viewer_second_count +=
+                u64::from(ping.errored_second_count.wrapping_sub(previous_count))
+                    .min(elapsed.as_secs_f64().round() as u64);
+        }
+        if now >= member.next_sample_draw_at {
+            member.next_sample_draw_at = now + SAMPLE_PERIOD;
+            member.is_sampled =
+                member.record.is_monitor || self.random.random_bool(sample_probability);
+        }
+
+        let record = &mut member.record;
+        let previous = record.clone();
+        let is_similar =
+            |(known, claimed): (u32, u32)| known.abs_diff(claimed) < known / UPLINK_CHANGE_DIVISOR;
+        if !record
+            .uplink_kbps
+            .zip(ping.uplink_kbps)
+            .is_some_and(is_similar)
+        {
+            record.uplink_kbps = ping.uplink_kbps;
+        }
+        record.needs_direct_feed = ping.needs_direct_feed || address.is_none();
+        record.needs_small_datagrams = ping.needs_small_datagrams;
+        record.address = address;
+        let is_record_changed = *record != previous;
+        if record.create_roster_entry() != previous.create_roster_entry() {
+            record.revision = revision;
+            team.mark_entry_changed(location.slot);
+        }
+        team.unreplicated_slots
+            .extend(is_record_changed.then_some(location.slot));
+        Some(())
+    }
+
+    fn serve_request(
+        &mut self,
+        now: Time,
+        location: Location,
+        request: &RepairRequest,
+    ) -> Option<()> {
+        let block = self.tenure.as_ref()?.get_block(request.block);
+        let team = &mut self.members.teams[location.team_index];
+        let member = team.get_member(location.slot)?;
+        let (session, mut usage) = (member.record.session, member.repair_usage);
+        let mut allowance = if team.is_fed_directly || member.record.needs_direct_feed {
+            member.startup_allowance
+        } else {
+            0
+        };
+        let mut sent_count = 0;
+        if let Some(block) = block {
+            for index in request.select_contents(create_mask(block.chunks.len())) {
+                if allowance > 0 && self.output.take_fallback_budget(now, 1) {
+                    allowance -= 1;
+                } else if !team.repair_budget.try_take(now, &mut usage) {
+                    break;
+                }
+                match index {
+                    Some(index) => self.output.send_direct(session, &block.chunks[index]),
+                    None => self.output.send_direct(
+                        session,
+                        &block.create_manifest_content(self.config.stream, 0),
+                    ),
+                }
+                sent_count += 1;
+            }
+        }
+        let member = team.get_member_mut(location.slot)?;
+        member.repair_usage = usage;
+        member.startup_allowance = member.startup_allowance.saturating_sub(sent_count.into());
+        self.output.counters.repair_chunk_count += u64::from(sent_count);
+        if let Some(signal) = request.create_shortfall_signal(sent_count) {
+            self.output.send_signal(session, signal);
+        }
+        Some(())
+    }
+}

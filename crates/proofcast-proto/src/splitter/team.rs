@@ -1,0 +1,209 @@
+//! One team: its members by slot, and what each has been told of the roster.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use super::TeamStatus;
+use super::member::Member;
+use super::receipts::Dispatch;
+use crate::rate_limit::FairBudget;
+use crate::wire::{RosterEntry, RosterUpdate};
+use crate::{Slot, Time};
+
+/// The splitter repairs at most one 3 Mb/s stream's worth per team.
+const REPAIR_CHUNKS_PER_SECOND: f64 = 300.0;
+const REPAIR_BURST: f64 = 1_500.0;
+
+pub(super) struct Team {
+    pub status: TeamStatus,
+    /// Whether the operator has been told that the uplinks cannot carry the stream.
+    pub is_short: bool,
+    /// When the shortfall last agreed with `is_short`.
+    pub shortfall_agreed_at: Time,
+    /// The slots whose records the standbys have not been sent.
+    pub unreplicated_slots: BTreeSet<Slot>,
+    /// The blocks that await their receipts.
+    pub dispatches: VecDeque<Dispatch>,
+    /// The share of a block's bursts that a typical member misses.
+    pub loss_ratio: f64,
+    pub receipt_delay_ms: u16,
+    pub is_fed_directly: bool,
+    pub virtual_time: u64,
+    /// The fraction of a turn that the splitter owes to a team with too little uplink.
+    pub fill_debt: f64,
+    pub repair_budget: FairBudget,
+    /// The next slot that upkeep visits.
+    pub upkeep_cursor: usize,
+    /// When each of the latest members was moved here.
+    pub move_times: VecDeque<Time>,
+    slots: Vec<Option<Member>>,
+    /// The roster version at which each slot last changed.
+    slot_versions: Vec<u64>,
+    version: u64,
+    member_count: usize,
+    monitor_count: usize,
+}
+
+impl Team {
+    pub fn new() -> Self {
+        Self {
+            status: TeamStatus::default(),
+            is_short: false,
+            shortfall_agreed_at: Time::MAX,
+            unreplicated_slots: BTreeSet::new(),
+            dispatches: VecDeque::new(),
+            loss_ratio: 0.0,
+            receipt_delay_ms: 0,
+            is_fed_directly: true,
+            virtual_time: 1,
+            fill_debt: 0.0,
+            repair_budget: FairBudget::new(REPAIR_CHUNKS_PER_SECOND, REPAIR_BURST),
+            upkeep_cursor: 0,
+            move_times: VecDeque::new(),
+            slots: Vec::new(),
+            slot_versions: Vec::new(),
+            version: 0,
+            member_count: 0,
+            monitor_count: 0,
+        }
+    }
+
+    pub fn member_count(&self) -> usize {
+        self.member_count
+    }
+
+    pub fn monitor_count(&self) -> usize {
+        self.monitor_count
+    }
+
+    pub fn slot_count(&self) -> usize {
+        self.slots.len()
+    }
+
+    pub fn get_member(&self, slot: Slot) -> Option<&Member> {
+        self.slots.get(usize::from(slot.0))?.as_ref()
+    }
+
+    pub fn get_member_mut(&mut self, slot: Slot) -> Option<&mut Member> {
+        self.slots.get_mut(usize::from(slot.0))?.as_mut()
+    }
+
+    pub fn iterate_members(&self) -> impl Iterator<Item = (Slot, &Member)> {
+        self.slots
+            .iter()
+            .enumerate()
+            .filter_map(|(index, member)| Some((Slot(index as u16), member.as_ref()?)))
+    }
+
+    pub fn iterate_members_mut(&mut self) -> impl Iterator<Item = &mut Member> {
+        self.slots.iter_mut().flatten()
+    }
+
+    /// Silent members keep their slots but do not count, so a crashed viewer blocks no replacement.
+    pub fn has_room(&self, now: Time, capacity: usize) -> bool {
+        self.member_count < capacity
+            || (self.member_count < capacity + capacity / 4 + 2
+                && self
+                    .iterate_members()
+                    .filter(|(_, member)| !member.is_silent(now))
+                    .count()
+                    < capacity)
+    }
+
+    pub fn find_free_slot(&self) -> Slot {
+        Slot(
+            self.slots
+                .iter()
+                .position(Option::is_none)
+                .unwrap_or(self.slots.len()) as u16,
+        )
+    }
+
+    /// Puts `member` into `slot` and returns the previous occupant.
+    pub fn replace_member(&mut self, slot: Slot, member: Option<Member>) -> Option<Member> {
+        let index = usize::from(slot.0);
+        self.slots
+            .resize_with(self.slots.len().max(index + 1), || None);
+        self.slot_versions.resize(self.slots.len(), 0);
+        let count_monitors = |member: &Option<Member>| {
+            member
+                .iter()
+                .filter(|member| member.record.is_monitor)
+                .count()
+        };
+        let previous = std::mem::replace(&mut self.slots[index], member);
+        let current = &self.slots[index];
+        self.member_count =
+            self.member_count + usize::from(current.is_some()) - usize::from(previous.is_some());
+        self.monitor_count =
+            self.monitor_count + count_monitors(current) - count_monitors(&previous);
+        self.unreplicated_slots.insert(slot);
+        if previous
+            .iter()
+            .chain(current)
+            .any(|member| member.record.address.is_some())
+        {
+            self.mark_entry_changed(slot);
+        }
+        previous
+    }
+
+    pub fn mark_entry_changed(&mut self, slot: Slot) {
+        self.version += 1;
+        self.slot_versions[usize::from(slot.0)] = self.version;
+    }
+
+    /// Returns the changes that the member in `slot` has not been sent. However often a slot has
+    /// changed, it appears once.
+    pub fn create_delta(&mut self, slot: Slot) -> Option<RosterUpdate> {
+        let known_version =
+            Some(self.get_member(slot)?.roster_version).filter(|known| *known < self.version)?;
+        let entries = self.collect_entries(|index| self.slot_versions[index] > known_version);
+        self.record_update(slot)?;
+        Some(RosterUpdate {
+            own_entry: None,
+            is_snapshot: false,
+            entries,
+        })
+    }
+
+    /// Returns the whole roster, or only its differences from `known_revisions`.
+    pub fn create_roster(
+        &mut self,
+        slot: Slot,
+        known_revisions: Option<&[u32]>,
+    ) -> Option<RosterUpdate> {
+        let entries = self.collect_entries(|index| {
+            let known_revision = known_revisions
+                .and_then(|revisions| revisions.get(index))
+                .copied();
+            self.get_entry(index).map_or(0, |entry| entry.revision) != known_revision.unwrap_or(0)
+        });
+        Some(RosterUpdate {
+            own_entry: Some((slot, self.record_update(slot)?.record.nonce)),
+            is_snapshot: known_revisions.is_none(),
+            entries,
+        })
+    }
+
+    fn record_update(&mut self, slot: Slot) -> Option<&Member> {
+        let version = self.version;
+        let member = self.get_member_mut(slot)?;
+        member.roster_version = version;
+        member.roster_update_count = member.roster_update_count.wrapping_add(1);
+        Some(member)
+    }
+
+    fn collect_entries(
+        &self,
+        is_selected: impl Fn(usize) -> bool,
+    ) -> Vec<(Slot, Option<RosterEntry>)> {
+        (0..self.slots.len())
+            .filter(|index| is_selected(*index))
+            .map(|index| (Slot(index as u16), self.get_entry(index)))
+            .collect()
+    }
+
+    fn get_entry(&self, index: usize) -> Option<RosterEntry> {
+        self.slots[index].as_ref()?.record.create_roster_entry()
+    }
+}

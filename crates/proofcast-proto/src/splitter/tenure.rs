@@ -1,0 +1,244 @@
+//! The active splitter's epoch: its signing key, its place in the feed and its recent blocks.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::SplitterConfig;
+use super::feed::{Anchor, Feed};
+use crate::rate_limit::compute_send_duration;
+use crate::time::millis;
+use crate::wire::EpochStart;
+use crate::{
+    BlockHeader, BlockId, CHUNK_SIZE, DeliveryConfig, Epoch, EpochCertificate, SealedBlock,
+    SecretKey, Time, VerifiedEpoch,
+};
+
+/// A backlog is sealed at this rate at most, so that relays are not flooded. It is also the
+/// highest supported stream rate.
+const MAX_SEAL_RATE_KBPS: u32 = 20_000;
+
+/// Below that limit, a backlog is sealed at this multiple of the stream rate.
+const CATCH_UP_FACTOR: f64 = 3.0;
+const MIN_SEAL_RATE_KBPS: u32 = 8_000;
+
+const BLOCK_RETENTION: Duration = millis(4_500);
+
+/// Viewers keep blocks long enough to serve a start point of this age.
+const MAX_START_POINT_AGE: Duration = millis(2_500);
+
+/// How far back a viewer from another group starts, to find the bytes that it played last.
+const MOVE_OVERLAP: Duration = millis(1_200);
+
+/// A block sealed this long ago has left the splitter and spread through the teams.
+const DELIVERY_TIME: Duration = millis(100);
+
+/// A viewer ignores turns of an epoch whose announcement has not reached it.
+const ANNOUNCEMENT_LEAD: Duration = millis(30);
+
+/// Control connections that a splitter accepts per millisecond after a takeover, beside its media.
+const RECONNECTS_PER_MILLISECOND: usize = 8;
+const MIN_RECONNECT_WINDOW_MS: usize = 1_000;
+const MAX_RECONNECT_WINDOW_MS: usize = 20_000;
+
+pub(super) struct Tenure {
+    pub epoch: VerifiedEpoch,
+    pub resume_point: ResumePoint,
+    pub next_block: BlockId,
+    pub anchor: Option<Anchor>,
+    pub started_at: Time,
+    pub next_announcement_at: Time,
+    /// When any member was last heard.
+    pub heard_at: Time,
+    key: SecretKey,
+    first_block: BlockId,
+    first_position: u64,
+    blocks: VecDeque<Arc<SealedBlock>>,
+    sealed_at: Time,
+    earliest_seal_at: Time,
+}
+
+/// Where in the feed and the timeline the next block starts.
+#[derive(Clone, Copy)]
+pub(super) struct ResumePoint {
+    pub timeline: Epoch,
+    pub feed_position: u64,
+    /// Added (wrapping) to a feed position, it gives the position in the timeline.
+    pub offset: u64,
+}
+
+impl ResumePoint {
+    fn get_timeline_position(&self) -> u64 {
+        self.feed_position.wrapping_add(self.offset)
+    }
+}
+
+impl Tenure {
+    pub fn new(
+        now: Time,
+        config: &SplitterConfig,
+        key: SecretKey,
+        epoch: Epoch,
+        lineage: Epoch,
+        resume_point: ResumePoint,
+    ) -> Self {
+        let certificate = EpochCertificate::issue(
+            config.stream,
+            &config.key,
+            config.certificate.clone(),
+            epoch,
+            lineage,
+            key.public_key(),
+        );
+        let first_block = BlockId::new(
+            epoch,
+            if epoch == lineage {
+                config.first_block_sequence
+            } else {
+                0
+            },
+        );
+        Self {
+            epoch: certificate
+                .verify(config.stream)
+                .expect("the splitter certificate was validated at start"),
+            resume_point,
+            next_block: first_block,
+            anchor: None,
+            started_at: now,
+            next_announcement_at: now,
+            heard_at: now,
+            key,
+            first_block,
+            first_position: resume_point.get_timeline_position(),
+            blocks: VecDeque::new(),
+            sealed_at: Time::MIN,
+            earliest_seal_at: now + ANNOUNCEMENT_LEAD,
+        }
+    }
+
+    pub fn create_start(&self, now: Time, address: SocketAddr, viewer_count: usize) -> EpochStart {
+        EpochStart {
+            certificate: self.epoch.certificate().clone(),
+            address,
+            timeline: self.resume_point.timeline,
+            first_block: self.first_block,
+            first_position: self.first_position,
+            sent_at: now,
+            reconnect_window_ms: (viewer_count / RECONNECTS_PER_MILLISECOND)
+                .clamp(MIN_RECONNECT_WINDOW_MS, MAX_RECONNECT_WINDOW_MS)
+                as u16,
+        }
+    }
+
+    /// Returns whether the epoch's block numbers are used up.
+    pub fn is_exhausted(&self) -> bool {
+        self.next_block.sequence() == BlockId::MAX_SEQUENCE
+    }
+
+    /// A block is sealed at every interval even if it is empty, so silence always means failure.
+    pub fn get_seal_time(&self, feed: &Feed, delivery: &DeliveryConfig) -> Time {
+        let pending_size = feed
+            .end_position()
+            .saturating_sub(self.resume_point.feed_position);
+        if self.is_exhausted() {
+            Time::MAX
+        } else if pending_size >= u64::from(delivery.block_chunk_count) * CHUNK_SIZE as u64 {
+            self.earliest_seal_at
+        } else {
+            self.earliest_seal_at
+                .max(self.sealed_at + millis(delivery.block_interval_ms.into()))
+        }
+    }
+
+    /// Seals the next block. `count_parity` maps its data chunk count to its parity chunk count.
+    pub fn seal_block(
+        &mut self,
+        now: Time,
+        feed: &Feed,
+        delivery: &DeliveryConfig,
+        count_parity: impl FnOnce(usize) -> usize,
+    ) -> Arc<SealedBlock> {
+        let point = &mut self.resume_point;
+        point.feed_position = point
+            .feed_position
+            .max(feed.find_position(now - millis(delivery.play_deadline_ms.into())));
+        // After a takeover, a feed that lags may not have reached the resume point yet.
+        let media = feed.copy_bytes(
+            point.feed_position.min(feed.end_position()),
+            delivery.block_chunk_count as usize * CHUNK_SIZE,
+        );
+        let age = now - feed.find_arrival(point.feed_position).unwrap_or(now);
+        let header = BlockHeader {
+            block: self.next_block,
+            position: point.get_timeline_position(),
+            sealed_at: now,
+            age_ms: age.as_millis() as u16,
+        };
+        point.feed_position += media.len() as u64;
+        self.next_block = self.next_block.get_next();
+        self.sealed_at = now;
+        let seal_rate_kbps = ((feed.rate_kbps() * CATCH_UP_FACTOR) as u32)
+            .clamp(MIN_SEAL_RATE_KBPS, MAX_SEAL_RATE_KBPS);
+        self.earliest_seal_at = now + compute_send_duration(media.len(), seal_rate_kbps);
+        self.anchor = Anchor::new(header.position, &media).or(self.anchor);
+
+        let parity_count = count_parity(media.len().div_ceil(CHUNK_SIZE));
+        let block = Arc::new(SealedBlock::seal(
+            self.epoch.stream(),
+            &self.key,
+            header,
+            media.into(),
+            parity_count,
+        ));
+        while self
+            .blocks
+            .pop_front_if(|oldest| now - oldest.header.sealed_at > BLOCK_RETENTION)
+            .is_some()
+        {}
+        self.blocks.push_back(block.clone());
+        block
+    }
+
+    pub fn get_block(&self, id: BlockId) -> Option<&Arc<SealedBlock>> {
+        self.blocks
+            .get(usize::try_from(id.0.checked_sub(self.blocks.front()?.header.block.0)?).ok()?)
+    }
+
+    /// Returns the timeline position from which a successor must send again.
+    pub fn get_delivered_position(&self, now: Time) -> u64 {
+        let first_undelivered = self
+            .blocks
+            .iter()
+            .find(|block| now - block.header.sealed_at < DELIVERY_TIME);
+        first_undelivered.map_or(self.resume_point.get_timeline_position(), |block| {
+            block.header.position
+        })
+    }
+
+    /// Returns the block at which a joining viewer starts, and when it was sealed.
+    pub fn select_start_block(&self, now: Time, feed: &Feed, is_moving: bool) -> (BlockId, Time) {
+        let start_position = feed
+            .start_position()
+            .map(|position| position.wrapping_add(self.resume_point.offset));
+        let block = self.blocks.iter().find(|block| {
+            let BlockHeader {
+                position,
+                sealed_at,
+                ..
+            } = block.header;
+            let has_start_point = start_position.is_some_and(|start| {
+                (position..position + block.media.len() as u64).contains(&start)
+            });
+            if is_moving {
+                now - sealed_at <= MOVE_OVERLAP
+            } else {
+                has_start_point && now - sealed_at <= MAX_START_POINT_AGE
+            }
+        });
+        block.map_or((self.next_block, now), |block| {
+            (block.header.block, block.header.sealed_at)
+        })
+    }
+}

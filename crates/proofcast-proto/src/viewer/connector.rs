@@ -1,0 +1,247 @@
+//! Finds a splitter that admits the viewer. The old connection stays up until a new one is welcomed.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::rngs::StdRng;
+
+use super::{Events, ViewerEvent};
+use crate::time::millis;
+use crate::wire::{ViewerMessage, encode_message};
+use crate::{ConnectionId, Time};
+
+/// A host without power answers nothing, so the next address is tried beside it after this long.
+const ATTEMPT_INTERVAL: Duration = millis(250);
+const ATTEMPT_TIMEOUT: Duration = millis(8_000);
+const JOIN_TIMEOUT: Duration = millis(3_000);
+const MIN_RETRY_DELAY: Duration = millis(300);
+const MAX_RETRY_DELAY: Duration = millis(5_000);
+
+/// Splitters with different views of the directory could redirect in a circle.
+const MAX_REDIRECTS_PER_ROUND: u32 = 4;
+
+pub(super) struct Connector {
+    link_addresses: Vec<SocketAddr>,
+    current: Option<Connection>,
+    search: Option<Search>,
+    next_id: ConnectionId,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Connection {
+    pub id: ConnectionId,
+    pub address: SocketAddr,
+    expires_at: Time,
+}
+
+#[derive(Default)]
+struct Search {
+    addresses: Vec<SocketAddr>,
+    /// The addresses still to try in this round.
+    queue: VecDeque<SocketAddr>,
+    attempts: Vec<Connection>,
+    /// The one connection on which a join awaits its answer.
+    joining: Option<Connection>,
+    next_attempt_at: Time,
+    retry_delay: Duration,
+    redirect_count: u32,
+    /// Whether the search ends if the current connection turns out to work.
+    is_optional: bool,
+}
+
+impl Connector {
+    pub fn new(now: Time, link_addresses: Vec<SocketAddr>) -> Self {
+        let mut connector = Self {
+            link_addresses,
+            current: None,
+            search: None,
+            next_id: ConnectionId(0),
+        };
+        connector.start_search(now, Vec::new(), false);
+        connector
+    }
+
+    pub fn current(&self) -> Option<Connection> {
+        self.current
+    }
+
+    pub fn is_current(&self, id: ConnectionId) -> bool {
+        self.current.is_some_and(|connection| connection.id == id)
+    }
+
+    pub fn is_joining(&self, id: ConnectionId) -> bool {
+        self.search
+            .as_ref()
+            .and_then(|search| search.joining)
+            .is_some_and(|connection| connection.id == id)
+    }
+
+    /// From `start_at`, tries `addresses` and then the link's. A running search continues instead.
+    pub fn start_search(
+        &mut self,
+        start_at: Time,
+        mut addresses: Vec<SocketAddr>,
+        is_optional: bool,
+    ) {
+        if let Some(search) = &mut self.search {
+            search.is_optional &= is_optional;
+            return;
+        }
+        for address in &self.link_addresses {
+            if !addresses.contains(address) {
+                addresses.push(*address);
+            }
+        }
+        self.search = Some(Search {
+            queue: addresses.iter().copied().collect(),
+            addresses,
+            next_attempt_at: start_at,
+            retry_delay: MIN_RETRY_DELAY,
+            is_optional,
+            ..Search::default()
+        });
+    }
+
+    pub fn cancel_optional_search(&mut self, events: &mut Events) {
+        if let Some(search) = self
+            .search
+            .take_if(|search| search.is_optional && search.joining.is_none())
+        {
+            close_connections(search.attempts, events);
+        }
+    }
+
+    pub fn close_all(&mut self, events: &mut Events) {
+        close_connections(self.current.take(), events);
+        if let Some(search) = self.search.take() {
+            close_connections(search.attempts.into_iter().chain(search.joining), events);
+        }
+    }
+
+    pub fn send_message(&self, message: &ViewerMessage, events: &mut Events) {
+        if let Some(connection) = self.current {
+            events.push_back(ViewerEvent::SendControl {
+                connection: connection.id,
+                message: encode_message(message),
+            });
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Time, random: &mut StdRng, events: &mut Events) {
+        let Some(search) = &mut self.search else {
+            return;
+        };
+        close_connections(
+            search
+                .attempts
+                .extract_if(.., |attempt| now >= attempt.expires_at),
+            events,
+        );
+        close_connections(
+            search.joining.take_if(|joining| now >= joining.expires_at),
+            events,
+        );
+        while search.joining.is_none() && now >= search.next_attempt_at {
+            let Some(address) = search.queue.pop_front() else {
+                search.queue.extend(&search.addresses);
+                search.next_attempt_at =
+                    now + search.retry_delay.mul_f64(random.random_range(0.5..1.0));
+                search.retry_delay = search.retry_delay.mul_f64(1.3).min(MAX_RETRY_DELAY);
+                search.redirect_count = 0;
+                return;
+            };
+            if search
+                .attempts
+                .iter()
+                .all(|attempt| attempt.address != address)
+            {
+                self.next_id.0 += 1;
+                search.attempts.push(Connection {
+                    id: self.next_id,
+                    address,
+                    expires_at: now + ATTEMPT_TIMEOUT,
+                });
+                search.next_attempt_at = now + ATTEMPT_INTERVAL;
+                events.push_back(ViewerEvent::Connect {
+                    connection: self.next_id,
+                    address,
+                });
+            }
+        }
+    }
+
+    /// Returns whether to send a join on the connection. The other attempts are closed.
+    pub fn handle_opened(&mut self, now: Time, id: ConnectionId, events: &mut Events) -> bool {
+        let Some(search) = &mut self.search else {
+            return false;
+        };
+        let Some(index) = search.attempts.iter().position(|attempt| attempt.id == id) else {
+            return false;
+        };
+        search.joining = Some(Connection {
+            expires_at: now + JOIN_TIMEOUT,
+            ..search.attempts.remove(index)
+        });
+        search.next_attempt_at = now;
+        close_connections(search.attempts.drain(..), events);
+        true
+    }
+
+    /// Forgets a connection that has ended.
+    pub fn handle_closed(&mut self, now: Time, id: ConnectionId) {
+        self.current.take_if(|connection| connection.id == id);
+        if let Some(search) = &mut self.search {
+            search.joining.take_if(|connection| connection.id == id);
+            if search
+                .attempts
+                .extract_if(.., |attempt| attempt.id == id)
+                .count()
+                > 0
+            {
+                search.next_attempt_at = now;
+            }
+        }
+    }
+
+    /// Ends the pending join, which was refused or redirected to `addresses`.
+    pub fn abandon_join(&mut self, addresses: &[SocketAddr], events: &mut Events) {
+        let Some(search) = &mut self.search else {
+            return;
+        };
+        close_connections(search.joining.take(), events);
+        search.redirect_count += 1;
+        if search.redirect_count <= MAX_REDIRECTS_PER_ROUND {
+            search.queue.retain(|address| !addresses.contains(address));
+            addresses
+                .iter()
+                .rev()
+                .for_each(|address| search.queue.push_front(*address));
+        }
+    }
+
+    /// Skips the remaining addresses of this round, which would only redirect to the same splitter.
+    pub fn end_round(&mut self) {
+        if let Some(search) = &mut self.search {
+            search.queue.clear();
+        }
+    }
+
+    /// Makes the pending join's connection the current one and returns its address.
+    pub fn complete_join(&mut self, events: &mut Events) -> Option<SocketAddr> {
+        let connection = self.search.take()?.joining?;
+        close_connections(self.current.replace(connection), events);
+        Some(connection.address)
+    }
+}
+
+fn close_connections(connections: impl IntoIterator<Item = Connection>, events: &mut Events) {
+    events.extend(
+        connections
+            .into_iter()
+            .map(|connection| ViewerEvent::Disconnect {
+                connection: connection.id,
+            }),
+    );
+}

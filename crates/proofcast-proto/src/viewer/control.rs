@@ -1,0 +1,228 @@
+//! Joining, resuming and following the active splitter.
+
+use std::net::SocketAddr;
+
+use rand::Rng;
+
+use super::session::Session;
+use super::{ControlEvent, Viewer, ViewerEvent};
+use crate::time::millis;
+use crate::wire::{
+    EpochStart, Join, Refusal, SplitterMessage, ViewerMessage, Welcome, decode_message,
+    encode_message,
+};
+use crate::{ConnectionId, DatagramOutcome, PROTOCOL_VERSION, Time, VerifiedEpoch};
+
+impl Viewer {
+    pub(super) fn handle_control_event(
+        &mut self,
+        now: Time,
+        connection: ConnectionId,
+        event: ControlEvent,
+    ) {
+        match event {
+            ControlEvent::Opened => {
+                if self
+                    .connector
+                    .handle_opened(now, connection, &mut self.events)
+                {
+                    self.send_join(connection);
+                }
+            }
+            ControlEvent::Closed => {
+                if self.connector.is_current(connection) {
+                    self.reconnect_control(now);
+                }
+                self.connector.handle_closed(now, connection);
+            }
+            ControlEvent::Message(bytes) => match decode_message(bytes) {
+                Ok(message) if self.connector.is_joining(connection) => {
+                    self.handle_join_reply(now, message)
+                }
+                Ok(message) if self.connector.is_current(connection) => {
+                    self.handle_member_message(now, message)
+                }
+                _ => {}
+            },
+        }
+    }
+
+    /// Replaces the control connection, starting with the active splitter.
+    pub(super) fn reconnect_control(&mut self, start_at: Time) {
+        let addresses = self
+            .session
+            .iter()
+            .flat_map(Session::list_addresses)
+            .collect();
+        self.connector.start_search(start_at, addresses, false);
+    }
+
+    /// Follows a splitter of the own group upward to its epoch.
+    pub(super) fn handle_takeover(
+        &mut self,
+        now: Time,
+        source: Option<SocketAddr>,
+        start: &EpochStart,
+    ) -> DatagramOutcome {
+        let is_successor = self
+            .epoch()
+            .map(VerifiedEpoch::certificate)
+            .is_some_and(|current| {
+                start.certificate.epoch > current.epoch
+                    && start.certificate.lineage == current.lineage
+            });
+        let verified = is_successor.then(|| start.certificate.verify(self.config.stream));
+        let (Some(Ok(verified)), Some(session)) = (verified, &mut self.session) else {
+            return DatagramOutcome::Ignored;
+        };
+        let previous_address = session.active_address();
+        let address = match source {
+            None => previous_address,
+            Some(source) if session.list_addresses().any(|address| address == source) => source,
+            Some(_) => start.address,
+        };
+        session.select_active(now, address, verified.number());
+        if address != previous_address {
+            let delay = millis(
+                self.random
+                    .random_range(0..=start.reconnect_window_ms)
+                    .into(),
+            );
+            self.connector.close_all(&mut self.events);
+            self.reconnect_control(if self.evidence.has_reports() {
+                now
+            } else {
+                now + delay
+            });
+        }
+        self.begin_epoch(now, verified, start);
+        self.blocks.expect_block(
+            start.first_block,
+            now,
+            millis(self.delivery.block_interval_ms.into()),
+        );
+        DatagramOutcome::Accepted
+    }
+
+    fn send_join(&mut self, connection: ConnectionId) {
+        let join = Join {
+            version: PROTOCOL_VERSION,
+            monitor_credential: self.config.monitor_credential.clone(),
+            ticket: self.config.ticket.clone(),
+            resume: self
+                .session
+                .as_ref()
+                .map(|session| self.roster.create_resume(session.id)),
+        };
+        self.events.push_back(ViewerEvent::SendControl {
+            connection,
+            message: encode_message(&ViewerMessage::Join(join)),
+        });
+    }
+
+    fn handle_join_reply(&mut self, now: Time, message: SplitterMessage) {
+        match message {
+            SplitterMessage::Welcome(welcome) => self.handle_welcome(now, &welcome),
+            SplitterMessage::Redirect(addresses) => {
+                self.connector.abandon_join(&addresses, &mut self.events)
+            }
+            SplitterMessage::Refusal(refusal) => {
+                self.connector.abandon_join(&[], &mut self.events);
+                if refusal != Refusal::NotActive {
+                    self.connector.end_round();
+                }
+                self.handle_refusal(refusal);
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_member_message(&mut self, now: Time, message: SplitterMessage) {
+        match message {
+            SplitterMessage::Roster(update) => {
+                if let Some(session) = &mut self.session {
+                    session.count_roster_update();
+                }
+                self.roster.apply_update(now, update, &mut self.events);
+            }
+            SplitterMessage::BanConfirmed(peer_id) => {
+                self.evidence.remove_report(peer_id);
+                self.events.push_back(ViewerEvent::BanConfirmed { peer_id });
+            }
+            SplitterMessage::Tunnel(datagram) => {
+                self.process_datagram(now, None, &datagram);
+            }
+            SplitterMessage::Redirect(addresses) => {
+                self.connector.start_search(now, addresses, false)
+            }
+            SplitterMessage::Refusal(refusal) => self.handle_refusal(refusal),
+            SplitterMessage::Welcome(_) => {}
+        }
+    }
+
+    fn handle_refusal(&mut self, refusal: Refusal) {
+        if refusal.is_permanent() {
+            self.stop();
+        }
+        self.events.push_back(ViewerEvent::Refused(refusal));
+    }
+
+    fn handle_welcome(&mut self, now: Time, welcome: &Welcome) {
+        let offered = &welcome.epoch.certificate;
+        let predecessor = self
+            .epoch()
+            .filter(|current| current.certificate().lineage == offered.lineage)
+            .map(VerifiedEpoch::number);
+        // A splitter that wakes from a pause may not know yet that it was superseded.
+        let is_acceptable =
+            predecessor <= Some(offered.epoch) && welcome.delivery.validate().is_ok();
+        let Some(verified) = offered
+            .verify(self.config.stream)
+            .ok()
+            .filter(|_| is_acceptable)
+        else {
+            return self.connector.abandon_join(&[], &mut self.events);
+        };
+        if self
+            .session
+            .take_if(|session| session.id != welcome.session)
+            .is_some()
+        {
+            self.connector
+                .send_message(&ViewerMessage::Leave, &mut self.events);
+        }
+        let Some(address) = self.connector.complete_join(&mut self.events) else {
+            return;
+        };
+        self.session
+            .get_or_insert_with(|| Session::new(now, welcome))
+            .handle_welcome(now, address, welcome);
+        self.delivery = welcome.delivery.clone();
+        self.evidence.schedule_resubmission(now);
+        self.events
+            .push_back(ViewerEvent::Joined { splitter: address });
+        self.next_tick_at = now;
+        if predecessor == Some(offered.epoch) {
+            return;
+        }
+        if predecessor.is_none() {
+            self.epochs = Default::default();
+            self.blocks = Default::default();
+            self.playout.start_at(now, welcome.start_block);
+        }
+        self.begin_epoch(now, verified, &welcome.epoch);
+        let block_interval = millis(self.delivery.block_interval_ms.into());
+        let start_block_age = welcome.epoch.sent_at - welcome.start_block_sealed_at;
+        self.blocks
+            .expect_block(welcome.start_block, now - start_block_age, block_interval);
+        self.blocks
+            .expect_block(welcome.next_block, now + block_interval / 2, block_interval);
+    }
+
+    fn begin_epoch(&mut self, now: Time, verified: VerifiedEpoch, start: &EpochStart) {
+        self.events.push_back(ViewerEvent::EpochChanged {
+            epoch: verified.number(),
+        });
+        self.epochs.push_epoch(now, verified, start);
+    }
+}

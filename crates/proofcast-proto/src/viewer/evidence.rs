@@ -1,0 +1,142 @@
+//! Turns forgeries into proofs, and submits each until its ban is durable.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::receive::Sender;
+use super::{Viewer, ViewerEvent};
+use crate::rate_limit::FairBudget;
+use crate::time::millis;
+use crate::wire::ViewerMessage;
+use crate::{DatagramOutcome, PeerId, Proof, RelayStatement, Slot, Time};
+
+/// Signature checks of failed content cost at most about 0.5% of a core.
+const SIGNATURE_CHECKS_PER_SECOND: f64 = 100.0;
+
+/// The oldest report makes room for a new one, so a store outage hides no new forger.
+const MAX_REPORT_COUNT: usize = 256;
+const FIRST_RESUBMISSION_DELAY: Duration = millis(1_000);
+const MAX_RESUBMISSION_DELAY: Duration = millis(30_000);
+
+pub(super) struct Evidence {
+    signature_budget: FairBudget,
+    /// Newest first.
+    reports: VecDeque<Report>,
+}
+
+struct Report {
+    accused: PeerId,
+    proof: Bytes,
+    due_at: Time,
+    delay: Duration,
+}
+
+impl Evidence {
+    pub fn new() -> Self {
+        Self {
+            signature_budget: FairBudget::new(
+                SIGNATURE_CHECKS_PER_SECOND,
+                SIGNATURE_CHECKS_PER_SECOND,
+            ),
+            reports: VecDeque::new(),
+        }
+    }
+
+    pub fn has_reports(&self) -> bool {
+        !self.reports.is_empty()
+    }
+
+    pub fn remove_report(&mut self, accused: PeerId) {
+        self.reports.retain(|report| report.accused != accused);
+    }
+
+    pub fn schedule_resubmission(&mut self, now: Time) {
+        self.reports
+            .iter_mut()
+            .for_each(|report| report.due_at = now);
+    }
+}
+
+impl Viewer {
+    /// Handles content that failed verification. `manifest` is the evidence that a proof needs.
+    pub(super) fn handle_forgery(
+        &mut self,
+        now: Time,
+        sender: Option<Sender>,
+        statement: RelayStatement,
+        manifest: Bytes,
+    ) -> DatagramOutcome {
+        let Some((sender, peer)) =
+            sender.and_then(|sender| Some((sender, self.roster.get_peer_mut(sender.slot)?)))
+        else {
+            return DatagramOutcome::Ignored;
+        };
+        peer.mute(now);
+        let accused = peer.entry.peer_id;
+        self.counters.forged_chunk_count += 1;
+        self.events.push_back(ViewerEvent::ForgeryRejected {
+            peer_id: accused,
+            number: statement.number,
+        });
+        if self
+            .evidence
+            .reports
+            .iter()
+            .all(|report| report.accused != accused)
+            && self.take_signature_token(now, sender.slot)
+            && let Some(epoch) = self.epochs.get_epoch(statement.number.epoch())
+            && statement.is_signed_by(&epoch.verified, &accused, &sender.signature)
+        {
+            let proof = Proof {
+                epoch: epoch.verified.certificate().clone(),
+                accused,
+                statement,
+                signature: sender.signature,
+                manifest,
+            };
+            self.evidence.reports.truncate(MAX_REPORT_COUNT - 1);
+            self.evidence.reports.push_front(Report {
+                accused,
+                proof: proof.to_bytes().into(),
+                due_at: now,
+                delay: FIRST_RESUBMISSION_DELAY,
+            });
+            self.submit_reports(now);
+        }
+        DatagramOutcome::Forged
+    }
+
+    /// Submits the newest report that is due. One a tick keeps a backlog from filling the uplink.
+    pub(super) fn submit_reports(&mut self, now: Time) {
+        if self.connector.current().is_some()
+            && let Some(report) = self
+                .evidence
+                .reports
+                .iter_mut()
+                .find(|report| now >= report.due_at)
+        {
+            self.connector.send_message(
+                &ViewerMessage::Report(report.proof.clone()),
+                &mut self.events,
+            );
+            report.due_at = now + report.delay;
+            report.delay = (report.delay * 2).min(MAX_RESUBMISSION_DELAY);
+        }
+    }
+
+    pub(super) fn is_muted(&self, now: Time, slot: Slot) -> bool {
+        self.roster
+            .get_peer(slot)
+            .is_some_and(|peer| now < peer.muted_until)
+    }
+
+    pub(super) fn take_signature_token(&mut self, now: Time, slot: Slot) -> bool {
+        self.roster.get_peer_mut(slot).is_some_and(|peer| {
+            self.evidence
+                .signature_budget
+                .try_take(now, &mut peer.signature_usage)
+        })
+    }
+}

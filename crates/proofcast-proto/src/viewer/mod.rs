@@ -1,0 +1,373 @@
+//! The viewer state machine.
+
+mod api;
+mod blocks;
+mod connector;
+mod control;
+mod epochs;
+mod evidence;
+mod outbox;
+mod playout;
+mod receive;
+mod repair;
+mod roster;
+mod serve;
+mod session;
+mod signals;
+mod subscription;
+mod uplink;
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+pub use api::{
+    ControlEvent, MediaPath, Recipient, ViewerConfig, ViewerCounters, ViewerEvent, ViewerProtocol,
+    ViewerState, ViewerStatus,
+};
+
+use crate::time::millis;
+use crate::wire::{Datagram, Message, Origin, Ping, RosterEntry, Signal, ViewerMessage};
+use crate::{ConnectionId, DatagramOutcome, DeliveryConfig, Slot, Time, VerifiedEpoch};
+
+/// Repair, playout and keepalive timers share one tick, so that they cost one wakeup.
+const TICK_INTERVAL: Duration = millis(20);
+
+type Events = VecDeque<ViewerEvent>;
+
+/// One viewer: it joins a team, verifies and plays chunks, relays its turns and reports forgers.
+pub struct Viewer {
+    config: ViewerConfig,
+    delivery: DeliveryConfig,
+    random: StdRng,
+    connector: connector::Connector,
+    session: Option<session::Session>,
+    epochs: epochs::Epochs,
+    roster: roster::Roster,
+    blocks: blocks::Blocks,
+    /// Chunks that arrived before their manifest.
+    pending_chunks: Vec<receive::Arrival>,
+    playout: playout::Playout,
+    repair: repair::Repair,
+    subscriptions: subscription::Subscriptions,
+    service: serve::Service,
+    evidence: evidence::Evidence,
+    outbox: outbox::Outbox,
+    uplink: uplink::Uplink,
+    second_fragment: Option<(SocketAddr, Vec<u8>)>,
+    events: Events,
+    counters: ViewerCounters,
+    next_tick_at: Time,
+    is_stopped: bool,
+}
+
+impl Viewer {
+    /// `seed` must be unpredictable outside a simulation.
+    pub fn new(now: Time, config: ViewerConfig, seed: [u8; 32]) -> Self {
+        let mut random = StdRng::from_seed(seed);
+        // The broadcaster pays for a monitor's upload, so by default it only watches.
+        let max_upload_kbps = config
+            .max_upload_kbps
+            .or(config.monitor_credential.as_ref().map(|_| 0));
+        Self {
+            delivery: DeliveryConfig::default(),
+            connector: connector::Connector::new(now, config.splitters.clone()),
+            session: None,
+            epochs: epochs::Epochs::default(),
+            roster: roster::Roster::new(&config, random.random()),
+            blocks: blocks::Blocks::default(),
+            pending_chunks: Vec::new(),
+            playout: playout::Playout::default(),
+            repair: repair::Repair::new(),
+            subscriptions: subscription::Subscriptions::default(),
+            service: serve::Service::new(),
+            evidence: evidence::Evidence::new(),
+            outbox: outbox::Outbox::default(),
+            uplink: uplink::Uplink::new(max_upload_kbps),
+            second_fragment: None,
+            events: Events::new(),
+            counters: ViewerCounters::default(),
+            next_tick_at: now,
+            is_stopped: false,
+            config,
+            random,
+        }
+    }
+
+    /// Returns the next message that pacing allows. `poll_transmit` is this and [`Self::seal_message`].
+    pub fn poll_message(&mut self, now: Time) -> Option<(Recipient, Message)> {
+        let session = self.session.as_mut()?;
+        let (recipient, message) = match self.outbox.pop_signal() {
+            Some(signal) => signal,
+            None if !self.uplink.can_send(now) && self.outbox.has_media() => return None,
+            None => {
+                let media = if self.uplink.is_train_long(now) {
+                    None
+                } else {
+                    self.outbox.pop_media(now, &self.roster)
+                };
+                if let Some((recipient, message)) = media {
+                    self.uplink.record_media(now, message.estimate_wire_size());
+                    return Some((recipient, message));
+                }
+                let train = self.uplink.end_train(now)?;
+                (
+                    Recipient::Splitter,
+                    Message::Signal(session.create_train_ping(now, train)),
+                )
+            }
+        };
+        self.uplink.record_signal(now, message.estimate_wire_size());
+        Some((recipient, message))
+    }
+
+    /// Replaces `datagram` with the authenticated `message` and returns its destination.
+    /// Returns `None` if the recipient is gone or the message went into the control connection.
+    pub fn seal_message(
+        &mut self,
+        recipient: Recipient,
+        message: &Message,
+        datagram: &mut Vec<u8>,
+    ) -> Option<SocketAddr> {
+        let session = self.session.as_mut()?;
+        let is_mtu_probe = matches!(
+            message,
+            Message::Signal(Signal::Ping(Ping {
+                needs_padded_reply: true,
+                ..
+            }))
+        );
+        let mut needs_split = session.needs_small_datagrams() && !is_mtu_probe;
+        let (origin, link, address) = match recipient {
+            Recipient::Peer(slot) | Recipient::PeerAt(slot, _) => {
+                let origin = Origin::Peer(self.roster.own_slot()?);
+                let peer = self.roster.get_linked_peer(slot)?;
+                needs_split |= peer.entry.needs_small_datagrams;
+                (origin, peer.link.as_mut()?, Some(peer.address))
+            }
+            Recipient::Splitter | Recipient::SplitterAt(_) => {
+                let address = (!session.is_tunneled()).then(|| session.active_address());
+                (Origin::Viewer(session.id), &mut session.link, address)
+            }
+        };
+        link.seal(origin, message, datagram);
+        self.counters.uploaded_byte_count += datagram.len() as u64;
+        let address = match (recipient, address) {
+            (Recipient::PeerAt(_, address) | Recipient::SplitterAt(address), _)
+            | (_, Some(address)) => address,
+            (_, None) => {
+                self.connector.send_message(
+                    &ViewerMessage::Tunnel(Bytes::copy_from_slice(datagram)),
+                    &mut self.events,
+                );
+                return None;
+            }
+        };
+        if needs_split {
+            self.second_fragment = link
+                .split_datagram(origin, datagram)
+                .map(|fragment| (address, fragment));
+        }
+        Some(address)
+    }
+
+    /// The current epoch.
+    pub fn epoch(&self) -> Option<&VerifiedEpoch> {
+        self.epochs.current().map(|epoch| &epoch.verified)
+    }
+
+    pub fn own_slot(&self) -> Option<Slot> {
+        self.roster.own_slot()
+    }
+
+    pub fn control_connection(&self) -> Option<ConnectionId> {
+        self.connector.current().map(|connection| connection.id)
+    }
+
+    pub fn get_teammate(&self, slot: Slot) -> Option<&RosterEntry> {
+        self.roster.get_peer(slot).map(|peer| &peer.entry)
+    }
+
+    pub fn list_teammates(&self) -> impl Iterator<Item = (Slot, &RosterEntry)> {
+        self.roster
+            .list_slots()
+            .filter_map(|slot| Some((slot, self.get_teammate(slot)?)))
+    }
+
+    /// `source` is `None` for a datagram that came through the control connection.
+    fn process_datagram(
+        &mut self,
+        now: Time,
+        source: Option<SocketAddr>,
+        bytes: &[u8],
+    ) -> DatagramOutcome {
+        self.counters.downloaded_byte_count += bytes.len() as u64;
+        let outcome = match (self.open_datagram(bytes), source) {
+            (Ok((Origin::Peer(slot), message)), Some(source)) => {
+                self.handle_peer_message(now, slot, source, message)
+            }
+            (Ok((Origin::Splitter, message)), _) => {
+                self.handle_splitter_message(now, source, message)
+            }
+            (Ok(_), _) => DatagramOutcome::Ignored,
+            (Err(outcome), _) => outcome,
+        };
+        self.counters.datagrams.record_outcome(outcome)
+    }
+
+    fn open_datagram(&mut self, bytes: &[u8]) -> Result<(Origin, Message), DatagramOutcome> {
+        let datagram =
+            Datagram::parse(self.config.stream, bytes).map_err(|_| DatagramOutcome::Malformed)?;
+        let origin = datagram.origin;
+        let link = match origin {
+            Origin::Peer(slot) => self
+                .roster
+                .get_linked_peer(slot)
+                .and_then(|peer| peer.link.as_mut()),
+            Origin::Splitter => self.session.as_mut().map(|session| &mut session.link),
+            Origin::Viewer(_) => None,
+        };
+        Ok((
+            origin,
+            link.ok_or(DatagramOutcome::Unauthenticated)?
+                .open(self.config.stream, datagram)?,
+        ))
+    }
+
+    fn run_tick(&mut self, now: Time) {
+        self.update_session(now);
+        self.connector
+            .handle_timeout(now, &mut self.random, &mut self.events);
+        let Some(session) = &self.session else { return };
+        if !session.is_tunneled() {
+            self.roster.send_greetings(
+                now,
+                self.uplink.serves_repair(),
+                &mut self.random,
+                &mut self.outbox,
+            );
+            if session.is_mtu_known() && self.roster.is_in_mesh(now) {
+                self.outbox.push_padding(self.uplink.poll_calibration(now));
+            }
+            self.subscriptions.renew_leases(
+                now,
+                &mut self.roster,
+                &mut self.random,
+                &mut self.outbox,
+            );
+        }
+        self.service
+            .update_limits(now, self.uplink.estimate_capacity_kbps());
+        self.expire_pending_chunks(now);
+        self.advance_playout(now);
+        self.blocks
+            .remove_expired(now, self.playout.current_block());
+        self.request_repairs(now);
+        self.send_receipts(now);
+        self.submit_reports(now);
+    }
+
+    fn advance_playout(&mut self, now: Time) {
+        let play_deadline = millis(self.delivery.play_deadline_ms.into());
+        self.counters.skipped_chunk_count += self.playout.advance_cursor(
+            now,
+            play_deadline,
+            &self.blocks,
+            &self.epochs,
+            &mut self.events,
+        );
+    }
+
+    fn stop(&mut self) {
+        self.connector.close_all(&mut self.events);
+        self.session = None;
+        self.is_stopped = true;
+    }
+}
+
+impl ViewerProtocol for Viewer {
+    fn handle_datagram(
+        &mut self,
+        now: Time,
+        source: SocketAddr,
+        datagram: &[u8],
+    ) -> DatagramOutcome {
+        self.process_datagram(now, Some(source), datagram)
+    }
+
+    fn handle_control(&mut self, now: Time, connection: ConnectionId, event: ControlEvent) {
+        if !self.is_stopped {
+            self.handle_control_event(now, connection, event);
+            self.connector
+                .handle_timeout(now, &mut self.random, &mut self.events);
+        }
+    }
+
+    fn handle_timeout(&mut self, now: Time) {
+        if now >= self.next_tick_at && !self.is_stopped {
+            self.next_tick_at = now + TICK_INTERVAL;
+            self.run_tick(now);
+        }
+    }
+
+    fn leave(&mut self, _now: Time) {
+        self.connector
+            .send_message(&ViewerMessage::Leave, &mut self.events);
+        self.stop();
+    }
+
+    fn poll_timeout(&self) -> Time {
+        if self.is_stopped {
+            Time::MAX
+        } else if self.outbox.has_media() {
+            self.next_tick_at.min(self.uplink.idle_at())
+        } else {
+            self.next_tick_at
+        }
+    }
+
+    fn poll_transmit(&mut self, now: Time, datagram: &mut Vec<u8>) -> Option<SocketAddr> {
+        if let Some((address, fragment)) = self.second_fragment.take() {
+            fragment.clone_into(datagram);
+            return Some(address);
+        }
+        loop {
+            let (recipient, message) = self.poll_message(now)?;
+            if let Some(address) = self.seal_message(recipient, &message, datagram) {
+                return Some(address);
+            }
+        }
+    }
+
+    fn poll_event(&mut self) -> Option<ViewerEvent> {
+        self.events.pop_front()
+    }
+
+    fn get_status(&self) -> ViewerStatus {
+        let session = self.session.as_ref();
+        ViewerStatus {
+            peer_id: self.config.identity.public_key().to_string(),
+            state: match session {
+                Some(_) => ViewerState::Watching,
+                None if self.is_stopped => ViewerState::Stopped,
+                None => ViewerState::Connecting,
+            },
+            path: match session {
+                Some(session) if session.is_tunneled() => MediaPath::Tls,
+                Some(session) if session.is_fed_directly => MediaPath::Direct,
+                _ if self.roster.is_subscriber() => MediaPath::Subscription,
+                _ => MediaPath::Mesh,
+            },
+            epoch: self.epoch().map(VerifiedEpoch::number),
+            team_size: self.roster.peer_count() + usize::from(session.is_some()),
+            reachable_peer_count: self.roster.reachable_slots().len(),
+            uplink_kbps: self.uplink.capacity_kbps(),
+            needs_small_datagrams: session.is_some_and(session::Session::needs_small_datagrams),
+            counters: self.counters.clone(),
+        }
+    }
+}

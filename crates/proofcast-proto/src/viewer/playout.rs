@@ -1,0 +1,225 @@
+//! Turns verified chunks into one ordered stream without repeats, across epochs and splitter groups.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::blocks::{Block, Blocks};
+use super::epochs::Epochs;
+use super::{Events, ViewerEvent};
+use crate::time::millis;
+use crate::{BlockId, CHUNK_SIZE, PACKET_SIZE, Time, VerifiedChunk};
+
+/// Blocks from before a join get this long, although their own deadline may have passed.
+const STARTUP_GRACE: Duration = millis(2_000);
+
+/// The chunks whose bytes identify the splice point. Padding rarely fills this many in a row.
+const TAIL_CHUNK_COUNT: usize = 16;
+
+/// How much later than the previous group's feed the same bytes may reach a new group's.
+const MAX_FEED_SKEW: Duration = millis(700);
+
+#[derive(Default)]
+pub(super) struct Playout {
+    block: BlockId,
+    index: usize,
+    /// Bytes before this position in the current timeline have been played.
+    position: u64,
+    grace_until: Time,
+    /// The last chunks played, and when their block was sealed.
+    tail: VecDeque<Bytes>,
+    tail_sealed_at: Time,
+    splice: Option<Splice>,
+    errored_until: Time,
+    errored_second_count: u8,
+}
+
+/// The search for the last played bytes in the stream of a group with unrelated positions.
+struct Splice {
+    tail: Vec<u8>,
+    /// The end of the bytes discarded so far.
+    window: Vec<u8>,
+}
+
+impl Playout {
+    /// Starts at `block`, in a timeline unrelated to anything played before.
+    pub fn start_at(&mut self, now: Time, block: BlockId) {
+        self.move_to(block);
+        self.position = 0;
+        self.grace_until = now + STARTUP_GRACE;
+        self.splice = (!self.tail.is_empty()).then(|| Splice {
+            tail: self.tail.make_contiguous().concat(),
+            window: Vec::new(),
+        });
+    }
+
+    pub fn current_block(&self) -> BlockId {
+        self.block
+    }
+
+    /// Returns whether playout waits for a chunk of `block` that is in `chunk_mask`.
+    pub fn is_waiting_for(&self, block: BlockId, chunk_mask: u64) -> bool {
+        block == self.block && chunk_mask >> self.index & 1 == 1
+    }
+
+    pub fn errored_second_count(&self) -> u8 {
+        self.errored_second_count
+    }
+
+    pub fn get_deadline(&self, block: &Block, play_deadline: Duration) -> Time {
+        (block.get_produced_at() + play_deadline).max(self.grace_until)
+    }
+
+    /// Plays what is in order, skips what is overdue, and returns the count of skipped chunks.
+    pub fn advance_cursor(
+        &mut self,
+        now: Time,
+        play_deadline: Duration,
+        blocks: &Blocks,
+        epochs: &Epochs,
+        events: &mut Events,
+    ) -> u64 {
+        let mut skipped_count = 0;
+        loop {
+            let next = blocks
+                .iterate_from(self.block)
+                .next()
+                .filter(|(id, _)| id.epoch() == self.block.epoch());
+            let is_overdue =
+                next.is_none_or(|(_, block)| now >= self.get_deadline(block, play_deadline));
+            let is_sealed = next.is_some_and(|(id, _)| blocks.is_sealed(id));
+            if self.enter_next_epoch(epochs, is_sealed, is_overdue) {
+                continue;
+            }
+            let Some((id, block)) = next.filter(|_| is_sealed) else {
+                break;
+            };
+            if id != self.block {
+                self.move_to(id);
+            }
+            if !self.play_block(block, is_overdue, &mut skipped_count, events) {
+                break;
+            }
+            self.move_to(id.get_next());
+        }
+        if skipped_count > 0 && now >= self.errored_until {
+            self.errored_until = now + millis(1_000);
+            self.errored_second_count = self.errored_second_count.wrapping_add(1);
+        }
+        skipped_count
+    }
+
+    /// Moves to the succeeding epoch once it covers the position or this one has nothing left.
+    fn enter_next_epoch(&mut self, epochs: &Epochs, is_sealed: bool, is_overdue: bool) -> bool {
+        let Some(successor) = epochs.get_successor(self.block.epoch()) else {
+            return false;
+        };
+        let is_same_timeline = epochs
+            .get_epoch(self.block.epoch())
+            .is_some_and(|epoch| epoch.start.timeline == successor.start.timeline);
+        let is_finished = if is_same_timeline {
+            self.position >= successor.start.first_position || (!is_sealed && is_overdue)
+        } else {
+            !is_sealed
+        };
+        if is_finished {
+            self.move_to(successor.start.first_block);
+            if !is_same_timeline {
+                self.position = 0;
+            }
+        }
+        is_finished
+    }
+
+    /// Returns whether the block is finished.
+    fn play_block(
+        &mut self,
+        block: &Block,
+        is_overdue: bool,
+        skipped_count: &mut u64,
+        events: &mut Events,
+    ) -> bool {
+        let Some(manifest) = &block.manifest else {
+            return is_overdue;
+        };
+        while self.index < manifest.data_count() {
+            let start = manifest
+                .header()
+                .position
+                .saturating_add((self.index * CHUNK_SIZE) as u64);
+            let end = start.saturating_add(manifest.get_data_size(self.index) as u64);
+            match block.get_chunk(self.index) {
+                _ if end <= self.position => {}
+                Some(chunk) => {
+                    if self.position > 0 && self.splice.is_none() {
+                        *skipped_count += start
+                            .saturating_sub(self.position)
+                            .div_ceil(CHUNK_SIZE as u64);
+                    }
+                    self.play_chunk(
+                        chunk,
+                        self.position.saturating_sub(start) as usize,
+                        block,
+                        events,
+                    );
+                    self.position = end;
+                }
+                None if is_overdue => {}
+                None => return false,
+            }
+            self.index += 1;
+        }
+        true
+    }
+
+    fn play_chunk(
+        &mut self,
+        chunk: &VerifiedChunk,
+        offset: usize,
+        block: &Block,
+        events: &mut Events,
+    ) {
+        let mut bytes = chunk.content().payload().slice(offset..);
+        if let Some(mut splice) = self
+            .splice
+            .take()
+            .filter(|_| block.get_produced_at() <= self.tail_sealed_at + MAX_FEED_SKEW)
+        {
+            let Some(offset) = splice.find_continuation(&bytes) else {
+                self.splice = Some(splice);
+                return;
+            };
+            bytes = bytes.slice(offset..);
+        }
+        if !bytes.is_empty() {
+            if self.tail.len() == TAIL_CHUNK_COUNT {
+                self.tail.pop_front();
+            }
+            self.tail.push_back(bytes.clone());
+            self.tail_sealed_at = block.sealed_at;
+            events.push_back(ViewerEvent::Play {
+                number: chunk.content().number(),
+                bytes,
+            });
+        }
+    }
+
+    fn move_to(&mut self, block: BlockId) {
+        self.block = block;
+        self.index = 0;
+    }
+}
+
+impl Splice {
+    /// Returns the offset in `bytes` at which the tail ends, if it does.
+    fn find_continuation(&mut self, bytes: &[u8]) -> Option<usize> {
+        self.window
+            .drain(..self.window.len().saturating_sub(self.tail.len()));
+        let packet_index = bytes.chunks(PACKET_SIZE).position(|packet| {
+            self.window.extend_from_slice(packet);
+            self.window.ends_with(&self.tail)
+        })?;
+        Some((packet_index + 1) * PACKET_SIZE)
+    }
+}

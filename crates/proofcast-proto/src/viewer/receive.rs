@@ -1,0 +1,266 @@
+//! Verifies arriving manifests and chunks. Nothing unverified gets past this file.
+
+use std::time::Duration;
+
+use super::{Viewer, ViewerEvent};
+use crate::id::{create_mask, iterate_mask};
+use crate::time::millis;
+use crate::wire::Purpose;
+use crate::{
+    BlockId, Content, ContentKind, DatagramOutcome, RelayStatement, Signature, Slot, Time,
+    VerifiedManifest,
+};
+
+/// A manifest that has not come by then will not be played from.
+const PENDING_CHUNK_TIMEOUT: Duration = millis(2_000);
+
+/// The chunks that may wait for a manifest (3 MB), divided equally among the senders.
+const MAX_PENDING_CHUNKS: usize = 2_048;
+
+pub(super) struct Arrival {
+    pub content: Content,
+    /// `None` for the splitter.
+    pub sender: Option<Sender>,
+    pub received_at: Time,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Sender {
+    pub slot: Slot,
+    /// Tells the sender from a later member in the same slot.
+    pub nonce: u32,
+    pub signature: Signature,
+    pub purpose: Purpose,
+}
+
+impl Viewer {
+    pub(super) fn handle_content(&mut self, now: Time, arrival: Arrival) -> DatagramOutcome {
+        match arrival.content.kind() {
+            ContentKind::Chunk => self.handle_chunk(now, arrival),
+            ContentKind::Manifest => self.handle_manifest(now, arrival),
+        }
+    }
+
+    pub(super) fn expire_pending_chunks(&mut self, now: Time) {
+        if self
+            .pending_chunks
+            .first()
+            .is_some_and(|oldest| now - oldest.received_at > PENDING_CHUNK_TIMEOUT)
+        {
+            self.take_pending_chunks(|arrival| now - arrival.received_at > PENDING_CHUNK_TIMEOUT);
+        }
+    }
+
+    fn handle_chunk(&mut self, now: Time, arrival: Arrival) -> DatagramOutcome {
+        let number = arrival.content.number();
+        let Some(block) = self.blocks.get_block_mut(number.block()) else {
+            return self.hold_chunk(arrival);
+        };
+        let Some(manifest) = &block.manifest else {
+            return self.hold_chunk(arrival);
+        };
+        let statement = RelayStatement::new(&arrival.content);
+        let data_mask = create_mask(manifest.data_count());
+        let Ok(chunk) = manifest.verify_chunk(arrival.content) else {
+            let manifest = manifest.as_bytes().clone();
+            return self.handle_forgery(now, arrival.sender, statement, manifest);
+        };
+        let is_new = block.insert_chunk(chunk);
+        let decoded_mask = if is_new {
+            block.decode_chunks(self.config.stream)
+        } else {
+            0
+        };
+        self.record_delivery(now, statement, arrival.sender, arrival.received_at, is_new);
+        if !is_new {
+            return DatagramOutcome::Duplicate;
+        }
+        self.counters.decoded_chunk_count += u64::from(decoded_mask.count_ones());
+        self.release_chunks(
+            now,
+            number.block(),
+            (decoded_mask | 1 << number.index()) & data_mask,
+        );
+        DatagramOutcome::Accepted
+    }
+
+    fn handle_manifest(&mut self, now: Time, arrival: Arrival) -> DatagramOutcome {
+        let id = arrival.content.number().block();
+        let statement = RelayStatement::new(&arrival.content);
+        let bytes = arrival.content.payload();
+        let known = self
+            .blocks
+            .get_block(id)
+            .and_then(|block| block.manifest.as_ref());
+        match known.map(|manifest| manifest.as_bytes() == bytes) {
+            Some(true) => {
+                self.record_delivery(now, statement, arrival.sender, now, false);
+                return DatagramOutcome::Duplicate;
+            }
+            Some(false) => {
+                return self.handle_forgery(now, arrival.sender, statement, bytes.clone());
+            }
+            None if self.blocks.is_stale(id) => return DatagramOutcome::Ignored,
+            None => {}
+        }
+        // One failure mutes a sender, so only genuine manifests are checked without a budget.
+        if arrival.sender.is_some_and(|sender| {
+            self.is_muted(now, sender.slot) && !self.take_signature_token(now, sender.slot)
+        }) {
+            return DatagramOutcome::RateLimited;
+        }
+        let Some(epoch) = self.epochs.get_epoch(id.epoch()) else {
+            return DatagramOutcome::Ignored;
+        };
+        let Some(manifest) = VerifiedManifest::verify(&epoch.verified, id, bytes.clone()) else {
+            return self.handle_forgery(now, arrival.sender, statement, bytes.clone());
+        };
+        let sealed_at = epoch
+            .clock
+            .convert_time(manifest.header().sealed_at)
+            .min(now);
+        let block_interval = millis(self.delivery.block_interval_ms.into());
+        self.blocks
+            .expect_block(id.get_next(), sealed_at + block_interval, block_interval);
+        if let Some(block) = self.blocks.get_block_mut(id) {
+            block.set_manifest(manifest, sealed_at);
+        }
+        self.record_delivery(now, statement, arrival.sender, now, true);
+        self.serve_subscribers(now, id, None);
+        for arrival in self.take_pending_chunks(|arrival| arrival.content.number().block() == id) {
+            self.handle_chunk(now, arrival);
+        }
+        self.advance_playout(now);
+        DatagramOutcome::Accepted
+    }
+
+    fn release_chunks(&mut self, now: Time, block: BlockId, chunk_mask: u64) {
+        for index in iterate_mask(chunk_mask) {
+            self.counters.verified_chunk_count += 1;
+            self.events.push_back(ViewerEvent::ChunkVerified {
+                number: block.get_chunk_number(index),
+            });
+            self.serve_subscribers(now, block, Some(index));
+        }
+        if self.playout.is_waiting_for(block, chunk_mask) {
+            self.advance_playout(now);
+        }
+    }
+
+    /// Credits genuine content to its request, its sender and the block's receipt.
+    fn record_delivery(
+        &mut self,
+        now: Time,
+        statement: RelayStatement,
+        sender: Option<Sender>,
+        received_at: Time,
+        is_new: bool,
+    ) {
+        let RelayStatement { kind, number, .. } = statement;
+        let slot = sender.map(|sender| sender.slot);
+        let purpose = sender.map(|sender| sender.purpose);
+        let was_requested = matches!(purpose, None | Some(Purpose::Repair))
+            && self.repair.record_reply(now, slot, kind, number);
+        self.counters.repaired_chunk_count +=
+            u64::from(was_requested && is_new && kind == ContentKind::Chunk);
+        let is_first = match sender {
+            Some(
+                sender @ Sender {
+                    purpose: Purpose::Burst,
+                    ..
+                },
+            ) => self.record_burst(now, statement, sender),
+            Some(Sender {
+                purpose: Purpose::Subscription,
+                slot,
+                ..
+            }) => self
+                .subscriptions
+                .record_delivery(slot, kind, number, is_new),
+            _ => is_new,
+        };
+        if is_first
+            && !was_requested
+            && let Some(block) = self.blocks.get_block(number.block())
+        {
+            self.repair
+                .record_arrival_delay(received_at - block.sealed_at);
+        }
+        // Repeating old content earns a sender nothing.
+        if (is_first || was_requested)
+            && let Some(peer) = slot.and_then(|slot| self.roster.get_peer_mut(slot))
+        {
+            peer.record_delivery(received_at, was_requested);
+        }
+    }
+
+    /// Enters a burst in the block's receipt, and returns whether it was the first for its number.
+    fn record_burst(&mut self, now: Time, statement: RelayStatement, sender: Sender) -> bool {
+        let Some(block) = self.blocks.get_block_mut(statement.number.block()) else {
+            return false;
+        };
+        let Some(peer) = self.roster.get_peer_mut(sender.slot) else {
+            return false;
+        };
+        let mask = match statement.kind {
+            ContentKind::Chunk => &mut block.burst_chunk_mask,
+            ContentKind::Manifest => &mut block.burst_manifest_mask,
+        };
+        let bit = 1 << statement.number.index();
+        if *mask & bit != 0 || now < peer.muted_until {
+            return false;
+        }
+        let is_unsigned = self.config.monitor_credential.is_some()
+            && self
+                .epochs
+                .get_epoch(statement.number.epoch())
+                .is_some_and(|epoch| {
+                    !statement.is_signed_by(&epoch.verified, &peer.entry.peer_id, &sender.signature)
+                });
+        if is_unsigned {
+            peer.mute(now);
+        } else {
+            *mask |= bit;
+        }
+        !is_unsigned
+    }
+
+    fn hold_chunk(&mut self, arrival: Arrival) -> DatagramOutcome {
+        if self.blocks.is_stale(arrival.content.number().block()) {
+            return DatagramOutcome::Ignored;
+        }
+        let quota = (MAX_PENDING_CHUNKS / (self.roster.peer_count() + 1)).max(1);
+        match arrival
+            .sender
+            .and_then(|sender| self.roster.get_peer_mut(sender.slot))
+        {
+            Some(peer) if peer.pending_chunk_count < quota => peer.pending_chunk_count += 1,
+            None if self.pending_chunks.len() < 2 * MAX_PENDING_CHUNKS => {}
+            _ => return DatagramOutcome::RateLimited,
+        }
+        self.pending_chunks.push(arrival);
+        DatagramOutcome::Accepted
+    }
+
+    /// Removes the matching chunks, and returns those whose sender is still a member.
+    fn take_pending_chunks(&mut self, is_selected: impl Fn(&Arrival) -> bool) -> Vec<Arrival> {
+        let selected = self
+            .pending_chunks
+            .extract_if(.., |arrival| is_selected(arrival));
+        selected
+            .filter(|arrival| {
+                let Some(sender) = arrival.sender else {
+                    return true;
+                };
+                let peer = self
+                    .roster
+                    .get_peer_mut(sender.slot)
+                    .filter(|peer| peer.entry.nonce == sender.nonce);
+                peer.map(|peer| {
+                    peer.pending_chunk_count = peer.pending_chunk_count.saturating_sub(1)
+                })
+                .is_some()
+            })
+            .collect()
+    }
+}

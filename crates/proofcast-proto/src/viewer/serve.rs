@@ -1,0 +1,221 @@
+//! What the viewer signs and gives to its teammates: bursts, repair replies and subscriptions.
+//!
+//! It signs only content that came over the splitter's link or that it has verified, so no proof
+//! against an honest viewer can exist.
+
+use std::time::Duration;
+
+use rand::Rng;
+
+use super::Viewer;
+use super::receive::Arrival;
+use crate::rate_limit::FairBudget;
+use crate::time::millis;
+use crate::wire::{CHUNK_WIRE_SIZE, Message, Purpose, RepairRequest, Signal, Slice};
+use crate::{BlockId, Content, ContentKind, DatagramOutcome, RelayStatement, Slot, Time};
+
+/// Outlasts two lost renewals.
+const SUBSCRIPTION_LEASE: Duration = millis(1_700);
+
+/// The part of the uplink that repair may take from bursts and from the household.
+const REPAIR_UPLINK_SHARE: f64 = 0.3;
+const MAX_REPAIR_KBPS: f64 = 8_000.0;
+const REPAIR_BURST_SECONDS: f64 = 0.15;
+
+/// Small replies take at most a fifth of a 1 Mb/s uplink. The burst answers a whole team at join.
+const REPLIES_PER_SECOND: f64 = 400.0;
+const REPLY_BURST: f64 = 600.0;
+
+pub(super) struct Service {
+    repair_budget: FairBudget,
+    reply_budget: FairBudget,
+    subscribers: Vec<Subscriber>,
+}
+
+#[derive(Clone, Copy)]
+struct Subscriber {
+    slot: Slot,
+    chunk_mask: u64,
+    includes_manifests: bool,
+    expires_at: Time,
+}
+
+impl Service {
+    pub fn new() -> Self {
+        Self {
+            repair_budget: FairBudget::new(0.0, 0.0),
+            reply_budget: FairBudget::new(REPLIES_PER_SECOND, REPLY_BURST),
+            subscribers: Vec::new(),
+        }
+    }
+
+    pub fn update_limits(&mut self, now: Time, uplink_kbps: u32) {
+        let repair_kbps = (f64::from(uplink_kbps) * REPAIR_UPLINK_SHARE).min(MAX_REPAIR_KBPS);
+        let chunks_per_second = repair_kbps * 125.0 / CHUNK_WIRE_SIZE as f64;
+        self.repair_budget.set_rate(
+            now,
+            chunks_per_second,
+            (chunks_per_second * REPAIR_BURST_SECONDS).ceil(),
+        );
+        self.subscribers
+            .retain(|subscriber| now < subscriber.expires_at);
+    }
+
+    pub fn set_subscription(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        chunk_mask: u64,
+        includes_manifests: bool,
+    ) {
+        self.subscribers
+            .retain(|subscriber| subscriber.slot != slot);
+        self.subscribers.push(Subscriber {
+            slot,
+            chunk_mask,
+            includes_manifests,
+            expires_at: now + SUBSCRIPTION_LEASE,
+        });
+    }
+}
+
+impl Viewer {
+    pub(super) fn handle_turn(
+        &mut self,
+        now: Time,
+        content: Content,
+        key_prefix: [u8; 8],
+        slice: Slice,
+    ) -> DatagramOutcome {
+        let Some(epoch) = self.epoch().filter(|epoch| {
+            epoch.number() == content.number().epoch() && epoch.get_key_prefix() == key_prefix
+        }) else {
+            return DatagramOutcome::Ignored;
+        };
+        if self.uplink.capacity_kbps() != Some(0) {
+            let signature = RelayStatement::new(&content).sign(epoch, &self.config.identity);
+            let message = Message::Relay {
+                content: content.clone(),
+                signature,
+                purpose: Purpose::Burst,
+            };
+            // A random first recipient keeps any member from always being last.
+            self.outbox.push_burst(
+                now,
+                message,
+                slice,
+                self.roster.list_slots().len(),
+                self.random.random(),
+            );
+            self.counters.relay_turn_count += 1;
+        }
+        let (kind, number) = (content.kind(), content.number());
+        let outcome = self.handle_content(
+            now,
+            Arrival {
+                content,
+                sender: None,
+                received_at: now,
+            },
+        );
+        if kind == ContentKind::Chunk {
+            // The turn shows that its block exists, so a lost manifest is requested sooner.
+            let block_interval = millis(self.delivery.block_interval_ms.into());
+            if !self.blocks.is_sealed(number.block()) {
+                self.blocks.expect_block(
+                    number.block().get_next(),
+                    now + block_interval,
+                    block_interval,
+                );
+            }
+        }
+        outcome
+    }
+
+    /// Queues what the budget allows, and returns the signal that reports the rest as unavailable.
+    pub(super) fn serve_request(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        request: &RepairRequest,
+    ) -> Option<Signal> {
+        let available_mask = self
+            .blocks
+            .get_block(request.block)
+            .map_or(0, |block| block.present_mask);
+        let sent_count = request
+            .select_contents(available_mask)
+            .map_while(|index| self.send_content(now, slot, request.block, index, Purpose::Repair))
+            .count();
+        request.create_shortfall_signal(sent_count as u8)
+    }
+
+    /// Forwards the newly verified chunk at `index`, or the manifest for `None`.
+    pub(super) fn serve_subscribers(&mut self, now: Time, block: BlockId, index: Option<usize>) {
+        for subscriber_index in 0..self.service.subscribers.len() {
+            let subscriber = self.service.subscribers[subscriber_index];
+            if index.map_or(subscriber.includes_manifests, |index| {
+                subscriber.chunk_mask >> index & 1 == 1
+            }) {
+                self.send_content(now, subscriber.slot, block, index, Purpose::Subscription);
+            }
+        }
+    }
+
+    pub(super) fn take_reply_token(&mut self, now: Time, slot: Slot) -> bool {
+        self.roster.get_peer_mut(slot).is_some_and(|peer| {
+            self.service
+                .reply_budget
+                .try_take(now, &mut peer.reply_usage)
+        })
+    }
+
+    /// Returns `None` if the content is absent or the member is over its share of the budget.
+    fn send_content(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        id: BlockId,
+        index: Option<usize>,
+        purpose: Purpose,
+    ) -> Option<()> {
+        let epoch = &self.epochs.get_epoch(id.epoch())?.verified;
+        let block = self.blocks.get_block_mut(id)?;
+        let manifest = block.manifest.as_ref()?;
+        if !self
+            .service
+            .repair_budget
+            .try_take(now, &mut self.roster.get_peer_mut(slot)?.repair_usage)
+        {
+            return None;
+        }
+        let (content, signature) = match index {
+            Some(index) => {
+                let stored = block.chunks.get_mut(index)?.as_mut()?;
+                (stored.chunk.content().clone(), &mut stored.signature)
+            }
+            None => {
+                let content = Content::new(
+                    self.config.stream,
+                    ContentKind::Manifest,
+                    id.get_chunk_number(0),
+                    manifest.as_bytes().clone(),
+                );
+                (content, &mut block.manifest_signature)
+            }
+        };
+        let signature = *signature.get_or_insert_with(|| {
+            RelayStatement::new(&content).sign(epoch, &self.config.identity)
+        });
+        self.outbox
+            .push_reply(
+                slot,
+                Message::Relay {
+                    content,
+                    signature,
+                    purpose,
+                },
+            )
+            .then_some(())
+    }
+}

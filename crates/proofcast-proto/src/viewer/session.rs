@@ -1,0 +1,365 @@
+//! The viewer's datagram paths to its splitters: pings, address proof, MTU probing, TLS fallback.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use super::Recipient;
+use super::outbox::Outbox;
+use super::uplink::Train;
+use crate::clock::ClockOffset;
+use crate::time::millis;
+use crate::wire::{Link, Ping, Pong, Signal, Welcome};
+use crate::{Epoch, SessionId, Time};
+
+/// Detects a NAT rebinding in time to recover within the play deadline.
+const PING_INTERVAL: Duration = millis(800);
+const PING_RETRY_INTERVAL: Duration = millis(200);
+
+/// Well inside the 30 s after which a NAT drops an idle mapping.
+const STANDBY_PING_INTERVAL: Duration = millis(8_000);
+
+/// A path that has ignored this many pings is probed at the standby interval, unless it is in use.
+const MAX_QUICK_RETRY_COUNT: u32 = 4;
+
+/// UDP counts as blocked when a fresh control connection works and no pong came for this long.
+const UDP_TIMEOUT: Duration = millis(700);
+
+/// Covers several lost pings. After it the viewer looks for a splitter by itself.
+const SILENCE_TIMEOUT: Duration = millis(2_000);
+
+/// A tunneled viewer gets a block several times a second and cannot hear a takeover.
+const TUNNEL_SILENCE_TIMEOUT: Duration = millis(600);
+
+/// A roster update that is this late means that the control connection is dead.
+const CONTROL_TIMEOUT: Duration = millis(2_500);
+
+/// More than a burst of loss can swallow.
+const MTU_PROBE_COUNT: u32 = 4;
+const MTU_REPROBE_INTERVAL: Duration = millis(15_000);
+const MAX_PENDING_PINGS: usize = 32;
+
+pub(super) struct Session {
+    pub id: SessionId,
+    pub link: Link,
+    /// The viewer's state that every ping reports.
+    pub report: Ping,
+    pub is_fed_directly: bool,
+    pub receipt_delay: Option<Duration>,
+    /// The active splitter first.
+    paths: Vec<Path>,
+    pending_pings: VecDeque<PendingPing>,
+    uplink_clock: ClockOffset,
+    heard_at: Time,
+    /// Set until a pong shows that UDP works.
+    udp_deadline: Option<Time>,
+    next_tunnel_ping_at: Option<Time>,
+    mtu: MtuProbe,
+    roster_update_count: u8,
+    /// The count of roster updates to expect, and since when.
+    control_lag: Option<(Option<u8>, Time)>,
+}
+
+/// What a pong taught.
+pub(super) struct PongResult {
+    pub address: SocketAddr,
+    pub is_from_active: bool,
+    /// The uplink's queueing delay, and the train that the ping ended.
+    pub uplink_sample: Option<(Duration, Option<Train>)>,
+    pub has_rebound: bool,
+}
+
+struct Path {
+    address: SocketAddr,
+    cookie: Option<[u8; 8]>,
+    next_ping_at: Time,
+    unanswered_count: u32,
+}
+
+struct PendingPing {
+    id: u16,
+    sent_at: Time,
+    address: SocketAddr,
+    train: Option<Train>,
+}
+
+#[derive(Default)]
+struct MtuProbe {
+    is_small: Option<bool>,
+    unanswered_count: u32,
+    next_probe_at: Time,
+}
+
+impl Session {
+    /// [`Self::handle_welcome`] must follow.
+    pub fn new(now: Time, welcome: &Welcome) -> Self {
+        Self {
+            id: welcome.session,
+            link: Link::to_splitter(&welcome.session_key),
+            report: Ping::default(),
+            is_fed_directly: false,
+            receipt_delay: None,
+            paths: Vec::new(),
+            pending_pings: VecDeque::new(),
+            uplink_clock: ClockOffset::default(),
+            heard_at: now,
+            udp_deadline: None,
+            next_tunnel_ping_at: None,
+            mtu: MtuProbe {
+                next_probe_at: now,
+                ..MtuProbe::default()
+            },
+            roster_update_count: 0,
+            control_lag: None,
+        }
+    }
+
+    pub fn handle_welcome(&mut self, now: Time, address: SocketAddr, welcome: &Welcome) {
+        self.paths
+            .retain(|path| path.address == address || welcome.standbys.contains(&path.address));
+        for standby in &welcome.standbys {
+            self.add_path(now, *standby);
+        }
+        self.select_active(now, address, welcome.epoch.certificate.epoch);
+        self.udp_deadline = Some(now + UDP_TIMEOUT);
+        self.roster_update_count = 0;
+    }
+
+    pub fn select_active(&mut self, now: Time, address: SocketAddr, epoch: Epoch) {
+        let index = self.add_path(now, address);
+        if index != 0 {
+            self.paths.swap(0, index);
+            self.uplink_clock = ClockOffset::default();
+        }
+        self.paths[0].next_ping_at = now;
+        self.report.epoch = epoch;
+        self.heard_at = now;
+        self.control_lag = None;
+    }
+
+    pub fn active_address(&self) -> SocketAddr {
+        self.paths[0].address
+    }
+
+    pub fn list_addresses(&self) -> impl DoubleEndedIterator<Item = SocketAddr> {
+        self.paths.iter().map(|path| path.address)
+    }
+
+    pub fn is_tunneled(&self) -> bool {
+        self.next_tunnel_ping_at.is_some()
+    }
+
+    pub fn is_mtu_known(&self) -> bool {
+        self.mtu.is_small.is_some()
+    }
+
+    pub fn needs_small_datagrams(&self) -> bool {
+        self.mtu.is_small == Some(true)
+    }
+
+    /// Returns whether the active splitter answers and the control connection delivers.
+    pub fn is_healthy(&self, now: Time) -> bool {
+        let silence_timeout = if self.is_tunneled() {
+            TUNNEL_SILENCE_TIMEOUT
+        } else {
+            SILENCE_TIMEOUT
+        };
+        now - self.heard_at < silence_timeout
+            && self
+                .control_lag
+                .is_none_or(|(_, since)| now - since < CONTROL_TIMEOUT)
+    }
+
+    pub fn record_tunneled_datagram(&mut self, now: Time) {
+        self.heard_at = now;
+    }
+
+    pub fn count_roster_update(&mut self) {
+        self.roster_update_count = self.roster_update_count.wrapping_add(1);
+        self.control_lag
+            .take_if(|(expected, _)| *expected == Some(self.roster_update_count));
+    }
+
+    pub fn send_pings(&mut self, now: Time, outbox: &mut Outbox) {
+        if self
+            .udp_deadline
+            .take_if(|deadline| now >= *deadline)
+            .is_some()
+        {
+            self.next_tunnel_ping_at = Some(now);
+            self.heard_at = now;
+        }
+        if self.next_tunnel_ping_at.is_some_and(|due_at| now >= due_at) {
+            self.next_tunnel_ping_at = Some(now + TUNNEL_SILENCE_TIMEOUT / 2);
+            outbox.push_signal(
+                Recipient::Splitter,
+                Signal::Ping(self.create_ping(now, 0, None)),
+            );
+        }
+        for index in 0..self.paths.len() {
+            let is_in_use = index == 0 && !self.is_tunneled();
+            let path = &mut self.paths[index];
+            if now >= path.next_ping_at {
+                path.unanswered_count += 1;
+                let is_quick = is_in_use || path.unanswered_count <= MAX_QUICK_RETRY_COUNT;
+                path.next_ping_at = now
+                    + if is_quick {
+                        PING_RETRY_INTERVAL
+                    } else {
+                        STANDBY_PING_INTERVAL
+                    };
+                outbox.push_signal(
+                    Recipient::SplitterAt(path.address),
+                    Signal::Ping(self.create_ping(now, index, None)),
+                );
+            }
+        }
+        // An outage must not read as a small MTU, so probes wait while plain pings go unanswered.
+        if now >= self.mtu.next_probe_at && self.paths[0].unanswered_count == 0 {
+            self.probe_mtu(now, outbox);
+        }
+    }
+
+    /// Returns the ping that follows `train` through the uplink's queue. It has full size, so that
+    /// an overflowing queue drops it like a chunk.
+    pub fn create_train_ping(&mut self, now: Time, train: Train) -> Signal {
+        Signal::Ping(Ping {
+            is_padded: true,
+            ..self.create_ping(now, 0, Some(train))
+        })
+    }
+
+    /// Returns `None` unless `pong` answers a pending ping, which makes a replay useless.
+    pub fn handle_pong(&mut self, now: Time, is_tunneled: bool, pong: &Pong) -> Option<PongResult> {
+        let ping = self.pending_pings.remove(
+            self.pending_pings
+                .iter()
+                .position(|ping| ping.id == pong.ping_id)?,
+        )?;
+        let index = self
+            .paths
+            .iter()
+            .position(|path| path.address == ping.address)?;
+        let is_from_active = index == 0
+            && pong
+                .next_block
+                .is_some_and(|block| block.epoch() == self.report.epoch);
+        let mut result = PongResult {
+            address: ping.address,
+            is_from_active,
+            uplink_sample: None,
+            has_rebound: false,
+        };
+        if is_from_active {
+            self.apply_active_state(now, pong);
+        }
+        if is_tunneled {
+            return Some(result);
+        }
+        let path = &mut self.paths[index];
+        let previous_cookie = path.cookie.replace(pong.cookie);
+        let interval = if index == 0 {
+            PING_INTERVAL
+        } else {
+            STANDBY_PING_INTERVAL
+        };
+        path.next_ping_at = if previous_cookie == path.cookie {
+            ping.sent_at + interval
+        } else {
+            now
+        };
+        path.unanswered_count = 0;
+        if index == 0 {
+            self.udp_deadline = None;
+            self.next_tunnel_ping_at = None;
+            result.uplink_sample = Some((
+                self.uplink_clock.add_sample(ping.sent_at, pong.received_at),
+                ping.train,
+            ));
+            result.has_rebound = previous_cookie.is_some_and(|cookie| cookie != pong.cookie);
+            if result.has_rebound {
+                self.uplink_clock = ClockOffset::default();
+                self.mtu.next_probe_at = now;
+                self.paths
+                    .iter_mut()
+                    .for_each(|path| path.next_ping_at = now);
+            } else if pong.is_padded {
+                self.mtu = MtuProbe {
+                    is_small: Some(false),
+                    unanswered_count: 0,
+                    next_probe_at: Time::MAX,
+                };
+            }
+        }
+        Some(result)
+    }
+
+    fn apply_active_state(&mut self, now: Time, pong: &Pong) {
+        self.heard_at = now;
+        self.is_fed_directly = pong.is_fed_directly;
+        self.receipt_delay = pong
+            .receipt_delay_ms
+            .map(|delay_ms| millis(delay_ms.into()));
+        if pong
+            .roster_update_count
+            .is_some_and(|count| count.wrapping_sub(self.roster_update_count) as i8 <= 0)
+        {
+            self.control_lag = None;
+        } else {
+            self.control_lag
+                .get_or_insert((pong.roster_update_count, now));
+        }
+    }
+
+    fn probe_mtu(&mut self, now: Time, outbox: &mut Outbox) {
+        self.mtu.unanswered_count += 1;
+        if self.mtu.unanswered_count > MTU_PROBE_COUNT {
+            self.mtu.is_small = Some(true);
+            self.mtu.next_probe_at = now + MTU_REPROBE_INTERVAL;
+            self.paths[0].next_ping_at = now;
+        } else {
+            self.mtu.next_probe_at = now + PING_RETRY_INTERVAL;
+        }
+        let ping = Ping {
+            is_padded: true,
+            needs_padded_reply: true,
+            ..self.create_ping(now, 0, None)
+        };
+        outbox.push_signal(
+            Recipient::SplitterAt(self.active_address()),
+            Signal::Ping(ping),
+        );
+    }
+
+    fn create_ping(&mut self, now: Time, path_index: usize, train: Option<Train>) -> Ping {
+        let path = &self.paths[path_index];
+        self.report.id = self.report.id.wrapping_add(1);
+        self.pending_pings.truncate(MAX_PENDING_PINGS - 1);
+        self.pending_pings.push_front(PendingPing {
+            id: self.report.id,
+            sent_at: now,
+            address: path.address,
+            train,
+        });
+        Ping {
+            cookie: path.cookie.unwrap_or_default(),
+            needs_small_datagrams: self.needs_small_datagrams(),
+            ..self.report
+        }
+    }
+
+    fn add_path(&mut self, now: Time, address: SocketAddr) -> usize {
+        self.paths
+            .iter()
+            .position(|path| path.address == address)
+            .unwrap_or_else(|| {
+                self.paths.push(Path {
+                    address,
+                    cookie: None,
+                    next_ping_at: now,
+                    unanswered_count: 0,
+                });
+                self.paths.len() - 1
+            })
+    }
+}

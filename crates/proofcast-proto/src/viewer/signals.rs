@@ -1,0 +1,242 @@
+//! Dispatches authenticated datagrams, and exchanges state with the splitter.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use super::receive::{Arrival, Sender};
+use super::{Recipient, Viewer};
+use crate::time::millis;
+use crate::wire::{Message, Pong, Receipt, Signal};
+use crate::{DatagramOutcome, Slot, Time};
+
+/// The splitter has judged a block this long after its receipts were due.
+const RECEIPT_GRACE: Duration = millis(100);
+
+impl Viewer {
+    pub(super) fn handle_peer_message(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        source: SocketAddr,
+        message: Message,
+    ) -> DatagramOutcome {
+        let is_known_address = self.roster.record_contact(now, slot, source);
+        let signal = match message {
+            Message::Relay {
+                content,
+                signature,
+                purpose,
+            } => {
+                let nonce = self.get_teammate(slot).map_or(0, |entry| entry.nonce);
+                return self.handle_content(
+                    now,
+                    Arrival {
+                        content,
+                        sender: Some(Sender {
+                            slot,
+                            nonce,
+                            signature,
+                            purpose,
+                        }),
+                        received_at: now,
+                    },
+                );
+            }
+            Message::Signal(signal) => signal,
+            _ => return DatagramOutcome::Ignored,
+        };
+        let reply = match signal {
+            Signal::Hello(hello) => {
+                self.roster
+                    .handle_hello(now, slot, source, hello, self.uplink.serves_repair())
+            }
+            Signal::PathChallenge(cookie) => Some(Signal::PathResponse(cookie)),
+            Signal::PathResponse(cookie) => {
+                self.roster.handle_path_response(now, slot, source, cookie);
+                None
+            }
+            // Media goes only to an address that the member has proven.
+            Signal::RepairRequest(request) if is_known_address => {
+                self.serve_request(now, slot, &request)
+            }
+            Signal::Subscribe {
+                chunk_mask,
+                includes_manifests,
+            } if is_known_address => {
+                self.service
+                    .set_subscription(now, slot, chunk_mask, includes_manifests);
+                None
+            }
+            Signal::Unavailable {
+                request_id,
+                missing_count,
+            } => {
+                self.handle_unavailable(now, Some(slot), request_id, missing_count);
+                None
+            }
+            _ => return DatagramOutcome::Ignored,
+        };
+        match reply {
+            Some(_) if !self.take_reply_token(now, slot) => return DatagramOutcome::RateLimited,
+            Some(reply) => self
+                .outbox
+                .push_signal(Recipient::PeerAt(slot, source), reply),
+            None => {}
+        }
+        DatagramOutcome::Accepted
+    }
+
+    pub(super) fn handle_splitter_message(
+        &mut self,
+        now: Time,
+        source: Option<SocketAddr>,
+        message: Message,
+    ) -> DatagramOutcome {
+        let Some(session) = &mut self.session else {
+            return DatagramOutcome::Ignored;
+        };
+        if source.is_none() {
+            session.record_tunneled_datagram(now);
+        }
+        match message {
+            Message::Turn {
+                content,
+                key_prefix,
+                slice,
+            } => self.handle_turn(now, content, key_prefix, slice),
+            Message::Direct { content } => self.handle_content(
+                now,
+                Arrival {
+                    content,
+                    sender: None,
+                    received_at: now,
+                },
+            ),
+            Message::Signal(Signal::Pong(pong)) => self
+                .handle_pong(now, source.is_none(), &pong)
+                .unwrap_or(DatagramOutcome::Ignored),
+            Message::Signal(Signal::Takeover(start)) => self.handle_takeover(now, source, &start),
+            Message::Signal(Signal::Unavailable {
+                request_id,
+                missing_count,
+            }) => {
+                self.handle_unavailable(now, None, request_id, missing_count);
+                DatagramOutcome::Accepted
+            }
+            Message::Signal(Signal::Expel { slot, nonce }) => {
+                self.counters.expelled_peer_count += 1;
+                if self
+                    .get_teammate(slot)
+                    .is_some_and(|entry| entry.nonce == nonce)
+                {
+                    self.roster.remove_peer(slot, &mut self.events);
+                }
+                DatagramOutcome::Accepted
+            }
+            Message::Signal(Signal::LivenessProbe { sent_at }) => {
+                let Some(address) = session
+                    .list_addresses()
+                    .find(|address| Some(*address) == source)
+                else {
+                    return DatagramOutcome::Ignored;
+                };
+                let manifest = self
+                    .blocks
+                    .get_newest_manifest()
+                    .map(|manifest| manifest.as_bytes().clone());
+                self.outbox.push_signal(
+                    Recipient::SplitterAt(address),
+                    Signal::LivenessReply {
+                        probe_sent_at: sent_at,
+                        manifest,
+                    },
+                );
+                DatagramOutcome::Accepted
+            }
+            _ => DatagramOutcome::Ignored,
+        }
+    }
+
+    /// Sends the pings that are due, and looks for another splitter if the active one is silent.
+    pub(super) fn update_session(&mut self, now: Time) {
+        let Some(session) = &mut self.session else {
+            return;
+        };
+        let is_settled = self.roster.is_settled(now);
+        session.report.uplink_kbps = if self.roster.is_in_mesh(now) || !is_settled {
+            self.uplink.capacity_kbps()
+        } else {
+            Some(0)
+        };
+        session.report.needs_direct_feed = is_settled && self.roster.reachable_slots().is_empty();
+        session.report.errored_second_count = self.playout.errored_second_count();
+        session.send_pings(now, &mut self.outbox);
+        if session.is_healthy(now) {
+            self.connector.cancel_optional_search(&mut self.events);
+        } else {
+            self.connector
+                .start_search(now, session.list_addresses().rev().collect(), true);
+        }
+    }
+
+    pub(super) fn send_receipts(&mut self, now: Time) {
+        let Some(delay) = self
+            .session
+            .as_ref()
+            .and_then(|session| session.receipt_delay)
+        else {
+            return;
+        };
+        for (id, block) in self.blocks.iterate_mut() {
+            let due_at = block.sealed_at + delay;
+            let is_due = (due_at..due_at + RECEIPT_GRACE).contains(&now) && !block.is_receipt_sent;
+            if is_due && self.roster.expects_all_bursts(block.sealed_at) {
+                block.is_receipt_sent = true;
+                let receipt = Receipt {
+                    block: id,
+                    chunk_mask: block.burst_chunk_mask,
+                    manifest_mask: block.burst_manifest_mask as u8,
+                    is_short: !block.is_complete(),
+                };
+                self.outbox
+                    .push_signal(Recipient::Splitter, Signal::Receipt(receipt));
+            }
+        }
+    }
+
+    fn handle_pong(
+        &mut self,
+        now: Time,
+        is_tunneled: bool,
+        pong: &Pong,
+    ) -> Option<DatagramOutcome> {
+        let result = self.session.as_mut()?.handle_pong(now, is_tunneled, pong)?;
+        let epoch = self.epochs.current_mut()?;
+        match pong.next_block {
+            Some(next_block) if result.is_from_active => {
+                epoch.clock.add_sample(pong.received_at, now);
+                let block_interval = millis(self.delivery.block_interval_ms.into());
+                self.blocks.expect_block(
+                    next_block,
+                    epoch.clock.convert_time(pong.received_at),
+                    block_interval,
+                );
+            }
+            Some(next_block) if next_block.epoch() < epoch.verified.number() => {
+                let certificate = Box::new(epoch.verified.certificate().clone());
+                self.outbox.push_signal(
+                    Recipient::SplitterAt(result.address),
+                    Signal::Superseded(certificate),
+                );
+            }
+            _ => {}
+        }
+        if result.has_rebound {
+            self.roster.restart_greetings(now);
+            self.reconnect_control(now);
+        } else if let Some((queue_delay, train)) = result.uplink_sample {
+            self.uplink.handle_sample(now, queue_delay, train);
+        }
+        Some(DatagramOutcome::Accepted)
+    }
+}

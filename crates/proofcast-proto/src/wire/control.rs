@@ -1,0 +1,135 @@
+//! Messages on the TLS connection between a viewer and a splitter.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BlockId, Certificate, DeliveryConfig, Epoch, EpochCertificate, PeerId, SessionId, Slot, Time,
+};
+
+/// Fits a join with a ticket and the revisions of the largest roster.
+pub const MAX_VIEWER_MESSAGE_SIZE: usize = 16 * 1024;
+
+/// Fits the largest roster.
+pub const MAX_SPLITTER_MESSAGE_SIZE: usize = 128 * 1024;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ViewerMessage {
+    Join(Join),
+    /// An encoded [`crate::Proof`].
+    Report(Bytes),
+    /// A datagram, where UDP is blocked.
+    Tunnel(Bytes),
+    Leave,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SplitterMessage {
+    Refusal(Refusal),
+    Welcome(Box<Welcome>),
+    /// Join at one of these splitters instead. A member keeps watching until it has.
+    Redirect(Vec<SocketAddr>),
+    Roster(RosterUpdate),
+    /// The report against this peer needs no resubmission: its ban is durable.
+    BanConfirmed(PeerId),
+    Tunnel(Bytes),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Join {
+    pub version: u8,
+    pub monitor_credential: Option<Certificate>,
+    pub ticket: Option<String>,
+    pub resume: Option<Resume>,
+}
+
+/// What a viewer that is already watching holds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Resume {
+    pub session: SessionId,
+    /// The viewer's own slot and nonce.
+    pub own_entry: Option<(Slot, u32)>,
+    /// The revision of the roster entry in each slot, or 0. The splitter sends only the differences.
+    pub revisions: Vec<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Welcome {
+    pub session: SessionId,
+    pub session_key: [u8; 32],
+    pub epoch: EpochStart,
+    /// The other splitters of the group.
+    pub standbys: Vec<SocketAddr>,
+    pub delivery: DeliveryConfig,
+    /// Where playback starts: the latest start point, or an overlap for a viewer that moves here.
+    pub start_block: BlockId,
+    pub start_block_sealed_at: Time,
+    pub next_block: BlockId,
+}
+
+/// A splitter's live word that it is active under an epoch.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EpochStart {
+    pub certificate: EpochCertificate,
+    /// The splitter's advertised address.
+    pub address: SocketAddr,
+    /// Epochs with the same timeline count media positions from the same origin.
+    pub timeline: Epoch,
+    pub first_block: BlockId,
+    pub first_position: u64,
+    /// On the splitter's clock.
+    pub sent_at: Time,
+    /// After a takeover, viewers spread their control connections over this time.
+    pub reconnect_window_ms: u16,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RosterUpdate {
+    /// The recipient's own slot and nonce, after a join or a move to another team.
+    pub own_entry: Option<(Slot, u32)>,
+    /// Whether the entries replace the whole roster.
+    pub is_snapshot: bool,
+    pub entries: Vec<(Slot, Option<RosterEntry>)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RosterEntry {
+    pub peer_id: PeerId,
+    /// Drawn at each admission to a team. It is an input of the pairwise keys.
+    pub nonce: u32,
+    /// Drawn at each change of the entry. Never 0.
+    pub revision: u32,
+    pub address: SocketAddr,
+    pub needs_small_datagrams: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the splitter speaks protocol version {0}; install a matching release")]
+    IncompatibleVersion(u8),
+    #[error("this identity is banned from the stream")]
+    Banned,
+    #[error(
+        "the stream needs a valid ticket; it is missing, expired or not signed by the broadcaster"
+    )]
+    InvalidTicket,
+    #[error("the identity key is invalid, or the monitor credential was not issued for it")]
+    InvalidCredential,
+    #[error("another viewer joined with the same identity")]
+    Replaced,
+    #[error("the broadcast is at capacity")]
+    AtCapacity,
+    #[error("too many viewers are joining from this network or account")]
+    RateLimited,
+    #[error("the splitter is not active")]
+    NotActive,
+}
+
+impl Refusal {
+    /// Returns whether retrying cannot help.
+    pub fn is_permanent(self) -> bool {
+        !matches!(self, Self::AtCapacity | Self::RateLimited | Self::NotActive)
+    }
+}

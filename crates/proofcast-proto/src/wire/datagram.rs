@@ -1,0 +1,227 @@
+//! The datagram layout: type byte, origin, fields, payload, MAC.
+
+use bytes::{BufMut, Bytes};
+
+use super::{Malformed, Reader, Signal, decode_message};
+use crate::{CHUNK_SIZE, ChunkNumber, Content, ContentKind, SessionId, Signature, Slot, StreamId};
+
+pub(super) const TAG_SIZE: usize = 12;
+
+/// The type byte, slot, signature, number and MAC around a relayed payload.
+const RELAY_OVERHEAD: usize = 1 + 2 + 64 + 8 + TAG_SIZE;
+
+const IP_AND_UDP_HEADER_SIZE: usize = 28;
+
+/// A relayed full chunk. With IPv6 and UDP headers it is 1,451 bytes, which fits PPPoE.
+pub const MAX_DATAGRAM_SIZE: usize = CHUNK_SIZE + RELAY_OVERHEAD;
+
+/// What one relayed chunk costs on an IPv4 link.
+pub(crate) const CHUNK_WIRE_SIZE: usize = MAX_DATAGRAM_SIZE + IP_AND_UDP_HEADER_SIZE;
+
+/// A parsed datagram whose MAC has not been checked. [`super::Link::open`] checks it.
+#[derive(Debug)]
+pub struct Datagram<'a> {
+    pub origin: Origin,
+    pub message: Message,
+    /// The replay counter of a signal.
+    pub(super) sequence: Option<u32>,
+    /// Everything before the payload of a content, or before the MAC if there is none.
+    pub(super) fields: &'a [u8],
+    pub(super) tag: &'a [u8; TAG_SIZE],
+}
+
+/// The sender, which selects the MAC key. Source addresses are never trusted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    Peer(Slot),
+    /// A viewer that addresses a splitter.
+    Viewer(SessionId),
+    Splitter,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Message {
+    /// Content from a teammate, under its relay signature.
+    Relay {
+        content: Content,
+        signature: Signature,
+        purpose: Purpose,
+    },
+    /// Content from the splitter, to be relayed to `slice`.
+    Turn {
+        content: Content,
+        key_prefix: [u8; 8],
+        slice: Slice,
+    },
+    /// Content from the splitter for the recipient alone.
+    Direct {
+        content: Content,
+    },
+    Signal(Signal),
+    /// Half of a datagram, on a path with a small MTU.
+    Fragment {
+        id: u16,
+        is_last: bool,
+        bytes: Bytes,
+    },
+}
+
+/// Why a teammate sent a content. No receiver ever bursts it again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    Burst = 0,
+    Repair = 1,
+    Subscription = 2,
+}
+
+/// The members whose slot is congruent to `index` modulo `count`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Slice {
+    pub index: u8,
+    pub count: u8,
+}
+
+impl Slice {
+    pub fn contains(self, slot: Slot) -> bool {
+        slot.0.checked_rem(self.count.into()) == Some(self.index.into())
+    }
+}
+
+impl<'a> Datagram<'a> {
+    pub fn parse(stream: StreamId, bytes: &'a [u8]) -> Result<Self, Malformed> {
+        let (body, tag) = bytes
+            .split_last_chunk()
+            .filter(|_| bytes.len() <= MAX_DATAGRAM_SIZE)
+            .ok_or(Malformed("invalid datagram size"))?;
+        Reader::read_all(body, |reader| {
+            let type_byte = reader.read_u8()?;
+            let origin = match type_byte >> 4 {
+                1 => Origin::Peer(Slot(reader.read_u16()?)),
+                2 => Origin::Viewer(SessionId(reader.read_u64()?)),
+                3 => Origin::Splitter,
+                _ => return Err(Malformed("unknown datagram origin")),
+            };
+            let flag = type_byte & 1;
+            let read_content = |reader: &mut Reader| {
+                let number = ChunkNumber(reader.read_u64()?);
+                let payload = Bytes::copy_from_slice(reader.read_remainder());
+                Ok(Content::new(
+                    stream,
+                    ContentKind::from_byte(flag)?,
+                    number,
+                    payload,
+                ))
+            };
+            let mut sequence = None;
+            let message = match type_byte >> 1 & 7 {
+                code @ 0..=2 => Message::Relay {
+                    purpose: [Purpose::Burst, Purpose::Repair, Purpose::Subscription]
+                        [usize::from(code)],
+                    signature: Signature::read(reader)?,
+                    content: read_content(reader)?,
+                },
+                3 => Message::Turn {
+                    key_prefix: reader.read_array()?,
+                    slice: Slice {
+                        index: reader.read_u8()?,
+                        count: reader.read_u8()?,
+                    },
+                    content: read_content(reader)?,
+                },
+                4 => Message::Direct {
+                    content: read_content(reader)?,
+                },
+                5 => {
+                    sequence = Some(reader.read_u32()?);
+                    Message::Signal(decode_message(reader.read_remainder())?)
+                }
+                6 => Message::Fragment {
+                    id: reader.read_u16()?,
+                    is_last: flag == 1,
+                    bytes: Bytes::copy_from_slice(reader.read_remainder()),
+                },
+                _ => return Err(Malformed("unknown datagram type")),
+            };
+            let payload_size = message
+                .content()
+                .map_or(0, |content| content.payload().len());
+            Ok(Self {
+                origin,
+                message,
+                sequence,
+                fields: &body[..body.len() - payload_size],
+                tag,
+            })
+        })
+    }
+}
+
+impl Message {
+    pub fn content(&self) -> Option<&Content> {
+        match self {
+            Self::Relay { content, .. } | Self::Turn { content, .. } | Self::Direct { content } => {
+                Some(content)
+            }
+            Self::Signal(_) | Self::Fragment { .. } => None,
+        }
+    }
+
+    /// Estimates the bytes on the wire, for pacing.
+    pub(crate) fn estimate_wire_size(&self) -> usize {
+        match (self, self.content()) {
+            (_, Some(content)) => content.payload().len() + RELAY_OVERHEAD + IP_AND_UDP_HEADER_SIZE,
+            (Self::Signal(signal), _) if signal.is_padded() => CHUNK_WIRE_SIZE,
+            (Self::Signal(Signal::Takeover(_)), _) => 300,
+            _ => 64,
+        }
+    }
+
+    /// Writes everything that precedes the payload of a content. Only a signal uses `sequence`.
+    pub(super) fn write_fields(&self, origin: Origin, sequence: u32, output: &mut Vec<u8>) {
+        let (code, flag) = match self {
+            Self::Relay {
+                content, purpose, ..
+            } => (*purpose as u8, content.kind() as u8),
+            Self::Turn { content, .. } => (3, content.kind() as u8),
+            Self::Direct { content } => (4, content.kind() as u8),
+            Self::Signal(_) => (5, 0),
+            Self::Fragment { is_last, .. } => (6, u8::from(*is_last)),
+        };
+        let type_bits = code << 1 | flag;
+        match origin {
+            Origin::Peer(slot) => {
+                output.put_u8(1 << 4 | type_bits);
+                output.put_u16(slot.0);
+            }
+            Origin::Viewer(session) => {
+                output.put_u8(2 << 4 | type_bits);
+                output.put_u64(session.0);
+            }
+            Origin::Splitter => output.put_u8(3 << 4 | type_bits),
+        }
+        match self {
+            Self::Relay { signature, .. } => output.put_slice(signature.as_bytes()),
+            Self::Turn {
+                key_prefix, slice, ..
+            } => {
+                output.put_slice(key_prefix);
+                output.put_slice(&[slice.index, slice.count]);
+            }
+            Self::Direct { .. } => {}
+            Self::Signal(signal) => {
+                output.put_u32(sequence);
+                postcard::to_io(signal, &mut *output).expect("writing to a Vec cannot fail");
+                if signal.is_padded() {
+                    output.resize(MAX_DATAGRAM_SIZE - TAG_SIZE, 0);
+                }
+            }
+            Self::Fragment { id, bytes, .. } => {
+                output.put_u16(*id);
+                output.put_slice(bytes);
+            }
+        }
+        if let Some(content) = self.content() {
+            output.put_u64(content.number().0);
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! What viewers and splitters send to each other. docs/protocol.md gives the byte layouts.
+
+mod control;
+mod datagram;
+mod link;
+mod reader;
+mod signal;
+
+pub use control::{
+    EpochStart, Join, MAX_SPLITTER_MESSAGE_SIZE, MAX_VIEWER_MESSAGE_SIZE, Refusal, Resume,
+    RosterEntry, RosterUpdate, SplitterMessage, ViewerMessage, Welcome,
+};
+pub(crate) use datagram::CHUNK_WIRE_SIZE;
+pub use datagram::{Datagram, MAX_DATAGRAM_SIZE, Message, Origin, Purpose, Slice};
+pub use link::Link;
+pub(crate) use link::compute_cookie;
+pub use reader::Malformed;
+pub(crate) use reader::Reader;
+pub use signal::{Hello, Ping, Pong, Receipt, RepairRequest, Signal};
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// What became of one received datagram.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DatagramOutcome {
+    Accepted,
+    Malformed,
+    /// The sender is unknown, or the MAC is wrong.
+    Unauthenticated,
+    /// The content or the signal arrived before.
+    Duplicate,
+    /// A manifest contradicts the content.
+    Forged,
+    /// The sender is over its quota.
+    RateLimited,
+    /// The message is stale, or not one that this sender may send.
+    Ignored,
+}
+
+/// The count of datagrams with each [`DatagramOutcome`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatagramCounts {
+    pub accepted: u64,
+    pub malformed: u64,
+    pub unauthenticated: u64,
+    pub duplicate: u64,
+    pub forged: u64,
+    pub rate_limited: u64,
+    pub ignored: u64,
+}
+
+impl DatagramCounts {
+    pub(crate) fn record_outcome(&mut self, outcome: DatagramOutcome) -> DatagramOutcome {
+        *match outcome {
+            DatagramOutcome::Accepted => &mut self.accepted,
+            DatagramOutcome::Malformed => &mut self.malformed,
+            DatagramOutcome::Unauthenticated => &mut self.unauthenticated,
+            DatagramOutcome::Duplicate => &mut self.duplicate,
+            DatagramOutcome::Forged => &mut self.forged,
+            DatagramOutcome::RateLimited => &mut self.rate_limited,
+            DatagramOutcome::Ignored => &mut self.ignored,
+        } += 1;
+        outcome
+    }
+}
+
+/// Encodes a control message.
+pub fn encode_message(message: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(message)
+        .expect("every message type has a known length")
+        .into()
+}
+
+/// Decodes a control message. Trailing bytes are padding.
+pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
+    postcard::from_bytes(bytes).map_err(|_| Malformed("invalid message encoding"))
+}

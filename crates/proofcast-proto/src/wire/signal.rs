@@ -1,0 +1,156 @@
+//! Datagram messages that carry no media.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::EpochStart;
+use crate::{BlockId, Epoch, EpochCertificate, Slot, Time};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Signal {
+    /// Between members: opens and refreshes NAT mappings.
+    Hello(Hello),
+    /// Between members: asks for proof that the sender receives at an address outside the roster.
+    PathChallenge([u8; 8]),
+    PathResponse([u8; 8]),
+    /// Between members: filler for measuring the sender's uplink.
+    Padding,
+    /// To a member or the splitter.
+    RepairRequest(RepairRequest),
+    /// Answers a request that is `missing_count` contents short of what it asked for.
+    Unavailable {
+        request_id: u8,
+        missing_count: u8,
+    },
+    /// Between members: asks for the data chunks in `chunk_mask` of every block for a short lease.
+    Subscribe {
+        chunk_mask: u64,
+        includes_manifests: bool,
+    },
+    /// From a viewer to a splitter.
+    Ping(Ping),
+    Pong(Pong),
+    /// From a sampled viewer to the splitter.
+    Receipt(Receipt),
+    /// From the splitter: removes a member ahead of the roster update.
+    Expel {
+        slot: Slot,
+        nonce: u32,
+    },
+    /// From a standby that misses heartbeats: asks for the newest manifest.
+    LivenessProbe {
+        sent_at: Time,
+    },
+    LivenessReply {
+        probe_sent_at: Time,
+        manifest: Option<Bytes>,
+    },
+    /// From a splitter that has become active.
+    Takeover(Box<EpochStart>),
+    /// From a viewer to a splitter that still acts on an older epoch.
+    Superseded(Box<EpochCertificate>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hello {
+    pub needs_reply: bool,
+    /// False while the sender is fed by subscriptions.
+    pub accepts_bursts: bool,
+    /// Whether the sender's uplink is fit for answering repair requests.
+    pub serves_repair: bool,
+}
+
+/// Asks for any `count` of the chunks in `chunk_mask`, lowest index first.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RepairRequest {
+    pub id: u8,
+    pub block: BlockId,
+    pub chunk_mask: u64,
+    pub count: u8,
+    pub includes_manifest: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Ping {
+    pub id: u16,
+    /// The cookie of this splitter's last pong, which proves the viewer's address.
+    pub cookie: [u8; 8],
+    pub epoch: Epoch,
+    /// The measured uplink: `None` until measured, 0 if the viewer does not relay.
+    pub uplink_kbps: Option<u32>,
+    pub needs_small_datagrams: bool,
+    /// Set while the viewer reaches no teammate.
+    pub needs_direct_feed: bool,
+    pub is_padded: bool,
+    pub needs_padded_reply: bool,
+    /// Wrapping count of the seconds in which the viewer skipped a chunk, for the dashboard.
+    pub errored_second_count: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pong {
+    pub ping_id: u16,
+    pub cookie: [u8; 8],
+    /// When the ping arrived, on the splitter's clock.
+    pub received_at: Time,
+    /// The next block to be sealed. A standby sends `None`.
+    pub next_block: Option<BlockId>,
+    /// Set while the viewer is sampled: how long after a block is sealed its receipt is due.
+    pub receipt_delay_ms: Option<u16>,
+    /// Wrapping count of the roster updates sent on the control connection, if there is one.
+    pub roster_update_count: Option<u8>,
+    pub is_fed_directly: bool,
+    pub is_padded: bool,
+}
+
+/// Which bursts of a block arrived in time.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub block: BlockId,
+    pub chunk_mask: u64,
+    pub manifest_mask: u8,
+    /// Whether the viewer still lacks data of the block.
+    pub is_short: bool,
+}
+
+impl Signal {
+    /// Returns whether the datagram is padded to the size of a relayed chunk.
+    pub fn is_padded(&self) -> bool {
+        matches!(
+            self,
+            Self::Padding
+                | Self::Ping(Ping {
+                    is_padded: true,
+                    ..
+                })
+                | Self::Pong(Pong {
+                    is_padded: true,
+                    ..
+                })
+        )
+    }
+}
+
+impl RepairRequest {
+    /// Yields what to send given the chunks in `available_mask`: `None` for the manifest, then indices.
+    pub(crate) fn select_contents(
+        &self,
+        available_mask: u64,
+    ) -> impl Iterator<Item = Option<usize>> + use<> {
+        let indices =
+            crate::id::iterate_mask(self.chunk_mask & available_mask).take(self.count.into());
+        self.includes_manifest
+            .then_some(None)
+            .into_iter()
+            .chain(indices.map(Some))
+    }
+
+    /// Returns the signal that completes a reply of `sent_count` contents, if it is short.
+    pub(crate) fn create_shortfall_signal(&self, sent_count: u8) -> Option<Signal> {
+        let missing_count = self.count.saturating_add(self.includes_manifest.into()) - sent_count;
+        (missing_count > 0).then_some(Signal::Unavailable {
+            request_id: self.id,
+            missing_count,
+        })
+    }
+}
