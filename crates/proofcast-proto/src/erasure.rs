@@ -1,36 +1,63 @@
-//! Reed-Solomon parity over the chunks of one block.
+//! Reed-Solomon parity over the chunks of one block: ISA-L's Cauchy code over GF(2^8).
 
 use std::borrow::Cow;
 
 use bytes::Bytes;
+use rusty_erasure::{Coder, Matrix};
 
 /// Returns `parity_count` parity shards, each as long as the first of `data`.
 pub(crate) fn encode_parity(data: &[Bytes], parity_count: usize) -> Vec<Vec<u8>> {
-    let Some(first) = data.first().filter(|_| parity_count > 0) else {
+    let Some(coder) = create_coder(data.len(), parity_count) else {
         return Vec::new();
     };
-    let shards = data.iter().map(|shard| pad_shard(shard, first.len()));
-    reed_solomon_simd::encode(data.len(), parity_count, shards)
-        .expect("a block has at most 64 shards of whole packets")
+    let shards: Vec<_> = data
+        .iter()
+        .map(|shard| pad_shard(shard, data[0].len()))
+        .collect();
+    let shards: Vec<&[u8]> = shards.iter().map(AsRef::as_ref).collect();
+    let mut parity = vec![vec![0; data[0].len()]; parity_count];
+    coder
+        .encode(&shards, &mut borrow_shards(&mut parity))
+        .expect("the shards have equal sizes");
+    parity
 }
 
 /// Returns the missing data shards with their indices, padded to `shard_size`.
 /// `shards` holds the data shards and then the parity shards.
-pub(crate) fn recover_data(
+pub fn recover_data(
     shards: &[Option<&[u8]>],
     data_count: usize,
     shard_size: usize,
 ) -> Option<Vec<(usize, Vec<u8>)>> {
-    let (data, parity) = shards.split_at_checked(data_count)?;
-    let [present_data, present_parity] = [data, parity].map(|shards| {
-        shards
-            .iter()
-            .enumerate()
-            .filter_map(|(index, shard)| Some((index, pad_shard((*shard)?, shard_size))))
-    });
-    let recovered =
-        reed_solomon_simd::decode(data.len(), parity.len(), present_data, present_parity);
-    Some(recovered.ok()?.into_iter().collect())
+    let coder = create_coder(data_count, shards.len().checked_sub(data_count)?)?;
+    let shards: Vec<_> = shards
+        .iter()
+        .map(|shard| shard.map(|shard| pad_shard(shard, shard_size)))
+        .collect();
+    let shards: Vec<_> = shards.iter().map(Option::as_deref).collect();
+    let missing_indices: Vec<usize> = (0..data_count)
+        .filter(|index| shards[*index].is_none())
+        .collect();
+    let mut recovered = vec![vec![0; shard_size]; missing_indices.len()];
+    coder
+        .recover(
+            &shards,
+            &missing_indices,
+            &mut borrow_shards(&mut recovered),
+        )
+        .ok()?;
+    Some(missing_indices.into_iter().zip(recovered).collect())
+}
+
+/// Returns `None` if either count is 0.
+fn create_coder(data_count: usize, parity_count: usize) -> Option<Coder> {
+    Matrix::cauchy(data_count, parity_count)
+        .and_then(rusty_erasure::coder)
+        .ok()
+}
+
+fn borrow_shards(shards: &mut [Vec<u8>]) -> Vec<&mut [u8]> {
+    shards.iter_mut().map(Vec::as_mut_slice).collect()
 }
 
 fn pad_shard(shard: &[u8], size: usize) -> Cow<'_, [u8]> {

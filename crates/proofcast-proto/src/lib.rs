@@ -13,7 +13,7 @@
 
 mod clock;
 mod config;
-mod erasure;
+pub mod erasure;
 mod id;
 mod keys;
 mod manifest;
