@@ -1,1 +1,3 @@
 //! Scenarios, link model, attackers and history checker.
+
+pub mod attack;

@@ -175,6 +175,18 @@ impl Viewer {
         Some(address)
     }
 
+    /// Replaces `datagram` with the second half of the last sealed message, if that was split.
+    pub fn poll_fragment(&mut self, datagram: &mut Vec<u8>) -> Option<SocketAddr> {
+        let (address, fragment) = self.second_fragment.take()?;
+        fragment.clone_into(datagram);
+        Some(address)
+    }
+
+    /// Every teammate's slot is below this count.
+    pub fn slot_count(&self) -> usize {
+        self.roster.list_slots().len()
+    }
+
     /// The current epoch.
     pub fn epoch(&self) -> Option<&VerifiedEpoch> {
         self.epochs.current().map(|epoch| &epoch.verified)
@@ -331,8 +343,7 @@ impl ViewerProtocol for Viewer {
     }
 
     fn poll_transmit(&mut self, now: Time, datagram: &mut Vec<u8>) -> Option<SocketAddr> {
-        if let Some((address, fragment)) = self.second_fragment.take() {
-            fragment.clone_into(datagram);
+        if let Some(address) = self.poll_fragment(datagram) {
             return Some(address);
         }
         loop {

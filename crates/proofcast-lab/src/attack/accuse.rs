@@ -1,0 +1,108 @@
+//! `accuse`: reports against honest peers, built from what they really signed.
+
+use bytes::Bytes;
+use proofcast_proto::wire::ViewerMessage;
+use proofcast_proto::{ContentKind, Proof, RelayStatement, SecretKey};
+use rand::Rng;
+
+use super::context::Context;
+use super::{Behavior, Mode};
+
+pub(super) fn send_accusation(
+    context: &mut Context,
+    behavior: &Behavior,
+    mode: Mode,
+) -> Option<()> {
+    let mut proof = create_genuine_claim(context, behavior, mode == Mode::PreviousSplitterChunk)?;
+    let epoch = context.viewer.epoch()?;
+    let random = &mut context.random;
+    match mode {
+        Mode::NoEvidence => {
+            proof.statement.digest = random.random();
+            proof.signature = proof.statement.sign(epoch, &context.config.identity);
+        }
+        Mode::TamperedPayload => proof.statement.digest = random.random(),
+        Mode::TamperedNumber => proof.statement.number.0 ^= random.random_range(1..64),
+        Mode::MixedMessages => {
+            let mut manifests = context.captures.manifests.values();
+            proof.manifest = manifests
+                .rfind(|manifest| *manifest.as_bytes() != proof.manifest)?
+                .as_bytes()
+                .clone();
+        }
+        Mode::PreviousSplitterChunk => {
+            // The old chunk as it was, against a new manifest, or under the new certificate too.
+            let variant = random.random_range(0..3);
+            if variant >= 1 {
+                proof.manifest = context.captures.get_recent_manifest(0)?.as_bytes().clone();
+            }
+            if variant == 2 {
+                proof.epoch = epoch.certificate().clone();
+            }
+        }
+        _ => {}
+    }
+    context.send_control(&ViewerMessage::Report(proof.to_bytes().into()))
+}
+
+/// Returns a valid proof against a new key that never joined.
+pub(super) fn create_unknown_peer_proof(context: &mut Context) -> Option<Bytes> {
+    let epoch = context.viewer.epoch()?;
+    let manifest = context.captures.get_recent_manifest(0)?;
+    let key = SecretKey::from_bytes(&context.random.random());
+    let statement = RelayStatement {
+        kind: ContentKind::Chunk,
+        number: manifest.header().block.get_chunk_number(0),
+        digest: context.random.random(),
+    };
+    let proof = Proof {
+        epoch: epoch.certificate().clone(),
+        accused: key.public_key(),
+        statement,
+        signature: statement.sign(epoch, &key),
+        manifest: manifest.as_bytes().clone(),
+    };
+    Some(proof.to_bytes().into())
+}
+
+/// Returns a claim on the newest burst of a target. If no target has relayed lately, it attributes
+/// another relay's burst to one.
+fn create_genuine_claim(
+    context: &mut Context,
+    behavior: &Behavior,
+    uses_previous_epoch: bool,
+) -> Option<Proof> {
+    let fallback_slot =
+        context.select_teammate(|context, _, peer_id| context.is_accusable(behavior, peer_id))?;
+    let (epoch, captures) = if uses_previous_epoch {
+        context
+            .previous_epoch
+            .as_ref()
+            .map(|(epoch, captures)| (epoch, captures))?
+    } else {
+        (context.viewer.epoch()?, &context.captures)
+    };
+    let mut candidates = captures.bursts.iter().filter_map(|burst| {
+        Some((
+            burst,
+            captures.manifests.get(&burst.statement.number.block())?,
+        ))
+    });
+    let (accused, (burst, manifest)) = match candidates
+        .clone()
+        .find(|(burst, _)| context.is_accusable(behavior, &burst.relay))
+    {
+        Some(candidate) => (candidate.0.relay, candidate),
+        None => (
+            context.viewer.get_teammate(fallback_slot)?.peer_id,
+            candidates.next()?,
+        ),
+    };
+    Some(Proof {
+        epoch: epoch.certificate().clone(),
+        accused,
+        statement: burst.statement,
+        signature: burst.signature,
+        manifest: manifest.as_bytes().clone(),
+    })
+}

@@ -1,0 +1,187 @@
+//! `flood`: messages and connections whose only purpose is to consume a budget.
+
+use std::collections::BTreeMap;
+
+use proofcast_proto::viewer::{ControlEvent, Recipient};
+use proofcast_proto::wire::{
+    Join, MAX_DATAGRAM_SIZE, Message, Purpose, RepairRequest, Signal, ViewerMessage, encode_message,
+};
+use proofcast_proto::{
+    CHUNK_SIZE, ConnectionId, Content, ContentKind, MAX_BLOCK_CHUNKS, PROTOCOL_VERSION,
+    RelayStatement, ViewerEvent,
+};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use super::context::Context;
+use super::{Behavior, Mode, accuse};
+
+/// Above every number that the honest viewer gives to a connection.
+const FIRST_CONNECTION_ID: u64 = 1 << 32;
+
+/// Stays below the usual limit of 1,024 descriptors per process.
+const MAX_CONNECTION_COUNT: usize = 900;
+
+#[derive(Default)]
+pub(super) struct Flooder {
+    connections: BTreeMap<ConnectionId, Mode>,
+    opened_count: u64,
+}
+
+impl Flooder {
+    pub fn send_message(
+        &mut self,
+        context: &mut Context,
+        behavior: &Behavior,
+        mode: Mode,
+    ) -> Option<()> {
+        let send = match mode {
+            Mode::MalformedMessage => send_malformed_message,
+            Mode::RepairRequest => request_whole_block,
+            Mode::Subscription => subscribe_to_stream,
+            Mode::ManifestCopy => send_manifest_copy,
+            Mode::UnknownPeerProof => {
+                let proof = accuse::create_unknown_peer_proof(context)?;
+                return context.send_control(&ViewerMessage::Report(proof));
+            }
+            // Only splitters accept connections, whatever the targets are.
+            _ => return self.open_connection(context, mode),
+        };
+        let recipient = context.select_recipient(behavior)?;
+        send(context, recipient)
+    }
+
+    pub fn owns_connection(connection: ConnectionId) -> bool {
+        connection.0 >= FIRST_CONNECTION_ID
+    }
+
+    pub fn handle_control(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        event: ControlEvent,
+    ) {
+        match (event, self.connections.get(&connection)) {
+            (ControlEvent::Opened, Some(&mode @ (Mode::IncompleteJoin | Mode::RepeatedJoin))) => {
+                let mut message = encode_message(&ViewerMessage::Join(Join {
+                    version: PROTOCOL_VERSION,
+                    monitor_credential: None,
+                    ticket: context.config.ticket.clone(),
+                    resume: None,
+                }));
+                message.truncate(message.len() - usize::from(mode == Mode::IncompleteJoin));
+                context.events.push_back(ViewerEvent::SendControl {
+                    connection,
+                    message,
+                });
+            }
+            (ControlEvent::Closed, _) => {
+                self.connections.remove(&connection);
+            }
+            _ => {}
+        }
+    }
+
+    fn open_connection(&mut self, context: &mut Context, mode: Mode) -> Option<()> {
+        let address = *context.config.splitters.choose(&mut context.random)?;
+        if self.connections.len() == MAX_CONNECTION_COUNT {
+            let (connection, _) = self.connections.pop_first()?;
+            context
+                .events
+                .push_back(ViewerEvent::Disconnect { connection });
+        }
+        let connection = ConnectionId(FIRST_CONNECTION_ID + self.opened_count);
+        self.opened_count += 1;
+        self.connections.insert(connection, mode);
+        context.events.push_back(ViewerEvent::Connect {
+            connection,
+            address,
+        });
+        Some(())
+    }
+}
+
+/// Asks for every chunk of a block that is old enough for `recipient` to hold all of it.
+pub(super) fn request_whole_block(context: &mut Context, recipient: Recipient) -> Option<()> {
+    let request = RepairRequest {
+        id: context.random.random(),
+        block: context
+            .captures
+            .get_recent_manifest(context.random.random_range(3..10))?
+            .header()
+            .block,
+        chunk_mask: u64::MAX,
+        count: MAX_BLOCK_CHUNKS as u8,
+        includes_manifest: true,
+    };
+    context.send_signal(recipient, Signal::RepairRequest(request));
+    Some(())
+}
+
+fn subscribe_to_stream(context: &mut Context, recipient: Recipient) -> Option<()> {
+    context.send_signal(
+        recipient,
+        Signal::Subscribe {
+            chunk_mask: u64::MAX,
+            includes_manifests: true,
+        },
+    );
+    Some(())
+}
+
+/// Bursts a genuine manifest late and under an unused copy index, to earn credit as a repair source
+/// and to raise the recipient's estimate of the burst delay.
+fn send_manifest_copy(context: &mut Context, recipient: Recipient) -> Option<()> {
+    let epoch = context.viewer.epoch()?;
+    let manifest = context
+        .captures
+        .get_recent_manifest(context.random.random_range(1..6))?;
+    let number = manifest
+        .header()
+        .block
+        .get_chunk_number(context.random.random_range(2..MAX_BLOCK_CHUNKS));
+    let content = Content::new(
+        context.config.stream,
+        ContentKind::Manifest,
+        number,
+        manifest.as_bytes().clone(),
+    );
+    let signature = RelayStatement::new(&content).sign(epoch, &context.config.identity);
+    context.send_message(
+        recipient,
+        Message::Relay {
+            content,
+            signature,
+            purpose: Purpose::Burst,
+        },
+    );
+    Some(())
+}
+
+/// Sends random bytes: bare, behind a valid header, under a valid MAC, or in a control message.
+fn send_malformed_message(context: &mut Context, recipient: Recipient) -> Option<()> {
+    let length = context.random.random_range(0..=MAX_DATAGRAM_SIZE);
+    let mut bytes = context.generate_bytes(length);
+    match context.random.random_range(0..4) {
+        0 if recipient == Recipient::Splitter => {
+            return context.send_control(&ViewerMessage::Report(bytes.into()));
+        }
+        1 => {
+            bytes.truncate(CHUNK_SIZE / 2);
+            let fragment = Message::Fragment {
+                id: 0,
+                is_last: context.random.random(),
+                bytes: bytes.into(),
+            };
+            context.send_message(recipient, fragment);
+            return Some(());
+        }
+        2 if length >= 3 => {
+            // A peer's type byte and the own slot make the recipient compute a MAC.
+            bytes[0] = 0x10 | bytes[0] & 0x0f;
+            bytes[1..3].copy_from_slice(&context.viewer.own_slot()?.0.to_be_bytes());
+        }
+        _ => {}
+    }
+    context.send_datagram(recipient, bytes.into(), None)
+}

@@ -1,0 +1,127 @@
+//! `misreport`: false claims in pings, greetings, receipts and liveness replies.
+
+use proofcast_proto::viewer::Recipient;
+use proofcast_proto::wire::{Receipt, Signal};
+use proofcast_proto::{ContentKind, DeliveryConfig, Time};
+
+use super::context::Context;
+use super::{Behavior, Mode, flood};
+
+const INFLATED_UPLINK_KBPS: u32 = 10_000_000;
+
+/// The splitter discards a receipt that misses two thirds of the bursts, so a liar stays below that.
+const MAX_DENIED_RATIO: f64 = 0.6;
+
+/// Returns the false version of `signal`, if any mode concerns it. The modes concern different
+/// fields, so all of them apply to every message.
+pub(super) fn falsify_signal(
+    context: &Context,
+    behavior: &Behavior,
+    signal: &Signal,
+) -> Option<Signal> {
+    let mut falsified = signal.clone();
+    for mode in &behavior.modes {
+        match (mode, &mut falsified) {
+            (Mode::InflatedCapacity, Signal::Ping(ping)) => {
+                ping.uplink_kbps = Some(INFLATED_UPLINK_KBPS)
+            }
+            (Mode::InflatedCapacity, Signal::Hello(hello)) => hello.serves_repair = true,
+            (Mode::DirectFeed, Signal::Ping(ping)) => ping.needs_direct_feed = true,
+            (Mode::AlternatingMtu, Signal::Ping(ping)) => {
+                ping.needs_small_datagrams = ping.id.is_multiple_of(2)
+            }
+            (Mode::MissingChunks, Signal::Receipt(receipt)) => {
+                deny_bursts(context, behavior, receipt)
+            }
+            (Mode::UnsentChunks, Signal::Receipt(receipt)) => {
+                let (chunk_mask, manifest_mask) = get_sent_masks(context, receipt);
+                receipt.chunk_mask |= !chunk_mask;
+                receipt.manifest_mask |= !manifest_mask;
+            }
+            (Mode::SplitterFailed, Signal::LivenessReply { .. }) => {
+                falsified = create_failure_claim()
+            }
+            (
+                Mode::SplitterAlive,
+                Signal::LivenessReply {
+                    probe_sent_at,
+                    manifest,
+                },
+            ) => {
+                *probe_sent_at = Time::MIN;
+                // The first field of a manifest is its block number.
+                *manifest = context.captures.get_recent_manifest(0).map(|newest| {
+                    let block = newest.header().block.get_next().0.to_be_bytes();
+                    [&block, &newest.as_bytes()[block.len()..]].concat().into()
+                });
+            }
+            _ => {}
+        }
+    }
+    (falsified != *signal).then_some(falsified)
+}
+
+/// Sends a claim that nobody asked for. A behavior does so only if it has a `rate_per_s`.
+pub(super) fn send_unsolicited(context: &mut Context, mode: Mode) -> Option<()> {
+    match mode {
+        Mode::MissingChunks => flood::request_whole_block(context, Recipient::Splitter)?,
+        Mode::SplitterFailed => {
+            for address in context.config.splitters.clone() {
+                context.send_signal(Recipient::SplitterAt(address), create_failure_claim());
+            }
+        }
+        _ => {}
+    }
+    Some(())
+}
+
+/// Claims that every burst arrived, which covers for colluders and suppresses redispatch.
+pub(super) fn claim_success(context: &Context, receipt: &mut Receipt) {
+    let (chunk_mask, manifest_mask) = get_sent_masks(context, receipt);
+    receipt.chunk_mask |= chunk_mask;
+    receipt.manifest_mask |= manifest_mask;
+    receipt.is_short = false;
+}
+
+fn deny_bursts(context: &Context, behavior: &Behavior, receipt: &mut Receipt) {
+    let mut bursts: Vec<_> = context
+        .captures
+        .bursts
+        .iter()
+        .filter(|burst| burst.statement.number.block() == receipt.block)
+        .filter(|burst| context.is_accusable(behavior, &burst.relay))
+        .collect();
+    // A common order makes all liars deny the same relays.
+    bursts.sort_by_key(|burst| burst.relay);
+    bursts.truncate((f64::from(receipt.chunk_mask.count_ones()) * MAX_DENIED_RATIO) as usize);
+    for burst in bursts {
+        let bit = 1u64 << burst.statement.number.index();
+        match burst.statement.kind {
+            ContentKind::Chunk => receipt.chunk_mask &= !bit,
+            ContentKind::Manifest => receipt.manifest_mask &= !bit as u8,
+        }
+    }
+    receipt.is_short = true;
+}
+
+/// Returns the chunks and the manifest copies that the receipt's block has.
+fn get_sent_masks(context: &Context, receipt: &Receipt) -> (u64, u8) {
+    let chunk_mask = context
+        .captures
+        .manifests
+        .get(&receipt.block)
+        .map_or(receipt.chunk_mask, |manifest| {
+            ((1u128 << manifest.chunk_count()) - 1) as u64
+        });
+    (
+        chunk_mask,
+        (1 << DeliveryConfig::default().manifest_copy_count) - 1,
+    )
+}
+
+fn create_failure_claim() -> Signal {
+    Signal::LivenessReply {
+        probe_sent_at: Time::MAX,
+        manifest: None,
+    }
+}
