@@ -1,1 +1,26 @@
-//! Durable epochs and bans in SQLite or etcd.
+//! The durable state of a broadcast: epochs, bans and the directory of splitter groups.
+//!
+//! [`Store`] is the blocking interface to one stream's state. `open_store` returns one for SQLite
+//! or etcd, and [`MemoryStore`] is a deterministic one with fault injection. A splitter does not
+//! call a store itself: it queues work in a [`Synchronizer`], which retries it and repairs a store
+//! that was restored from an older backup.
+
+mod ban;
+#[cfg(feature = "backends")]
+mod config;
+mod error;
+#[cfg(feature = "backends")]
+mod etcd;
+mod memory;
+#[cfg(feature = "backends")]
+mod sqlite;
+mod store;
+mod synchronizer;
+
+pub use ban::{BanCursor, BanKey, BanRecord, Id, LogEntry, MAX_PROOF_SIZE};
+#[cfg(feature = "backends")]
+pub use config::{StoreConfig, open_store};
+pub use error::StoreError;
+pub use memory::{Fault, MemoryBackup, MemoryStore};
+pub use store::{BAN_PAGE_SIZE, GroupRecord, NewestBans, Store};
+pub use synchronizer::{DEFAULT_PROOF_CACHE_SIZE, SyncOutput, Synchronizer};

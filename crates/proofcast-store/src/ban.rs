@@ -1,0 +1,103 @@
+//! Bans, and the append-only log in which every backend orders them.
+
+use sha2::{Digest, Sha256};
+
+use crate::StoreError;
+
+/// A stream, peer or account identifier.
+pub type Id = [u8; 32];
+
+/// Several times the size of a real proof, and small enough that a batch fits one etcd request.
+pub const MAX_PROOF_SIZE: usize = 8 * 1024;
+
+/// A ban with its evidence.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BanRecord {
+    pub peer_id: Id,
+    pub account: Option<Id>,
+    /// Empty if the writer lacks the proof. A later insert with the proof completes the ban.
+    pub proof: Vec<u8>,
+    pub banned_at_unix_ms: u64,
+}
+
+/// A ban without its evidence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct BanKey {
+    pub peer_id: Id,
+    pub account: Option<Id>,
+    pub banned_at_unix_ms: u64,
+}
+
+/// What makes a ban unique. It includes the account, because one group may ban a peer without
+/// knowing its account, and that must not mask another group's ban of the account.
+pub(crate) type BanId = (Id, Option<Id>);
+
+/// One immutable entry of the ban log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LogEntry {
+    pub key: BanKey,
+    /// Whether the proof was written together with the entry.
+    pub has_proof: bool,
+    /// Covers this entry and, through the previous checksum, all earlier ones.
+    pub checksum: [u8; 8],
+}
+
+/// A position in the ban log that also identifies the entries before it. The default is the start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BanCursor {
+    pub(crate) entry_count: u64,
+    pub(crate) checksum: [u8; 8],
+}
+
+impl BanRecord {
+    pub fn key(&self) -> BanKey {
+        BanKey {
+            peer_id: self.peer_id,
+            account: self.account,
+            banned_at_unix_ms: self.banned_at_unix_ms,
+        }
+    }
+
+    pub(crate) fn check_proof_size(&self) -> Result<(), StoreError> {
+        match self.proof.len() {
+            0..=MAX_PROOF_SIZE => Ok(()),
+            size => Err(StoreError::ProofTooLarge { size }),
+        }
+    }
+}
+
+impl BanKey {
+    pub fn with_proof(self, proof: Vec<u8>) -> BanRecord {
+        BanRecord {
+            peer_id: self.peer_id,
+            account: self.account,
+            proof,
+            banned_at_unix_ms: self.banned_at_unix_ms,
+        }
+    }
+
+    pub(crate) fn id(&self) -> BanId {
+        (self.peer_id, self.account)
+    }
+}
+
+impl BanCursor {
+    /// Returns the entry that `record` becomes at this position, and moves past it.
+    pub(crate) fn append_record(&mut self, record: &BanRecord) -> LogEntry {
+        let has_proof = !record.proof.is_empty();
+        let digest = Sha256::new()
+            .chain_update(self.checksum)
+            .chain_update(record.peer_id)
+            .chain_update(record.banned_at_unix_ms.to_be_bytes())
+            .chain_update([u8::from(has_proof)])
+            .chain_update(record.account.as_slice().as_flattened())
+            .finalize();
+        self.entry_count += 1;
+        self.checksum.copy_from_slice(&digest[..8]);
+        LogEntry {
+            key: record.key(),
+            has_proof,
+            checksum: self.checksum,
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! Transactions on the keys under one stream's prefix.
+//!
+//! The gateway uses the protobuf JSON mapping: bytes are base64, and a field with its default value
+//! (`false`, an empty list, empty bytes) is absent.
+
+use data_encoding::BASE64;
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer};
+use serde_json::{Value, json};
+
+use super::gateway::Gateway;
+use crate::StoreError;
+use crate::store::{SCHEMA_VERSION, check_schema_version};
+
+const VERSION_KEY: &str = "schema_version";
+
+pub(super) struct Keyspace {
+    gateway: Gateway,
+    prefix: String,
+}
+
+/// The keys from `start` up to but excluding `end`, or the key `start` alone.
+pub(super) struct KeyRange {
+    start: String,
+    end: Option<String>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct KeyValue {
+    /// Without the stream's prefix.
+    #[serde(deserialize_with = "deserialize_key")]
+    pub key: String,
+    #[serde(default, deserialize_with = "deserialize_bytes")]
+    pub value: Vec<u8>,
+}
+
+#[derive(Deserialize)]
+struct TransactionResponse {
+    #[serde(default)]
+    succeeded: bool,
+    #[serde(default)]
+    responses: Vec<OperationResponse>,
+}
+
+#[derive(Deserialize)]
+struct OperationResponse {
+    #[serde(default)]
+    response_range: RangeResponse,
+}
+
+#[derive(Default, Deserialize)]
+struct RangeResponse {
+    #[serde(default)]
+    kvs: Vec<KeyValue>,
+}
+
+impl Keyspace {
+    pub fn new(gateway: Gateway, prefix: String) -> Self {
+        Self { gateway, prefix }
+    }
+
+    /// Reads all `ranges` at the latest revision, and checks the schema version with them.
+    pub fn read_ranges(
+        &mut self,
+        ranges: impl IntoIterator<Item = KeyRange>,
+    ) -> Result<Vec<Vec<KeyValue>>, StoreError> {
+        let build_operation = |range: KeyRange| {
+            let end = range
+                .end
+                .map(|end| self.encode_key(&end))
+                .unwrap_or_default();
+            json!({ "request_range": { "key": self.encode_key(&range.start), "range_end": end } })
+        };
+        let ranges = std::iter::once(KeyRange::from_key(VERSION_KEY)).chain(ranges);
+        let operations: Vec<_> = ranges.map(build_operation).collect();
+        let responses = self.run_transaction(&[], &operations)?.responses;
+        if responses.len() != operations.len() {
+            return Err(StoreError::Unavailable(format!(
+                "etcd answered {} of {} operations",
+                responses.len(),
+                operations.len()
+            )));
+        }
+        let mut results: Vec<_> = responses
+            .into_iter()
+            .map(|response| response.response_range.kvs)
+            .collect();
+        for pair in results.iter_mut().flatten() {
+            pair.key = pair.key.replacen(&self.prefix, "", 1);
+        }
+        check_schema_version(decode_first_value(&results.remove(0), decode_number)?)?;
+        Ok(results)
+    }
+
+    pub fn read_range(&mut self, range: KeyRange) -> Result<Vec<KeyValue>, StoreError> {
+        Ok(self.read_ranges([range])?.remove(0))
+    }
+
+    pub fn put_value(&mut self, key: &str, value: &[u8]) -> Result<(), StoreError> {
+        // A read of no ranges checks only the schema version.
+        self.read_ranges([])?;
+        self.run_transaction(&[], &[self.build_put(key, value)])?;
+        Ok(())
+    }
+
+    /// Atomically applies `writes` if `key` is still as `expected`: absent, or with the same value.
+    /// It compares values because revisions repeat after a snapshot is restored.
+    ///
+    /// `false` does not prove that nothing was written: an attempt that timed out on another member
+    /// may be what changed `key`. `true` proves that this call changed it.
+    pub fn compare_and_swap(
+        &mut self,
+        key: &str,
+        expected: Option<&KeyValue>,
+        writes: &[(String, Vec<u8>)],
+    ) -> Result<bool, StoreError> {
+        let key = self.encode_key(key);
+        let mut operations: Vec<_> = writes
+            .iter()
+            .map(|(key, value)| self.build_put(key, value))
+            .collect();
+        let comparison = match expected {
+            Some(pair) => {
+                json!({ "key": key, "target": "VALUE", "value": BASE64.encode(&pair.value) })
+            }
+            None => {
+                operations.push(self.build_put(VERSION_KEY, &encode_number(SCHEMA_VERSION)));
+                json!({ "key": key, "target": "VERSION", "version": "0" })
+            }
+        };
+        Ok(self.run_transaction(&[comparison], &operations)?.succeeded)
+    }
+
+    fn run_transaction(
+        &mut self,
+        comparisons: &[Value],
+        operations: &[Value],
+    ) -> Result<TransactionResponse, StoreError> {
+        self.gateway.send_request(
+            "kv/txn",
+            &json!({ "compare": comparisons, "success": operations }),
+        )
+    }
+
+    fn build_put(&self, key: &str, value: &[u8]) -> Value {
+        json!({ "request_put": { "key": self.encode_key(key), "value": BASE64.encode(value) } })
+    }
+
+    fn encode_key(&self, key: &str) -> String {
+        BASE64.encode(format!("{}{key}", self.prefix).as_bytes())
+    }
+}
+
+impl KeyRange {
+    pub fn new(start: String, end: String) -> Self {
+        Self {
+            start,
+            end: Some(end),
+        }
+    }
+
+    pub fn from_key(key: impl Into<String>) -> Self {
+        Self {
+            start: key.into(),
+            end: None,
+        }
+    }
+
+    /// The keys that start with `parent/`. In ASCII, `0` follows `/`.
+    pub fn from_parent(parent: &str) -> Self {
+        Self::new(format!("{parent}/"), format!("{parent}0"))
+    }
+}
+
+impl KeyValue {
+    pub fn decode_value<T>(&self, decode: fn(&[u8]) -> Option<T>) -> Result<T, StoreError> {
+        decode(&self.value).ok_or_else(|| {
+            StoreError::Corrupt(format!("etcd key {:?} has a malformed value", self.key))
+        })
+    }
+}
+
+/// Decodes the result of a single-key read. An absent key has the default value.
+pub(super) fn decode_first_value<T: Default>(
+    pairs: &[KeyValue],
+    decode: fn(&[u8]) -> Option<T>,
+) -> Result<T, StoreError> {
+    pairs
+        .first()
+        .map_or(Ok(T::default()), |pair| pair.decode_value(decode))
+}
+
+/// Numbers are decimal text, so that an operator can read them with `etcdctl get`.
+pub(super) fn encode_number(number: u32) -> Vec<u8> {
+    number.to_string().into_bytes()
+}
+
+pub(super) fn decode_number(bytes: &[u8]) -> Option<u32> {
+    str::from_utf8(bytes).ok()?.parse().ok()
+}
+
+fn deserialize_bytes<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
+    BASE64
+        .decode(String::deserialize(deserializer)?.as_bytes())
+        .map_err(D::Error::custom)
+}
+
+fn deserialize_key<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+    String::from_utf8(deserialize_bytes(deserializer)?).map_err(D::Error::custom)
+}

@@ -1,0 +1,226 @@
+//! The etcd backend, for splitters on several machines.
+//!
+//! | Key under `proofcast/<stream id>/` | Value |
+//! |---|---|
+//! | `schema_version`, `epoch` | A decimal number |
+//! | `log_end` | The length and last checksum of the ban log. Every append swaps it. |
+//! | `log/<segment index>` | Up to [`SEGMENT_CAPACITY`] log entries |
+//! | `bans/<peer id>/<account>` | The proof, or nothing |
+//! | `groups/<name>` | A directory record |
+//!
+//! No request names a revision or opens a watch, so compaction never affects a reader.
+
+mod gateway;
+mod keyspace;
+mod segment;
+
+use std::collections::BTreeMap;
+
+use data_encoding::HEXLOWER;
+use ureq::http::uri::Authority;
+
+use self::gateway::Gateway;
+use self::keyspace::{KeyRange, Keyspace, decode_first_value, decode_number, encode_number};
+use self::segment::{
+    SEGMENT_CAPACITY, decode_cursor, decode_segment, encode_cursor, encode_segment,
+};
+use crate::store::compute_next_epoch;
+use crate::{BanCursor, BanRecord, GroupRecord, Id, LogEntry, Store, StoreConfig, StoreError};
+
+/// With two segments, `log_end` and `schema_version`, a batch stays within etcd's default limits of
+/// 128 operations and, at the largest proof size, 1.5 MiB.
+const BANS_PER_TRANSACTION: usize = 120;
+
+/// Each conflict means that another writer progressed. The limit only bounds the time of one call.
+const MAX_CONFLICT_COUNT: usize = 100;
+
+const EPOCH_KEY: &str = "epoch";
+const LOG_END_KEY: &str = "log_end";
+
+pub(crate) struct EtcdStore {
+    keyspace: Keyspace,
+}
+
+impl EtcdStore {
+    pub fn new(
+        config: &StoreConfig,
+        endpoints: &[Authority],
+        stream_id: Id,
+    ) -> Result<Self, StoreError> {
+        let prefix = format!("proofcast/{}/", HEXLOWER.encode(&stream_id));
+        Ok(Self {
+            keyspace: Keyspace::new(Gateway::new(config, endpoints)?, prefix),
+        })
+    }
+
+    /// Returns `None` if another writer changed the counter first.
+    fn try_reserve_epoch(&mut self, minimum: u32) -> Result<Option<u32>, StoreError> {
+        let counter = self.keyspace.read_range(KeyRange::from_key(EPOCH_KEY))?;
+        let epoch = compute_next_epoch(decode_first_value(&counter, decode_number)?, minimum)?;
+        let writes = [(EPOCH_KEY.to_owned(), encode_number(epoch))];
+        let is_swapped = self
+            .keyspace
+            .compare_and_swap(EPOCH_KEY, counter.first(), &writes)?;
+        Ok(is_swapped.then_some(epoch))
+    }
+
+    /// Returns `None` if another writer changed the log first.
+    fn try_insert_batch(&mut self, records: &[BanRecord]) -> Result<Option<()>, StoreError> {
+        let keys =
+            std::iter::once(LOG_END_KEY.to_owned()).chain(records.iter().map(format_ban_key));
+        let mut stored_bans = self.keyspace.read_ranges(keys.map(KeyRange::from_key))?;
+        let stored_log_end = stored_bans.remove(0);
+        let old_log_end = decode_first_value(&stored_log_end, decode_cursor)?;
+
+        // A map, because etcd refuses a transaction that writes one key twice.
+        let mut writes = BTreeMap::new();
+        let mut log_end = old_log_end;
+        let mut new_entries = Vec::new();
+        for (record, stored_ban) in records.iter().zip(&stored_bans) {
+            let key = format_ban_key(record);
+            match writes
+                .get(&key)
+                .or(stored_ban.first().map(|pair| &pair.value))
+            {
+                None => new_entries.push(log_end.append_record(record)),
+                Some(proof) if proof.is_empty() && !record.proof.is_empty() => {}
+                Some(_) => continue,
+            }
+            writes.insert(key, record.proof.clone());
+        }
+        if writes.is_empty() {
+            return Ok(Some(()));
+        }
+        if !new_entries.is_empty() {
+            let Some(mut entries) = self.read_partial_segment(old_log_end)? else {
+                return Ok(None);
+            };
+            entries.extend(new_entries);
+            let keys =
+                (old_log_end.entry_count / SEGMENT_CAPACITY as u64..).map(format_segment_key);
+            writes.extend(keys.zip(entries.chunks(SEGMENT_CAPACITY).map(encode_segment)));
+            writes.insert(LOG_END_KEY.to_owned(), encode_cursor(log_end));
+        }
+        let is_swapped = self.keyspace.compare_and_swap(
+            LOG_END_KEY,
+            stored_log_end.first(),
+            &Vec::from_iter(writes),
+        )?;
+        Ok(is_swapped.then_some(()))
+    }
+
+    /// Returns the entries after the last full segment, or `None` if they do not end at `log_end`.
+    fn read_partial_segment(
+        &mut self,
+        log_end: BanCursor,
+    ) -> Result<Option<Vec<LogEntry>>, StoreError> {
+        let entry_count = log_end.entry_count % SEGMENT_CAPACITY as u64;
+        if entry_count == 0 {
+            return Ok(Some(Vec::new()));
+        }
+        let entries = self.read_log(log_end.entry_count - entry_count, SEGMENT_CAPACITY)?;
+        let is_current = entries
+            .last()
+            .is_some_and(|entry| entry.checksum == log_end.checksum);
+        Ok(is_current.then_some(entries))
+    }
+}
+
+impl Store for EtcdStore {
+    fn reserve_epoch(&mut self, minimum: u32) -> Result<u32, StoreError> {
+        retry_on_conflict(|| self.try_reserve_epoch(minimum))
+    }
+
+    fn insert_bans(&mut self, records: &[BanRecord]) -> Result<(), StoreError> {
+        records.iter().try_for_each(BanRecord::check_proof_size)?;
+        records
+            .chunks(BANS_PER_TRANSACTION)
+            .try_for_each(|batch| retry_on_conflict(|| self.try_insert_batch(batch)))
+    }
+
+    fn count_bans(&mut self) -> Result<u64, StoreError> {
+        let log_end = self.keyspace.read_range(KeyRange::from_key(LOG_END_KEY))?;
+        Ok(decode_first_value(&log_end, decode_cursor)?.entry_count)
+    }
+
+    fn read_log(&mut self, start_index: u64, limit: usize) -> Result<Vec<LogEntry>, StoreError> {
+        let capacity = SEGMENT_CAPACITY as u64;
+        let start_segment = start_index / capacity;
+        let end_segment = start_index.saturating_add(limit as u64).div_ceil(capacity);
+        let range = KeyRange::new(
+            format_segment_key(start_segment),
+            format_segment_key(end_segment),
+        );
+        let mut entries = Vec::new();
+        for segment in self.keyspace.read_range(range)? {
+            let expected_key = format_segment_key(start_segment + entries.len() as u64 / capacity);
+            if segment.key != expected_key {
+                return Err(StoreError::Corrupt(format!(
+                    "etcd key {expected_key:?} is missing or truncated"
+                )));
+            }
+            entries.extend(segment.decode_value(decode_segment)?);
+        }
+        Ok(entries
+            .into_iter()
+            .skip((start_index % capacity) as usize)
+            .take(limit)
+            .collect())
+    }
+
+    fn get_proofs(&mut self, peer_ids: &[Id]) -> Result<Vec<Option<Vec<u8>>>, StoreError> {
+        let mut proofs = Vec::new();
+        for batch in peer_ids.chunks(BANS_PER_TRANSACTION) {
+            let ranges = batch
+                .iter()
+                .map(|peer_id| KeyRange::from_parent(&format_peer_key(peer_id)));
+            for bans in self.keyspace.read_ranges(ranges)? {
+                proofs.push(
+                    bans.into_iter()
+                        .map(|pair| pair.value)
+                        .find(|proof| !proof.is_empty()),
+                );
+            }
+        }
+        Ok(proofs)
+    }
+
+    fn put_group(&mut self, name: &str, record: &[u8]) -> Result<(), StoreError> {
+        self.keyspace.put_value(&format!("groups/{name}"), record)
+    }
+
+    fn list_groups(&mut self) -> Result<Vec<GroupRecord>, StoreError> {
+        let pairs = self.keyspace.read_range(KeyRange::from_parent("groups"))?;
+        let groups = pairs.into_iter().map(|pair| GroupRecord {
+            name: pair.key.replacen("groups/", "", 1),
+            record: pair.value,
+        });
+        Ok(groups.collect())
+    }
+}
+
+fn retry_on_conflict<T>(
+    mut attempt: impl FnMut() -> Result<Option<T>, StoreError>,
+) -> Result<T, StoreError> {
+    for _ in 0..MAX_CONFLICT_COUNT {
+        if let Some(value) = attempt()? {
+            return Ok(value);
+        }
+    }
+    Err(StoreError::Unavailable(format!(
+        "{MAX_CONFLICT_COUNT} consecutive etcd transactions conflicted with other writers"
+    )))
+}
+
+fn format_segment_key(segment_index: u64) -> String {
+    format!("log/{segment_index:016x}")
+}
+
+fn format_peer_key(peer_id: &Id) -> String {
+    format!("bans/{}", HEXLOWER.encode(peer_id))
+}
+
+fn format_ban_key(record: &BanRecord) -> String {
+    let account = HEXLOWER.encode(record.account.as_slice().as_flattened());
+    format!("{}/{account}", format_peer_key(&record.peer_id))
+}

@@ -1,0 +1,313 @@
+//! The SQLite backend, for splitters that share one machine.
+//!
+//! Every call opens the file anew, and the database uses a rollback journal. A long-lived connection
+//! would keep committing to the old inode after an operator replaces the file with a backup, and a
+//! leftover write-ahead log would be replayed into that backup.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use rusqlite::{Connection, ErrorCode, OptionalExtension, TransactionBehavior, params};
+
+use crate::store::{SCHEMA_VERSION, check_schema_version, compute_next_epoch};
+use crate::{BanCursor, BanKey, BanRecord, GroupRecord, Id, LogEntry, Store, StoreError};
+
+/// Marks the file as a Proofcast store, so that another program's database is never modified.
+const APPLICATION_ID: i32 = i32::from_be_bytes(*b"PrfC");
+
+/// How long a call waits for another process's transaction.
+const MAIN_BUSY_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Short, so that a process that is paused while it holds this lock barely delays new bans.
+const DIRECTORY_BUSY_TIMEOUT: Duration = Duration::from_millis(250);
+
+// Proofs have their own table so that a scan of the log does not read them.
+const MAIN_SCHEMA: &str = "
+    CREATE TABLE epochs (stream_id BLOB PRIMARY KEY, counter INTEGER NOT NULL) STRICT;
+    CREATE TABLE bans (
+        stream_id BLOB NOT NULL,
+        log_index INTEGER NOT NULL,
+        peer_id BLOB NOT NULL,
+        account BLOB NOT NULL, -- Empty if unknown. NULL would bypass the UNIQUE constraint.
+        banned_at_unix_ms INTEGER NOT NULL,
+        has_proof INTEGER NOT NULL,
+        checksum BLOB NOT NULL,
+        PRIMARY KEY (stream_id, log_index),
+        UNIQUE (stream_id, peer_id, account)
+    ) STRICT, WITHOUT ROWID;
+    CREATE TABLE proofs (
+        stream_id BLOB NOT NULL,
+        peer_id BLOB NOT NULL,
+        proof BLOB NOT NULL,
+        PRIMARY KEY (stream_id, peer_id)
+    ) STRICT;";
+
+const DIRECTORY_SCHEMA: &str = "
+    CREATE TABLE splitter_groups (
+        stream_id BLOB NOT NULL,
+        name TEXT NOT NULL,
+        record BLOB NOT NULL,
+        PRIMARY KEY (stream_id, name)
+    ) STRICT, WITHOUT ROWID;";
+
+pub(crate) struct SqliteStore {
+    stream_id: Id,
+    main: Database,
+    /// A second file, so that its writes every second never hold the lock that bans need.
+    directory: Database,
+}
+
+impl SqliteStore {
+    pub fn open(path: &Path, stream_id: Id) -> Result<Self, StoreError> {
+        let mut store = Self {
+            stream_id,
+            main: Database {
+                path: path.to_owned(),
+                schema: MAIN_SCHEMA,
+                busy_timeout: MAIN_BUSY_TIMEOUT,
+            },
+            directory: Database {
+                path: path.with_added_extension("groups"),
+                schema: DIRECTORY_SCHEMA,
+                busy_timeout: DIRECTORY_BUSY_TIMEOUT,
+            },
+        };
+        store.count_bans()?;
+        Ok(store)
+    }
+}
+
+impl Store for SqliteStore {
+    fn reserve_epoch(&mut self, minimum: u32) -> Result<u32, StoreError> {
+        self.main.run_write(|connection| {
+            let counter = connection
+                .query_row(
+                    "SELECT counter FROM epochs WHERE stream_id = ?",
+                    [self.stream_id],
+                    |row| row.get(0),
+                )
+                .optional()?;
+            let epoch = compute_next_epoch(counter.unwrap_or(0), minimum)?;
+            connection.execute(
+                "REPLACE INTO epochs VALUES (?, ?)",
+                params![self.stream_id, epoch],
+            )?;
+            Ok(epoch)
+        })
+    }
+
+    fn insert_bans(&mut self, records: &[BanRecord]) -> Result<(), StoreError> {
+        records.iter().try_for_each(BanRecord::check_proof_size)?;
+        self.main.run_write(|connection| {
+            let mut log_end = query_log_end(connection, &self.stream_id)?;
+            let mut insert_ban = connection.prepare(
+                "INSERT INTO bans VALUES (?, ?, ?, ?, ?, ?, ?)
+                 ON CONFLICT (stream_id, peer_id, account) DO NOTHING",
+            )?;
+            let mut insert_proof =
+                connection.prepare("INSERT INTO proofs VALUES (?, ?, ?) ON CONFLICT DO NOTHING")?;
+            for record in records {
+                let mut next_log_end = log_end;
+                let entry = next_log_end.append_record(record);
+                let row_count = insert_ban.execute(params![
+                    self.stream_id,
+                    log_end.entry_count,
+                    record.peer_id,
+                    record.account.as_slice().as_flattened(),
+                    record.banned_at_unix_ms.cast_signed(),
+                    entry.has_proof,
+                    entry.checksum,
+                ])?;
+                if row_count == 1 {
+                    log_end = next_log_end;
+                }
+                if entry.has_proof {
+                    insert_proof.execute(params![self.stream_id, record.peer_id, record.proof])?;
+                }
+            }
+            Ok(())
+        })
+    }
+
+    fn count_bans(&mut self) -> Result<u64, StoreError> {
+        self.main
+            .run_read(|connection| Ok(query_log_end(connection, &self.stream_id)?.entry_count))
+    }
+
+    fn read_log(&mut self, start_index: u64, limit: usize) -> Result<Vec<LogEntry>, StoreError> {
+        let start_index = i64::try_from(start_index).unwrap_or(i64::MAX);
+        let limit = i64::try_from(limit).unwrap_or(i64::MAX);
+        self.main.run_read(|connection| {
+            let mut statement = connection.prepare(
+                "SELECT peer_id, nullif(account, x''), banned_at_unix_ms, has_proof, checksum
+                 FROM bans WHERE stream_id = ? AND log_index >= ? ORDER BY log_index LIMIT ?",
+            )?;
+            let entries =
+                statement.query_map(params![self.stream_id, start_index, limit], |row| {
+                    Ok(LogEntry {
+                        key: BanKey {
+                            peer_id: row.get(0)?,
+                            account: row.get(1)?,
+                            banned_at_unix_ms: row.get::<_, i64>(2)?.cast_unsigned(),
+                        },
+                        has_proof: row.get(3)?,
+                        checksum: row.get(4)?,
+                    })
+                })?;
+            Ok(entries.collect::<Result<_, _>>()?)
+        })
+    }
+
+    fn get_proofs(&mut self, peer_ids: &[Id]) -> Result<Vec<Option<Vec<u8>>>, StoreError> {
+        self.main.run_read(|connection| {
+            let mut statement = connection
+                .prepare("SELECT proof FROM proofs WHERE stream_id = ? AND peer_id = ?")?;
+            let query_proof = |peer_id| {
+                statement
+                    .query_row([&self.stream_id, peer_id], |row| row.get(0))
+                    .optional()
+            };
+            Ok(peer_ids.iter().map(query_proof).collect::<Result<_, _>>()?)
+        })
+    }
+
+    fn put_group(&mut self, name: &str, record: &[u8]) -> Result<(), StoreError> {
+        self.directory.run_write(|connection| {
+            connection.execute(
+                "REPLACE INTO splitter_groups VALUES (?, ?, ?)",
+                params![self.stream_id, name, record],
+            )?;
+            Ok(())
+        })
+    }
+
+    fn list_groups(&mut self) -> Result<Vec<GroupRecord>, StoreError> {
+        self.directory.run_read(|connection| {
+            let mut statement = connection.prepare(
+                "SELECT name, record FROM splitter_groups WHERE stream_id = ? ORDER BY name",
+            )?;
+            let groups = statement.query_map([self.stream_id], |row| {
+                Ok(GroupRecord {
+                    name: row.get(0)?,
+                    record: row.get(1)?,
+                })
+            })?;
+            Ok(groups.collect::<Result<_, _>>()?)
+        })
+    }
+}
+
+fn query_log_end(connection: &Connection, stream_id: &Id) -> rusqlite::Result<BanCursor> {
+    let log_end = connection.query_row(
+        "SELECT log_index + 1, checksum FROM bans
+         WHERE stream_id = ? ORDER BY log_index DESC LIMIT 1",
+        [stream_id],
+        |row| {
+            Ok(BanCursor {
+                entry_count: row.get(0)?,
+                checksum: row.get(1)?,
+            })
+        },
+    );
+    Ok(log_end.optional()?.unwrap_or_default())
+}
+
+/// One database file, which is created when it is found absent.
+struct Database {
+    path: PathBuf,
+    schema: &'static str,
+    busy_timeout: Duration,
+}
+
+#[derive(Debug, thiserror::Error)]
+enum TransactionError {
+    #[error(transparent)]
+    Sqlite(#[from] rusqlite::Error),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+impl Database {
+    fn run_read<T>(
+        &self,
+        body: impl FnOnce(&Connection) -> Result<T, TransactionError>,
+    ) -> Result<T, StoreError> {
+        self.run_transaction(TransactionBehavior::Deferred, body)
+            .map_err(|error| self.convert_error(error))
+    }
+
+    /// Takes the write lock first: SQLite ignores the busy timeout when it upgrades a read lock.
+    fn run_write<T>(
+        &self,
+        body: impl FnOnce(&Connection) -> Result<T, TransactionError>,
+    ) -> Result<T, StoreError> {
+        self.run_transaction(TransactionBehavior::Immediate, body)
+            .map_err(|error| self.convert_error(error))
+    }
+
+    fn run_transaction<T>(
+        &self,
+        behavior: TransactionBehavior,
+        body: impl FnOnce(&Connection) -> Result<T, TransactionError>,
+    ) -> Result<T, TransactionError> {
+        let mut connection = Connection::open(&self.path)?;
+        connection.busy_timeout(self.busy_timeout)?;
+        // Deleting the journal is the commit, and only EXTRA syncs the directory after it.
+        connection.pragma_update(None, "synchronous", "EXTRA")?;
+        if !self.has_schema(&connection)? {
+            self.create_schema(&mut connection)?;
+        }
+        let transaction = connection.transaction_with_behavior(behavior)?;
+        let value = body(&transaction)?;
+        transaction.commit()?;
+        Ok(value)
+    }
+
+    /// Returns `false` for an empty database, and an error for a foreign or newer one.
+    fn has_schema(&self, connection: &Connection) -> Result<bool, TransactionError> {
+        let header: (i32, u32, u32) = connection.query_row(
+            "SELECT application_id, user_version, (SELECT count(*) FROM sqlite_schema)
+             FROM pragma_application_id, pragma_user_version",
+            [],
+            |row| row.try_into(),
+        )?;
+        match header {
+            (0, 0, 0) => Ok(false),
+            (APPLICATION_ID, version, _) => {
+                check_schema_version(version)?;
+                Ok(true)
+            }
+            _ => {
+                let cause = format!("{} is another application's database", self.path.display());
+                Err(StoreError::InvalidConfig(cause).into())
+            }
+        }
+    }
+
+    fn create_schema(&self, connection: &mut Connection) -> Result<(), TransactionError> {
+        let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        // Another process may have created it while this one waited for the lock.
+        if !self.has_schema(&transaction)? {
+            transaction.execute_batch(self.schema)?;
+            transaction.pragma_update(None, "application_id", APPLICATION_ID)?;
+            transaction.pragma_update(None, "user_version", SCHEMA_VERSION)?;
+        }
+        Ok(transaction.commit()?)
+    }
+
+    fn convert_error(&self, error: TransactionError) -> StoreError {
+        let error = match error {
+            TransactionError::Store(error) => return error,
+            TransactionError::Sqlite(error) => error,
+        };
+        let cause = format!("{}: {error}", self.path.display());
+        match error.sqlite_error_code() {
+            Some(ErrorCode::DiskFull) => StoreError::Full(cause),
+            // An error without a code is a column value of the wrong type or size.
+            Some(ErrorCode::NotADatabase | ErrorCode::DatabaseCorrupt) | None => {
+                StoreError::Corrupt(cause)
+            }
+            Some(_) => StoreError::Unavailable(cause),
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! The contract that every backend implements.
+
+use crate::{BanCursor, BanKey, BanRecord, Id, LogEntry, StoreError};
+
+/// A page size for reading the whole ban log: about 1 MB, which amortizes the round trip.
+pub const BAN_PAGE_SIZE: usize = 16_384;
+
+/// One stream's durable state. Calls block, every read sees all completed writes, and a write is
+/// durable when it returns.
+pub trait Store: Send {
+    /// Stores and returns `max(stored counter, minimum) + 1`.
+    ///
+    /// No two calls return the same value. A failed call may consume one.
+    fn reserve_epoch(&mut self, minimum: u32) -> Result<u32, StoreError>;
+
+    /// Appends each record whose `(peer_id, account)` is new to the log, and stores each proof that
+    /// is missing. The call is idempotent. A failed call may have inserted some of the records.
+    fn insert_bans(&mut self, records: &[BanRecord]) -> Result<(), StoreError>;
+
+    /// Returns the length of the ban log.
+    fn count_bans(&mut self) -> Result<u64, StoreError>;
+
+    /// Returns `limit` entries from `start_index` on, all from one state of the store. It returns
+    /// fewer only at the end of the log.
+    fn read_log(&mut self, start_index: u64, limit: usize) -> Result<Vec<LogEntry>, StoreError>;
+
+    /// Returns, for each of `peer_ids`, a proof against it if the store has one.
+    fn get_proofs(&mut self, peer_ids: &[Id]) -> Result<Vec<Option<Vec<u8>>>, StoreError>;
+
+    /// Replaces the directory record of the group `name`.
+    fn put_group(&mut self, name: &str, record: &[u8]) -> Result<(), StoreError>;
+
+    /// Returns the directory, ordered by name.
+    fn list_groups(&mut self) -> Result<Vec<GroupRecord>, StoreError>;
+
+    /// Returns a proof against `peer_id` if the store has one.
+    fn get_proof(&mut self, peer_id: &Id) -> Result<Option<Vec<u8>>, StoreError> {
+        Ok(self.get_proofs(&[*peer_id])?.pop().flatten())
+    }
+
+    /// Returns the next `limit` entries, or fewer at the end of the log, and advances `cursor`.
+    ///
+    /// Fails with [`StoreError::Restored`] if the entries before `cursor` are no longer the ones
+    /// that it passed, even if the log has since grown beyond it.
+    fn read_bans(
+        &mut self,
+        cursor: &mut BanCursor,
+        limit: usize,
+    ) -> Result<Vec<LogEntry>, StoreError> {
+        let entries = match cursor.entry_count.checked_sub(1) {
+            None => self.read_log(0, limit)?,
+            Some(previous_index) => {
+                let mut entries = self.read_log(previous_index, limit.saturating_add(1))?;
+                if entries.first().map(|entry| entry.checksum) != Some(cursor.checksum) {
+                    return Err(StoreError::Restored);
+                }
+                entries.remove(0);
+                entries
+            }
+        };
+        if let Some(last_entry) = entries.last() {
+            cursor.entry_count += entries.len() as u64;
+            cursor.checksum = last_entry.checksum;
+        }
+        Ok(entries)
+    }
+
+    /// Returns the newest `limit` bans, or the newest whose log index is below `before_index`.
+    fn list_newest_bans(
+        &mut self,
+        before_index: Option<u64>,
+        limit: usize,
+    ) -> Result<NewestBans, StoreError> {
+        let total_count = self.count_bans()?;
+        let end_index = before_index.map_or(total_count, |index| index.min(total_count));
+        let start_index = end_index.saturating_sub(limit as u64);
+        let entries = self.read_log(start_index, (end_index - start_index) as usize)?;
+        Ok(NewestBans {
+            bans: entries.iter().rev().map(|entry| entry.key).collect(),
+            total_count,
+            next_before_index: (start_index > 0).then_some(start_index),
+        })
+    }
+}
+
+/// One entry of the directory.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct GroupRecord {
+    pub name: String,
+    pub record: Vec<u8>,
+}
+
+/// One page of [`Store::list_newest_bans`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NewestBans {
+    /// Newest first.
+    pub bans: Vec<BanKey>,
+    pub total_count: u64,
+    /// The `before_index` of the next page, if older bans exist.
+    pub next_before_index: Option<u64>,
+}
+
+pub(crate) fn compute_next_epoch(counter: u32, minimum: u32) -> Result<u32, StoreError> {
+    counter
+        .max(minimum)
+        .checked_add(1)
+        .ok_or(StoreError::EpochOverflow)
+}
+
+/// The version of the SQLite tables and of the etcd key layout.
+#[cfg(feature = "backends")]
+pub(crate) const SCHEMA_VERSION: u32 = 1;
+
+#[cfg(feature = "backends")]
+pub(crate) fn check_schema_version(found: u32) -> Result<(), StoreError> {
+    if found > SCHEMA_VERSION {
+        return Err(StoreError::NewerSchema {
+            found,
+            supported: SCHEMA_VERSION,
+        });
+    }
+    Ok(())
+}

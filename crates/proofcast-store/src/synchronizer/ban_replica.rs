@@ -1,0 +1,226 @@
+//! One process's copy of the ban set, merged with the store's in both directions.
+//!
+//! Invariant: every known ban is in the part of the log that `cursor` has passed, or its index is
+//! in `new_indices`, `unverified_indices` or `lost_indices`.
+
+use std::collections::BTreeSet;
+
+use indexmap::IndexMap;
+
+use super::SyncOutput;
+use super::proof_cache::ProofCache;
+use crate::ban::BanId;
+use crate::{BAN_PAGE_SIZE, BanCursor, BanKey, BanRecord, LogEntry, Store, StoreError};
+
+/// With the two limits below, keeps a run short enough that a new ban does not wait long.
+const MAX_PAGES_PER_RUN: usize = 8;
+const MAX_WRITES_PER_RUN: usize = 1_000;
+const MAX_PROOF_FETCHES_PER_RUN: usize = 100;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct BanReplica {
+    /// In the order in which this process learned them. The indices below refer to this order.
+    bans: IndexMap<BanId, KnownBan>,
+    /// Added by this process and not yet written.
+    new_indices: BTreeSet<usize>,
+    /// Expected in the log, and checked when `cursor` reaches its end. This catches a restore
+    /// between a write and the next read, which leaves the cursor valid.
+    unverified_indices: Vec<usize>,
+    /// Missing from the store, or stored without a proof that this process has.
+    lost_indices: BTreeSet<usize>,
+    /// Read from the log, oldest first, with a proof that may not be cached yet.
+    unfetched_indices: Vec<usize>,
+    /// Proofs of `new_indices`. They may be the only copy, so fetched proofs never evict them.
+    new_proofs: ProofCache,
+    stored_proofs: ProofCache,
+    cursor: BanCursor,
+    is_at_log_end: bool,
+    is_loaded: bool,
+}
+
+#[derive(Clone, Debug)]
+struct KnownBan {
+    banned_at_unix_ms: u64,
+    /// Whether `cursor` has passed the ban's entry.
+    is_in_log: bool,
+    /// Whether the ban has appeared in [`SyncOutput::durable_bans`].
+    is_reported: bool,
+}
+
+impl BanReplica {
+    pub fn new(proof_cache_size: usize) -> Self {
+        Self {
+            new_proofs: ProofCache::new(super::DEFAULT_PROOF_CACHE_SIZE),
+            stored_proofs: ProofCache::new(proof_cache_size),
+            ..Self::default()
+        }
+    }
+
+    pub fn is_loaded(&self) -> bool {
+        self.is_loaded
+    }
+
+    pub fn has_more_work(&self) -> bool {
+        !self.is_at_log_end || !self.new_indices.is_empty() || !self.lost_indices.is_empty()
+    }
+
+    pub fn add_ban(&mut self, record: BanRecord) {
+        let index = self.insert_key(record.key());
+        self.new_indices.insert(index);
+        self.new_proofs.insert_proof(index, record.proof);
+    }
+
+    pub fn write_new_bans(
+        &mut self,
+        store: &mut dyn Store,
+        output: &mut SyncOutput,
+    ) -> Result<(), StoreError> {
+        for (index, record) in self.write_batch(store, &self.new_indices, &self.new_proofs)? {
+            self.new_indices.remove(&index);
+            self.new_proofs.remove_proof(index);
+            self.stored_proofs.insert_proof(index, record.proof);
+            self.unverified_indices.push(index);
+            self.report_durable_ban(index, output);
+        }
+        Ok(())
+    }
+
+    pub fn write_lost_bans(&mut self, store: &mut dyn Store) -> Result<(), StoreError> {
+        for (index, _) in self.write_batch(store, &self.lost_indices, &self.stored_proofs)? {
+            self.lost_indices.remove(&index);
+            self.unverified_indices.push(index);
+        }
+        Ok(())
+    }
+
+    pub fn read_log(
+        &mut self,
+        store: &mut dyn Store,
+        output: &mut SyncOutput,
+    ) -> Result<(), StoreError> {
+        self.is_at_log_end = false;
+        for _ in 0..MAX_PAGES_PER_RUN {
+            let entries = match store.read_bans(&mut self.cursor, BAN_PAGE_SIZE) {
+                Err(StoreError::Restored) => {
+                    self.reset_cursor();
+                    continue;
+                }
+                result => result?,
+            };
+            for entry in &entries {
+                self.handle_entry(entry, output);
+            }
+            if entries.len() < BAN_PAGE_SIZE {
+                self.handle_log_end(output);
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Caches the proofs that other processes wrote, newest first.
+    pub fn fetch_proofs(&mut self, store: &mut dyn Store) -> Result<(), StoreError> {
+        if !self.is_at_log_end {
+            return Ok(());
+        }
+        let batch_start = self
+            .unfetched_indices
+            .len()
+            .saturating_sub(MAX_PROOF_FETCHES_PER_RUN);
+        let (indices, peer_ids): (Vec<usize>, Vec<_>) = self.unfetched_indices[batch_start..]
+            .iter()
+            .filter(|index| self.stored_proofs.needs_proof(**index))
+            .map(|index| (*index, self.get_key(*index).peer_id))
+            .unzip();
+        if !indices.is_empty() {
+            for (index, proof) in indices.into_iter().zip(store.get_proofs(&peer_ids)?) {
+                self.stored_proofs
+                    .insert_proof(index, proof.unwrap_or_default());
+            }
+        }
+        self.unfetched_indices.truncate(batch_start);
+        Ok(())
+    }
+
+    /// Writes the first bans of `queue` and returns them.
+    fn write_batch(
+        &self,
+        store: &mut dyn Store,
+        queue: &BTreeSet<usize>,
+        proofs: &ProofCache,
+    ) -> Result<Vec<(usize, BanRecord)>, StoreError> {
+        let build_record = |index: &usize| {
+            let proof = proofs.get_proof(*index).cloned().unwrap_or_default();
+            self.get_key(*index).with_proof(proof)
+        };
+        let records: Vec<_> = queue
+            .iter()
+            .take(MAX_WRITES_PER_RUN)
+            .map(build_record)
+            .collect();
+        if !records.is_empty() {
+            store.insert_bans(&records)?;
+        }
+        Ok(queue.iter().copied().zip(records).collect())
+    }
+
+    fn reset_cursor(&mut self) {
+        self.cursor = BanCursor::default();
+        self.unverified_indices = (0..self.bans.len()).collect();
+        self.unfetched_indices.clear();
+        for ban in self.bans.values_mut() {
+            ban.is_in_log = false;
+        }
+    }
+
+    fn handle_entry(&mut self, entry: &LogEntry, output: &mut SyncOutput) {
+        let index = self.insert_key(entry.key);
+        self.bans[index].is_in_log = true;
+        self.report_durable_ban(index, output);
+        self.unfetched_indices.push(index);
+        if !entry.has_proof && self.stored_proofs.get_proof(index).is_some() {
+            self.lost_indices.insert(index);
+        } else {
+            self.lost_indices.remove(&index);
+        }
+    }
+
+    fn handle_log_end(&mut self, output: &mut SyncOutput) {
+        self.is_at_log_end = true;
+        self.is_loaded = true;
+        for index in std::mem::take(&mut self.unverified_indices) {
+            if !self.bans[index].is_in_log {
+                self.lost_indices.insert(index);
+                output.is_restore_detected = true;
+            }
+        }
+    }
+
+    fn report_durable_ban(&mut self, index: usize, output: &mut SyncOutput) {
+        if !std::mem::replace(&mut self.bans[index].is_reported, true) {
+            output.durable_bans.push(self.get_key(index));
+        }
+    }
+
+    /// Returns the index of the ban, which may be known already.
+    fn insert_key(&mut self, key: BanKey) -> usize {
+        let entry = self.bans.entry(key.id());
+        let index = entry.index();
+        entry.or_insert(KnownBan {
+            banned_at_unix_ms: key.banned_at_unix_ms,
+            is_in_log: false,
+            is_reported: false,
+        });
+        index
+    }
+
+    fn get_key(&self, index: usize) -> BanKey {
+        let (&(peer_id, account), ban) =
+            self.bans.get_index(index).expect("no ban is ever removed");
+        BanKey {
+            peer_id,
+            account,
+            banned_at_unix_ms: ban.banned_at_unix_ms,
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Keeps one splitter process and the store in agreement.
+
+mod ban_replica;
+mod proof_cache;
+
+use self::ban_replica::BanReplica;
+use crate::{BanKey, BanRecord, GroupRecord, Store, StoreError};
+
+/// The bytes of proofs that a process keeps to repair a restored store: about 47,000 proofs.
+pub const DEFAULT_PROOF_CACHE_SIZE: usize = 64 << 20;
+
+/// Queues a splitter's work for the store and retries it until it succeeds.
+///
+/// It has no clock, thread or randomness. Its driver calls [`run_once`](Self::run_once)
+/// periodically, after queueing work, and while [`SyncOutput::has_more_work`] is set.
+///
+/// ```
+/// use proofcast_store::{BanRecord, MemoryBackup, MemoryStore, Synchronizer};
+///
+/// let mut store = MemoryStore::new();
+/// let mut synchronizer = Synchronizer::new();
+/// let ban = BanRecord { peer_id: [1; 32], account: None, proof: vec![7], banned_at_unix_ms: 0 };
+/// synchronizer.add_ban(ban.clone());
+/// assert_eq!(synchronizer.run_once(&mut store).durable_bans, [ban.key()]);
+///
+/// store.restore_backup(&MemoryBackup::default());
+/// assert!(synchronizer.run_once(&mut store).is_restore_detected);
+/// assert_eq!(store.list_all_bans(), [ban.key()]);
+/// ```
+#[derive(Clone, Debug)]
+pub struct Synchronizer {
+    bans: BanReplica,
+    requested_epoch_minimum: Option<u32>,
+    /// A restored store has forgotten it, so it is a lower bound of every later reservation.
+    highest_reserved_epoch: u32,
+    unpublished_group: Option<GroupRecord>,
+    input_error: Option<StoreError>,
+}
+
+/// The results of one [`Synchronizer::run_once`]. All fields are valid even if `error` is set.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SyncOutput {
+    /// The answer to [`Synchronizer::request_epoch`].
+    pub reserved_epoch: Option<u32>,
+    /// Bans newly known to be durable, whichever process wrote them. Each is reported once.
+    pub durable_bans: Vec<BanKey>,
+    /// Whether this run or an earlier one has read the ban log to its end.
+    pub is_loaded: bool,
+    /// The whole directory, or nothing if it could not be read.
+    pub groups: Vec<GroupRecord>,
+    /// Whether this run found that the store has lost bans. They are written back.
+    pub is_restore_detected: bool,
+    /// Whether the run succeeded but stopped at its work limit, so the next should start at once.
+    pub has_more_work: bool,
+    /// The first error of the run. The failed work stays queued.
+    pub error: Option<StoreError>,
+}
+
+impl Synchronizer {
+    pub fn new() -> Self {
+        Self::with_proof_cache_size(DEFAULT_PROOF_CACHE_SIZE)
+    }
+
+    /// Keeps the newest proofs up to `byte_count`. Older bans are written back without theirs.
+    pub fn with_proof_cache_size(byte_count: usize) -> Self {
+        Self {
+            bans: BanReplica::new(byte_count),
+            requested_epoch_minimum: None,
+            highest_reserved_epoch: 0,
+            unpublished_group: None,
+            input_error: None,
+        }
+    }
+
+    /// Requests an epoch above `minimum`. Unanswered requests merge into one.
+    pub fn request_epoch(&mut self, minimum: u32) {
+        self.requested_epoch_minimum = self.requested_epoch_minimum.max(Some(minimum));
+    }
+
+    /// Queues a ban. If its proof is too large, the ban is stored without it and the next run
+    /// reports the error.
+    pub fn add_ban(&mut self, mut record: BanRecord) {
+        if let Err(error) = record.check_proof_size() {
+            self.input_error = Some(error);
+            record.proof.clear();
+        }
+        self.bans.add_ban(record);
+    }
+
+    /// Queues this process's directory record, replacing one that is still queued.
+    pub fn publish_group(&mut self, name: String, record: Vec<u8>) {
+        self.unpublished_group = Some(GroupRecord { name, record });
+    }
+
+    /// Does a bounded amount of work, the most urgent first. A failed step does not stop the rest.
+    pub fn run_once(&mut self, store: &mut dyn Store) -> SyncOutput {
+        let mut output = SyncOutput::default();
+        let results = [
+            self.bans.write_new_bans(store, &mut output),
+            self.reserve_epoch(store, &mut output),
+            self.bans.read_log(store, &mut output),
+            self.bans.write_lost_bans(store),
+            self.write_group(store),
+            store.list_groups().map(|groups| output.groups = groups),
+            self.bans.fetch_proofs(store),
+        ];
+        output.error = self
+            .input_error
+            .take()
+            .or(results.into_iter().find_map(Result::err));
+        output.is_loaded = self.bans.is_loaded();
+        output.has_more_work = output.error.is_none() && self.bans.has_more_work();
+        output
+    }
+
+    fn reserve_epoch(
+        &mut self,
+        store: &mut dyn Store,
+        output: &mut SyncOutput,
+    ) -> Result<(), StoreError> {
+        if let Some(minimum) = self.requested_epoch_minimum {
+            let epoch = store.reserve_epoch(minimum.max(self.highest_reserved_epoch))?;
+            self.highest_reserved_epoch = epoch;
+            self.requested_epoch_minimum = None;
+            output.reserved_epoch = Some(epoch);
+        }
+        Ok(())
+    }
+
+    fn write_group(&mut self, store: &mut dyn Store) -> Result<(), StoreError> {
+        if let Some(group) = &self.unpublished_group {
+            store.put_group(&group.name, &group.record)?;
+            self.unpublished_group = None;
+        }
+        Ok(())
+    }
+}
+
+impl Default for Synchronizer {
+    fn default() -> Self {
+        Self::new()
+    }
+}
