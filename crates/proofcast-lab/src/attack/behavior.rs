@@ -15,7 +15,9 @@ const MAX_SECONDS: f64 = 1e9;
 #[serde(deny_unknown_fields)]
 pub struct Behavior {
     pub kind: BehaviorKind,
+    #[serde(default)]
     pub start_s: f64,
+    #[serde(default = "get_max_seconds")]
     pub end_s: f64,
     #[serde(default)]
     pub targets: Selector,
@@ -267,4 +269,8 @@ impl BehaviorKind {
 /// Returns the quoted name of an enum variant, as a scenario file spells it.
 fn format_name(variant: impl Serialize) -> String {
     serde_json::to_string(&variant).expect("a unit variant serializes as a string")
+}
+
+fn get_max_seconds() -> f64 {
+    MAX_SECONDS
 }
