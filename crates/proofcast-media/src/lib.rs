@@ -1,1 +1,31 @@
 //! MPEG-TS framing, pacing and start points.
+//!
+//! The crate performs no I/O and reads no clock, and it never rewrites a packet.
+//!
+//! - At the splitter, bytes pass through [`DatagramFramer`], or [`Framer`] and [`Pacer`], and then
+//!   through [`Segmenter`], which marks the points at which a player can start.
+//! - At a viewer, verified packets enter one [`ReplayBuffer`], which each output reads through its
+//!   own [`StartGate`].
+
+mod datagram;
+mod framer;
+mod keyframe;
+mod pacer;
+mod packet;
+mod replay;
+mod rtp;
+mod segmenter;
+mod start_point;
+mod tables;
+
+pub use datagram::DatagramFramer;
+pub use framer::{FormatError, Framer};
+pub use pacer::Pacer;
+pub use packet::{PACKET_SIZE, Packet, split_packets};
+pub use replay::{ReplayBuffer, StartGate};
+pub use segmenter::{MediaSegment, Segmenter};
+
+/// An 8 s test pattern (H.264 and AAC, 2 s GOP) that can be repeated end to end.
+///
+/// `scripts/generate-demo-clip.sh` generates it.
+pub const DEMO_CLIP: &[u8] = include_bytes!("../assets/demo.ts");

@@ -1,0 +1,165 @@
+//! The recent packets of a stream, shared by any number of outputs.
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use bytes::Bytes;
+
+use crate::packet::{PACKET_SIZE, Packet, split_packets};
+use crate::start_point::{FALLBACK_INTERVAL, StartPointDetector};
+
+/// A fixed-size ring of packets that remembers the latest start point.
+///
+/// An output is only a position in the ring, so a slow one costs no memory and delays no other.
+#[derive(Debug)]
+pub struct ReplayBuffer {
+    packets: VecDeque<[u8; PACKET_SIZE]>,
+    max_packet_count: usize,
+    /// The stream position of `packets[0]`, in packets.
+    first_position: u64,
+    first_packet_time: Option<Instant>,
+    detector: StartPointDetector,
+    has_seen_video: bool,
+    first_start: Option<StartPoint>,
+    latest_start: Option<StartPoint>,
+}
+
+/// One output's position in a [`ReplayBuffer`].
+///
+/// The gate passes nothing until there is a start point, and then passes every packet. If the
+/// output falls behind the ring, it continues at the latest start point.
+#[derive(Clone, Debug)]
+pub struct StartGate(GateState);
+
+#[derive(Clone, Copy, Debug)]
+enum GateState {
+    AwaitingFirstStart,
+    AwaitingLatestStart,
+    Open { position: u64 },
+}
+
+#[derive(Clone, Debug)]
+struct StartPoint {
+    position: u64,
+    /// The PAT and PMT to send first. Empty if the stream has them at `position`.
+    table_packets: Vec<u8>,
+}
+
+impl ReplayBuffer {
+    /// Creates a ring of `capacity` bytes, rounded up to whole packets.
+    pub fn new(capacity: usize) -> Self {
+        let max_packet_count = capacity.div_ceil(PACKET_SIZE).max(1);
+        Self {
+            packets: VecDeque::with_capacity(max_packet_count),
+            max_packet_count,
+            first_position: 0,
+            first_packet_time: None,
+            detector: StartPointDetector::default(),
+            has_seen_video: false,
+            first_start: None,
+            latest_start: None,
+        }
+    }
+
+    /// Appends whole `packets`, overwriting the oldest.
+    pub fn push(&mut self, packets: &[u8], now: Instant) {
+        for packet in split_packets(packets) {
+            self.first_packet_time.get_or_insert(now);
+            if self.packets.len() == self.max_packet_count {
+                self.packets.pop_front();
+                self.first_position += 1;
+            }
+            self.packets.push_back(*packet.as_bytes());
+
+            self.inspect_packet(self.packets.len() - 1, now);
+            if !self.has_seen_video && self.detector.tables().video().is_some() {
+                self.has_seen_video = true;
+                // A keyframe that preceded the first PMT can be recognized only now.
+                (0..self.packets.len()).for_each(|index| self.inspect_packet(index, now));
+            }
+        }
+    }
+
+    /// Creates the gate of a new output.
+    pub fn create_gate(&self) -> StartGate {
+        StartGate(match self.latest_start {
+            None => GateState::AwaitingFirstStart,
+            Some(_) => GateState::AwaitingLatestStart,
+        })
+    }
+
+    /// Returns up to `max_packet_count` packets for `gate`, after the PAT and PMT if it needs them.
+    pub fn read(
+        &self,
+        gate: &mut StartGate,
+        max_packet_count: usize,
+        now: Instant,
+    ) -> Option<Bytes> {
+        let (position, mut output) = match gate.0 {
+            GateState::Open { position } if position >= self.first_position => {
+                (position, Vec::new())
+            }
+            state => self
+                .select_start(state, now)
+                .map(|start| (start.position, start.table_packets))?,
+        };
+        let index = usize::try_from(position - self.first_position).ok()?;
+        let packets = self.packets.iter().skip(index).take(max_packet_count);
+        gate.0 = GateState::Open {
+            position: position + packets.len() as u64,
+        };
+        output.reserve_exact(packets.len() * PACKET_SIZE);
+        packets.for_each(|packet| output.extend_from_slice(packet));
+        (!output.is_empty()).then(|| output.into())
+    }
+
+    /// The time after `now` at which a gate may open even if no further packet arrives.
+    pub fn poll_timeout(&self, now: Instant) -> Option<Instant> {
+        Some(self.first_packet_time? + FALLBACK_INTERVAL).filter(|&deadline| deadline > now)
+    }
+
+    fn select_start(&self, state: GateState, now: Instant) -> Option<StartPoint> {
+        let mut first_start = None;
+        if matches!(state, GateState::AwaitingFirstStart) {
+            if !self.has_tables() && now >= self.first_packet_time? + FALLBACK_INTERVAL {
+                // Without tables no packet is a better start than the first.
+                return Some(StartPoint {
+                    position: self.first_position,
+                    table_packets: Vec::new(),
+                });
+            }
+            first_start = self.first_start.as_ref();
+        }
+        let mut starts = first_start.into_iter().chain(&self.latest_start);
+        starts
+            .find(|start| start.position >= self.first_position)
+            .cloned()
+    }
+
+    fn inspect_packet(&mut self, index: usize, now: Instant) {
+        let Some(table_run) = self
+            .detector
+            .handle_packet(Packet::new(&self.packets[index]), now)
+        else {
+            return;
+        };
+        let position = self.first_position + index as u64;
+        let start = if table_run.has_pmt && table_run.packet_count <= index {
+            StartPoint {
+                position: position - table_run.packet_count as u64,
+                table_packets: Vec::new(),
+            }
+        } else {
+            StartPoint {
+                position,
+                table_packets: self.detector.tables().copy_packets(),
+            }
+        };
+        self.first_start.get_or_insert_with(|| start.clone());
+        self.latest_start = Some(start);
+    }
+
+    fn has_tables(&self) -> bool {
+        self.detector.tables().is_complete()
+    }
+}

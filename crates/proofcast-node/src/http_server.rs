@@ -1,0 +1,82 @@
+//! An HTTP/1.1 server with bounded connections and memory.
+
+use std::net::IpAddr;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::Request;
+use axum::http::uri::Authority;
+use axum::http::{StatusCode, header};
+use axum::middleware::map_request;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+
+/// Further connections wait in the listen backlog, where they cost this process nothing.
+const MAX_CONNECTION_COUNT: usize = 64;
+
+/// Closes a connection that sends no request, including an idle keep-alive connection.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Bounds each connection's request head and its queued response data.
+const MAX_BUFFER_SIZE: usize = 32 * 1024;
+
+/// Serves `router` until the future is dropped, which also closes every connection.
+///
+/// On a loopback listener, requests for any other host name are refused. Otherwise a web page could
+/// read the responses by pointing its own name at 127.0.0.1 (DNS rebinding).
+pub async fn serve_http(mut listener: TcpListener, mut router: Router) {
+    if listener
+        .local_addr()
+        .is_ok_and(|address| address.ip().is_loopback())
+    {
+        router = router.layer(map_request(require_local_host));
+    }
+    let mut connections = JoinSet::new();
+    loop {
+        tokio::select! {
+            // This `accept` retries after errors such as descriptor exhaustion.
+            (stream, _) = axum::serve::Listener::accept(&mut listener),
+                if connections.len() < MAX_CONNECTION_COUNT =>
+            {
+                connections.spawn(serve_connection(stream, router.clone()));
+            }
+            Some(_) = connections.join_next() => {}
+        }
+    }
+}
+
+async fn serve_connection(stream: TcpStream, router: Router) {
+    // This fails only if the client is already gone, which the first read reports.
+    let _ = stream.set_nodelay(true);
+    let connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(HEADER_TIMEOUT)
+        .max_buf_size(MAX_BUFFER_SIZE)
+        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
+    if let Err(error) = connection.await {
+        tracing::debug!(%error, "HTTP connection ended");
+    }
+}
+
+async fn require_local_host(request: Request) -> Result<Request, (StatusCode, &'static str)> {
+    // Only a browser can be misled into a request, and a browser always sends `Host`.
+    match request.headers().get(header::HOST) {
+        Some(host) if !is_local_host(host.as_bytes()) => Err((
+            StatusCode::FORBIDDEN,
+            "the Host header must be localhost or an IP address\n",
+        )),
+        _ => Ok(request),
+    }
+}
+
+/// Rebinding needs a DNS name, so every IP address passes, including that of a forwarded port.
+fn is_local_host(header_value: &[u8]) -> bool {
+    Authority::try_from(header_value).is_ok_and(|authority| {
+        let host = authority.host();
+        host.eq_ignore_ascii_case("localhost")
+            || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
+    })
+}

@@ -1,0 +1,241 @@
+//! Safe bindings to the receiving half of libsrt 1.5 (`srt/srt.h`).
+//!
+//! The library is loaded when an `srt://` input opens, so nothing else depends on its presence.
+
+#![allow(unsafe_code, reason = "calls a C library")]
+
+use std::ffi::{CStr, c_char, c_int, c_void};
+use std::net::SocketAddr;
+use std::sync::LazyLock;
+use std::{io, ptr};
+
+use libloading::Library;
+use socket2::SockAddr;
+
+/// The names under which distributions install the library. Debian has one per TLS backend.
+const LIBRARY_NAMES: &[&str] = cfg_select! {
+    windows => &["srt.dll", "libsrt.dll"],
+    target_os = "macos" => &["libsrt.1.5.dylib", "/opt/homebrew/lib/libsrt.1.5.dylib"],
+    _ => &["libsrt.so.1.5", "libsrt-gnutls.so.1.5"],
+};
+
+const SRT_ERROR: c_int = -1;
+const SRT_EASYNCRCV: c_int = 6002;
+const SRT_ETIMEOUT: c_int = 6003;
+const SRTS_CONNECTING: c_int = 4;
+const SRTS_CONNECTED: c_int = 5;
+const LOG_CRIT: c_int = 2;
+
+/// Values of `SRT_SOCKOPT`.
+#[derive(Clone, Copy)]
+pub(super) enum SocketOption {
+    ReceiveBlocking = 2,
+    ReceiveTimeoutMs = 14,
+    ReuseAddress = 15,
+    LatencyMs = 23,
+    Passphrase = 26,
+    StreamId = 46,
+    Ipv6Only = 54,
+}
+
+/// Declares [`Libsrt`] with one function pointer for each listed symbol.
+macro_rules! declare_functions {
+    ($($name:ident($($parameter:ty),*) $(-> $result:ty)?;)*) => {
+        /// The loaded library. Its functions are thread-safe and validate socket handles.
+        pub(super) struct Libsrt {
+            $($name: unsafe extern "C" fn($($parameter),*) $(-> $result)?,)*
+            _library: Library,
+        }
+
+        impl Libsrt {
+            fn load_symbols(name: &str) -> Result<Self, libloading::Error> {
+                // SAFETY: libsrt's initializers have no preconditions, each signature is that of
+                // srt.h, and `_library` keeps the function pointers valid.
+                unsafe {
+                    let library = Library::new(name)?;
+                    Ok(Self {
+                        $($name: *library.get(stringify!($name).as_bytes())?,)*
+                        _library: library,
+                    })
+                }
+            }
+        }
+    };
+}
+
+declare_functions! {
+    srt_startup() -> c_int;
+    srt_setloglevel(c_int);
+    srt_create_socket() -> c_int;
+    srt_setsockflag(c_int, c_int, *const c_void, c_int) -> c_int;
+    srt_bind(c_int, *const c_void, c_int) -> c_int;
+    srt_listen(c_int, c_int) -> c_int;
+    srt_accept(c_int, *mut c_void, *mut c_int) -> c_int;
+    srt_connect(c_int, *const c_void, c_int) -> c_int;
+    srt_getsockstate(c_int) -> c_int;
+    srt_recvmsg(c_int, *mut c_char, c_int) -> c_int;
+    srt_close(c_int) -> c_int;
+    srt_getlasterror(*mut c_int) -> c_int;
+    srt_getlasterror_str() -> *const c_char;
+    srt_getrejectreason(c_int) -> c_int;
+    srt_rejectreason_str(c_int) -> *const c_char;
+}
+
+impl Libsrt {
+    /// Returns the process-wide instance, or `None` if the library is not installed.
+    pub(super) fn load() -> Option<&'static Self> {
+        static INSTANCE: LazyLock<Option<Libsrt>> = LazyLock::new(|| {
+            let library = LIBRARY_NAMES
+                .iter()
+                .find_map(|name| Libsrt::load_symbols(name).ok())?;
+            // SAFETY: neither call takes a pointer.
+            unsafe {
+                // At its default level libsrt writes to stderr for every rejected handshake.
+                (library.srt_setloglevel)(LOG_CRIT);
+                (library.srt_startup)();
+            }
+            Some(library)
+        });
+        INSTANCE.as_ref()
+    }
+
+    pub(super) fn create_socket(&'static self) -> io::Result<SrtSocket> {
+        // SAFETY: the call takes no pointer.
+        let handle = self.check_result(unsafe { (self.srt_create_socket)() })?;
+        Ok(SrtSocket {
+            library: self,
+            handle,
+        })
+    }
+
+    /// Converts `SRT_ERROR` to this thread's last error. A timeout becomes `WouldBlock`.
+    fn check_result(&self, result: c_int) -> io::Result<c_int> {
+        if result != SRT_ERROR {
+            return Ok(result);
+        }
+        // SAFETY: `errno_loc` may be null. The message is a NUL-terminated thread-local string,
+        // and is copied before the next call.
+        Err(unsafe {
+            match (self.srt_getlasterror)(ptr::null_mut()) {
+                SRT_EASYNCRCV | SRT_ETIMEOUT => io::ErrorKind::WouldBlock.into(),
+                _ => io::Error::other(
+                    CStr::from_ptr((self.srt_getlasterror_str)()).to_string_lossy(),
+                ),
+            }
+        })
+    }
+}
+
+/// An SRT socket in live mode, closed on drop.
+pub(super) struct SrtSocket {
+    library: &'static Libsrt,
+    handle: c_int,
+}
+
+impl SrtSocket {
+    /// libsrt accepts an `int` for its Boolean options too.
+    pub(super) fn set_integer_option(&self, option: SocketOption, value: c_int) -> io::Result<()> {
+        // SAFETY: the pointer and size describe `value`.
+        unsafe { self.set_option(option, ptr::from_ref(&value).cast(), size_of::<c_int>()) }
+    }
+
+    pub(super) fn set_string_option(&self, option: SocketOption, value: &str) -> io::Result<()> {
+        // SAFETY: the pointer and size describe `value`, which needs no NUL terminator.
+        unsafe { self.set_option(option, value.as_ptr().cast(), value.len()) }
+    }
+
+    pub(super) fn listen(&self, address: SocketAddr, backlog: c_int) -> io::Result<()> {
+        let Self { library, handle } = *self;
+        let address = SockAddr::from(address);
+        // SAFETY: the pointer and size describe `address`.
+        unsafe {
+            library.check_result((library.srt_bind)(
+                handle,
+                address.as_ptr().cast(),
+                address.len() as c_int,
+            ))?;
+            library
+                .check_result((library.srt_listen)(handle, backlog))
+                .map(drop)
+        }
+    }
+
+    pub(super) fn accept(&self) -> io::Result<(Self, SocketAddr)> {
+        let Self { library, handle } = *self;
+        // SAFETY: `try_init` supplies storage for any address and its size, which libsrt updates.
+        let (socket, address) = unsafe {
+            SockAddr::try_init(|storage, size| {
+                let handle = library.check_result((library.srt_accept)(
+                    handle,
+                    storage.cast(),
+                    size.cast(),
+                ))?;
+                Ok(Self { library, handle })
+            })?
+        };
+        Ok((
+            socket,
+            address.as_socket().ok_or(io::ErrorKind::InvalidData)?,
+        ))
+    }
+
+    /// Starts the handshake of a non-blocking socket. [`Self::poll_connect`] reports its outcome.
+    pub(super) fn start_connect(&self, address: SocketAddr) -> io::Result<()> {
+        let Self { library, handle } = *self;
+        let address = SockAddr::from(address);
+        // SAFETY: the pointer and size describe `address`.
+        let result = unsafe {
+            (library.srt_connect)(handle, address.as_ptr().cast(), address.len() as c_int)
+        };
+        library.check_result(result).map(drop)
+    }
+
+    /// Returns whether the handshake has completed, or the reason for its rejection.
+    pub(super) fn poll_connect(&self) -> io::Result<bool> {
+        let Self { library, handle } = *self;
+        // SAFETY: `srt_rejectreason_str` returns a static NUL-terminated string for any value.
+        unsafe {
+            match (library.srt_getsockstate)(handle) {
+                SRTS_CONNECTING => Ok(false),
+                SRTS_CONNECTED => Ok(true),
+                _ => {
+                    let reason =
+                        (library.srt_rejectreason_str)((library.srt_getrejectreason)(handle));
+                    Err(io::Error::other(CStr::from_ptr(reason).to_string_lossy()))
+                }
+            }
+        }
+    }
+
+    /// Receives one message and returns its size.
+    pub(super) fn receive(&self, buffer: &mut [u8]) -> io::Result<usize> {
+        let Self { library, handle } = *self;
+        let capacity = c_int::try_from(buffer.len()).map_err(io::Error::other)?;
+        // SAFETY: the pointer and capacity describe `buffer`.
+        let result = unsafe { (library.srt_recvmsg)(handle, buffer.as_mut_ptr().cast(), capacity) };
+        usize::try_from(library.check_result(result)?).map_err(io::Error::other)
+    }
+
+    /// # Safety
+    ///
+    /// `value` must point to `size` readable bytes, aligned for the option's type.
+    unsafe fn set_option(
+        &self,
+        option: SocketOption,
+        value: *const c_void,
+        size: usize,
+    ) -> io::Result<()> {
+        let Self { library, handle } = *self;
+        let size = c_int::try_from(size).map_err(io::Error::other)?;
+        // SAFETY: guaranteed by the caller. libsrt copies the value.
+        let result = unsafe { (library.srt_setsockflag)(handle, option as c_int, value, size) };
+        library.check_result(result).map(drop)
+    }
+}
+
+impl Drop for SrtSocket {
+    fn drop(&mut self) {
+        // SAFETY: the call takes no pointer.
+        unsafe { (self.library.srt_close)(self.handle) };
+    }
+}

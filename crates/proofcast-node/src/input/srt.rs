@@ -1,0 +1,228 @@
+//! An SRT listener or caller.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use proofcast_media::DatagramFramer;
+
+use super::allow_list::AllowList;
+use super::libsrt::{Libsrt, SocketOption, SrtSocket};
+use super::sink::{POLL_INTERVAL, PacketSink};
+use super::{InputError, Source, resolve_input_address};
+use crate::host_port::HostPort;
+
+/// A connection that is silent for this long yields to a waiting caller. A restarted encoder
+/// would otherwise wait for libsrt's 5 s idle timeout.
+const ACTIVITY_WINDOW: Duration = Duration::from_millis(500);
+
+/// Lets an encoder connect while a few unwanted callers wait to be refused.
+const LISTEN_BACKLOG: i32 = 8;
+
+/// A message in live mode fits one Ethernet frame.
+const MAX_MESSAGE_SIZE: usize = 1500;
+
+#[derive(Clone, PartialEq, Eq)]
+pub(super) struct SrtOptions {
+    pub(super) address: HostPort,
+    pub(super) is_listener: bool,
+    pub(super) allow_list: AllowList,
+    pub(super) passphrase: Option<Passphrase>,
+    pub(super) stream_id: Option<String>,
+    pub(super) latency_ms: Option<u16>,
+}
+
+#[derive(Clone, PartialEq, Eq)]
+pub(super) enum Passphrase {
+    Inline(String),
+    File(PathBuf),
+}
+
+pub(super) fn open_source(options: SrtOptions) -> Result<Source, InputError> {
+    let endpoint = Endpoint {
+        passphrase: options
+            .passphrase
+            .as_ref()
+            .map(read_passphrase)
+            .transpose()?,
+        library: Libsrt::load().ok_or(InputError::MissingLibsrt)?,
+        options,
+    };
+    if !endpoint.options.is_listener {
+        return Ok(Box::new(move |sink| {
+            while let Err(error) = endpoint.connect_and_forward(sink) {
+                sink.wait_before_reconnect(error);
+            }
+            Ok(())
+        }));
+    }
+    let address = resolve_input_address(&endpoint.options.address)?;
+    let is_protected = endpoint.passphrase.is_some() || !endpoint.options.allow_list.is_empty();
+    if !is_protected && !address.ip().is_loopback() {
+        return Err(InputError::UnprotectedListener(address));
+    }
+    let listener = endpoint
+        .listen(address)
+        .map_err(|cause| InputError::Bind { address, cause })?;
+    Ok(Box::new(move |sink| {
+        endpoint.serve_callers(&listener, sink);
+        Ok(())
+    }))
+}
+
+struct Endpoint {
+    library: &'static Libsrt,
+    options: SrtOptions,
+    passphrase: Option<String>,
+}
+
+impl Endpoint {
+    /// Runs one connection. Returns `Ok` only when the sink has closed.
+    fn connect_and_forward(&self, sink: &mut PacketSink) -> io::Result<()> {
+        if sink.is_closed() {
+            return Ok(());
+        }
+        let socket = self.create_socket()?;
+        socket.start_connect(self.options.address.resolve()?)?;
+        while !socket.poll_connect()? {
+            if sink.is_closed() {
+                return Ok(());
+            }
+            thread::sleep(POLL_INTERVAL);
+        }
+        sink.log_connection();
+        let mut connection = Connection::new(socket)?;
+        while !sink.is_closed() {
+            connection.forward_window(sink)?;
+        }
+        Ok(())
+    }
+
+    fn listen(&self, address: SocketAddr) -> io::Result<SrtSocket> {
+        let socket = self.create_socket()?;
+        socket.set_integer_option(SocketOption::ReuseAddress, 0)?;
+        if address.is_ipv6() {
+            socket.set_integer_option(SocketOption::Ipv6Only, 0)?;
+        }
+        socket.listen(address, LISTEN_BACKLOG)?;
+        Ok(socket)
+    }
+
+    /// Forwards one caller at a time. A second caller waits for one activity window, and then
+    /// replaces the first if that was silent, or is disconnected.
+    fn serve_callers(&self, listener: &SrtSocket, sink: &mut PacketSink) {
+        let mut current: Option<Connection> = None;
+        while !sink.is_closed() {
+            let waiting = self.accept_caller(listener, sink);
+            match current
+                .as_mut()
+                .map(|connection| connection.forward_window(sink))
+            {
+                Some(Ok(1..)) if waiting.is_some() => {
+                    sink.log_warning("disconnected a second caller while the first is sending");
+                    continue;
+                }
+                Some(Err(error)) => {
+                    sink.log_warning(format_args!("{error}; waiting for the next caller"));
+                    current = None;
+                }
+                None if waiting.is_none() => thread::sleep(POLL_INTERVAL),
+                Some(Ok(_)) | None => {}
+            }
+            if waiting.is_some() {
+                sink.log_connection();
+                current = waiting;
+            }
+        }
+    }
+
+    fn accept_caller(&self, listener: &SrtSocket, sink: &mut PacketSink) -> Option<Connection> {
+        for _ in 0..LISTEN_BACKLOG {
+            let (socket, address) = listener.accept().ok()?;
+            if self.options.allow_list.is_allowed(address.ip()) {
+                return Connection::new(socket)
+                    .inspect_err(|error| sink.log_warning(error))
+                    .ok();
+            }
+            sink.log_warning(format_args!(
+                "disconnected {address}, which is not in `allow`"
+            ));
+        }
+        None
+    }
+
+    /// Creates a non-blocking socket. Accepted sockets inherit a listener's options.
+    fn create_socket(&self) -> io::Result<SrtSocket> {
+        let socket = self.library.create_socket()?;
+        socket.set_integer_option(SocketOption::ReceiveBlocking, 0)?;
+        if let Some(passphrase) = &self.passphrase {
+            socket.set_string_option(SocketOption::Passphrase, passphrase)?;
+        }
+        if let Some(stream_id) = &self.options.stream_id {
+            socket.set_string_option(SocketOption::StreamId, stream_id)?;
+        }
+        if let Some(latency_ms) = self.options.latency_ms {
+            socket.set_integer_option(SocketOption::LatencyMs, latency_ms.into())?;
+        }
+        Ok(socket)
+    }
+}
+
+struct Connection {
+    socket: SrtSocket,
+    framer: DatagramFramer,
+}
+
+impl Connection {
+    fn new(socket: SrtSocket) -> io::Result<Self> {
+        socket.set_integer_option(SocketOption::ReceiveBlocking, 1)?;
+        socket.set_integer_option(
+            SocketOption::ReceiveTimeoutMs,
+            POLL_INTERVAL.as_millis() as i32,
+        )?;
+        Ok(Self {
+            socket,
+            framer: DatagramFramer::default(),
+        })
+    }
+
+    /// Forwards messages for one [`ACTIVITY_WINDOW`] and returns their count.
+    fn forward_window(&mut self, sink: &mut PacketSink) -> io::Result<usize> {
+        let deadline = Instant::now() + ACTIVITY_WINDOW;
+        let mut buffer = [0; MAX_MESSAGE_SIZE];
+        let mut message_count = 0;
+        while Instant::now() < deadline && !sink.is_closed() {
+            match self.socket.receive(&mut buffer) {
+                Ok(0) => return Err(ErrorKind::ConnectionAborted.into()),
+                Ok(size) => {
+                    message_count += 1;
+                    sink.send_datagram(&buffer[..size], &mut self.framer);
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(message_count)
+    }
+}
+
+fn read_passphrase(passphrase: &Passphrase) -> Result<String, InputError> {
+    let text = match passphrase {
+        Passphrase::Inline(text) => text.clone(),
+        Passphrase::File(path) => std::fs::read_to_string(path)
+            .map_err(|cause| InputError::ReadFile {
+                path: path.clone(),
+                cause,
+            })?
+            .trim_start_matches('\u{feff}')
+            .trim_end_matches(['\r', '\n'])
+            .to_owned(),
+    };
+    // libsrt would take an empty passphrase as a request for no encryption.
+    match text.len() {
+        10..=79 => Ok(text),
+        length => Err(InputError::PassphraseLength(length)),
+    }
+}

@@ -1,0 +1,123 @@
+//! A UDP listener, unicast or multicast, for plain or RTP-wrapped MPEG-TS.
+
+use std::io::{self, ErrorKind};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+
+use proofcast_media::DatagramFramer;
+use socket2::{Domain, Socket, Type};
+
+use super::allow_list::AllowList;
+use super::sink::{POLL_INTERVAL, PacketSink};
+use super::{InputError, Source, resolve_input_address};
+use crate::host_port::HostPort;
+
+/// Holds the burst that an encoder flushes after a stall of 20 s at 3 Mb/s.
+const REQUESTED_BUFFER_SIZE: usize = 7 * 1024 * 1024;
+
+/// A smaller socket buffer can overflow on one large keyframe, so it is reported.
+const MIN_BUFFER_SIZE: usize = 1024 * 1024;
+
+#[derive(Clone, PartialEq, Eq)]
+pub(super) struct UdpOptions {
+    pub(super) address: HostPort,
+    pub(super) allow_list: AllowList,
+    /// The interface that joins an IPv4 group. If unspecified, the routing table selects it.
+    pub(super) interface_address: Ipv4Addr,
+    /// The interface that joins an IPv6 group. If 0, the routing table selects it.
+    pub(super) interface_index: u32,
+}
+
+pub(super) fn open_source(options: UdpOptions) -> Result<Source, InputError> {
+    let address = resolve_input_address(&options.address)?;
+    if !address.ip().is_loopback() && options.allow_list.is_empty() {
+        return Err(InputError::UnprotectedListener(address));
+    }
+    let socket =
+        bind_socket(address, &options).map_err(|cause| InputError::Bind { address, cause })?;
+    Ok(Box::new(move |sink| {
+        forward_datagrams(&socket, &options.allow_list, sink)
+    }))
+}
+
+fn forward_datagrams(
+    socket: &UdpSocket,
+    allow_list: &AllowList,
+    sink: &mut PacketSink,
+) -> Result<(), InputError> {
+    let mut framer = DatagramFramer::default();
+    let mut buffer = vec![0; usize::from(u16::MAX)];
+    while !sink.is_closed() {
+        match socket.recv_from(&mut buffer) {
+            Ok((size, sender)) if allow_list.is_allowed(sender.ip()) => {
+                sink.send_datagram(&buffer[..size], &mut framer);
+            }
+            Ok((_, sender)) => sink.log_warning(format_args!(
+                "ignored a datagram from {sender}, which is not in `allow`"
+            )),
+            Err(error) if is_transient(&error) => {}
+            Err(error) => return Err(InputError::Io(error)),
+        }
+    }
+    Ok(())
+}
+
+fn is_transient(error: &io::Error) -> bool {
+    use ErrorKind::{ConnectionReset, Interrupted, TimedOut, WouldBlock};
+    matches!(
+        error.kind(),
+        WouldBlock | TimedOut | Interrupted | ConnectionReset
+    )
+}
+
+fn bind_socket(mut address: SocketAddr, options: &UdpOptions) -> io::Result<UdpSocket> {
+    let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+    socket.set_read_timeout(Some(POLL_INTERVAL))?;
+    enlarge_receive_buffer(&socket)?;
+    let group = Some(address.ip()).filter(IpAddr::is_multicast);
+    // A splitter and its standby on one host can then receive the same group.
+    socket.set_reuse_address(group.is_some())?;
+    // Binding to the group filters out other groups on the same port, but Windows forbids it.
+    match group {
+        Some(IpAddr::V4(_)) if cfg!(windows) => address.set_ip(Ipv4Addr::UNSPECIFIED.into()),
+        Some(IpAddr::V6(_)) if cfg!(windows) => address.set_ip(Ipv6Addr::UNSPECIFIED.into()),
+        _ => {}
+    }
+    if let SocketAddr::V6(address) = &mut address {
+        address.set_scope_id(options.interface_index);
+    }
+    socket.bind(&address.into())?;
+    match group {
+        Some(IpAddr::V4(group)) => join_ipv4_group(&socket, group, options)?,
+        Some(IpAddr::V6(group)) => socket.join_multicast_v6(&group, options.interface_index)?,
+        None => {}
+    }
+    Ok(socket.into())
+}
+
+fn join_ipv4_group(socket: &Socket, group: Ipv4Addr, options: &UdpOptions) -> io::Result<()> {
+    // Routers forward a group in 232.0.0.0/8 only from the sources that a join names (RFC 4607).
+    if group.octets()[0] != 232 {
+        return socket.join_multicast_v4(&group, &options.interface_address);
+    }
+    let sources = options.allow_list.list_ipv4_hosts();
+    if sources.is_empty() {
+        return Err(io::Error::other(
+            "a source-specific group needs the sender's exact address in `allow`",
+        ));
+    }
+    sources
+        .iter()
+        .try_for_each(|source| socket.join_ssm_v4(source, &group, &options.interface_address))
+}
+
+fn enlarge_receive_buffer(socket: &Socket) -> io::Result<()> {
+    socket.set_recv_buffer_size(REQUESTED_BUFFER_SIZE)?;
+    let size = socket.recv_buffer_size()?;
+    if size < MIN_BUFFER_SIZE {
+        tracing::warn!(
+            "the input's socket buffer is limited to {size} bytes, so a burst can be lost; \
+             raise the limit with `sysctl net.core.rmem_max={REQUESTED_BUFFER_SIZE}`"
+        );
+    }
+    Ok(())
+}

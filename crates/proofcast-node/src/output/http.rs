@@ -1,0 +1,118 @@
+//! The viewer's HTTP interface: the stream, the player page and the status.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::middleware::map_response;
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use proofcast_proto::ViewerStatus;
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+
+use super::{MediaHub, MediaReader};
+use crate::http_server::serve_http;
+
+/// Enough for a household. It leaves connections free for the page and the status.
+const MAX_PLAYER_COUNT: usize = 32;
+
+/// The path, content type and content of each file of the player page.
+const ASSETS: [(&str, &str, &str); 5] = [
+    (
+        "/",
+        "text/html; charset=utf-8",
+        include_str!("../../assets/player/index.html"),
+    ),
+    (
+        "/player.css",
+        "text/css; charset=utf-8",
+        include_str!("../../assets/player/player.css"),
+    ),
+    (
+        "/player.js",
+        JAVASCRIPT,
+        include_str!("../../assets/player/player.js"),
+    ),
+    (
+        "/status.js",
+        JAVASCRIPT,
+        include_str!("../../assets/player/status.js"),
+    ),
+    (
+        "/mpegts.js",
+        JAVASCRIPT,
+        include_str!("../../vendor/mpegts.js/mpegts.js"),
+    ),
+];
+const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
+
+/// Media Source Extensions attach to a video element through a `blob:` URL.
+const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; media-src blob:; img-src data:";
+
+/// Serves `/stream.ts`, `/api/status` and the player page until the future is dropped.
+pub fn serve_viewer_http<F>(
+    listener: TcpListener,
+    hub: &MediaHub,
+    get_status: F,
+) -> impl Future<Output = ()> + Send + use<F>
+where
+    F: Fn() -> ViewerStatus + Send + Sync + 'static,
+{
+    let get_status = Arc::new(get_status);
+    let players = Arc::new(Players {
+        reader: hub.subscribe(),
+        permits: Arc::new(Semaphore::new(MAX_PLAYER_COUNT)),
+    });
+    let mut router = Router::new()
+        .route("/stream.ts", get(serve_stream).with_state(players))
+        .route(
+            "/api/status",
+            get(move || std::future::ready(Json(get_status()))),
+        );
+    for (path, content_type, content) in ASSETS {
+        router = router.route(path, get(([(header::CONTENT_TYPE, content_type)], content)));
+    }
+    serve_http(listener, router.layer(map_response(add_common_headers)))
+}
+
+struct Players {
+    /// Only resubscribed. Unlike a clone of the hub, it does not keep the stream from ending.
+    reader: MediaReader,
+    permits: Arc<Semaphore>,
+}
+
+/// A live stream has no length and no byte offsets, so `Range` is ignored (RFC 9110, section 14.2).
+async fn serve_stream(State(players): State<Arc<Players>>) -> Response {
+    let Ok(permit) = Arc::clone(&players.permits).try_acquire_owned() else {
+        let message = format!("the limit of {MAX_PLAYER_COUNT} players is reached\n");
+        return (StatusCode::SERVICE_UNAVAILABLE, message).into_response();
+    };
+    let stream = futures_util::stream::unfold(
+        (players.reader.resubscribe(), permit),
+        |(mut reader, permit)| async {
+            Some((Ok::<_, Infallible>(reader.read().await?), (reader, permit)))
+        },
+    );
+    let headers = [
+        (header::CONTENT_TYPE, "video/mp2t"),
+        (header::ACCEPT_RANGES, "none"),
+    ];
+    (headers, Body::from_stream(stream)).into_response()
+}
+
+async fn add_common_headers(mut response: Response) -> Response {
+    for (name, value) in [
+        (header::CACHE_CONTROL, "no-store"),
+        (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+    ] {
+        response
+            .headers_mut()
+            .insert(name, HeaderValue::from_static(value));
+    }
+    response
+}

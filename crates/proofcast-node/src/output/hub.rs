@@ -1,0 +1,106 @@
+//! Distributes one stream to any number of readers.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use proofcast_media::{ReplayBuffer, StartGate};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+/// Holds a 10 s GOP at 3 Mb/s. It is also how far a reader can lag before it skips ahead.
+const REPLAY_CAPACITY: usize = 4 * 1024 * 1024;
+
+/// The largest read: 63 kB, which is one full block.
+const MAX_READ_PACKET_COUNT: usize = 48 * 7;
+
+/// Packets that arrive within this time of a reader's last wakeup share its next one. That bounds
+/// the cost of a player at 50 writes a second, however the driver divides its pushes.
+const MIN_WAKEUP_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The last few seconds of verified media, in fixed memory.
+///
+/// Clones share one stream, which ends for its readers when the last clone is dropped.
+#[derive(Clone, Debug)]
+pub struct MediaHub {
+    buffer: watch::Sender<ReplayBuffer>,
+}
+
+impl MediaHub {
+    pub fn new() -> Self {
+        Self {
+            buffer: watch::Sender::new(ReplayBuffer::new(REPLAY_CAPACITY)),
+        }
+    }
+
+    /// Appends whole MPEG-TS `packets`. It never waits for a slow reader.
+    pub fn push(&self, packets: &[u8]) {
+        self.buffer
+            .send_modify(|buffer| buffer.push(packets, Instant::now().into_std()));
+    }
+
+    /// Creates a reader that begins at the latest start point, or at the next if there is none.
+    pub fn subscribe(&self) -> MediaReader {
+        MediaReader::new(self.buffer.subscribe())
+    }
+}
+
+impl Default for MediaHub {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+/// One player's position in a [`MediaHub`].
+#[derive(Debug)]
+pub struct MediaReader {
+    buffer: watch::Receiver<ReplayBuffer>,
+    gate: StartGate,
+    earliest_wakeup: Instant,
+}
+
+impl MediaReader {
+    /// Returns the next whole packets, or `None` once the stream has ended. Cancel-safe.
+    ///
+    /// A reader that falls more than 4 MiB behind continues at the latest start point.
+    pub async fn read(&mut self) -> Option<Bytes> {
+        loop {
+            let now = Instant::now();
+            let has_ended = self.buffer.has_changed().is_err();
+            let gate_deadline = {
+                let buffer = self.buffer.borrow_and_update();
+                if let Some(packets) =
+                    buffer.read(&mut self.gate, MAX_READ_PACKET_COUNT, now.into_std())
+                {
+                    return Some(packets);
+                }
+                buffer.poll_timeout(now.into_std())
+            };
+            if has_ended {
+                return None;
+            }
+            if now < self.earliest_wakeup {
+                sleep_until(self.earliest_wakeup).await;
+            }
+            // The next iteration tells new packets, the deadline and the end of the stream apart.
+            match gate_deadline {
+                Some(deadline) => _ = timeout_at(deadline.into(), self.buffer.changed()).await,
+                None => _ = self.buffer.changed().await,
+            }
+            self.earliest_wakeup = Instant::now() + MIN_WAKEUP_INTERVAL;
+        }
+    }
+
+    /// Creates another reader of the same hub, as [`MediaHub::subscribe`] does.
+    pub fn resubscribe(&self) -> Self {
+        Self::new(self.buffer.clone())
+    }
+
+    fn new(buffer: watch::Receiver<ReplayBuffer>) -> Self {
+        let gate = buffer.borrow().create_gate();
+        Self {
+            buffer,
+            gate,
+            earliest_wakeup: Instant::now(),
+        }
+    }
+}
