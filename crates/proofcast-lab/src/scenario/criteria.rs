@@ -1,0 +1,82 @@
+//! Pass criteria and the metrics that they bound.
+
+use serde::{Deserialize, Serialize};
+
+use super::Selector;
+
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Criteria {
+    pub required: Vec<Criterion>,
+    /// Reported, but never fail a run.
+    pub advisory: Vec<Criterion>,
+}
+
+/// A bound on one metric, optionally restricted to an interval and a set of viewers.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Criterion {
+    pub metric: Metric,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub promise: Option<u8>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub start_s: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub end_s: Option<f64>,
+    #[serde(default)]
+    pub viewers: Selector,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub exclude_classes: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub group_by: Option<GroupBy>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, Serialize, PartialEq, Eq)]
+#[serde(rename_all = "snake_case")]
+pub enum GroupBy {
+    LinkClass,
+    Team,
+}
+
+/// Everything that the checker measures; docs/lab.md has the definitions.
+#[derive(Clone, Copy, Debug, Deserialize, Serialize, PartialEq, Eq, PartialOrd, Ord)]
+#[serde(rename_all = "snake_case")]
+pub enum Metric {
+    ErrorFreeSecondRatio,
+    OnTimeRatio,
+    ViewerOnTimeRatioP05,
+    ViewerOnTimeRatioMin,
+    DeliveryLatencyP50Ms,
+    DeliveryLatencyP99Ms,
+    PlayoutLatencyP99Ms,
+    StartupLatencyP95Ms,
+    InvalidPlayedChunkCount,
+    ReusedChunkNumberCount,
+    ExpulsionLatencyMaxMs,
+    MissedExpulsionCount,
+    WrongfulExpulsionCount,
+    BannedAdmissionCount,
+    LostBanCount,
+    UnscheduledExitCount,
+    FailoverLatencyMaxMs,
+    FailoverMissedChunkCount,
+    OffloadRatio,
+    ViewerUploadRatioMean,
+    ViewerDownloadRatioMean,
+    ViewerCpuP95Cores,
+    ViewerMemoryMaxMib,
+}
+
+impl Metric {
+    /// Returns the name that scenarios and reports use.
+    pub fn get_name(self) -> String {
+        serde_json::json!(self)
+            .as_str()
+            .unwrap_or_default()
+            .to_owned()
+    }
+}

@@ -1,0 +1,153 @@
+//! Scheduled faults of servers and viewers.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Selector, get_default};
+
+/// One fault. [`FaultKind`] refuses the keys that are unknown here.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Fault {
+    pub at_s: f64,
+    /// When omitted, the fault lasts until the end of the run.
+    pub duration_s: Option<f64>,
+    /// Server faults act on the host that serves this team when the fault starts.
+    #[serde(default)]
+    pub team_index: usize,
+    /// Defers a fault of one host until an event, for at most `trigger_timeout_s`.
+    pub trigger: Option<Trigger>,
+    pub trigger_timeout_s: Option<f64>,
+    /// The peers that a viewer fault acts on.
+    #[serde(default)]
+    pub viewers: Selector,
+    /// The sampled share of `viewers`, or of the monitors.
+    #[serde(default = "get_default::<f64, 1>")]
+    pub fraction: f64,
+    #[serde(flatten)]
+    pub kind: FaultKind,
+}
+
+/// What fails. Variants without fields have braces because a unit variant accepts unknown keys.
+#[derive(Clone, Debug, Deserialize, Serialize, PartialEq)]
+#[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
+pub enum FaultKind {
+    /// Permanent: the disk is lost and no connection is closed.
+    SplitterPowerLoss {},
+    SplitterPause {},
+    /// Cuts the host off from the other servers and the store, but not from viewers.
+    SplitterPartition {
+        #[serde(default)]
+        direction: Direction,
+    },
+    /// SIGKILL: connections are reset, and the process restarts after `duration_s`.
+    SplitterCrash {},
+    /// SIGTERM: the process hands over and exits, and restarts after `duration_s`.
+    SplitterTerminate {},
+    /// The host receives no source data, while the other hosts do.
+    SplitterFeedLoss {},
+    SplitterClockStep {
+        offset_s: f64,
+    },
+    /// The group moves its viewers to the other groups.
+    GroupDrain {},
+    /// A failed host returns with an empty disk.
+    StandbyReplacement {},
+    SplitterDiskLatency {
+        sync_latency_ms: f64,
+    },
+    /// Every store operation fails.
+    StoreOutage {},
+    /// Every store write fails.
+    StoreFull {},
+    /// The store reverts to the contents that it had `backup_age_s` earlier.
+    StoreRestore {
+        backup_age_s: f64,
+    },
+    MonitorCrash {},
+    SourceStall {
+        #[serde(default = "get_default::<f64, 4>")]
+        flush_rate_ratio: f64,
+    },
+    LinkOutage {
+        #[serde(default)]
+        direction: Direction,
+    },
+    PeerPartition {
+        #[serde(default)]
+        other_viewers: Selector,
+    },
+    CrossTraffic {
+        uplink_utilization: f64,
+    },
+    NatRebinding {},
+    ViewerPause {},
+    ClockStep {
+        offset_s: f64,
+    },
+    PacketCorruption {
+        #[serde(default)]
+        corruption_ratio: f64,
+        #[serde(default)]
+        duplication_ratio: f64,
+    },
+}
+
+impl FaultKind {
+    /// Returns the value of the `kind` key.
+    pub fn get_name(&self) -> String {
+        serde_json::json!(self)["kind"]
+            .as_str()
+            .unwrap_or_default()
+            .to_owned()
+    }
+
+    /// Whether the fault acts on the peers that `viewers` selects.
+    pub fn is_viewer_fault(&self) -> bool {
+        matches!(
+            self,
+            Self::LinkOutage { .. }
+                | Self::PeerPartition { .. }
+                | Self::CrossTraffic { .. }
+                | Self::NatRebinding {}
+                | Self::ViewerPause {}
+                | Self::ClockStep { .. }
+                | Self::PacketCorruption { .. }
+        )
+    }
+
+    /// Whether the fault can interrupt one host's service, so that failover metrics apply.
+    pub fn is_failover_fault(&self) -> bool {
+        matches!(
+            self,
+            Self::SplitterPowerLoss {}
+                | Self::SplitterPause {}
+                | Self::SplitterPartition { .. }
+                | Self::SplitterCrash {}
+                | Self::SplitterTerminate {}
+                | Self::SplitterFeedLoss {}
+        )
+    }
+}
+
+/// The traffic that an outage or a partition drops, seen from the affected node.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize, PartialEq, Eq)]
+#[serde(rename_all = "snake_case")]
+pub enum Direction {
+    #[default]
+    Both,
+    Uplink,
+    Downlink,
+}
+
+/// The steps of an expulsion at which a deferred fault can start.
+#[derive(Clone, Copy, Debug, Deserialize, Serialize, PartialEq, Eq)]
+#[serde(rename_all = "snake_case")]
+pub enum Trigger {
+    /// An honest peer rejects a forgery, so its report has not reached the host.
+    FirstRejection,
+    /// The host accepts a proof, and has neither sent nor committed the ban.
+    FirstBan,
+    /// The store commits a ban, and the host has not received the confirmation.
+    FirstCommit,
+    /// A peer sees an expulsion by the host.
+    FirstExpulsion,
+}

@@ -1,0 +1,269 @@
+//! The scenario file: one TOML document that describes a rehearsed broadcast.
+//!
+//! Instants (`*_s`) count from the start of the stream, and ratios are 0 to 1.
+
+mod attackers;
+mod criteria;
+mod faults;
+mod selector;
+#[cfg(test)]
+mod tests;
+mod validate;
+
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+pub use attackers::*;
+pub use criteria::*;
+pub use faults::*;
+pub use selector::Selector;
+
+/// A parsed and validated scenario.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    pub schema_version: u32,
+    pub name: String,
+    /// A label with no effect on the run.
+    #[serde(default)]
+    pub size: String,
+    #[serde(default)]
+    pub seed: u64,
+    pub duration_s: f64,
+    pub warmup_s: f64,
+    #[serde(default)]
+    pub stream: Stream,
+    #[serde(default)]
+    pub deployment: Deployment,
+    pub population: Population,
+    pub link_classes: Vec<LinkClass>,
+    #[serde(default)]
+    pub attacker_groups: Vec<AttackerGroup>,
+    #[serde(default)]
+    pub faults: Vec<Fault>,
+    #[serde(default)]
+    pub criteria: Criteria,
+    /// Overrides of the protocol's tuning switches.
+    #[serde(default)]
+    pub protocol: toml::Table,
+}
+
+impl Scenario {
+    /// Reads, parses and validates the file at `path`.
+    pub fn load(path: &Path) -> Result<Self, ScenarioError> {
+        let text = std::fs::read_to_string(path).map_err(|error| ScenarioError::Read {
+            path: path.to_owned(),
+            error,
+        })?;
+        Self::parse(&text)
+    }
+
+    /// Parses and validates a TOML document.
+    pub fn parse(text: &str) -> Result<Self, ScenarioError> {
+        let scenario: Self = toml::from_str(text)?;
+        scenario.validate()?;
+        Ok(scenario)
+    }
+
+    /// Returns the index of the link class called `name`.
+    pub fn find_link_class(&self, name: &str) -> Option<usize> {
+        self.link_classes
+            .iter()
+            .position(|class| class.name == name)
+    }
+}
+
+/// Why a scenario was refused.
+#[derive(Debug, thiserror::Error)]
+pub enum ScenarioError {
+    #[error("cannot read scenario {}: {error}", path.display())]
+    Read {
+        path: PathBuf,
+        error: std::io::Error,
+    },
+    #[error(transparent)]
+    Syntax(#[from] toml::de::Error),
+    #[error("invalid scenario: `{field}` {problem}")]
+    Invalid { field: String, problem: String },
+}
+
+/// The source feed.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Stream {
+    /// The unit that delivery metrics count: a multiple of 188.
+    pub chunk_size_bytes: usize,
+    pub play_deadline_ms: u64,
+    pub first_chunk_number: u64,
+    pub pacing: Pacing,
+    pub frame_rate_hz: f64,
+    pub keyframe_interval_s: f64,
+    pub keyframe_size_ratio: f64,
+    pub bitrate_steps: Vec<BitrateStep>,
+}
+
+impl Default for Stream {
+    fn default() -> Self {
+        Self {
+            chunk_size_bytes: 1316,
+            play_deadline_ms: 2000,
+            first_chunk_number: 0,
+            pacing: Pacing::Constant,
+            frame_rate_hz: 50.0,
+            keyframe_interval_s: 2.0,
+            keyframe_size_ratio: 8.0,
+            bitrate_steps: vec![BitrateStep {
+                at_s: 0.0,
+                bitrate_kbps: 3000.0,
+            }],
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Eq)]
+#[serde(rename_all = "snake_case")]
+pub enum Pacing {
+    /// Chunks are written at even intervals.
+    Constant,
+    /// Each frame is written at once.
+    FrameBurst,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BitrateStep {
+    pub at_s: f64,
+    pub bitrate_kbps: f64,
+}
+
+/// The broadcaster's machines.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Deployment {
+    pub max_team_count: usize,
+    pub team_capacity: usize,
+    pub monitors_per_team: usize,
+    pub splitter_host_count: usize,
+    /// The total over all groups; standbys are assigned to active hosts in round-robin order.
+    pub standby_host_count: usize,
+    pub splitter_uplink_kbps: f64,
+    pub splitter_delay_ms: f64,
+    pub preloaded_ban_count: usize,
+}
+
+impl Default for Deployment {
+    fn default() -> Self {
+        Self {
+            max_team_count: 1,
+            team_capacity: 500,
+            monitors_per_team: 1,
+            splitter_host_count: 1,
+            standby_host_count: 0,
+            splitter_uplink_kbps: 100_000.0,
+            splitter_delay_ms: 5.0,
+            preloaded_ban_count: 0,
+        }
+    }
+}
+
+/// The honest audience.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Population {
+    pub initial_honest_count: usize,
+    pub churn_ratio_per_minute: f64,
+    pub crash_ratio: f64,
+    pub victim_count: usize,
+    /// A link class name, or `any`.
+    pub victim_class: String,
+    pub events: Vec<PopulationEvent>,
+}
+
+impl Default for Population {
+    fn default() -> Self {
+        Self {
+            initial_honest_count: 0,
+            churn_ratio_per_minute: 0.0,
+            crash_ratio: 0.0,
+            victim_count: 0,
+            victim_class: "any".into(),
+            events: Vec::new(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PopulationEvent {
+    pub at_s: f64,
+    pub action: PopulationAction,
+    pub count: usize,
+    #[serde(default)]
+    pub duration_s: f64,
+    /// Defaults to the population's `crash_ratio`.
+    pub crash_ratio: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Eq)]
+#[serde(rename_all = "snake_case")]
+pub enum PopulationAction {
+    Join,
+    Leave,
+    Rejoin,
+}
+
+/// One kind of access link. Values apply per direction.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct LinkClass {
+    pub name: String,
+    #[serde(default)]
+    pub share: f64,
+    pub uplink_kbps: f64,
+    pub downlink_kbps: f64,
+    #[serde(default)]
+    pub delay_ms: f64,
+    #[serde(default)]
+    pub jitter_ms: f64,
+    #[serde(default)]
+    pub loss_ratio: f64,
+    #[serde(default)]
+    pub burst_loss_interval_s: f64,
+    #[serde(default)]
+    pub burst_loss_duration_ms: f64,
+    #[serde(default = "get_default::<f64, 100>")]
+    pub queue_ms: f64,
+    #[serde(default = "get_default::<usize, 1500>")]
+    pub mtu_bytes: usize,
+    #[serde(default)]
+    pub drops_fragments: bool,
+    #[serde(default)]
+    pub nat: NatKind,
+    #[serde(default = "get_default::<usize, 1>")]
+    pub peers_per_address: usize,
+    pub cpu_limit_cores: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize, PartialEq, Eq)]
+#[serde(rename_all = "snake_case")]
+pub enum NatKind {
+    #[default]
+    None,
+    FullCone,
+    AddressRestricted,
+    PortRestricted,
+    Symmetric,
+    /// Only outbound TCP passes.
+    UdpBlocked,
+}
+
+/// Supplies a numeric default to `#[serde(default = ...)]`.
+fn get_default<T: From<u16>, const VALUE: u16>() -> T {
+    VALUE.into()
+}
+
+/// The default of an instant that, when omitted, lies after the end of the run.
+fn get_infinity() -> f64 {
+    f64::INFINITY
+}

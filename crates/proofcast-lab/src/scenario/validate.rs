@@ -1,0 +1,412 @@
+//! Range and cross-reference checks that the scenario's types cannot express.
+
+use std::ops::RangeInclusive;
+
+use super::*;
+
+/// One day: longer than any match, and small enough for 32-bit packet indexes.
+const INSTANT_S: RangeInclusive<f64> = 0.0..=86_400.0;
+/// A repetition interval; zero would repeat forever within one instant.
+const INTERVAL_S: RangeInclusive<f64> = 0.001..=86_400.0;
+const DELAY_MS: RangeInclusive<f64> = 0.0..=600_000.0;
+const RATIO: RangeInclusive<f64> = 0.0..=1.0;
+const LINK_RATE_KBPS: RangeInclusive<f64> = 1.0..=1e9;
+const STREAM_RATE_KBPS: RangeInclusive<f64> = 0.0..=64_000.0;
+/// About a century in each direction.
+const CLOCK_OFFSET_S: RangeInclusive<f64> = -3.2e9..=3.2e9;
+/// The emulated address range has room for this many peers.
+const MAX_PEER_COUNT: f64 = 1e6;
+/// Shares such as thirds cannot be written exactly.
+const SHARE_TOLERANCE: f64 = 0.011;
+
+type Outcome = Result<(), ScenarioError>;
+
+impl Scenario {
+    /// Checks every value and reference, and names the first offending field.
+    pub fn validate(&self) -> Outcome {
+        let root = Table(String::new());
+        root.require(
+            "schema_version",
+            self.schema_version == 1,
+            format!(
+                "is {}, but only version 1 is supported",
+                self.schema_version
+            ),
+        )?;
+        root.check_range("duration_s", self.duration_s, INTERVAL_S)?;
+        root.check_range("warmup_s", self.warmup_s, 0.0..=self.duration_s)?;
+        self.validate_stream()?;
+        self.validate_deployment()?;
+        self.validate_link_classes()?;
+        self.validate_population()?;
+        for (table, group) in enumerate_tables("attacker_groups", &self.attacker_groups) {
+            self.validate_attacker_group(&table, group)?;
+        }
+        for (table, fault) in enumerate_tables("faults", &self.faults) {
+            self.validate_fault(&table, fault)?;
+        }
+        enumerate_tables("criteria.required", &self.criteria.required)
+            .chain(enumerate_tables(
+                "criteria.advisory",
+                &self.criteria.advisory,
+            ))
+            .try_for_each(|(table, criterion)| self.validate_criterion(&table, criterion))
+    }
+
+    fn validate_stream(&self) -> Outcome {
+        let (table, stream) = (Table("stream.".into()), &self.stream);
+        table.check_range(
+            "chunk_size_bytes",
+            stream.chunk_size_bytes as f64,
+            188.0..=65_536.0,
+        )?;
+        table.require(
+            "chunk_size_bytes",
+            stream.chunk_size_bytes.is_multiple_of(188),
+            format!(
+                "is {}, but must be a multiple of 188",
+                stream.chunk_size_bytes
+            ),
+        )?;
+        table.check_range(
+            "play_deadline_ms",
+            stream.play_deadline_ms as f64,
+            1.0..=60_000.0,
+        )?;
+        if stream.pacing == Pacing::FrameBurst {
+            table.check_range("frame_rate_hz", stream.frame_rate_hz, 1.0..=1000.0)?;
+        }
+        table.check_range("frame_rate_hz", stream.frame_rate_hz, 0.0..=1000.0)?;
+        table.check_range("keyframe_interval_s", stream.keyframe_interval_s, INSTANT_S)?;
+        table.check_range(
+            "keyframe_size_ratio",
+            stream.keyframe_size_ratio,
+            0.0..=1000.0,
+        )?;
+        table.require(
+            "bitrate_steps",
+            stream
+                .bitrate_steps
+                .first()
+                .is_some_and(|step| step.at_s == 0.0)
+                && stream.bitrate_steps.is_sorted_by(|a, b| a.at_s < b.at_s),
+            "must start with `at_s = 0` and increase in `at_s`",
+        )?;
+        for (table, step) in enumerate_tables("stream.bitrate_steps", &stream.bitrate_steps) {
+            table.check_range("bitrate_kbps", step.bitrate_kbps, STREAM_RATE_KBPS)?;
+        }
+        Ok(())
+    }
+
+    fn validate_deployment(&self) -> Outcome {
+        let deployment = &self.deployment;
+        let capacity = deployment.team_capacity as f64;
+        Table("deployment.".into()).check_ranges([
+            (
+                "max_team_count",
+                deployment.max_team_count as f64,
+                1.0..=1000.0,
+            ),
+            ("team_capacity", capacity, 1.0..=4096.0),
+            (
+                "monitors_per_team",
+                deployment.monitors_per_team as f64,
+                0.0..=capacity,
+            ),
+            (
+                "splitter_host_count",
+                deployment.splitter_host_count as f64,
+                1.0..=64.0,
+            ),
+            (
+                "standby_host_count",
+                deployment.standby_host_count as f64,
+                0.0..=128.0,
+            ),
+            (
+                "splitter_uplink_kbps",
+                deployment.splitter_uplink_kbps,
+                LINK_RATE_KBPS,
+            ),
+            ("splitter_delay_ms", deployment.splitter_delay_ms, DELAY_MS),
+            (
+                "preloaded_ban_count",
+                deployment.preloaded_ban_count as f64,
+                0.0..=1e7,
+            ),
+        ])
+    }
+
+    fn validate_link_classes(&self) -> Outcome {
+        let tables = enumerate_tables("link_classes", &self.link_classes);
+        for (index, (table, class)) in tables.enumerate() {
+            table.require(
+                "name",
+                self.find_link_class(&class.name) == Some(index),
+                format!("repeats the name `{}`", class.name),
+            )?;
+            table.check_ranges([
+                ("share", class.share, RATIO),
+                ("uplink_kbps", class.uplink_kbps, LINK_RATE_KBPS),
+                ("downlink_kbps", class.downlink_kbps, LINK_RATE_KBPS),
+                ("delay_ms", class.delay_ms, DELAY_MS),
+                ("jitter_ms", class.jitter_ms, DELAY_MS),
+                ("loss_ratio", class.loss_ratio, RATIO),
+                (
+                    "burst_loss_interval_s",
+                    class.burst_loss_interval_s,
+                    INSTANT_S,
+                ),
+                (
+                    "burst_loss_duration_ms",
+                    class.burst_loss_duration_ms,
+                    DELAY_MS,
+                ),
+                ("queue_ms", class.queue_ms, DELAY_MS),
+                ("mtu_bytes", class.mtu_bytes as f64, 576.0..=65_536.0),
+                (
+                    "peers_per_address",
+                    class.peers_per_address as f64,
+                    1.0..=4096.0,
+                ),
+                (
+                    "cpu_limit_cores",
+                    class.cpu_limit_cores.unwrap_or(1.0),
+                    0.0..=1024.0,
+                ),
+            ])?;
+        }
+        let total: f64 = self.link_classes.iter().map(|class| class.share).sum();
+        Table(String::new()).require(
+            "link_classes",
+            (total - 1.0).abs() < SHARE_TOLERANCE,
+            format!(
+                "has shares that sum to {:.3}, but they must sum to 1",
+                total.abs()
+            ),
+        )
+    }
+
+    fn validate_population(&self) -> Outcome {
+        let (table, population) = (Table("population.".into()), &self.population);
+        let honest_count = population.initial_honest_count as f64;
+        table.check_ranges([
+            ("initial_honest_count", honest_count, 0.0..=MAX_PEER_COUNT),
+            (
+                "churn_ratio_per_minute",
+                population.churn_ratio_per_minute,
+                0.0..=60.0,
+            ),
+            ("crash_ratio", population.crash_ratio, RATIO),
+            (
+                "victim_count",
+                population.victim_count as f64,
+                0.0..=honest_count,
+            ),
+        ])?;
+        if population.victim_class != "any" {
+            self.check_class(&table, "victim_class", &population.victim_class)?;
+        }
+        for (table, event) in enumerate_tables("population.events", &population.events) {
+            table.check_ranges([
+                ("at_s", event.at_s, INSTANT_S),
+                ("duration_s", event.duration_s, INSTANT_S),
+                ("crash_ratio", event.crash_ratio.unwrap_or(0.0), RATIO),
+            ])?;
+        }
+        let churn_ratio = population.churn_ratio_per_minute * self.duration_s / 60.0;
+        let event_counts = population.events.iter().map(|event| event.count as f64);
+        let attacker_counts = self.attacker_groups.iter().map(|group| group.count as f64);
+        let peer_count =
+            honest_count * (1.0 + churn_ratio) + event_counts.chain(attacker_counts).sum::<f64>();
+        Table(String::new()).require(
+            "population",
+            peer_count <= MAX_PEER_COUNT,
+            format!("needs {peer_count:.0} peers with churn, events and attackers, but the limit is {MAX_PEER_COUNT}"),
+        )
+    }
+
+    fn validate_attacker_group(&self, table: &Table, group: &AttackerGroup) -> Outcome {
+        self.check_class(table, "link_class", &group.link_class)?;
+        table.check_range("join_at_s", group.join_at_s, INSTANT_S)?;
+        table.check_range(
+            "leave_at_s",
+            group.leave_at_s,
+            group.join_at_s..=f64::INFINITY,
+        )?;
+        enumerate_tables(&format!("{}behaviors", table.0), &group.behaviors)
+            .try_for_each(|(table, behavior)| self.validate_behavior(&table, behavior))
+    }
+
+    fn validate_behavior(&self, table: &Table, behavior: &Behavior) -> Outcome {
+        self.check_selector(table, "targets", &behavior.targets)?;
+        table.check_ranges([
+            ("start_s", behavior.start_s, INSTANT_S),
+            ("end_s", behavior.end_s, behavior.start_s..=f64::INFINITY),
+            ("fraction", behavior.fraction, RATIO),
+            ("probability", behavior.probability, RATIO),
+            ("rate_per_s", behavior.rate_per_s.unwrap_or(1.0), 0.0..=1e6),
+            ("active_s", behavior.active_s.unwrap_or(1.0), INTERVAL_S),
+            ("inactive_s", behavior.inactive_s.unwrap_or(0.0), INSTANT_S),
+        ])?;
+        table.require(
+            "active_s",
+            behavior.active_s.is_some() == behavior.inactive_s.is_some(),
+            "and `inactive_s` must be given together",
+        )?;
+        let check_modes = |count: usize| table.require("modes", count > 0, "must not be empty");
+        match &behavior.kind {
+            BehaviorKind::Forge { modes, .. } => check_modes(modes.len()),
+            BehaviorKind::Accuse { modes } => check_modes(modes.len()),
+            BehaviorKind::Misreport { modes } => check_modes(modes.len()),
+            BehaviorKind::Flood { modes } => check_modes(modes.len()),
+            BehaviorKind::Replay { min_age_s, modes } => {
+                table.check_range("min_age_s", *min_age_s, INSTANT_S)?;
+                check_modes(modes.len())
+            }
+            BehaviorKind::Delay { delay_ms, .. } => {
+                table.check_range("delay_ms", *delay_ms, DELAY_MS)
+            }
+            BehaviorKind::Reconnect {
+                online_s,
+                offline_s,
+            } => {
+                table.check_range("online_s", *online_s, INTERVAL_S)?;
+                table.check_range("offline_s", *offline_s, INSTANT_S)
+            }
+            BehaviorKind::SelectTeam {
+                team_index,
+                retry_interval_s,
+            } => {
+                self.check_team_index(table, *team_index)?;
+                table.check_range("retry_interval_s", *retry_interval_s, INTERVAL_S)
+            }
+            BehaviorKind::Withhold { .. } | BehaviorKind::StopReading {} => Ok(()),
+        }
+    }
+
+    fn validate_fault(&self, table: &Table, fault: &Fault) -> Outcome {
+        self.check_selector(table, "viewers", &fault.viewers)?;
+        self.check_team_index(table, fault.team_index)?;
+        table.check_ranges([
+            ("at_s", fault.at_s, 0.0..=self.duration_s),
+            ("duration_s", fault.duration_s.unwrap_or(0.0), INSTANT_S),
+            (
+                "trigger_timeout_s",
+                fault.trigger_timeout_s.unwrap_or(0.0),
+                INSTANT_S,
+            ),
+            ("fraction", fault.fraction, RATIO),
+        ])?;
+        let inapplicable = format!("does not apply to `{}`", fault.kind.get_name());
+        let is_trigger_valid = fault.trigger.is_none() || fault.kind.is_failover_fault();
+        table.require("trigger", is_trigger_valid, &inapplicable)?;
+        let is_selector_valid = fault.viewers == Selector::All || fault.kind.is_viewer_fault();
+        table.require("viewers", is_selector_valid, &inapplicable)?;
+        match fault.kind {
+            FaultKind::SplitterClockStep { offset_s } | FaultKind::ClockStep { offset_s } => {
+                table.check_range("offset_s", offset_s, CLOCK_OFFSET_S)
+            }
+            FaultKind::SplitterDiskLatency { sync_latency_ms } => {
+                table.check_range("sync_latency_ms", sync_latency_ms, DELAY_MS)
+            }
+            FaultKind::StoreRestore { backup_age_s } => {
+                table.check_range("backup_age_s", backup_age_s, INSTANT_S)
+            }
+            FaultKind::SourceStall { flush_rate_ratio } => {
+                table.check_range("flush_rate_ratio", flush_rate_ratio, 1.0..=1e6)
+            }
+            FaultKind::PeerPartition { ref other_viewers } => {
+                self.check_selector(table, "other_viewers", other_viewers)
+            }
+            FaultKind::CrossTraffic { uplink_utilization } => {
+                table.check_range("uplink_utilization", uplink_utilization, RATIO)
+            }
+            FaultKind::PacketCorruption {
+                corruption_ratio,
+                duplication_ratio,
+            } => {
+                table.check_range("corruption_ratio", corruption_ratio, RATIO)?;
+                table.check_range("duplication_ratio", duplication_ratio, RATIO)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn validate_criterion(&self, table: &Table, criterion: &Criterion) -> Outcome {
+        let has_bound = criterion.min.is_some() || criterion.max.is_some();
+        table.require("min", has_bound, "or `max` is required")?;
+        let start_s = criterion.start_s.unwrap_or(0.0);
+        table.check_ranges([
+            ("promise", criterion.promise.unwrap_or(1).into(), 1.0..=5.0),
+            ("start_s", start_s, 0.0..=self.duration_s),
+            (
+                "end_s",
+                criterion.end_s.unwrap_or(start_s),
+                start_s..=*INSTANT_S.end(),
+            ),
+        ])?;
+        self.check_selector(table, "viewers", &criterion.viewers)?;
+        criterion
+            .exclude_classes
+            .iter()
+            .try_for_each(|name| self.check_class(table, "exclude_classes", name))
+    }
+
+    fn check_team_index(&self, table: &Table, team_index: usize) -> Outcome {
+        let last_index = self.deployment.max_team_count as f64 - 1.0;
+        table.check_range("team_index", team_index as f64, 0.0..=last_index)
+    }
+
+    fn check_selector(&self, table: &Table, key: &str, selector: &Selector) -> Outcome {
+        match selector {
+            Selector::Class(name) => self.check_class(table, key, name),
+            _ => Ok(()),
+        }
+    }
+
+    fn check_class(&self, table: &Table, key: &str, name: &str) -> Outcome {
+        let problem = format!("names the link class `{name}`, which `link_classes` lacks");
+        table.require(key, self.find_link_class(name).is_some(), problem)
+    }
+}
+
+/// The key prefix of the TOML table under validation.
+struct Table(String);
+
+impl Table {
+    fn require(&self, key: &str, condition: bool, problem: impl Into<String>) -> Outcome {
+        if condition {
+            return Ok(());
+        }
+        Err(ScenarioError::Invalid {
+            field: format!("{}{key}", self.0),
+            problem: problem.into(),
+        })
+    }
+
+    fn check_range(&self, key: &str, value: f64, range: RangeInclusive<f64>) -> Outcome {
+        let problem = format!(
+            "is {value}, but must be from {} to {}",
+            range.start(),
+            range.end()
+        );
+        self.require(key, range.contains(&value), problem)
+    }
+
+    fn check_ranges<const N: usize>(
+        &self,
+        fields: [(&str, f64, RangeInclusive<f64>); N],
+    ) -> Outcome {
+        fields
+            .into_iter()
+            .try_for_each(|(key, value, range)| self.check_range(key, value, range))
+    }
+}
+
+fn enumerate_tables<'a, T>(key: &'a str, items: &'a [T]) -> impl Iterator<Item = (Table, &'a T)> {
+    items
+        .iter()
+        .enumerate()
+        .map(move |(index, item)| (Table(format!("{key}[{index}].")), item))
+}
