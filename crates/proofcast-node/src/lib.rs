@@ -4,3 +4,5 @@ mod host_port;
 pub mod http_server;
 pub mod input;
 pub mod output;
+
+pub mod admin;

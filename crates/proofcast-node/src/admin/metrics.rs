@@ -1,0 +1,103 @@
+//! The Prometheus text exposition of one process. The number of series is constant.
+
+use proofcast_proto::SplitterStatus;
+use proofcast_proto::splitter::{SplitterCounters, SplitterRole, TeamStatus};
+use proofcast_proto::wire::DatagramCounts;
+
+pub(super) const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
+
+/// The name without its `proofcast_` prefix, the value, and the help text.
+type Metric = (&'static str, f64, &'static str);
+
+pub(super) fn render_metrics(status: &SplitterStatus) -> String {
+    let counters = &status.group.counters;
+    let mut text = String::new();
+    for (kind, metrics) in [
+        ("gauge", list_gauges(status)),
+        ("counter", list_counters(counters)),
+    ] {
+        for (name, value, help) in metrics {
+            text += &format_metadata(name, kind, help);
+            text += &format!("proofcast_{name} {value}\n");
+        }
+    }
+    text += &format_metadata(
+        "received_datagrams_total",
+        "counter",
+        "Received datagrams by outcome.",
+    );
+    for (outcome, count) in list_datagram_counts(&counters.datagrams) {
+        text += &format!("proofcast_received_datagrams_total{{outcome=\"{outcome}\"}} {count}\n");
+    }
+    text
+}
+
+fn format_metadata(name: &str, kind: &str, help: &str) -> String {
+    format!("# HELP proofcast_{name} {help}\n# TYPE proofcast_{name} {kind}\n")
+}
+
+#[rustfmt::skip]
+fn list_gauges(status: &SplitterStatus) -> Vec<Metric> {
+    let SplitterStatus { group, teams, .. } = status;
+    let compute_sum = |field: fn(&TeamStatus) -> usize| teams.iter().map(field).sum::<usize>() as f64;
+    let compute_max = |field: fn(&TeamStatus) -> f64| teams.iter().map(field).fold(0.0, f64::max);
+    let mut gauges = vec![
+        ("active", f64::from(status.role == SplitterRole::Active), "1 on the active splitter, 0 on a standby."),
+        ("ready", f64::from(status.is_ready), "1 once the bans are loaded and the role is decided."),
+        ("draining", f64::from(group.is_draining), "1 while the group moves its viewers to other groups."),
+        ("epoch", f64::from(status.epoch.0), "The epoch of the group's active splitter."),
+        ("standbys", group.standby_count as f64, "Other processes of the group that could take over."),
+        ("other_groups", status.other_groups.len() as f64, "Other live groups in the directory."),
+        ("viewers", status.viewer_count as f64, "Viewers of the group."),
+        ("viewer_capacity", group.viewer_capacity as f64, "The most viewers that the group admits."),
+        ("relay_viewers", compute_sum(|team| team.relay_count), "Viewers with relay turns."),
+        ("demoted_viewers", compute_sum(|team| team.demoted_count), "Viewers demoted from relaying."),
+        ("direct_viewers", compute_sum(|team| team.direct_count), "Viewers that the splitter feeds itself."),
+        ("teams", group.team_count as f64, "Teams of the group."),
+        ("short_teams", group.short_team_count as f64, "Teams whose uplinks cannot carry the stream."),
+        ("unmonitored_teams", compute_sum(|team| usize::from(team.viewer_count > 0 && team.monitor_count == 0)), "Teams with viewers but no monitor."),
+        ("max_parity_ratio", compute_max(|team| team.parity_ratio), "The highest parity ratio of any team."),
+        ("max_shortfall_ratio", compute_max(|team| team.shortfall_ratio), "The highest share of relay turns for which a team has no uplink."),
+        ("bans", group.ban_count as f64, "Banned identities."),
+        ("pending_bans", group.pending_ban_count as f64, "Bans in force that the store has not confirmed."),
+        ("stream_bytes_per_second", f64::from(group.stream_kbps) * 1e3 / 8.0, "The rate of the feed."),
+    ];
+    if let Some(idle_ms) = status.feed_idle_ms {
+        gauges.push(("feed_idle_seconds", idle_ms as f64 / 1e3, "Time since media last arrived."));
+    }
+    gauges
+}
+
+#[rustfmt::skip]
+fn list_counters(counters: &SplitterCounters) -> Vec<Metric> {
+    vec![
+        ("admissions_total", counters.admission_count as f64, "Viewers admitted."),
+        ("refusals_total", counters.refusal_count as f64, "Viewers refused."),
+        ("demotions_total", counters.demotion_count as f64, "Relays demoted."),
+        ("expulsions_total", counters.expulsion_count as f64, "Members expelled on a proof."),
+        ("rejected_reports_total", counters.rejected_report_count as f64, "Accusations without a valid proof."),
+        ("takeovers_total", counters.takeover_count as f64, "Takeovers by this process."),
+        ("sealed_blocks_total", counters.sealed_block_count as f64, "Blocks signed."),
+        ("redispatched_chunks_total", counters.redispatched_chunk_count as f64, "Chunks sent again through other relays."),
+        ("repair_chunks_total", counters.repair_chunk_count as f64, "Chunks sent in reply to repair requests."),
+        ("fallback_chunks_total", counters.fallback_chunk_count as f64, "Chunks sent in place of relays."),
+        ("dropped_fallback_chunks_total", counters.dropped_fallback_chunk_count as f64, "Chunks that the fallback budget did not cover."),
+        ("ingested_bytes_total", counters.ingested_byte_count as f64, "Bytes read from the feed."),
+        ("sent_datagram_bytes_total", counters.sent_datagram_byte_count as f64, "Bytes sent in datagrams."),
+        ("sent_control_bytes_total", counters.sent_control_byte_count as f64, "Bytes sent on control connections."),
+        ("viewer_seconds_total", counters.viewer_millisecond_count as f64 / 1e3, "Time watched, summed over viewers."),
+        ("errored_viewer_seconds_total", counters.errored_viewer_second_count as f64, "Viewer-seconds with a skipped chunk, as viewers report them."),
+    ]
+}
+
+fn list_datagram_counts(counts: &DatagramCounts) -> [(&'static str, u64); 7] {
+    [
+        ("accepted", counts.accepted),
+        ("malformed", counts.malformed),
+        ("unauthenticated", counts.unauthenticated),
+        ("duplicate", counts.duplicate),
+        ("forged", counts.forged),
+        ("rate_limited", counts.rate_limited),
+        ("ignored", counts.ignored),
+    ]
+}

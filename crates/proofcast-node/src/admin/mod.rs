@@ -1,0 +1,177 @@
+//! A splitter's admin HTTP server: status, metrics, bans, draining and the dashboard.
+
+mod access;
+mod bans;
+mod metrics;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::net::SocketAddr;
+
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{MethodRouter, get, post};
+use axum::{Json, Router, middleware};
+use proofcast_proto::SplitterStatus;
+use proofcast_proto::splitter::SplitterRole;
+use proofcast_store::Store;
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+
+use self::access::{AccessPolicy, MIN_TOKEN_LENGTH};
+
+/// A bound admin port. Binding is separate from serving so that a splitter fails before it starts.
+pub struct AdminServer {
+    listener: TcpListener,
+    local_address: SocketAddr,
+    policy: AccessPolicy,
+}
+
+/// The server's links to its splitter. No request can block the media path through them.
+pub struct AdminContext {
+    pub status: watch::Receiver<SplitterStatus>,
+    /// Receives `true` on a drain request and `false` on an undrain request.
+    pub is_draining: watch::Sender<bool>,
+    /// A handle of the server's own.
+    pub store: Box<dyn Store>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum AdminError {
+    #[error(
+        "the admin address {0} is not a loopback address, so it needs a token; set PROOFCAST_ADMIN_TOKEN"
+    )]
+    TokenRequired(SocketAddr),
+    #[error("the admin token must be at least {MIN_TOKEN_LENGTH} visible ASCII characters")]
+    InvalidToken,
+    #[error("cannot listen on the admin address {address}: {cause}")]
+    Bind {
+        address: SocketAddr,
+        cause: io::Error,
+    },
+}
+
+type StatusState = State<watch::Receiver<SplitterStatus>>;
+
+impl AdminServer {
+    /// With a `token`, every path except `/healthz` requires it. Off loopback it is mandatory.
+    pub async fn bind(address: SocketAddr, token: Option<String>) -> Result<Self, AdminError> {
+        let policy = AccessPolicy::new(address, token)?;
+        let convert_error = |cause| AdminError::Bind { address, cause };
+        let listener = TcpListener::bind(address).await.map_err(convert_error)?;
+        let local_address = listener.local_addr().map_err(convert_error)?;
+        Ok(Self {
+            listener,
+            local_address,
+            policy,
+        })
+    }
+
+    pub fn local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    /// Accepts connections until the future is dropped.
+    pub async fn run(self, context: AdminContext) -> io::Result<()> {
+        let router = Router::new()
+            .route(
+                "/",
+                build_asset_route(
+                    "text/html; charset=utf-8",
+                    include_str!("assets/dashboard.html"),
+                ),
+            )
+            .route(
+                "/dashboard.css",
+                build_asset_route("text/css", include_str!("assets/dashboard.css")),
+            )
+            .route(
+                "/dashboard.js",
+                build_asset_route("text/javascript", include_str!("assets/dashboard.js")),
+            )
+            .route("/metrics", get(get_metrics))
+            .route("/api/status", get(get_status))
+            .route(
+                "/api/drain",
+                build_drain_route(context.is_draining.clone(), true),
+            )
+            .route(
+                "/api/undrain",
+                build_drain_route(context.is_draining, false),
+            )
+            .merge(bans::build_router(context.store))
+            .layer(middleware::from_fn_with_state(
+                self.policy,
+                access::check_request,
+            ))
+            .route("/healthz", get(get_health))
+            .layer(middleware::map_response(add_security_headers))
+            .with_state(context.status);
+        axum::serve(self.listener, router).await
+    }
+}
+
+async fn get_status(State(status): StatusState) -> Json<SplitterStatus> {
+    Json(status.borrow().clone())
+}
+
+async fn get_metrics(State(status): StatusState) -> impl IntoResponse {
+    // The clone releases the channel's lock before the formatting.
+    let status = status.borrow().clone();
+    (
+        [(header::CONTENT_TYPE, metrics::CONTENT_TYPE)],
+        metrics::render_metrics(&status),
+    )
+}
+
+async fn get_health(State(status): StatusState) -> (StatusCode, &'static str) {
+    if status.has_changed().is_err() {
+        (
+            StatusCode::SERVICE_UNAVAILABLE,
+            "the splitter has stopped\n",
+        )
+    } else if status.borrow().is_ready {
+        (StatusCode::OK, "ok\n")
+    } else {
+        (
+            StatusCode::SERVICE_UNAVAILABLE,
+            "the splitter is loading bans or waiting for its role\n",
+        )
+    }
+}
+
+fn build_asset_route<S: Clone + Send + Sync + 'static>(
+    content_type: &'static str,
+    content: &'static str,
+) -> MethodRouter<S> {
+    get(([(header::CONTENT_TYPE, content_type)], content))
+}
+
+fn build_drain_route(
+    sender: watch::Sender<bool>,
+    is_draining: bool,
+) -> MethodRouter<watch::Receiver<SplitterStatus>> {
+    post(move |State(status): StatusState| async move {
+        // A standby copies this setting from the active splitter, which would undo the request.
+        if status.borrow().role != SplitterRole::Active {
+            let message = "this process is a standby; send the request to the active splitter\n";
+            return Err((StatusCode::CONFLICT, message));
+        }
+        sender.send_replace(is_draining);
+        Ok(Json(serde_json::json!({ "is_draining": is_draining })))
+    })
+}
+
+async fn add_security_headers(response: Response) -> impl IntoResponse {
+    let headers = [
+        (
+            header::CONTENT_SECURITY_POLICY,
+            "default-src 'self'; img-src data:; frame-ancestors 'none'",
+        ),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::CACHE_CONTROL, "no-store"),
+    ];
+    (headers, response)
+}

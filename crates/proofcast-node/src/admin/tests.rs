@@ -1,0 +1,332 @@
+//! The admin server over real HTTP, with `promtool` and Chromium as its clients.
+
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::process::Command;
+
+use proofcast_proto::splitter::{GroupStatus, SplitterRole, TeamStatus};
+use proofcast_proto::{Epoch, SplitterStatus};
+use proofcast_store::{BanRecord, Fault, MemoryStore, Store};
+use serde_json::{Value, json};
+use tokio::runtime::Runtime;
+use tokio::sync::watch;
+use ureq::http::{Request, Response};
+
+use super::{AccessPolicy, AdminContext, AdminError, AdminServer};
+
+const TOKEN: &str = "test:token-0123456789";
+const BAN_COUNT: u8 = 12;
+
+struct TestServer {
+    url: String,
+    status: watch::Sender<SplitterStatus>,
+    is_draining: watch::Receiver<bool>,
+    store: MemoryStore,
+    _runtime: Runtime,
+}
+
+impl TestServer {
+    fn start(token: Option<&str>) -> Self {
+        let mut store = MemoryStore::new();
+        let build_ban = |index| BanRecord {
+            peer_id: [index; 32],
+            account: None,
+            proof: vec![index; 1_400],
+            banned_at_unix_ms: index.into(),
+        };
+        store
+            .insert_bans(&Vec::from_iter((0..BAN_COUNT).map(build_ban)))
+            .unwrap();
+        let status = watch::Sender::new(build_status());
+        let (drain_sender, is_draining) = watch::channel(false);
+        let runtime = Runtime::new().unwrap();
+        let server = runtime
+            .block_on(AdminServer::bind(
+                ([127, 0, 0, 1], 0).into(),
+                token.map(String::from),
+            ))
+            .unwrap();
+        let url = format!("http://{}", server.local_address());
+        runtime.spawn(server.run(AdminContext {
+            status: status.subscribe(),
+            is_draining: drain_sender,
+            store: Box::new(store.clone()),
+        }));
+        Self {
+            url,
+            status,
+            is_draining,
+            store,
+            _runtime: runtime,
+        }
+    }
+
+    fn send_request(
+        &self,
+        method: &str,
+        path: &str,
+        headers: &[(&str, &str)],
+    ) -> Response<Vec<u8>> {
+        let config = ureq::Agent::config_builder()
+            .http_status_as_error(false)
+            .proxy(None);
+        let mut request = Request::builder()
+            .method(method)
+            .uri(format!("{}{path}", self.url));
+        for (name, value) in headers {
+            request = request.header(*name, *value);
+        }
+        let response = config
+            .build()
+            .new_agent()
+            .run(request.body(()).unwrap())
+            .unwrap();
+        response.map(|mut body| body.read_to_vec().unwrap())
+    }
+
+    fn get_path(&self, path: &str) -> Response<Vec<u8>> {
+        self.send_request("GET", path, &[])
+    }
+
+    fn get_json(&self, path: &str) -> Value {
+        serde_json::from_slice(self.get_path(path).body()).unwrap()
+    }
+}
+
+fn build_status() -> SplitterStatus {
+    let build_group = |name: &str, viewer_count| GroupStatus {
+        name: name.to_owned(),
+        viewer_count,
+        viewer_capacity: 60_000,
+        ..GroupStatus::default()
+    };
+    SplitterStatus {
+        role: SplitterRole::Active,
+        is_ready: true,
+        epoch: Epoch(1_800_000_001),
+        viewer_count: 500,
+        feed_idle_ms: Some(4),
+        teams: vec![TeamStatus {
+            viewer_count: 500,
+            ..TeamStatus::default()
+        }],
+        group: build_group("east", 500),
+        other_groups: vec![build_group("<b>west</b>", 1_000)],
+    }
+}
+
+/// Returns the standard output of a command that must succeed.
+fn run_command(command: &mut Command) -> String {
+    let output = command
+        .output()
+        .unwrap_or_else(|error| panic!("cannot run {command:?}: {error}"));
+    let stdout = String::from_utf8_lossy(&output.stdout).into_owned();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success(), "{command:?}: {stdout}{stderr}");
+    stdout
+}
+
+#[test]
+fn status_and_health_follow_the_splitter() {
+    let mut server = TestServer::start(None);
+    let status = server.get_json("/api/status");
+    assert_eq!(status["role"], "active");
+    assert_eq!(status["epoch"], 1_800_000_001);
+    assert_eq!(status["viewer_count"], 500);
+    assert_eq!(server.get_path("/healthz").status(), 200);
+
+    server.status.send_replace(SplitterStatus::default());
+    assert_eq!(server.get_json("/api/status")["role"], "standby");
+    assert_eq!(server.get_path("/healthz").status(), 503);
+
+    server.status.send_replace(build_status());
+    drop(std::mem::take(&mut server.status));
+    assert_eq!(server.get_path("/healthz").status(), 503);
+}
+
+#[test]
+fn ban_pages_are_newest_first_and_proofs_download() {
+    let server = TestServer::start(None);
+    let page = server.get_json("/api/bans?limit=11");
+    assert_eq!(page["bans"][0]["peer_id"], "0b".repeat(32));
+    let expected_page = json!({
+        "total_count": BAN_COUNT,
+        "next_before": null,
+        "bans": [{ "peer_id": "00".repeat(32), "account": null, "banned_at_unix_ms": 0 }],
+    });
+    assert_eq!(
+        server.get_json(&format!("/api/bans?before={}", page["next_before"])),
+        expected_page
+    );
+    let proof = server.get_path(&format!("/api/bans/{}/proof", "0B".repeat(32)));
+    assert_eq!(proof.body(), &[11; 1_400]);
+    assert_eq!(proof.headers()["content-type"], "application/octet-stream");
+    let unknown_path = format!("/api/bans/{}/proof", "ff".repeat(32));
+    assert_eq!(server.get_path(&unknown_path).status(), 404);
+    for suffix in [
+        "?limit=0",
+        "?limit=1001",
+        "?before=-1",
+        "?page=2",
+        "/xyz/proof",
+    ] {
+        assert_eq!(server.get_path(&format!("/api/bans{suffix}")).status(), 400);
+    }
+}
+
+#[test]
+fn store_outage_affects_only_the_ban_routes() {
+    let server = TestServer::start(None);
+    server.store.set_fault(Some(Fault::Down));
+    assert_eq!(server.get_path("/api/bans").status(), 503);
+    for path in ["/", "/api/status", "/metrics", "/healthz"] {
+        assert_eq!(server.get_path(path).status(), 200, "{path}");
+    }
+}
+
+#[test]
+fn drain_requires_a_same_origin_post() {
+    let server = TestServer::start(None);
+    for header in [
+        ("origin", "http://other.example"),
+        ("origin", "null"),
+        ("sec-fetch-site", "same-site"),
+        ("host", "other.example"),
+    ] {
+        let response = server.send_request("POST", "/api/drain", &[header]);
+        assert_eq!(response.status(), 403, "{header:?}");
+    }
+    assert_eq!(server.get_path("/api/drain").status(), 405);
+    assert!(!*server.is_draining.borrow());
+    server.send_request("POST", "/api/drain", &[("origin", &server.url)]);
+    assert!(*server.is_draining.borrow());
+    server.send_request("POST", "/api/undrain", &[]);
+    assert!(!*server.is_draining.borrow());
+}
+
+#[test]
+fn standby_refuses_to_drain() {
+    let server = TestServer::start(None);
+    server.status.send_replace(SplitterStatus::default());
+    assert_eq!(server.send_request("POST", "/api/drain", &[]).status(), 409);
+    assert!(!*server.is_draining.borrow());
+}
+
+#[test]
+fn non_loopback_address_requires_a_valid_token() {
+    let build_policy =
+        |token: Option<&str>| AccessPolicy::new(([0, 0, 0, 0], 0).into(), token.map(String::from));
+    assert!(matches!(
+        build_policy(None),
+        Err(AdminError::TokenRequired(_))
+    ));
+    assert!(matches!(
+        build_policy(Some("")),
+        Err(AdminError::InvalidToken)
+    ));
+    assert!(build_policy(Some(&format!("{TOKEN}\r\n"))).is_ok());
+}
+
+#[test]
+fn token_protects_every_path_except_health() {
+    let server = TestServer::start(Some(TOKEN));
+    let basic_credentials = data_encoding::BASE64.encode(format!("operator:{TOKEN}").as_bytes());
+    let proof_path = format!("/api/bans/{}/proof", "01".repeat(32));
+    for (method, path) in [
+        ("GET", "/"),
+        ("GET", "/metrics"),
+        ("GET", "/api/status"),
+        ("GET", "/api/bans"),
+        ("GET", &proof_path),
+        ("POST", "/api/drain"),
+    ] {
+        let get_status = |value: String| {
+            server
+                .send_request(method, path, &[("authorization", &value)])
+                .status()
+        };
+        assert_eq!(server.send_request(method, path, &[]).status(), 401);
+        assert_eq!(get_status(format!("Bearer {TOKEN}x")), 401);
+        assert_eq!(get_status(format!("Bearer {TOKEN}")), 200);
+        assert_eq!(get_status(format!("Basic {basic_credentials}")), 200);
+    }
+    assert_eq!(server.get_path("/healthz").status(), 200);
+}
+
+#[test]
+fn metrics_pass_promtool() {
+    let text = String::from_utf8(TestServer::start(None).get_path("/metrics").into_body()).unwrap();
+    for line in [
+        "proofcast_epoch 1800000001",
+        "proofcast_viewers 500",
+        "proofcast_unmonitored_teams 1",
+    ] {
+        assert!(text.contains(&format!("\n{line}\n")), "{line}");
+    }
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, text).unwrap();
+    run_command(
+        Command::new("promtool")
+            .args(["check", "metrics"])
+            .stdin(File::open(&file).unwrap()),
+    );
+}
+
+#[test]
+fn alert_rules_pass_promtool_and_use_only_exported_metrics() {
+    let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/prometheus");
+    for arguments in [
+        ["check", "rules", "alerts.yml"],
+        ["test", "rules", "alerts_test.yml"],
+    ] {
+        run_command(
+            Command::new("promtool")
+                .args(arguments)
+                .current_dir(directory),
+        );
+    }
+    let metrics = super::metrics::render_metrics(&build_status());
+    let rules = fs::read_to_string(format!("{directory}/alerts.yml")).unwrap();
+    let words = rules.split(|character: char| !character.is_alphanumeric() && character != '_');
+    for name in words.filter(|word| word.starts_with("proofcast_")) {
+        assert!(metrics.contains(&format!("# TYPE {name} ")), "{name}");
+    }
+}
+
+#[test]
+fn dashboard_renders_all_groups_and_bans_in_chromium() {
+    let server = TestServer::start(Some(TOKEN));
+    let profile_directory = tempfile::tempdir().unwrap();
+    let is_root = profile_directory.path().metadata().unwrap().uid() == 0;
+    let document = run_command(
+        Command::new("chromium")
+            .args([
+                "--headless",
+                "--disable-gpu",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--disable-quic",
+                "--no-proxy-server",
+            ])
+            .arg("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
+            .args(is_root.then_some("--no-sandbox"))
+            .arg(format!(
+                "--user-data-dir={}",
+                profile_directory.path().display()
+            ))
+            .args(["--virtual-time-budget=2500", "--dump-dom"])
+            .arg(server.url.replace("://", &format!("://operator:{TOKEN}@"))),
+    );
+    let proof_link = format!("href=\"api/bans/{}/proof\"", "0b".repeat(32));
+    for expected in [
+        ">active<",
+        "<strong>1,500</strong>",
+        "&lt;b&gt;west&lt;/b&gt;",
+        "1–8 of 12",
+        &proof_link,
+    ] {
+        assert!(document.contains(expected), "no {expected} in {document}");
+    }
+}

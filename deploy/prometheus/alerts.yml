@@ -1,0 +1,104 @@
+# Scrape every splitter process, standbys included, in a job named "proofcast", and give each
+# target a "group" label with its splitter group. docs/monitoring.md has an example.
+groups:
+  - name: proofcast
+    rules:
+      - record: group:error_free_second_ratio:rate1m
+        expr: >
+          1 - sum by (job, group) (rate(proofcast_errored_viewer_seconds_total[1m]))
+            / (sum by (job, group) (rate(proofcast_viewer_seconds_total[1m])) > 0)
+
+      - record: group:offload_ratio:rate1m
+        expr: >
+          1 - sum by (job, group) (rate(proofcast_sent_datagram_bytes_total[1m]) + rate(proofcast_sent_control_bytes_total[1m]))
+            / (sum by (job, group) (rate(proofcast_viewer_seconds_total[1m]) * proofcast_stream_bytes_per_second) > 0)
+
+      - alert: ProofcastNoActiveSplitter
+        expr: count by (job, group) (up{job="proofcast"}) unless on (job, group) proofcast_active == 1
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "Group {{ $labels.group }} has no active splitter."
+
+      - alert: ProofcastMultipleActiveSplitters
+        expr: sum by (job, group) (proofcast_active) > 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Group {{ $labels.group }} has more than one active splitter."
+
+      - alert: ProofcastSplitterUnavailable
+        expr: up{job="proofcast"} == 0 or proofcast_ready == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Splitter {{ $labels.instance }} is down or not ready."
+
+      - alert: ProofcastNoStandby
+        expr: proofcast_standbys == 0 and proofcast_active == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Group {{ $labels.group }} has no standby."
+
+      - alert: ProofcastRepeatedFailovers
+        expr: max by (job, group) (changes(proofcast_epoch[10m])) > 4
+        labels: { severity: warning }
+        annotations:
+          summary: "Group {{ $labels.group }} changed its epoch more than 4 times in 10 minutes."
+
+      - alert: ProofcastFeedStalled
+        expr: proofcast_viewers > 0 unless proofcast_feed_idle_seconds < 2
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "Splitter {{ $labels.instance }} has viewers but receives no media."
+
+      - alert: ProofcastPlaybackErrors
+        expr: group:error_free_second_ratio:rate1m < 0.99
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Viewers of group {{ $labels.group }} report errors in more than 1% of seconds."
+
+      - alert: ProofcastLowOffload
+        expr: group:offload_ratio:rate1m < 0.9 and on (job, group) proofcast_viewers > 500
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The splitter of group {{ $labels.group }} sends more than 10% of the media itself."
+
+      - alert: ProofcastCapacityShortfall
+        expr: proofcast_short_teams > 0 and proofcast_active == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Group {{ $labels.group }} has teams whose uplinks cannot carry the stream."
+
+      - alert: ProofcastFallbackExhausted
+        expr: rate(proofcast_dropped_fallback_chunks_total[1m]) > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "Group {{ $labels.group }} drops chunks at its fallback_kbps limit."
+
+      - alert: ProofcastGroupNearCapacity
+        expr: proofcast_viewers / proofcast_viewer_capacity > 0.9 and proofcast_active == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Group {{ $labels.group }} is above 90% of its viewer capacity."
+
+      - alert: ProofcastBansNotDurable
+        expr: proofcast_pending_bans > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Splitter {{ $labels.instance }} cannot write bans to the store."
+
+      - alert: ProofcastUnmonitoredTeams
+        expr: proofcast_unmonitored_teams > 0 and proofcast_active == 1
+        for: 10m
+        labels: { severity: info }
+        annotations:
+          summary: "Group {{ $labels.group }} has teams without a monitor."
