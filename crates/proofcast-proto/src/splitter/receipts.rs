@@ -59,8 +59,16 @@ impl Dispatch {
     /// Returns the receipts from `slice`, without those that miss far more than the others: their
     /// senders have an outage of their own, or lie.
     fn select_witnesses(&self, slice: Slice) -> Vec<(Slot, Receipt)> {
+        // Only assigned bursts count, or liars could outbid every honest receipt with unsent ones.
+        let [chunk_mask, manifest_mask] = [ContentKind::Chunk, ContentKind::Manifest].map(|kind| {
+            self.assignments
+                .iter()
+                .filter(|assignment| (assignment.slice, assignment.kind) == (slice, kind))
+                .fold(0u64, |mask, assignment| mask | 1 << assignment.index)
+        });
         let count_arrivals = |receipt: &Receipt| {
-            receipt.chunk_mask.count_ones() + receipt.manifest_mask.count_ones()
+            (receipt.chunk_mask & chunk_mask).count_ones()
+                + (u64::from(receipt.manifest_mask) & manifest_mask).count_ones()
         };
         let mut witnesses: Vec<_> = self
             .receipts
@@ -96,8 +104,10 @@ impl Assignment {
 }
 
 impl Team {
-    pub fn add_receipt(&mut self, slot: Slot, receipt: Receipt) -> Option<()> {
-        self.get_member(slot).filter(|member| member.is_sampled)?;
+    /// Samples are drawn at pings, so a member that stops pinging must not stay in one.
+    pub fn add_receipt(&mut self, now: Time, slot: Slot, receipt: Receipt) -> Option<()> {
+        self.get_member(slot)
+            .filter(|member| member.is_sampled && !member.is_silent(now))?;
         self.dispatches
             .iter_mut()
             .find(|dispatch| dispatch.block == receipt.block)?

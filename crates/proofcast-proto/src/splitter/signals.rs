@@ -98,7 +98,7 @@ impl Splitter {
         match signal {
             Signal::Ping(ping) => self.handle_ping(now, source, location, &ping),
             Signal::Receipt(receipt) => {
-                self.members.teams[location.team_index].add_receipt(location.slot, receipt)
+                self.members.teams[location.team_index].add_receipt(now, location.slot, receipt)
             }
             Signal::RepairRequest(request) => self.serve_request(now, location, &request),
             Signal::LivenessReply {
@@ -187,8 +187,11 @@ impl Splitter {
         }
         if now >= member.next_sample_draw_at {
             member.next_sample_draw_at = now + SAMPLE_PERIOD;
-            member.is_sampled =
-                member.record.is_monitor || self.random.random_bool(sample_probability);
+            // A pong reveals the draw, so a draw at join would let a liar rejoin until it is sampled.
+            let is_eligible =
+                sample_probability >= 1.0 || now - member.entered_team_at >= SAMPLE_PERIOD;
+            member.is_sampled = member.record.is_monitor
+                || (is_eligible && self.random.random_bool(sample_probability));
         }
 
         let record = &mut member.record;

@@ -204,6 +204,12 @@ impl Viewer {
         };
         let mask = match statement.kind {
             ContentKind::Chunk => &mut block.burst_chunk_mask,
+            // Anyone can repeat a manifest under a copy index that the splitter never issued.
+            ContentKind::Manifest
+                if statement.number.index() >= self.delivery.manifest_copy_count as usize =>
+            {
+                return false;
+            }
             ContentKind::Manifest => &mut block.burst_manifest_mask,
         };
         let bit = 1 << statement.number.index();

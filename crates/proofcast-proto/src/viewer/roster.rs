@@ -43,6 +43,8 @@ pub(super) struct Roster {
     own_entry: Option<(Slot, u32)>,
     peers: Vec<Option<Peer>>,
     peer_count: usize,
+    /// Above every signal sequence of a dropped link: a member that returns may have kept its window.
+    first_sequence: u32,
     reachable_slots: Vec<Slot>,
     settled_at: Time,
     /// No greeting is due before this time.
@@ -82,6 +84,7 @@ impl Roster {
             own_entry: None,
             peers: Vec::new(),
             peer_count: 0,
+            first_sequence: 0,
             reachable_slots: Vec::new(),
             settled_at: Time::MAX,
             next_greeting_at: Time::MAX,
@@ -123,6 +126,9 @@ impl Roster {
             .and_then(Option::take)
         {
             self.peer_count -= 1;
+            self.first_sequence = self
+                .first_sequence
+                .max(peer.link.map_or(0, |link| link.send_sequence));
             self.reachable_slots.retain(|reachable| *reachable != slot);
             events.push_back(ViewerEvent::PeerRemoved {
                 peer_id: peer.entry.peer_id,
@@ -178,6 +184,7 @@ impl Roster {
                 &peer.entry.peer_id,
                 peer.entry.nonce,
             );
+            peer.link.as_mut()?.send_sequence = self.first_sequence;
         }
         Some(peer)
     }

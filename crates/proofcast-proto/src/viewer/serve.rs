@@ -3,6 +3,7 @@
 //! It signs only content that came over the splitter's link or that it has verified, so no proof
 //! against an honest viewer can exist.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::Rng;
@@ -26,10 +27,15 @@ const REPAIR_BURST_SECONDS: f64 = 0.15;
 const REPLIES_PER_SECOND: f64 = 400.0;
 const REPLY_BURST: f64 = 600.0;
 
+/// More turns than one relay gets while a block is kept.
+const MAX_REMEMBERED_TURNS: usize = 512;
+
 pub(super) struct Service {
     repair_budget: FairBudget,
     reply_budget: FairBudget,
     subscribers: Vec<Subscriber>,
+    /// The digest and slice of the latest turns, newest first.
+    turns: VecDeque<([u8; 32], Slice)>,
 }
 
 #[derive(Clone, Copy)]
@@ -46,6 +52,7 @@ impl Service {
             repair_budget: FairBudget::new(0.0, 0.0),
             reply_budget: FairBudget::new(REPLIES_PER_SECOND, REPLY_BURST),
             subscribers: Vec::new(),
+            turns: VecDeque::new(),
         }
     }
 
@@ -92,6 +99,11 @@ impl Viewer {
         }) else {
             return DatagramOutcome::Ignored;
         };
+        // A turn has no replay counter, and one datagram causes a whole burst.
+        let turn = (*content.digest(), slice);
+        if self.service.turns.contains(&turn) {
+            return DatagramOutcome::Duplicate;
+        }
         if self.uplink.capacity_kbps() != Some(0) {
             let signature = RelayStatement::new(&content).sign(epoch, &self.config.identity);
             let message = Message::Relay {
@@ -108,6 +120,8 @@ impl Viewer {
                 self.random.random(),
             );
             self.counters.relay_turn_count += 1;
+            self.service.turns.truncate(MAX_REMEMBERED_TURNS - 1);
+            self.service.turns.push_front(turn);
         }
         let (kind, number) = (content.kind(), content.number());
         let outcome = self.handle_content(

@@ -22,7 +22,7 @@ const MAX_PENDING_FRAGMENTS: usize = 16;
 pub struct Link {
     send_key: [u8; 32],
     receive_key: [u8; 32],
-    send_sequence: u32,
+    pub(crate) send_sequence: u32,
     highest_sequence: u32,
     /// Bit `n` is set if the signal `highest_sequence - n` has arrived.
     received_window: u64,
@@ -138,9 +138,12 @@ impl Link {
         if !bool::from(expected.as_bytes()[..TAG_SIZE].ct_eq(datagram.tag)) {
             return Err(DatagramOutcome::Unauthenticated);
         }
-        if datagram
-            .sequence
-            .is_some_and(|sequence| !self.accept_sequence(sequence))
+        // The splitters of a group share the key and count independently, so no window fits their
+        // signals. Each of those is idempotent, or answers a pending request.
+        if datagram.origin != Origin::Splitter
+            && datagram
+                .sequence
+                .is_some_and(|sequence| !self.accept_sequence(sequence))
         {
             return Err(DatagramOutcome::Duplicate);
         }
