@@ -5,19 +5,20 @@
 mod attackers;
 mod criteria;
 mod faults;
-mod selector;
 #[cfg(test)]
 mod tests;
 mod validate;
 
 use std::path::{Path, PathBuf};
 
+use proofcast_proto::DeliveryConfig;
 use serde::{Deserialize, Serialize};
 
 pub use attackers::*;
 pub use criteria::*;
 pub use faults::*;
-pub use selector::Selector;
+
+pub use crate::attack::{Behavior, BehaviorKind, Selector};
 
 /// A parsed and validated scenario.
 #[derive(Clone, Debug, Deserialize)]
@@ -44,9 +45,9 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     #[serde(default)]
     pub criteria: Criteria,
-    /// Overrides of the protocol's tuning switches.
+    /// The protocol's tuning switches. Its `play_deadline_ms` is taken from `stream`.
     #[serde(default)]
-    pub protocol: toml::Table,
+    pub protocol: DeliveryConfig,
 }
 
 impl Scenario {

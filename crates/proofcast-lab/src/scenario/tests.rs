@@ -6,7 +6,10 @@ const REFERENCE: &str = include_str!("../../../../scenarios/match_night.toml");
 fn parses_reference_scenario() {
     let scenario = Scenario::parse(REFERENCE).unwrap();
     assert_eq!(scenario.link_classes.len(), 6);
-    assert_eq!(scenario.attacker_groups[0].behaviors[0].probability, 0.5);
+    assert_eq!(
+        scenario.attacker_groups[0].behaviors[0].probability,
+        Some(0.5)
+    );
     assert_eq!(
         scenario.attacker_groups[2].behaviors[0].active_s,
         Some(15.0)
@@ -68,8 +71,8 @@ fn errors_name_the_cause() {
         ),
         (
             "modes = [\"random_payload\"]",
-            "modes = []",
-            "`attacker_groups[1].behaviors[0].modes`",
+            "modes = [\"proofs\"]",
+            "`attacker_groups[1].behaviors[0].kind`",
         ),
         ("count = 35", "count = 35000000", "the limit is 1000000"),
     ] {

@@ -35,6 +35,9 @@ impl Scenario {
         )?;
         root.check_range("duration_s", self.duration_s, INTERVAL_S)?;
         root.check_range("warmup_s", self.warmup_s, 0.0..=self.duration_s)?;
+        self.protocol.validate().or_else(|error| {
+            root.require("protocol", false, format!("has invalid fields: {error}"))
+        })?;
         self.validate_stream()?;
         self.validate_deployment()?;
         self.validate_link_classes()?;
@@ -71,7 +74,7 @@ impl Scenario {
         table.check_range(
             "play_deadline_ms",
             stream.play_deadline_ms as f64,
-            1.0..=60_000.0,
+            200.0..=10_000.0,
         )?;
         if stream.pacing == Pacing::FrameBurst {
             table.check_range("frame_rate_hz", stream.frame_rate_hz, 1.0..=1000.0)?;
@@ -107,7 +110,7 @@ impl Scenario {
                 deployment.max_team_count as f64,
                 1.0..=1000.0,
             ),
-            ("team_capacity", capacity, 1.0..=4096.0),
+            ("team_capacity", capacity, 1.0..=1000.0),
             (
                 "monitors_per_team",
                 deployment.monitors_per_team as f64,
@@ -126,7 +129,7 @@ impl Scenario {
             (
                 "splitter_uplink_kbps",
                 deployment.splitter_uplink_kbps,
-                LINK_RATE_KBPS,
+                1000.0..=1e9,
             ),
             ("splitter_delay_ms", deployment.splitter_delay_ms, DELAY_MS),
             (
@@ -240,49 +243,10 @@ impl Scenario {
 
     fn validate_behavior(&self, table: &Table, behavior: &Behavior) -> Outcome {
         self.check_selector(table, "targets", &behavior.targets)?;
-        table.check_ranges([
-            ("start_s", behavior.start_s, INSTANT_S),
-            ("end_s", behavior.end_s, behavior.start_s..=f64::INFINITY),
-            ("fraction", behavior.fraction, RATIO),
-            ("probability", behavior.probability, RATIO),
-            ("rate_per_s", behavior.rate_per_s.unwrap_or(1.0), 0.0..=1e6),
-            ("active_s", behavior.active_s.unwrap_or(1.0), INTERVAL_S),
-            ("inactive_s", behavior.inactive_s.unwrap_or(0.0), INSTANT_S),
-        ])?;
-        table.require(
-            "active_s",
-            behavior.active_s.is_some() == behavior.inactive_s.is_some(),
-            "and `inactive_s` must be given together",
-        )?;
-        let check_modes = |count: usize| table.require("modes", count > 0, "must not be empty");
-        match &behavior.kind {
-            BehaviorKind::Forge { modes, .. } => check_modes(modes.len()),
-            BehaviorKind::Accuse { modes } => check_modes(modes.len()),
-            BehaviorKind::Misreport { modes } => check_modes(modes.len()),
-            BehaviorKind::Flood { modes } => check_modes(modes.len()),
-            BehaviorKind::Replay { min_age_s, modes } => {
-                table.check_range("min_age_s", *min_age_s, INSTANT_S)?;
-                check_modes(modes.len())
-            }
-            BehaviorKind::Delay { delay_ms, .. } => {
-                table.check_range("delay_ms", *delay_ms, DELAY_MS)
-            }
-            BehaviorKind::Reconnect {
-                online_s,
-                offline_s,
-            } => {
-                table.check_range("online_s", *online_s, INTERVAL_S)?;
-                table.check_range("offline_s", *offline_s, INSTANT_S)
-            }
-            BehaviorKind::SelectTeam {
-                team_index,
-                retry_interval_s,
-            } => {
-                self.check_team_index(table, *team_index)?;
-                table.check_range("retry_interval_s", *retry_interval_s, INTERVAL_S)
-            }
-            BehaviorKind::Withhold { .. } | BehaviorKind::StopReading {} => Ok(()),
-        }
+        self.check_team_index(table, behavior.team_index.unwrap_or(0))?;
+        behavior
+            .validate()
+            .or_else(|error| table.require("kind", false, format!("has invalid fields: {error}")))
     }
 
     fn validate_fault(&self, table: &Table, fault: &Fault) -> Outcome {
