@@ -12,6 +12,9 @@ use crate::{
     Role, SecretKey, StreamId, Verdict,
 };
 
+/// A million viewers in full teams, which is beyond what one process can serve.
+pub(super) const MAX_TEAM_COUNT: u32 = 2_000;
+
 /// Returns the account that a valid ticket names.
 pub type TicketVerifier = Arc<dyn Fn(&str) -> Option<AccountId> + Send + Sync>;
 
@@ -145,7 +148,7 @@ impl Default for Limits {
 impl Limits {
     pub fn validate(&self) -> Result<(), ConfigError> {
         check_range("team_capacity", self.team_capacity, 1..=1_000)?;
-        check_range("max_team_count", self.max_team_count, 1..=2_000)?;
+        check_range("max_team_count", self.max_team_count, 1..=MAX_TEAM_COUNT)?;
         check_range(
             "min_team_count",
             self.min_team_count,

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use super::api::MAX_TEAM_COUNT;
 use super::member::Member;
 use super::team::Team;
 use crate::{AccountId, PeerId, SessionId, Slot};
@@ -57,6 +58,7 @@ impl Members {
 
     /// Creates the teams up to `count`, and drops the empty ones beyond it.
     pub fn set_open_team_count(&mut self, count: usize) {
+        let count = count.min(MAX_TEAM_COUNT as usize);
         self.open_team_count = count;
         let is_in_use =
             |team: &Team| team.member_count() > 0 || !team.unreplicated_slots.is_empty();

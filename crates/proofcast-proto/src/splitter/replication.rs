@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::api::MAX_TEAM_COUNT;
 use super::feed::Anchor;
 use super::member::{Member, MemberRecord};
 use super::members::Location;
@@ -117,7 +118,7 @@ impl Splitter {
                 {
                     leader.next_sequence = (sequence == 0
                         || leader.next_sequence == Some(sequence))
-                    .then_some(sequence + 1);
+                    .then_some(sequence.wrapping_add(1));
                     self.apply_member_update(now, update);
                 }
             }
@@ -278,6 +279,7 @@ impl Splitter {
                     );
                 }
             }
+            MemberUpdate::Team { team_index, .. } if team_index >= MAX_TEAM_COUNT as usize => {}
             MemberUpdate::Team {
                 team_index,
                 is_complete,

@@ -57,7 +57,8 @@ impl Blocks {
         let Some(gap_length) = next.0.checked_sub(newest.0) else {
             return;
         };
-        let step = ((sealed_at - newest_sealed_at) / gap_length.max(1) as u32).min(block_interval);
+        let step = ((sealed_at - newest_sealed_at) / gap_length.clamp(1, u32::MAX.into()) as u32)
+            .min(block_interval);
         for distance in 0..=gap_length.min(MAX_GAP_LENGTH) {
             let estimate = sealed_at - step * distance as u32;
             let block = self
