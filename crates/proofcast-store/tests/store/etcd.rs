@@ -1,0 +1,239 @@
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::mpsc;
+use std::{fs, thread};
+
+use data_encoding::HEXLOWER;
+use proofcast_store::{StoreConfig, StoreError, Synchronizer, open_store};
+
+use crate::contract::{check_contract, check_restore};
+use crate::etcd_cluster::{EtcdCluster, wait_until_ok};
+use crate::{OTHER_STREAM_ID, STREAM_ID, assert_stored, build_ban, build_bans};
+
+#[test]
+fn three_member_cluster_meets_the_contract_and_a_restored_snapshot_is_repaired() {
+    let cluster = EtcdCluster::start(3, "");
+    check_restore(
+        cluster.open_stream(STREAM_ID).as_mut(),
+        || cluster.run_etcdctl("snapshot save snapshot.db"),
+        |_| cluster.restore_snapshot("snapshot.db"),
+    );
+    check_contract(|stream_id| cluster.open_stream(stream_id));
+}
+
+#[test]
+fn leader_crash_under_load_loses_no_ban_and_repeats_no_epoch() {
+    let cluster = EtcdCluster::start(3, "");
+    let leader_index = cluster.find_leader();
+    let open_handle = || open_store(&cluster.build_config(leader_index), STREAM_ID).unwrap();
+    let mut epochs = Vec::new();
+    thread::scope(|scope| {
+        let (sender, receiver) = mpsc::channel();
+        for numbers in [0..30, 30..60, 60..90] {
+            let (mut store, sender) = (open_handle(), sender.clone());
+            scope.spawn(move || {
+                for number in numbers {
+                    wait_until_ok(|| store.insert_bans(&[build_ban(number)]));
+                    sender
+                        .send(wait_until_ok(|| store.reserve_epoch(0)))
+                        .unwrap();
+                }
+            });
+        }
+        drop(sender);
+        epochs.extend(receiver.iter().take(20));
+        cluster.kill_member(leader_index);
+        epochs.extend(receiver);
+    });
+    epochs.sort();
+    epochs.dedup();
+    assert_eq!(epochs.len(), 90);
+    let mut store = open_handle();
+    assert_stored(store.as_mut(), &build_bans(0..90));
+
+    // The last member has no quorum, so it must not answer from its own copy.
+    cluster.kill_member((leader_index + 1) % 3);
+    assert!(matches!(
+        store.count_bans(),
+        Err(StoreError::Unavailable(_))
+    ));
+    cluster.start_members();
+    assert_stored(store.as_mut(), &build_bans(0..90));
+}
+
+#[test]
+fn write_that_is_applied_but_times_out_is_not_repeated() {
+    let cluster = EtcdCluster::start(1, "");
+    let member_address = cluster.get_address(0);
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+    let config = StoreConfig::new(format!(
+        "etcd://{},{member_address}",
+        proxy.local_addr().unwrap()
+    ));
+    thread::spawn(move || {
+        proxy
+            .incoming()
+            .try_for_each(|stream| forward_request(&stream?, member_address))
+    });
+    let open_handle = || open_store(&config, STREAM_ID).unwrap();
+
+    // The client cannot tell whether it or another process drew epoch 1, so it must skip it.
+    assert_eq!(open_handle().reserve_epoch(0), Ok(2));
+    open_handle().insert_bans(&build_bans(0..3)).unwrap();
+    assert_stored(open_handle().as_mut(), &build_bans(0..3));
+}
+
+/// Forwards one request to etcd. It withholds the response to a write until the client disconnects.
+fn forward_request(mut stream: &TcpStream, member_address: SocketAddr) -> io::Result<()> {
+    let mut reader = BufReader::new(stream);
+    let mut body_length = 0;
+    for line in reader
+        .by_ref()
+        .lines()
+        .map_while(Result::ok)
+        .take_while(|line| !line.is_empty())
+    {
+        if let Some(length) = line.strip_prefix("content-length: ") {
+            body_length = length.parse().unwrap();
+        }
+    }
+    let body = io::read_to_string(reader.by_ref().take(body_length))?;
+    let request = ureq::post(format!("http://{member_address}/v3/kv/txn"))
+        .config()
+        .proxy(None);
+    let response = request
+        .build()
+        .send(&body)
+        .unwrap()
+        .body_mut()
+        .read_to_string()
+        .unwrap();
+    if body.contains("request_put") {
+        return io::read_to_string(reader).map(drop);
+    }
+    write!(
+        stream,
+        "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{response}"
+    )
+}
+
+#[test]
+fn full_store_serves_reads_and_recovers_after_compaction() {
+    let cluster = EtcdCluster::start(1, "--quota-backend-bytes=2000000");
+    let mut store = cluster.open_stream(STREAM_ID);
+    store.insert_bans(&[build_ban(0)]).unwrap();
+    let mut other_stream = cluster.open_stream(OTHER_STREAM_ID);
+    wait_until_ok(|| match other_stream.put_group("east", &[0; 200_000]) {
+        Err(StoreError::Full(_)) => Ok(()),
+        result => Err(result),
+    });
+
+    let mut synchronizer = Synchronizer::new();
+    synchronizer.add_ban(build_ban(1));
+    let output = synchronizer.run_once(store.as_mut());
+    assert!(
+        matches!(output.error, Some(StoreError::Full(_))),
+        "{output:?}"
+    );
+    assert!(output.is_loaded && output.groups.is_empty());
+    assert_eq!(output.durable_bans, [build_ban(0).key()]);
+
+    let revision = &cluster.get_status(0)["header"]["revision"];
+    for arguments in [
+        &format!("compact --physical {revision}"),
+        "defrag",
+        "alarm disarm",
+    ] {
+        cluster.run_etcdctl(arguments);
+    }
+    let output = synchronizer.run_once(store.as_mut());
+    assert_eq!((output.error, output.is_restore_detected), (None, false));
+    assert_stored(store.as_mut(), &build_bans(0..2));
+}
+
+#[test]
+fn newer_schema_is_refused() {
+    let cluster = EtcdCluster::start(1, "");
+    let mut store = cluster.open_stream(STREAM_ID);
+    store.reserve_epoch(0).unwrap();
+    let key = format!("proofcast/{}/schema_version", HEXLOWER.encode(&STREAM_ID));
+    assert_eq!(
+        cluster.run_etcdctl(&format!("get --print-value-only {key}")),
+        "1\n"
+    );
+    cluster.run_etcdctl(&format!("put {key} 2"));
+    let expected_error = Some(StoreError::NewerSchema {
+        found: 2,
+        supported: 1,
+    });
+    assert_eq!(store.count_bans().err(), expected_error);
+    assert_eq!(store.put_group("east", &[]).err(), expected_error);
+}
+
+#[test]
+fn tls_and_authentication_are_enforced_and_the_token_is_renewed() {
+    let cluster = EtcdCluster::start_with_tls();
+    for arguments in [
+        "user add root:root-password",
+        "user add splitter:splitter-password",
+        "role add splitter",
+        "role grant-permission splitter --prefix readwrite proofcast/",
+        "user grant-role splitter splitter",
+        "auth enable",
+    ] {
+        cluster.run_etcdctl(arguments);
+    }
+    let password_path = cluster.get_path("password");
+    fs::write(&password_path, "\u{feff}splitter-password\r\n\r\n").unwrap();
+    let config = StoreConfig {
+        user: Some("splitter".to_owned()),
+        password_file: Some(password_path.clone()),
+        ..cluster.build_config(0)
+    };
+    let mut store = open_store(&config, STREAM_ID).unwrap();
+    store.insert_bans(&build_bans(0..3)).unwrap();
+
+    let count_bans = |config| open_store(&config, STREAM_ID)?.count_bans();
+    for config in [
+        StoreConfig {
+            ca_file: Some(cluster.get_path("other-ca.pem")),
+            ..config.clone()
+        },
+        StoreConfig {
+            certificate_file: None,
+            key_file: None,
+            ..config.clone()
+        },
+    ] {
+        assert!(matches!(
+            count_bans(config),
+            Err(StoreError::Unavailable(_))
+        ));
+    }
+    for key_name in ["server.key", "client.pem", "absent.key"] {
+        let config = StoreConfig {
+            key_file: Some(cluster.get_path(key_name)),
+            ..config.clone()
+        };
+        assert!(
+            matches!(count_bans(config), Err(StoreError::InvalidConfig(cause)) if cause.contains(key_name))
+        );
+    }
+    assert!(matches!(
+        count_bans(cluster.build_config(0)),
+        Err(StoreError::Rejected(_))
+    ));
+    fs::write(&password_path, "wrong-password").unwrap();
+    assert!(matches!(count_bans(config), Err(StoreError::Rejected(_))));
+
+    // Deleting a user revokes its tokens.
+    for arguments in [
+        "user delete splitter",
+        "user add splitter:splitter-password",
+        "user grant-role splitter splitter",
+    ] {
+        cluster.run_etcdctl(&format!("--user=root:root-password {arguments}"));
+    }
+    assert_stored(store.as_mut(), &build_bans(0..3));
+    assert_eq!(store.list_newest_bans(Some(0), 10).unwrap().bans, []);
+}

@@ -1,0 +1,101 @@
+use std::fs;
+use std::path::Path;
+
+use proofcast_store::{Id, Store, StoreConfig, StoreError, Synchronizer, open_store};
+use rusqlite::Connection;
+use tempfile::tempdir;
+
+use crate::contract::{check_contract, check_restore};
+use crate::{STREAM_ID, assert_stored, build_ban, build_bans};
+
+const FILE_NAME: &str = "store.sqlite";
+const VERSION_1_FILE: &[u8] = include_bytes!("../fixtures/version-1.sqlite");
+
+fn open_sqlite(directory: &Path, stream_id: Id) -> Result<Box<dyn Store>, StoreError> {
+    let mut config = StoreConfig::new(format!("sqlite://{FILE_NAME}"));
+    config.resolve_paths(directory);
+    open_store(&config, stream_id)
+}
+
+#[test]
+fn sqlite_meets_the_contract() {
+    let directory = tempdir().unwrap();
+    check_contract(|stream_id| open_sqlite(directory.path(), stream_id).unwrap());
+}
+
+#[test]
+fn backup_moved_over_the_file_is_repaired() {
+    let directory = tempdir().unwrap();
+    let [path, backup_path] = [FILE_NAME, "backup"].map(|name| directory.path().join(name));
+    check_restore(
+        open_sqlite(directory.path(), STREAM_ID).unwrap().as_mut(),
+        || fs::copy(&path, &backup_path).unwrap(),
+        |_| fs::rename(&backup_path, &path).unwrap(),
+    );
+}
+
+#[test]
+fn deleted_file_is_rebuilt() {
+    let directory = tempdir().unwrap();
+    let open_handle = || open_sqlite(directory.path(), STREAM_ID).unwrap();
+    let (mut store, mut synchronizer) = (open_handle(), Synchronizer::new());
+    synchronizer.add_ban(build_ban(0));
+    synchronizer.run_once(store.as_mut());
+    fs::remove_file(directory.path().join(FILE_NAME)).unwrap();
+    synchronizer.run_once(store.as_mut());
+    assert_stored(open_handle().as_mut(), &[build_ban(0)]);
+}
+
+#[test]
+fn locked_directory_blocks_no_ban() {
+    let directory = tempdir().unwrap();
+    let mut store = open_sqlite(directory.path(), STREAM_ID).unwrap();
+    let paused_writer = Connection::open(directory.path().join("store.sqlite.groups")).unwrap();
+    paused_writer.execute_batch("BEGIN EXCLUSIVE").unwrap();
+    let mut synchronizer = Synchronizer::new();
+    synchronizer.add_ban(build_ban(0));
+    let output = synchronizer.run_once(store.as_mut());
+    assert!(matches!(output.error, Some(StoreError::Unavailable(_))));
+    assert_eq!(output.durable_bans, [build_ban(0).key()]);
+}
+
+#[test]
+fn version_1_file_is_readable_and_a_newer_version_is_refused() {
+    let directory = tempdir().unwrap();
+    let path = directory.path().join(FILE_NAME);
+    fs::write(&path, VERSION_1_FILE).unwrap();
+    let mut store = open_sqlite(directory.path(), STREAM_ID).unwrap();
+    store.insert_bans(&[build_ban(3)]).unwrap();
+    assert_stored(store.as_mut(), &build_bans(0..4));
+    assert_eq!(store.reserve_epoch(0), Ok(43));
+
+    Connection::open(&path)
+        .unwrap()
+        .pragma_update(None, "user_version", 2)
+        .unwrap();
+    let expected_error = Some(StoreError::NewerSchema {
+        found: 2,
+        supported: 1,
+    });
+    assert_eq!(store.reserve_epoch(0).err(), expected_error);
+    assert_eq!(
+        open_sqlite(directory.path(), STREAM_ID).err(),
+        expected_error
+    );
+}
+
+#[test]
+fn foreign_file_is_refused_and_unchanged() {
+    let directory = tempdir().unwrap();
+    let path = directory.path().join(FILE_NAME);
+    Connection::open(&path)
+        .unwrap()
+        .execute_batch("CREATE TABLE other (value)")
+        .unwrap();
+    for content in [fs::read(&path).unwrap(), b"not a database".repeat(20)] {
+        fs::write(&path, &content).unwrap();
+        let error = open_sqlite(directory.path(), STREAM_ID).err().unwrap();
+        assert!(error.to_string().contains(FILE_NAME), "{error}");
+        assert_eq!(fs::read(&path).unwrap(), content);
+    }
+}
