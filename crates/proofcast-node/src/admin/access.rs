@@ -1,11 +1,10 @@
 //! Authentication of admin requests, and their protection from other sites in an operator's browser.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::extract::{Request, State};
 use axum::http::header::{AUTHORIZATION, AsHeaderName, HOST, ORIGIN, WWW_AUTHENTICATE};
-use axum::http::uri::Authority;
 use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
@@ -46,10 +45,6 @@ pub(super) async fn check_request(
             let message = "send the admin token as a bearer token or as the password\n";
             (StatusCode::UNAUTHORIZED, challenge, message).into_response()
         }
-        AccessPolicy::Loopback if !has_loopback_host(headers) => {
-            let message = "without an admin token, Host must be localhost or a loopback address\n";
-            (StatusCode::FORBIDDEN, message).into_response()
-        }
         _ if !request.method().is_safe() && is_cross_origin(headers) => {
             (StatusCode::FORBIDDEN, "cross-origin requests are refused\n").into_response()
         }
@@ -79,18 +74,6 @@ fn extract_token(headers: &HeaderMap) -> Option<Vec<u8>> {
         }
         _ => None,
     }
-}
-
-/// Stops DNS rebinding, in which another site points its own name at the loopback address.
-fn has_loopback_host(headers: &HeaderMap) -> bool {
-    let Some(Ok(authority)) = get_header(headers, HOST).map(str::parse::<Authority>) else {
-        return false;
-    };
-    let host = authority.host().trim_matches(['[', ']']);
-    host.eq_ignore_ascii_case("localhost")
-        || host
-            .parse::<IpAddr>()
-            .is_ok_and(|ip| ip.to_canonical().is_loopback())
 }
 
 /// Browsers send `Sec-Fetch-Site` only to HTTPS and loopback, but `Origin` with every POST. A

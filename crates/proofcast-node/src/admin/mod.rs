@@ -21,6 +21,7 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 
 use self::access::{AccessPolicy, MIN_TOKEN_LENGTH};
+use crate::http_server::serve_http;
 
 /// A bound admin port. Binding is separate from serving so that a splitter fails before it starts.
 pub struct AdminServer {
@@ -74,7 +75,7 @@ impl AdminServer {
     }
 
     /// Accepts connections until the future is dropped.
-    pub async fn run(self, context: AdminContext) -> io::Result<()> {
+    pub async fn run(self, context: AdminContext) {
         let router = Router::new()
             .route(
                 "/",
@@ -109,7 +110,7 @@ impl AdminServer {
             .route("/healthz", get(get_health))
             .layer(middleware::map_response(add_security_headers))
             .with_state(context.status);
-        axum::serve(self.listener, router).await
+        serve_http(self.listener, router).await;
     }
 }
 

@@ -4,6 +4,8 @@ use std::fmt::Display;
 use std::path::Path;
 use std::time::Duration;
 
+use rustls::crypto::ring::sign::any_supported_type;
+use rustls::sign::CertifiedKey;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -165,8 +167,7 @@ fn load_tls_config(config: &StoreConfig) -> Result<TlsConfig, StoreError> {
     }
     if let (Some(certificate_path), Some(key_path)) = (&config.certificate_file, &config.key_file) {
         let chain = read_certificates(certificate_path)?;
-        let key = PrivateKey::from_pem(read_text(key_path)?.as_bytes())
-            .map_err(|error| build_file_error(key_path, error))?;
+        let key = read_private_key(key_path, &chain[0])?;
         builder = builder.client_cert(Some(ClientCert::new_with_certs(&chain, key)));
     }
     Ok(builder.build())
@@ -185,6 +186,30 @@ fn read_certificates(path: &Path) -> Result<Vec<Certificate<'static>>, StoreErro
         return Err(build_file_error(path, "no PEM certificate found"));
     }
     Ok(certificates)
+}
+
+fn read_private_key(
+    path: &Path,
+    certificate: &Certificate,
+) -> Result<PrivateKey<'static>, StoreError> {
+    let key = PrivateKey::from_pem(read_text(path)?.as_bytes())
+        .map_err(|error| build_file_error(path, error))?;
+    // ureq panics on its first connection if rustls refuses the pair, so ask rustls now.
+    let key_der = key
+        .der()
+        .to_vec()
+        .try_into()
+        .map_err(|error| build_file_error(path, error))?;
+    let chain = vec![certificate.der().to_vec().into()];
+    any_supported_type(&key_der)
+        .and_then(|signer| CertifiedKey::new(chain, signer).keys_match())
+        .map_err(|error| {
+            build_file_error(
+                path,
+                format!("not a usable key for certificate_file: {error}"),
+            )
+        })?;
+    Ok(key)
 }
 
 fn read_password(path: &Path) -> Result<String, StoreError> {

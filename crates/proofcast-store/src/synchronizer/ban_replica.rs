@@ -3,7 +3,7 @@
 //! Invariant: every known ban is in the part of the log that `cursor` has passed, or its index is
 //! in `new_indices`, `unverified_indices` or `lost_indices`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use indexmap::IndexMap;
 
@@ -30,6 +30,8 @@ pub(super) struct BanReplica {
     lost_indices: BTreeSet<usize>,
     /// Read from the log, oldest first, with a proof that may not be cached yet.
     unfetched_indices: Vec<usize>,
+    /// Entries that were written without their proof, in round-robin order of verification.
+    late_proof_indices: VecDeque<usize>,
     /// Proofs of `new_indices`. They may be the only copy, so fetched proofs never evict them.
     new_proofs: ProofCache,
     stored_proofs: ProofCache,
@@ -127,19 +129,54 @@ impl BanReplica {
             .unfetched_indices
             .len()
             .saturating_sub(MAX_PROOF_FETCHES_PER_RUN);
-        let (indices, peer_ids): (Vec<usize>, Vec<_>) = self.unfetched_indices[batch_start..]
+        let indices = self.unfetched_indices[batch_start..]
             .iter()
-            .filter(|index| self.stored_proofs.needs_proof(**index))
-            .map(|index| (*index, self.get_key(*index).peer_id))
-            .unzip();
-        if !indices.is_empty() {
-            for (index, proof) in indices.into_iter().zip(store.get_proofs(&peer_ids)?) {
-                self.stored_proofs
-                    .insert_proof(index, proof.unwrap_or_default());
-            }
+            .filter(|index| self.stored_proofs.needs_proof(**index));
+        for (index, proof) in self.read_proofs(store, indices)? {
+            self.stored_proofs.insert_proof(index, proof);
         }
         self.unfetched_indices.truncate(batch_start);
         Ok(())
+    }
+
+    /// Checks that the store still has the proofs that were added after their entries. Adding one
+    /// leaves the log unchanged, so the cursor cannot detect a restore that undoes it.
+    pub fn verify_late_proofs(&mut self, store: &mut dyn Store) -> Result<(), StoreError> {
+        if self.unfetched_indices.is_empty() {
+            self.late_proof_indices
+                .retain(|index| self.stored_proofs.has_proof(*index));
+        }
+        let batch_size = self.late_proof_indices.len().min(MAX_PROOF_FETCHES_PER_RUN);
+        let indices = self
+            .late_proof_indices
+            .range(..batch_size)
+            .filter(|index| self.stored_proofs.has_proof(**index));
+        for (index, proof) in self.read_proofs(store, indices)? {
+            if proof.is_empty() {
+                self.lost_indices.insert(index);
+            }
+        }
+        self.late_proof_indices.rotate_left(batch_size);
+        Ok(())
+    }
+
+    /// Returns each index with its stored proof, which is empty if the store has none.
+    fn read_proofs<'a>(
+        &self,
+        store: &mut dyn Store,
+        indices: impl Iterator<Item = &'a usize>,
+    ) -> Result<Vec<(usize, Vec<u8>)>, StoreError> {
+        let (indices, peer_ids): (Vec<_>, Vec<_>) = indices
+            .map(|index| (*index, self.get_key(*index).peer_id))
+            .unzip();
+        if indices.is_empty() {
+            return Ok(Vec::new());
+        }
+        let proofs = store
+            .get_proofs(&peer_ids)?
+            .into_iter()
+            .map(Option::unwrap_or_default);
+        Ok(indices.into_iter().zip(proofs).collect())
     }
 
     /// Writes the first bans of `queue` and returns them.
@@ -168,6 +205,7 @@ impl BanReplica {
         self.cursor = BanCursor::default();
         self.unverified_indices = (0..self.bans.len()).collect();
         self.unfetched_indices.clear();
+        self.late_proof_indices.clear();
         for ban in self.bans.values_mut() {
             ban.is_in_log = false;
         }
@@ -178,7 +216,10 @@ impl BanReplica {
         self.bans[index].is_in_log = true;
         self.report_durable_ban(index, output);
         self.unfetched_indices.push(index);
-        if !entry.has_proof && self.stored_proofs.get_proof(index).is_some() {
+        if !entry.has_proof {
+            self.late_proof_indices.push_back(index);
+        }
+        if !entry.has_proof && self.stored_proofs.has_proof(index) {
             self.lost_indices.insert(index);
         } else {
             self.lost_indices.remove(&index);

@@ -103,6 +103,7 @@ impl Synchronizer {
             self.write_group(store),
             store.list_groups().map(|groups| output.groups = groups),
             self.bans.fetch_proofs(store),
+            self.bans.verify_late_proofs(store),
         ];
         output.error = self
             .input_error

@@ -23,13 +23,17 @@ impl ProofCache {
         self.proofs.get(&ban_index)
     }
 
+    pub fn has_proof(&self, ban_index: usize) -> bool {
+        self.proofs.contains_key(&ban_index)
+    }
+
     /// Returns whether the proof is absent and newer than every evicted one.
     pub fn needs_proof(&self, ban_index: usize) -> bool {
-        Some(ban_index) > self.highest_evicted_index && !self.proofs.contains_key(&ban_index)
+        Some(ban_index) > self.highest_evicted_index && !self.has_proof(ban_index)
     }
 
     pub fn insert_proof(&mut self, ban_index: usize, proof: Vec<u8>) {
-        if proof.is_empty() || self.proofs.contains_key(&ban_index) {
+        if proof.is_empty() || self.has_proof(ban_index) {
             return;
         }
         self.byte_count += proof.len();

@@ -38,10 +38,9 @@ fn work_is_retried_and_confirmed_only_after_success() {
             (run.error, run.reserved_epoch),
             (None, Some(expected_epoch))
         );
-        assert_eq!(
-            [failed_run.durable_bans, run.durable_bans].concat(),
-            list_keys(&build_bans(0..2))
-        );
+        let mut durable_bans = [failed_run.durable_bans, run.durable_bans].concat();
+        durable_bans.sort();
+        assert_eq!(durable_bans, list_keys(&build_bans(0..2)));
         assert_eq!(run.groups[0].record, [1]);
         assert_eq!(synchronizer.run_once(&mut store).reserved_epoch, None);
     }
