@@ -1,5 +1,9 @@
 //! Scheduled faults of servers and viewers.
 
+use std::ops::Range;
+use std::time::Duration;
+
+use proofcast_proto::Time;
 use serde::{Deserialize, Serialize};
 
 use super::{Selector, get_default};
@@ -24,6 +28,23 @@ pub struct Fault {
     pub fraction: f64,
     #[serde(flatten)]
     pub kind: FaultKind,
+}
+
+impl Fault {
+    /// Returns the interval during which the fault holds if it starts at `start`.
+    pub fn get_interval(&self, start: Time) -> Range<Time> {
+        match (&self.kind, self.duration_s) {
+            (FaultKind::NatRebinding {}, _) => start..start,
+            (FaultKind::SplitterPowerLoss {}, _) | (_, None) => start..Time::MAX,
+            (_, Some(duration_s)) => start..start + Duration::from_secs_f64(duration_s),
+        }
+    }
+
+    /// Applies `fraction` to `count` peers. A fraction above 0 selects at least one.
+    pub fn count_sample(&self, count: usize) -> usize {
+        let exact_count = self.fraction * count as f64;
+        (exact_count.round() as usize).max(usize::from(exact_count > 0.0))
+    }
 }
 
 /// What fails. Variants without fields have braces because a unit variant accepts unknown keys.

@@ -1,0 +1,210 @@
+//! Compares one honest viewer's output with the source, and condenses its events into records.
+
+use std::collections::{HashSet, VecDeque};
+
+use proofcast_proto::{
+    BlockId, ChunkNumber, MAX_BLOCK_CHUNKS, PACKET_SIZE, PeerId, Time, ViewerEvent,
+};
+
+use super::{Event, Latency, Record};
+use crate::plan::{Node, Plan};
+use crate::source::Source;
+use crate::time::SECOND;
+
+/// Records one process of an honest viewer. A rejoin needs a new recorder.
+pub struct ViewerRecorder<'a> {
+    plan: &'a Plan,
+    source: &'a Source,
+    node: Node,
+    records: Vec<Record>,
+    /// Oldest first.
+    blocks: VecDeque<BlockTimes>,
+    /// The output may continue with this packet or a later one.
+    next_packet: u32,
+    /// How many packets of the current source chunk were played, and when the last was verified.
+    partial_chunk: (u32, Time),
+    /// The consecutive chunks that are not in `records` yet.
+    first_chunk: u32,
+    latencies: Vec<Latency>,
+    received_forgers: HashSet<PeerId>,
+    rejected_forgers: HashSet<PeerId>,
+}
+
+struct BlockTimes {
+    block: BlockId,
+    expires_at: Time,
+    /// [`Time::MAX`] for a chunk that is not verified.
+    verified_at: Box<[Time; MAX_BLOCK_CHUNKS]>,
+}
+
+impl<'a> ViewerRecorder<'a> {
+    pub fn new(plan: &'a Plan, source: &'a Source, peer_index: usize) -> Self {
+        Self {
+            plan,
+            source,
+            node: Node::Peer(peer_index),
+            records: Vec::new(),
+            blocks: VecDeque::new(),
+            next_packet: 0,
+            partial_chunk: (0, Time::MIN),
+            first_chunk: 0,
+            latencies: Vec::new(),
+            received_forgers: HashSet::new(),
+            rejected_forgers: HashSet::new(),
+        }
+    }
+
+    /// `now` is the runner's time, counted from the start of the stream.
+    pub fn handle_event(&mut self, now: Time, event: &ViewerEvent) {
+        let event = match *event {
+            ViewerEvent::ChunkVerified { number } => return self.handle_verification(now, number),
+            ViewerEvent::Play { number, ref bytes } => return self.handle_play(now, number, bytes),
+            ViewerEvent::ForgeryRejected { peer_id, .. }
+                if self.rejected_forgers.insert(peer_id) =>
+            {
+                Event::ForgeryRejected { peer_id }
+            }
+            ViewerEvent::PeerAdded { peer_id } if !self.plan.is_honest(&peer_id) => {
+                Event::RosterChanged {
+                    peer_id,
+                    is_member: true,
+                }
+            }
+            ViewerEvent::PeerRemoved { peer_id } if !self.plan.is_honest(&peer_id) => {
+                Event::RosterChanged {
+                    peer_id,
+                    is_member: false,
+                }
+            }
+            ViewerEvent::BanConfirmed { peer_id } => Event::BanConfirmed { peer_id },
+            _ => return,
+        };
+        self.push_record(now, event);
+    }
+
+    /// Notes that a datagram in which the attacker `peer_id` forged `number` reached the viewer.
+    pub fn handle_forgery(&mut self, now: Time, peer_id: PeerId, number: ChunkNumber) {
+        let is_obsolete = self
+            .blocks
+            .front()
+            .is_none_or(|oldest| number.block() < oldest.block);
+        if !is_obsolete
+            && self.get_verification_time(number) > now
+            && self.received_forgers.insert(peer_id)
+        {
+            self.push_record(now, Event::ForgeryReceived { peer_id });
+        }
+    }
+
+    /// Returns the records since the last call.
+    pub fn take_records(&mut self, now: Time) -> Vec<Record> {
+        self.flush_latencies(now);
+        std::mem::take(&mut self.records)
+    }
+
+    fn handle_verification(&mut self, now: Time, number: ChunkNumber) {
+        let block = number.block();
+        let index = self
+            .blocks
+            .iter()
+            .rposition(|times| times.block == block)
+            .unwrap_or_else(|| {
+                while self
+                    .blocks
+                    .pop_front_if(|times| now >= times.expires_at)
+                    .is_some()
+                {}
+                // A chunk that is played after this counts as verified when it is played.
+                let retention =
+                    SECOND * (self.plan.scenario.stream.play_deadline_ms as u32 / 1000 + 3);
+                self.blocks.push_back(BlockTimes {
+                    block,
+                    expires_at: now + retention,
+                    verified_at: Box::new([Time::MAX; MAX_BLOCK_CHUNKS]),
+                });
+                self.blocks.len() - 1
+            });
+        let verified_at = &mut self.blocks[index].verified_at[number.index()];
+        *verified_at = now.min(*verified_at);
+    }
+
+    fn get_verification_time(&self, number: ChunkNumber) -> Time {
+        let times = self
+            .blocks
+            .iter()
+            .rfind(|times| times.block == number.block());
+        times.map_or(Time::MAX, |times| times.verified_at[number.index()])
+    }
+
+    fn handle_play(&mut self, now: Time, number: ChunkNumber, bytes: &[u8]) {
+        let verified_at = self.get_verification_time(number).min(now);
+        let mut is_valid = true;
+        for packet in bytes.chunks(PACKET_SIZE) {
+            match self.source.identify_packet(packet) {
+                Some(index) if index >= self.next_packet => {
+                    self.accept_packet(now, index, verified_at)
+                }
+                _ => is_valid = false,
+            }
+        }
+        if !is_valid {
+            self.push_record(now, Event::InvalidPlay { number });
+        }
+    }
+
+    /// Wire chunks need not align with source chunks, so a source chunk counts with its last packet.
+    fn accept_packet(&mut self, now: Time, index: u32, verified_at: Time) {
+        let packet_count = self.source.chunk_packet_count();
+        if index != self.next_packet || index.is_multiple_of(packet_count) {
+            self.partial_chunk = (0, Time::MIN);
+        }
+        self.next_packet = index.saturating_add(1);
+        self.partial_chunk = (
+            self.partial_chunk.0 + 1,
+            self.partial_chunk.1.max(verified_at),
+        );
+        let chunk = index / packet_count;
+        if self.partial_chunk.0 == packet_count
+            && let Some(&produced_at) = self.source.chunk_times().get(chunk as usize)
+        {
+            if chunk != self.first_chunk + self.latencies.len() as u32 {
+                self.flush_latencies(now);
+                self.first_chunk = chunk;
+            }
+            let measure_ms = |time: Time| {
+                let micros = time
+                    .as_micros()
+                    .saturating_sub(produced_at.as_micros())
+                    .max(0) as u64;
+                micros.div_ceil(1000).min(u64::from(u16::MAX - 1)) as u16
+            };
+            self.latencies.push(Latency {
+                verified_ms: measure_ms(self.partial_chunk.1),
+                played_ms: measure_ms(now),
+            });
+        }
+    }
+
+    fn flush_latencies(&mut self, now: Time) {
+        if !self.latencies.is_empty() {
+            let first_chunk = self.first_chunk;
+            self.first_chunk += self.latencies.len() as u32;
+            let latencies = self.latencies.drain(..).collect();
+            self.push_record(
+                now,
+                Event::Played {
+                    first_chunk,
+                    latencies,
+                },
+            );
+        }
+    }
+
+    fn push_record(&mut self, at: Time, event: Event) {
+        self.records.push(Record {
+            at,
+            node: self.node,
+            event,
+        });
+    }
+}

@@ -1,0 +1,84 @@
+//! The model of one node's access link. A path crosses the sender's uplink and the receiver's
+//! downlink, and neither half needs the other, so each can live in its own process.
+//!
+//! An outbound datagram passes [`Nat::translate_outbound`], [`LinkHalf::corrupt_datagram`] and
+//! [`LinkHalf::transmit_packet`]. An inbound one passes `transmit_packet` and
+//! [`Nat::accepts_inbound`]. A TCP segment passes only `transmit_packet`.
+
+mod half;
+mod nat;
+#[cfg(test)]
+mod tests;
+
+pub use half::{DropCounts, LinkHalf};
+pub use nat::Nat;
+
+use crate::plan::{Node, Plan};
+use crate::random::create_generator;
+use crate::scenario::{Deployment, Direction, LinkClass, NatKind};
+
+/// IPv4 and UDP.
+pub const UDP_HEADER_SIZE: usize = 28;
+/// IPv4 and TCP with timestamps.
+pub const TCP_HEADER_SIZE: usize = 52;
+
+/// The scenario caps only a host's uplink, so its downlink is a data-centre port.
+const HOST_DOWNLINK_KBPS: f64 = 10_000_000.0;
+const HOST_QUEUE_MS: f64 = 100.0;
+
+pub struct Link {
+    pub uplink: LinkHalf,
+    pub downlink: LinkHalf,
+    pub nat: Nat,
+}
+
+impl Link {
+    /// Returns the link of `node`, with the faults that the plan gives it.
+    pub fn new(plan: &Plan, node: Node) -> Self {
+        let class = get_link_class(plan, node);
+        let (faults, stream_index) = match node {
+            Node::Host(index) => (&[][..], 2 * index as u64),
+            Node::Peer(index) => (&plan.peers[index].faults[..], 2 * index as u64 + 1),
+        };
+        let create_half = |direction, domain| {
+            LinkHalf::new(
+                &class,
+                direction,
+                faults,
+                create_generator(plan.scenario.seed, domain, stream_index),
+            )
+        };
+        Self {
+            uplink: create_half(Direction::Uplink, "uplink"),
+            downlink: create_half(Direction::Downlink, "downlink"),
+            nat: Nat::new(class.nat, plan.get_addresses(node), faults),
+        }
+    }
+}
+
+pub fn get_link_class(plan: &Plan, node: Node) -> LinkClass {
+    match node {
+        Node::Host(_) => create_host_class(&plan.scenario.deployment),
+        Node::Peer(index) => plan.scenario.link_classes[plan.peers[index].link_class].clone(),
+    }
+}
+
+fn create_host_class(deployment: &Deployment) -> LinkClass {
+    LinkClass {
+        name: "splitter".into(),
+        share: 0.0,
+        uplink_kbps: deployment.splitter_uplink_kbps,
+        downlink_kbps: HOST_DOWNLINK_KBPS.max(deployment.splitter_uplink_kbps),
+        delay_ms: deployment.splitter_delay_ms,
+        jitter_ms: 0.0,
+        loss_ratio: 0.0,
+        burst_loss_interval_s: 0.0,
+        burst_loss_duration_ms: 0.0,
+        queue_ms: HOST_QUEUE_MS,
+        mtu_bytes: 1500,
+        drops_fragments: false,
+        nat: NatKind::None,
+        peers_per_address: 1,
+        cpu_limit_cores: None,
+    }
+}

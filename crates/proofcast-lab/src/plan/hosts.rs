@@ -1,0 +1,123 @@
+//! The broadcaster's side of a plan: splitter hosts, their configuration and the initial store.
+
+use std::net::SocketAddr;
+
+use proofcast_proto::splitter::Limits;
+use proofcast_proto::{Certificate, ChunkNumber, DeliveryConfig, Role, SecretKey, SplitterConfig};
+use proofcast_store::{BanRecord, Store, StoreError};
+
+use super::{AddressRange, Plan};
+use crate::random::derive_seed;
+use crate::scenario::Deployment;
+
+/// The first epoch leaves room for this many reservations.
+const SPARE_EPOCH_COUNT: u32 = 10_000;
+
+/// One splitter process. A *group* is an active splitter and its standbys.
+#[derive(Clone, Debug, PartialEq)]
+pub struct HostPlan {
+    pub group_index: usize,
+    /// The index within the group. Process 0 starts first, and so becomes active.
+    pub server_index: usize,
+    pub address: SocketAddr,
+}
+
+pub(super) fn plan_hosts(deployment: &Deployment) -> Vec<HostPlan> {
+    let group_count = count_groups(deployment);
+    let standby_count =
+        match deployment.splitter_host_count + deployment.standby_host_count - group_count {
+            0 => 0,
+            // A standby process serves one group, so a shared standby host runs one for each.
+            count => count.max(group_count),
+        };
+    (0..group_count + standby_count)
+        .map(|index| HostPlan {
+            group_index: index % group_count,
+            server_index: index / group_count,
+            address: AddressRange::for_host(index).get_address(0),
+        })
+        .collect()
+}
+
+impl Plan {
+    /// Returns the group that serves the scenario's `team_index`.
+    pub fn get_team_group(&self, team_index: usize) -> usize {
+        team_index % count_groups(&self.scenario.deployment)
+    }
+
+    /// Converts a host's own team index to the scenario's.
+    pub fn convert_team_index(&self, host_index: usize, local_index: usize) -> usize {
+        local_index * count_groups(&self.scenario.deployment) + self.hosts[host_index].group_index
+    }
+
+    /// Yields the host indices of a group in `server_index` order.
+    pub fn list_group_hosts(&self, group_index: usize) -> impl Iterator<Item = usize> + use<> {
+        (group_index..self.hosts.len()).step_by(count_groups(&self.scenario.deployment))
+    }
+
+    pub fn create_splitter_config(&self, host_index: usize) -> SplitterConfig {
+        let (scenario, host) = (&self.scenario, &self.hosts[host_index]);
+        let key = SecretKey::from_bytes(&derive_seed(
+            scenario.seed,
+            "splitter key",
+            host_index as u64,
+        ));
+        let teams = (0..scenario.deployment.max_team_count)
+            .filter(|index| self.get_team_group(*index) == host.group_index);
+        SplitterConfig {
+            stream: self.stream,
+            certificate: Certificate::issue(&self.root_key, Role::Splitter, key.public_key()),
+            key,
+            placement_secret: derive_seed(scenario.seed, "placement secret", 0),
+            group_name: format!("group-{}", host.group_index),
+            servers: self
+                .list_group_hosts(host.group_index)
+                .map(|index| vec![self.hosts[index].address])
+                .collect(),
+            server_index: host.server_index,
+            ticket_verifier: None,
+            first_block_sequence: ChunkNumber(scenario.stream.first_chunk_number)
+                .block()
+                .sequence(),
+            limits: Limits {
+                team_capacity: scenario.deployment.team_capacity as u32,
+                max_team_count: teams.count() as u32,
+                uplink_kbps: scenario.deployment.splitter_uplink_kbps as u32,
+                ..Limits::default()
+            },
+            delivery: DeliveryConfig {
+                play_deadline_ms: scenario.stream.play_deadline_ms as u32,
+                ..scenario.protocol.clone()
+            },
+        }
+    }
+
+    /// Applies `first_chunk_number` and `preloaded_ban_count` to an empty store.
+    pub fn prepare_store(&self, store: &mut dyn Store) -> Result<(), StoreError> {
+        let first_epoch = ChunkNumber(self.scenario.stream.first_chunk_number)
+            .epoch()
+            .0;
+        // This call takes the epoch before the first one.
+        store.reserve_epoch(
+            first_epoch
+                .min(u32::MAX - SPARE_EPOCH_COUNT)
+                .saturating_sub(2),
+        )?;
+        let bans: Vec<_> = (0..self.scenario.deployment.preloaded_ban_count as u64)
+            .map(|index| BanRecord {
+                peer_id: derive_seed(self.scenario.seed, "preloaded ban", index),
+                account: None,
+                proof: Vec::new(),
+                banned_at_unix_ms: 0,
+            })
+            .collect();
+        store.insert_bans(&bans)
+    }
+}
+
+/// A host without a team acts as a standby.
+fn count_groups(deployment: &Deployment) -> usize {
+    deployment
+        .splitter_host_count
+        .min(deployment.max_team_count)
+}
