@@ -5,6 +5,7 @@ use proofcast_proto::wire::ViewerMessage;
 use proofcast_proto::{ContentKind, Proof, RelayStatement, SecretKey};
 use rand::Rng;
 
+use super::capture::CapturedBurst;
 use super::context::Context;
 use super::{Behavior, Mode};
 
@@ -66,7 +67,7 @@ pub(super) fn create_unknown_peer_proof(context: &mut Context) -> Option<Bytes> 
 }
 
 /// Returns a claim on the newest burst of a target. If no target has relayed lately, it attributes
-/// another relay's burst to one.
+/// the attacker's own signature to one.
 fn create_genuine_claim(
     context: &mut Context,
     behavior: &Behavior,
@@ -82,25 +83,28 @@ fn create_genuine_claim(
     } else {
         (context.viewer.epoch()?, &context.captures)
     };
-    let mut candidates = captures.bursts.iter().filter_map(|burst| {
-        Some((
-            burst,
-            captures.manifests.get(&burst.statement.number.block())?,
-        ))
-    });
-    let (accused, (burst, manifest)) = match candidates
-        .clone()
-        .find(|(burst, _)| context.is_accusable(behavior, &burst.relay))
-    {
-        Some(candidate) => (candidate.0.relay, candidate),
-        None => (
-            context.viewer.get_teammate(fallback_slot)?.peer_id,
-            candidates.next()?,
-        ),
-    };
+    let genuine = captures
+        .bursts
+        .iter()
+        .filter(|burst| context.is_accusable(behavior, &burst.relay))
+        .find_map(|burst| {
+            Some((
+                *burst,
+                captures.manifests.get(&burst.statement.number.block())?,
+            ))
+        });
+    let (burst, manifest) = genuine.or_else(|| {
+        let statement = RelayStatement::new(captures.older_chunk.as_ref()?);
+        let burst = CapturedBurst {
+            relay: context.viewer.get_teammate(fallback_slot)?.peer_id,
+            statement,
+            signature: statement.sign(epoch, &context.config.identity),
+        };
+        Some((burst, captures.manifests.get(&statement.number.block())?))
+    })?;
     Some(Proof {
         epoch: epoch.certificate().clone(),
-        accused,
+        accused: burst.relay,
         statement: burst.statement,
         signature: burst.signature,
         manifest: manifest.as_bytes().clone(),

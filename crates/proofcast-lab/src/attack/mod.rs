@@ -12,6 +12,8 @@ mod forge;
 mod misreport;
 mod replay;
 mod strategy;
+#[cfg(test)]
+mod tests;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
