@@ -6,3 +6,15 @@ pub mod input;
 pub mod output;
 
 pub mod admin;
+mod clock;
+pub mod config;
+mod connection;
+pub mod key_file;
+pub mod network;
+pub mod splitter;
+pub mod text_file;
+pub mod tls;
+pub mod viewer;
+
+pub use clock::Clock;
+pub use connection::{read_frame, write_frame};

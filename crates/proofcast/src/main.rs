@@ -1,3 +1,75 @@
 //! Live video relay that proves forgers guilty and expels them.
 
-fn main() {}
+mod arguments;
+mod certify;
+mod init;
+mod runtime;
+mod splitter;
+mod watch;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use tracing::level_filters::LevelFilter;
+
+#[derive(Parser)]
+#[command(version, about)]
+struct CommandLine {
+    #[command(subcommand)]
+    command: Command,
+    /// The least severe level to log on stderr: off, error, warn, info or debug
+    #[arg(
+        long,
+        global = true,
+        value_name = "LEVEL",
+        env = "PROOFCAST_LOG",
+        default_value = "info",
+        display_order = 100
+    )]
+    log_level: LevelFilter,
+    /// For child processes that must not outlive their parent
+    #[arg(long, global = true, hide = true)]
+    exit_on_stdin_close: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Watch a stream and relay it to other viewers
+    Watch(watch::Arguments),
+    /// Create the keys, the config and the link of a new stream
+    Init(init::Arguments),
+    /// Broadcast a feed, as the active splitter or a standby
+    Splitter(splitter::Arguments),
+    /// Certify a splitter key with the root key
+    CertifySplitter(certify::SplitterArguments),
+    /// Issue the credential of a hidden monitor with the root key
+    IssueMonitor(certify::MonitorArguments),
+}
+
+fn main() -> ExitCode {
+    let command_line = CommandLine::parse();
+    tracing_subscriber::fmt()
+        .with_writer(std::io::stderr)
+        .with_max_level(command_line.log_level)
+        .with_target(false)
+        // Its report of a closed stderr would panic.
+        .log_internal_errors(false)
+        .init();
+    if command_line.exit_on_stdin_close {
+        runtime::exit_on_stdin_close();
+    }
+    let result = match command_line.command {
+        Command::Watch(arguments) => watch::run_command(arguments),
+        Command::Init(arguments) => init::run_command(arguments),
+        Command::Splitter(arguments) => splitter::run_command(arguments),
+        Command::CertifySplitter(arguments) => certify::certify_splitter(arguments),
+        Command::IssueMonitor(arguments) => certify::issue_monitor(arguments),
+    };
+    match result {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -317,10 +317,7 @@ impl Splitter {
     }
 
     fn take_prefix_token(&mut self, now: Time, address: IpAddr) -> bool {
-        let prefix = match address.to_canonical() {
-            IpAddr::V4(address) => IpAddr::V4((address.to_bits() & u32::MAX << 8).into()),
-            IpAddr::V6(address) => IpAddr::V6((address.to_bits() & u128::MAX << 80).into()),
-        };
+        let prefix = get_address_prefix(address);
         let limits = &self.config.limits;
         let create_budget = || {
             TokenBucket::new(
@@ -398,5 +395,13 @@ fn require(condition: bool, refusal: Refusal) -> Result<(), SplitterMessage> {
         Ok(())
     } else {
         Err(SplitterMessage::Refusal(refusal))
+    }
+}
+
+/// Returns the IPv4 /24 or IPv6 /48 of `address`: the unit in which limits on strangers apply.
+pub fn get_address_prefix(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V4(address) => IpAddr::V4((address.to_bits() & u32::MAX << 8).into()),
+        IpAddr::V6(address) => IpAddr::V6((address.to_bits() & u128::MAX << 80).into()),
     }
 }

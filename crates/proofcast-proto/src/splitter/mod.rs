@@ -27,6 +27,7 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+pub use admission::get_address_prefix;
 pub use api::{Ban, BanKey, Limits, SplitterConfig, SplitterEvent, TicketVerifier};
 pub use replication::MAX_SERVER_MESSAGE_SIZE;
 pub use status::{GroupStatus, SplitterCounters, SplitterRole, SplitterStatus, TeamStatus};

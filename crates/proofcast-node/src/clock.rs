@@ -1,0 +1,39 @@
+//! Maps the runtime's monotonic clock to protocol time.
+
+use std::time::{Duration, Instant};
+
+use proofcast_proto::Time;
+
+/// Keeps `Time::MAX` from overflowing an `Instant`.
+const MAX_SLEEP: Duration = Duration::from_secs(3_600);
+
+/// A monotonic clock. Copies share one origin.
+#[derive(Clone, Copy, Debug)]
+pub struct Clock {
+    origin: Instant,
+}
+
+impl Clock {
+    /// Creates a clock on which `origin` is `Time::ZERO`.
+    pub fn new(origin: Instant) -> Self {
+        Self { origin }
+    }
+
+    pub fn now(self) -> Time {
+        Time::ZERO + self.origin.elapsed()
+    }
+
+    pub(crate) async fn sleep_until(self, time: Time) {
+        match time - self.now() {
+            // A timer would round up to the next millisecond.
+            Duration::ZERO => tokio::task::yield_now().await,
+            duration => tokio::time::sleep(duration.min(MAX_SLEEP)).await,
+        }
+    }
+}
+
+impl Default for Clock {
+    fn default() -> Self {
+        Self::new(Instant::now())
+    }
+}

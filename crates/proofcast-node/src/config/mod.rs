@@ -1,0 +1,222 @@
+//! `splitter.toml`: one file for every splitter of a stream.
+
+mod init;
+mod position;
+mod tickets;
+
+use std::collections::{BTreeMap, HashSet};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+use std::{fmt, io};
+
+use proofcast_proto::splitter::Limits;
+use proofcast_proto::{DeliveryConfig, SplitterConfig, StreamId, StreamLink, StreamLinkError};
+use proofcast_store::{Store, StoreConfig, StoreError};
+use serde::{Deserialize, Deserializer};
+
+pub use self::init::{CONFIG_FILE_NAME, LINK_FILE_NAME, ROOT_KEY_FILE_NAME, initialize_directory};
+pub use self::tickets::{TicketAlgorithm, TicketConfig};
+use crate::Clock;
+use crate::key_file::{KeyFileError, KeyKind, load_certificate, load_key};
+use crate::network::Network;
+use crate::splitter::SplitterOptions;
+use crate::text_file::read_text_file;
+
+/// Every viewer keeps a NAT mapping open to each process of its group.
+const MAX_GROUP_SIZE: usize = 16;
+
+/// The parsed file. `splitter.toml`, beside this module, explains each field.
+#[derive(Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ConfigFile {
+    #[serde(skip)]
+    path: PathBuf,
+    #[serde(deserialize_with = "deserialize_stream")]
+    pub stream: StreamId,
+    pub key_file: PathBuf,
+    pub certificate_file: PathBuf,
+    pub placement_key_file: PathBuf,
+    pub admin_token: Option<String>,
+    pub groups: BTreeMap<String, Vec<String>>,
+    #[serde(default)]
+    pub private_addresses: BTreeMap<String, String>,
+    pub store: StoreConfig,
+    pub tickets: Option<TicketConfig>,
+    #[serde(default)]
+    pub limits: Limits,
+    #[serde(default)]
+    pub delivery: DeliveryConfig,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigFileError {
+    #[error("{}: {cause}", path.display())]
+    Io { path: PathBuf, cause: io::Error },
+    #[error("{}: {cause}", path.display())]
+    Invalid { path: PathBuf, cause: String },
+    #[error(transparent)]
+    Key(#[from] KeyFileError),
+    #[error(transparent)]
+    Link(#[from] StreamLinkError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+impl ConfigFile {
+    /// Reads and validates the file, resolves its relative paths and applies the environment's
+    /// overrides. It opens none of the files that it names.
+    pub fn load(path: &Path) -> Result<Self, ConfigFileError> {
+        let text = read_text_file(path).map_err(|cause| ConfigFileError::Io {
+            path: path.to_owned(),
+            cause,
+        })?;
+        let mut config = Self::parse(path, &text)?;
+        let get_variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
+        config.admin_token = get_variable("PROOFCAST_ADMIN_TOKEN").or(config.admin_token);
+        if let Some(tickets) = &mut config.tickets {
+            tickets.secret = get_variable("PROOFCAST_TICKET_SECRET").or(tickets.secret.take());
+        }
+        Ok(config)
+    }
+
+    pub fn open_store(&self) -> Result<Box<dyn Store>, StoreError> {
+        proofcast_store::open_store(&self.store, self.stream.0.0)
+    }
+
+    /// Loads the keys and opens the store for the process that listens on `listen_address`.
+    /// `advertised_address` names its entry in `groups` where `listen_address` does not tell.
+    pub async fn create_options(
+        &self,
+        network: &impl Network,
+        listen_address: SocketAddr,
+        advertised_address: Option<&str>,
+    ) -> Result<SplitterOptions, ConfigFileError> {
+        let convert_error = |cause: String| ConfigFileError::new_invalid(&self.path, cause);
+        let entries = position::resolve_entries(network, &self.groups).await;
+        let own_entry =
+            position::find_own_entry(network, &entries, listen_address, advertised_address)
+                .map_err(convert_error)?;
+        let group = entries
+            .iter()
+            .filter(|entry| entry.group_name == own_entry.group_name);
+        let config = SplitterConfig {
+            stream: self.stream,
+            key: load_key(&self.key_file, KeyKind::Splitter)?,
+            certificate: load_certificate(&self.certificate_file)?,
+            placement_secret: load_key(&self.placement_key_file, KeyKind::Placement)?.to_bytes(),
+            group_name: own_entry.group_name.clone(),
+            servers: group.clone().map(|entry| entry.addresses.clone()).collect(),
+            server_index: own_entry.server_index,
+            ticket_verifier: self
+                .tickets
+                .as_ref()
+                .map(TicketConfig::create_verifier)
+                .transpose()
+                .map_err(convert_error)?,
+            first_block_sequence: 0,
+            limits: self.limits.clone(),
+            delivery: self.delivery.clone(),
+        };
+        config
+            .validate()
+            .map_err(|cause| convert_error(cause.to_string()))?;
+        Ok(SplitterOptions {
+            config,
+            listen_address,
+            link_addresses: group
+                .map(|entry| {
+                    self.private_addresses
+                        .get(&entry.host_port)
+                        .unwrap_or(&entry.host_port)
+                        .clone()
+                })
+                .collect(),
+            store: self.open_store()?,
+            clock: Clock::default(),
+            get_wall_time: Box::new(SystemTime::now),
+            connection_runtime: tokio::runtime::Handle::current(),
+        })
+    }
+
+    fn parse(path: &Path, text: &str) -> Result<Self, ConfigFileError> {
+        let mut config: Self = toml::from_str(text).map_err(|error| {
+            ConfigFileError::new_invalid(path, describe_syntax_error(text, error))
+        })?;
+        config
+            .validate()
+            .map_err(|cause| ConfigFileError::new_invalid(path, cause))?;
+        config.path = path.to_owned();
+        let directory = path.parent().unwrap_or(path);
+        config.store.resolve_paths(directory);
+        [
+            &mut config.key_file,
+            &mut config.certificate_file,
+            &mut config.placement_key_file,
+        ]
+        .into_iter()
+        .chain(
+            config
+                .tickets
+                .iter_mut()
+                .flat_map(|tickets| &mut tickets.public_key_files),
+        )
+        .for_each(|file| *file = directory.join(&file));
+        Ok(config)
+    }
+
+    fn validate(&self) -> Result<(), Box<dyn std::error::Error>> {
+        let mut addresses = HashSet::new();
+        for (name, splitters) in &self.groups {
+            if !(1..=MAX_GROUP_SIZE).contains(&splitters.len()) {
+                return Err(format!(
+                    "group {name:?} has {} splitters, expected 1 to {MAX_GROUP_SIZE}",
+                    splitters.len()
+                )
+                .into());
+            }
+            StreamLink::new(self.stream, splitters.clone())?;
+            if let Some(address) = splitters.iter().find(|address| !addresses.insert(*address)) {
+                return Err(format!("splitter address {address:?} is listed twice").into());
+            }
+        }
+        for (public_address, private_address) in &self.private_addresses {
+            if !addresses.contains(public_address) {
+                return Err(format!(
+                    "{public_address:?} is in [private_addresses] but not in [groups]"
+                )
+                .into());
+            }
+            StreamLink::new(self.stream, vec![private_address.clone()])?;
+        }
+        self.store.validate()?;
+        self.limits.validate()?;
+        Ok(self.delivery.validate()?)
+    }
+}
+
+impl ConfigFileError {
+    fn new_invalid(path: &Path, cause: impl fmt::Display) -> Self {
+        Self::Invalid {
+            path: path.to_owned(),
+            cause: cause.to_string(),
+        }
+    }
+}
+
+/// Names the line and the key without quoting the line, which may hold a secret.
+fn describe_syntax_error(text: &str, mut error: toml::de::Error) -> String {
+    error.set_input(None);
+    let cause = error.to_string().trim_end().replace('\n', " ");
+    match error.span().and_then(|span| text.get(..span.start)) {
+        Some(preceding) => format!("line {}: {cause}", preceding.matches('\n').count() + 1),
+        None => cause,
+    }
+}
+
+fn deserialize_stream<'a, D: Deserializer<'a>>(deserializer: D) -> Result<StreamId, D::Error> {
+    String::deserialize(deserializer)?
+        .parse()
+        .map(StreamId)
+        .map_err(serde::de::Error::custom)
+}

@@ -1,0 +1,231 @@
+//! Carries whole messages over a byte stream, with bounded memory in both directions.
+//!
+//! A frame is a big-endian `u32` length and that many bytes.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+
+/// The send bound of a control connection: two of the largest rosters, or 0.7 s of tunneled media.
+pub(crate) const MAX_CONTROL_QUEUE_SIZE: usize = 256 * 1024;
+
+/// How long a closed connection may take to deliver its last messages, such as a refusal.
+pub(crate) const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Bounds what one connection can put ahead of the others in the state machine's queue.
+const MAX_UNHANDLED_MESSAGE_COUNT: usize = 16;
+
+/// Messages are coalesced up to the size of one TLS record.
+const WRITE_SIZE: usize = 16 * 1024;
+
+/// Queues messages for a [`Connection`]. Dropping it sends what is queued and closes the connection.
+pub(crate) struct MessageSender {
+    messages: mpsc::UnboundedSender<Bytes>,
+    queued_size: Arc<AtomicUsize>,
+    max_queued_size: usize,
+    _close_signal: oneshot::Receiver<()>,
+}
+
+/// The half of a connection that does the I/O, in a task of its own.
+pub(crate) struct Connection {
+    messages: mpsc::UnboundedReceiver<Bytes>,
+    queued_size: Arc<AtomicUsize>,
+    close_signal: oneshot::Sender<()>,
+}
+
+/// A received message. It counts against its connection's inbound bound until it is dropped.
+pub(crate) struct InboundMessage {
+    pub bytes: Vec<u8>,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl MessageSender {
+    /// Returns false if the remote end has stopped reading. The caller then drops the sender.
+    #[must_use]
+    pub fn try_send(&self, message: Bytes) -> bool {
+        let queued_size =
+            self.queued_size.fetch_add(message.len(), Ordering::Relaxed) + message.len();
+        let has_room = queued_size <= self.max_queued_size;
+        if has_room {
+            // A connection that has ended reports that itself, after its last inbound message.
+            let _ = self.messages.send(message);
+        }
+        has_room
+    }
+}
+
+impl Connection {
+    pub fn new(max_queued_size: usize) -> (MessageSender, Self) {
+        let (message_sender, messages) = mpsc::unbounded_channel();
+        let (close_signal, _close_signal) = oneshot::channel();
+        let queued_size = Arc::new(AtomicUsize::new(0));
+        let sender = MessageSender {
+            messages: message_sender,
+            queued_size: queued_size.clone(),
+            max_queued_size,
+            _close_signal,
+        };
+        (
+            sender,
+            Self {
+                messages,
+                queued_size,
+                close_signal,
+            },
+        )
+    }
+
+    /// Completes when the [`MessageSender`] is dropped.
+    pub async fn wait_closed(&mut self) {
+        self.close_signal.closed().await;
+    }
+
+    /// Runs until either end closes the connection or `stream` fails.
+    pub async fn exchange_messages(
+        mut self,
+        stream: impl AsyncRead + AsyncWrite,
+        max_inbound_size: usize,
+        handle_message: impl FnMut(InboundMessage),
+    ) {
+        let (reader, writer) = tokio::io::split(stream);
+        let write = async {
+            let _ = write_messages(writer, self.messages, &self.queued_size).await;
+            // Closing a socket with unread data resets it, which can discard the last messages.
+            std::future::pending().await
+        };
+        let linger = async {
+            self.close_signal.closed().await;
+            tokio::time::sleep(LINGER_TIMEOUT).await;
+        };
+        tokio::select! {
+            _ = read_messages(reader, max_inbound_size, handle_message) => {}
+            () = write => {}
+            () = linger => {}
+        }
+    }
+}
+
+/// Reads one frame of at most `max_size` bytes. It is not cancel-safe.
+pub async fn read_frame(
+    reader: &mut (impl AsyncRead + Unpin),
+    max_size: usize,
+) -> io::Result<Vec<u8>> {
+    let size = reader.read_u32().await? as usize;
+    if size > max_size {
+        let cause = format!("a frame has {size} bytes, expected at most {max_size}");
+        return Err(io::Error::new(ErrorKind::InvalidData, cause));
+    }
+    let mut message = vec![0; size];
+    reader.read_exact(&mut message).await?;
+    Ok(message)
+}
+
+pub async fn write_frame(writer: &mut (impl AsyncWrite + Unpin), message: &[u8]) -> io::Result<()> {
+    let mut frame = Vec::new();
+    append_frame(&mut frame, message);
+    writer.write_all(&frame).await?;
+    writer.flush().await
+}
+
+fn append_frame(frames: &mut Vec<u8>, message: &[u8]) {
+    frames.extend_from_slice(&(message.len() as u32).to_be_bytes());
+    frames.extend_from_slice(message);
+}
+
+async fn read_messages(
+    mut reader: impl AsyncRead + Unpin,
+    max_size: usize,
+    mut handle_message: impl FnMut(InboundMessage),
+) -> io::Result<()> {
+    let budget = Arc::new(Semaphore::new(max_size));
+    loop {
+        let bytes = read_frame(&mut reader, max_size).await?;
+        let cost = bytes.len().max(max_size / MAX_UNHANDLED_MESSAGE_COUNT);
+        let permit = budget.clone().acquire_many_owned(cost as u32).await;
+        handle_message(InboundMessage {
+            bytes,
+            _permit: permit.expect("the semaphore is never closed"),
+        });
+    }
+}
+
+async fn write_messages(
+    mut writer: impl AsyncWrite + Unpin,
+    mut messages: mpsc::UnboundedReceiver<Bytes>,
+    queued_size: &AtomicUsize,
+) -> io::Result<()> {
+    while let Some(first) = messages.recv().await {
+        // Allocated for each write, so that an idle connection holds no buffer.
+        let mut frames = Vec::new();
+        for message in std::iter::once(first).chain(std::iter::from_fn(|| messages.try_recv().ok()))
+        {
+            queued_size.fetch_sub(message.len(), Ordering::Relaxed);
+            append_frame(&mut frames, &message);
+            if frames.len() >= WRITE_SIZE {
+                break;
+            }
+        }
+        writer.write_all(&frames).await?;
+        writer.flush().await?;
+    }
+    writer.shutdown().await
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn dropping_the_sender_delivers_queued_messages_then_closes() {
+        let (local, mut remote) = tokio::io::duplex(4);
+        let (sender, connection) = Connection::new(100);
+        assert!(sender.try_send("first".into()) && sender.try_send("last".into()));
+        drop(sender);
+        tokio::spawn(connection.exchange_messages(local, 100, drop));
+        assert_eq!(read_frame(&mut remote, 100).await.unwrap(), b"first");
+        assert_eq!(read_frame(&mut remote, 100).await.unwrap(), b"last");
+        assert_eq!(
+            read_frame(&mut remote, 100).await.unwrap_err().kind(),
+            ErrorKind::UnexpectedEof
+        );
+    }
+
+    #[tokio::test]
+    async fn connection_to_a_remote_end_that_stops_reading_ends() {
+        let (local, _remote) = tokio::io::duplex(4);
+        let (sender, connection) = Connection::new(100);
+        assert_eq!(
+            (0..20)
+                .take_while(|_| sender.try_send(vec![0; 10].into()))
+                .count(),
+            10
+        );
+        drop(sender);
+        connection.exchange_messages(local, 100, drop).await;
+    }
+
+    #[tokio::test]
+    async fn unhandled_messages_stop_the_reader() {
+        let frames = [0; 4 * 100];
+        let mut messages = Vec::new();
+        assert!(
+            read_messages(&frames[..], 1_024, |message| messages.push(message))
+                .now_or_never()
+                .is_none()
+        );
+        assert_eq!(messages.len(), MAX_UNHANDLED_MESSAGE_COUNT);
+    }
+
+    #[tokio::test]
+    async fn oversized_frame_is_refused_before_its_body_is_read() {
+        let error = read_frame(&mut &[0xff; 4][..], 100).await.unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::InvalidData);
+    }
+}

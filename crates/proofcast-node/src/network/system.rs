@@ -1,0 +1,246 @@
+//! The operating system's sockets.
+
+use std::io::{self, ErrorKind};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+
+use proofcast_proto::wire::MAX_DATAGRAM_SIZE;
+use socket2::{Domain, Socket, Type};
+use tokio::io::Interest;
+use tokio::net::{TcpListener, TcpStream};
+
+#[cfg(any(target_os = "linux", target_os = "android"))]
+use super::batched_calls::{receive_datagrams, send_datagrams};
+#[cfg(not(any(target_os = "linux", target_os = "android")))]
+use super::portable_calls::{receive_datagrams, send_datagrams};
+use super::{BATCH_SIZE, DatagramSocket, Network, StreamListener, Transmit, canonicalize_address};
+
+/// Holds every viewer of a failed splitter at once. The kernel caps it at `somaxconn`.
+const LISTEN_BACKLOG: i32 = 65_535;
+
+/// One byte more than the limit, so that an oversized datagram is not truncated to a valid size.
+pub(super) type ReceiveBuffer = [u8; MAX_DATAGRAM_SIZE + 1];
+
+/// Real sockets. `[::]` binds both address families, or only IPv4 on a host without IPv6.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SystemNetwork;
+
+pub struct SystemSocket {
+    socket: UdpSocket,
+    is_ipv6: bool,
+    /// A duplicate of `socket` in the runtime's poller. While it exists, every arriving datagram
+    /// wakes the thread, even if no task waits for it.
+    registration: Option<tokio::net::UdpSocket>,
+    buffers: Vec<ReceiveBuffer>,
+    arrivals: Vec<(SocketAddr, usize)>,
+}
+
+impl Network for SystemNetwork {
+    type Socket = SystemSocket;
+    type Stream = TcpStream;
+    type Listener = TcpListener;
+
+    fn bind_socket(&self, address: SocketAddr, buffer_size: usize) -> io::Result<SystemSocket> {
+        let (socket, address) = create_socket(address, Type::DGRAM)?;
+        // Linux clamps a size above its limit; macOS and the BSDs refuse it.
+        std::iter::successors(Some(buffer_size), |size| (*size > 1).then_some(size / 2)).find(
+            |size| {
+                socket
+                    .set_recv_buffer_size(*size)
+                    .and(socket.set_send_buffer_size(*size))
+                    .is_ok()
+            },
+        );
+        socket.bind(&address.into())?;
+        Ok(SystemSocket {
+            socket: socket.into(),
+            is_ipv6: address.is_ipv6(),
+            registration: None,
+            buffers: vec![[0; _]; BATCH_SIZE],
+            arrivals: Vec::new(),
+        })
+    }
+
+    fn bind_listener(&self, address: SocketAddr) -> io::Result<TcpListener> {
+        let (socket, address) = create_socket(address, Type::STREAM)?;
+        // On Windows this option would let another process take over the port.
+        socket.set_reuse_address(cfg!(unix))?;
+        socket.bind(&address.into())?;
+        socket.listen(LISTEN_BACKLOG)?;
+        TcpListener::from_std(socket.into())
+    }
+
+    async fn connect_stream(&self, address: SocketAddr) -> io::Result<TcpStream> {
+        configure_stream(TcpStream::connect(address).await?)
+    }
+}
+
+impl StreamListener for TcpListener {
+    type Stream = TcpStream;
+
+    async fn accept_stream(&mut self) -> io::Result<(TcpStream, SocketAddr)> {
+        let (stream, address) = self.accept().await?;
+        Ok((configure_stream(stream)?, canonicalize_address(address)))
+    }
+}
+
+impl SystemSocket {
+    pub fn local_addr(&self) -> io::Result<SocketAddr> {
+        self.socket.local_addr()
+    }
+
+    fn map_destination(&self, destination: SocketAddr) -> SocketAddr {
+        match destination {
+            SocketAddr::V4(ipv4) if self.is_ipv6 => {
+                (ipv4.ip().to_ipv6_mapped(), ipv4.port()).into()
+            }
+            _ => destination,
+        }
+    }
+}
+
+impl DatagramSocket for SystemSocket {
+    fn receive_batch(&mut self, mut handle_datagram: impl FnMut(SocketAddr, &[u8])) -> usize {
+        self.arrivals.clear();
+        skip_receive_errors(|| {
+            receive_datagrams(
+                &self.socket,
+                &mut self.buffers[self.arrivals.len()..],
+                &mut self.arrivals,
+            )
+        });
+        for ((source, length), buffer) in self.arrivals.iter().zip(&self.buffers) {
+            handle_datagram(canonicalize_address(*source), &buffer[..*length]);
+        }
+        self.arrivals.len()
+    }
+
+    fn send_batch(&mut self, transmits: &[Transmit]) -> usize {
+        let mut consumed_count = 0;
+        while consumed_count < transmits.len() {
+            let datagrams = transmits[consumed_count..].iter().map(|transmit| {
+                (
+                    self.map_destination(transmit.destination),
+                    &transmit.payload[..],
+                )
+            });
+            consumed_count += match send_datagrams(&self.socket, datagrams) {
+                Ok(sent_count) => sent_count,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                // An unreachable destination must not hold up the others.
+                Err(_) => 1,
+            };
+        }
+        consumed_count
+    }
+
+    async fn wait_readable(&mut self) {
+        if self.registration.is_none() {
+            self.registration = self
+                .socket
+                .try_clone()
+                .and_then(tokio::net::UdpSocket::from_std)
+                .ok();
+        }
+        match &self.registration {
+            Some(registration) if registration.readable().await.is_ok() => {
+                // Clears the readiness, because the caller empties the queue through `socket`.
+                let _ = registration.try_io(Interest::READABLE, || {
+                    Err::<(), _>(ErrorKind::WouldBlock.into())
+                });
+            }
+            // The process is out of descriptors. The caller's timer still empties the queue.
+            _ => std::future::pending().await,
+        }
+    }
+
+    fn disable_wakeups(&mut self) {
+        self.registration = None;
+    }
+}
+
+/// Raises the process's limit on open files as far as allowed, and returns it if there is one.
+pub fn raise_descriptor_limit() -> Option<u64> {
+    #[cfg(unix)]
+    {
+        use nix::sys::resource::{Resource, getrlimit, setrlimit};
+
+        let (soft_limit, hard_limit) = getrlimit(Resource::RLIMIT_NOFILE).ok()?;
+        Some(
+            setrlimit(Resource::RLIMIT_NOFILE, hard_limit, hard_limit)
+                .map_or(soft_limit, |()| hard_limit),
+        )
+    }
+    #[cfg(not(unix))]
+    None
+}
+
+/// Returns a non-blocking socket and the address to bind it to.
+fn create_socket(address: SocketAddr, kind: Type) -> io::Result<(Socket, SocketAddr)> {
+    let socket = match Socket::new(Domain::for_address(address), kind, None) {
+        Err(_) if address.ip() == Ipv6Addr::UNSPECIFIED => {
+            return create_socket((Ipv4Addr::UNSPECIFIED, address.port()).into(), kind);
+        }
+        result => result?,
+    };
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
+    socket.set_nonblocking(true)?;
+    Ok((socket, address))
+}
+
+fn configure_stream(stream: TcpStream) -> io::Result<TcpStream> {
+    stream.set_nodelay(true)?;
+    // Without this limit the kernel queues megabytes for each member that stops reading.
+    // Sandboxed kernels may lack the option.
+    #[cfg(target_os = "linux")]
+    let _ = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(16 * 1024);
+    Ok(stream)
+}
+
+/// Repeats `receive` after an error that concerns one datagram. Windows reports a send to a closed
+/// port as `ConnectionReset` on a later receive, and an oversized datagram as an error too.
+fn skip_receive_errors(mut receive: impl FnMut() -> io::Result<()>) {
+    /// Bounds the loop if the error is permanent.
+    const MAX_ATTEMPT_COUNT: usize = 1_024;
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        if !receive().is_err_and(|error| error.kind() != ErrorKind::WouldBlock) {
+            return;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn receiving_continues_after_connection_reset() {
+        let mut errors = vec![ErrorKind::WouldBlock, ErrorKind::ConnectionReset];
+        skip_receive_errors(|| Err(errors.pop().unwrap().into()));
+        assert_eq!(errors, []);
+    }
+
+    #[tokio::test]
+    async fn failed_send_does_not_block_the_batch_and_sources_are_canonical() {
+        let bind_socket = |address: &str| {
+            SystemNetwork
+                .bind_socket(address.parse().unwrap(), 1 << 20)
+                .unwrap()
+        };
+        let (mut sender, mut receiver) = (bind_socket("127.0.0.1:0"), bind_socket("[::]:0"));
+        let destination = (Ipv4Addr::LOCALHOST, receiver.local_addr().unwrap().port()).into();
+        let transmits = [1, 70_000, 3].map(|length| Transmit {
+            destination,
+            payload: vec![7; length],
+        });
+        assert_eq!(sender.send_batch(&transmits), 3);
+        let mut arrivals = Vec::new();
+        while arrivals.len() < 2 {
+            receiver.wait_readable().await;
+            receiver.receive_batch(|source, payload| arrivals.push((source, payload.len())));
+        }
+        let source = sender.local_addr().unwrap();
+        assert_eq!(arrivals, [(source, 1), (source, 3)]);
+    }
+}

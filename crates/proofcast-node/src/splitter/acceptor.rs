@@ -1,0 +1,118 @@
+//! Accepts and authenticates connections from viewers and from the group's other processes.
+
+use std::io::{self, ErrorKind};
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofcast_proto::ConnectionId;
+use proofcast_proto::wire::MAX_VIEWER_MESSAGE_SIZE;
+use tokio::runtime::Handle;
+use tokio::task::{AbortHandle, JoinSet};
+
+use super::pending::PendingHandshakes;
+use super::server_link::ServerLinks;
+use super::{Update, UpdateSender};
+use crate::connection::{Connection, MAX_CONTROL_QUEUE_SIZE, read_frame};
+use crate::network::{Network, StreamListener};
+use crate::tls::{ClientIdentity, TlsServer};
+
+/// For TLS and the first message. It allows two retransmissions on a lossy path.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// One second of the reconnects after a takeover. They hold at most about 200 MiB.
+const MAX_PENDING_COUNT: usize = 8_192;
+
+/// Gives an evicted handshake time to release its descriptor.
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(1);
+
+pub struct Acceptor<N> {
+    pub tls: TlsServer,
+    pub updates: UpdateSender,
+    pub server_links: Arc<ServerLinks<N>>,
+    /// Server links run beside the state machine, so that heartbeats do not wait behind handshakes.
+    pub server_link_runtime: Handle,
+}
+
+impl<N: Network> Acceptor<N> {
+    pub async fn accept_connections(self: Arc<Self>, mut listener: N::Listener) {
+        let mut tasks = JoinSet::<(IpAddr, ConnectionId)>::new();
+        let mut pending = PendingHandshakes::<AbortHandle>::new();
+        let mut has_logged_error = false;
+        for id in (0..).map(ConnectionId) {
+            let result = listener.accept_stream().await;
+            for (address, id) in std::iter::from_fn(|| tasks.try_join_next()).flatten() {
+                pending.remove(address, id);
+            }
+            match result {
+                Ok((stream, address)) => {
+                    let handshake = self.clone().open_connection(stream, address, id);
+                    let task = tasks.spawn(async move {
+                        // A stranger can cause any number of failures, so they are not logged.
+                        let _ = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await;
+                        (address.ip(), id)
+                    });
+                    pending.insert(address.ip(), id, task);
+                    if pending.count() > MAX_PENDING_COUNT {
+                        pending.evict_handshake().inspect(AbortHandle::abort);
+                    }
+                }
+                Err(error)
+                    if matches!(
+                        error.kind(),
+                        ErrorKind::ConnectionAborted | ErrorKind::ConnectionReset
+                    ) => {}
+                Err(error) => {
+                    if !std::mem::replace(&mut has_logged_error, true) {
+                        tracing::warn!(
+                            "cannot accept a connection, closing unfinished handshakes: {error}"
+                        );
+                    }
+                    // A share of them, so that the accept rate does not drop to one for each retry.
+                    for _ in 0..pending.count().div_ceil(16) {
+                        pending.evict_handshake().inspect(AbortHandle::abort);
+                    }
+                    tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
+                }
+            }
+        }
+    }
+
+    async fn open_connection(
+        self: Arc<Self>,
+        stream: N::Stream,
+        address: SocketAddr,
+        id: ConnectionId,
+    ) -> io::Result<()> {
+        let (stream, identity) = self.tls.accept(stream).await?;
+        // Boxed, so that the long-lived task does not reserve room for moved copies of it.
+        let mut stream = Box::new(stream);
+        let first_message = read_frame(&mut stream, MAX_VIEWER_MESSAGE_SIZE).await?;
+        let ClientIdentity::Viewer(peer_id) = identity else {
+            self.server_link_runtime
+                .spawn(self.server_links.clone().serve_inbound_link(
+                    stream,
+                    address,
+                    first_message,
+                ));
+            return Ok(());
+        };
+        let (sender, connection) = Connection::new(MAX_CONTROL_QUEUE_SIZE);
+        let updates = self.updates.clone();
+        updates.send_update(Update::ViewerOpened {
+            id,
+            address,
+            peer_id,
+            first_message,
+            sender,
+        });
+        tokio::spawn(async move {
+            let handle_message = |message| updates.send_update(Update::ViewerMessage(id, message));
+            connection
+                .exchange_messages(stream, MAX_VIEWER_MESSAGE_SIZE, handle_message)
+                .await;
+            updates.send_update(Update::ViewerClosed(id));
+        });
+        Ok(())
+    }
+}

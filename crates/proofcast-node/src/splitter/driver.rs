@@ -1,0 +1,357 @@
+//! The splitter's event loop.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use proofcast_proto::{
+    ConfigError, ConnectionId, Splitter, SplitterConfig, SplitterEvent, SplitterStatus, Time,
+};
+use proofcast_store::Store;
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+
+use super::acceptor::Acceptor;
+use super::server_link::ServerLinks;
+use super::store_worker::{StoreUpdate, StoreWorker};
+use super::{Update, UpdateSender};
+use crate::Clock;
+use crate::connection::MessageSender;
+use crate::input::{Input, InputError, MediaSegment};
+use crate::network::{DatagramPump, DatagramSocket, Network};
+use crate::tls::{TlsClient, TlsServer};
+
+/// Holds one datagram from each of 50,000 viewers. The kernel caps it at `net.core.rmem_max`.
+const SOCKET_BUFFER_SIZE: usize = 32 * 1024 * 1024;
+
+/// Viewer messages are handled for this long before the media gets its turn.
+const VIEWER_UPDATE_BUDGET: Duration = Duration::from_millis(1);
+
+const STATUS_INTERVAL: Duration = Duration::from_millis(50);
+
+/// After the end of the input, the splitter serves for the play deadline plus this time.
+const DRAIN_MARGIN: Duration = Duration::from_millis(500);
+
+pub struct SplitterDriver<N: Network> {
+    splitter: Splitter,
+    clock: Clock,
+    get_wall_time: Box<dyn Fn() -> SystemTime + Send>,
+    pump: DatagramPump<N::Socket>,
+    store: StoreWorker,
+    viewers: HashMap<ConnectionId, MessageSender>,
+    viewer_updates: mpsc::UnboundedReceiver<Update>,
+    servers: HashMap<usize, MessageSender>,
+    /// A queue of their own, so that heartbeats do not wait behind joins.
+    server_updates: mpsc::UnboundedReceiver<Update>,
+    status: watch::Sender<SplitterStatus>,
+    next_status_at: Time,
+    drain_switch: watch::Sender<bool>,
+    play_deadline: Duration,
+    _tasks: JoinSet<()>,
+}
+
+pub struct SplitterOptions {
+    pub config: SplitterConfig,
+    /// The local address of the TCP listener and the UDP socket.
+    pub listen_address: SocketAddr,
+    /// For each process of the group, the `HOST:PORT` at which the others dial it.
+    pub link_addresses: Vec<String>,
+    pub store: Box<dyn Store>,
+    pub clock: Clock,
+    /// Gives the lower bound of epochs and the timestamps of bans.
+    pub get_wall_time: Box<dyn Fn() -> SystemTime + Send>,
+    /// Runs the handshakes and the viewer connections. It may be the current runtime.
+    pub connection_runtime: Handle,
+}
+
+/// The feed of a splitter.
+pub trait MediaSource {
+    /// Returns the next segment, or `None` at the end of the input. It must be cancel-safe.
+    fn receive_segment(
+        &mut self,
+    ) -> impl Future<Output = Result<Option<MediaSegment>, InputError>> + Send;
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum SplitterError {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error("cannot listen on {transport} address {address}: {cause}")]
+    Bind {
+        transport: &'static str,
+        address: SocketAddr,
+        cause: io::Error,
+    },
+    #[error(transparent)]
+    Input(#[from] InputError),
+    #[error("the store thread has stopped")]
+    StoreStopped,
+}
+
+impl<N: Network> SplitterDriver<N> {
+    /// Binds the sockets, and starts to contact the store and the group's other processes.
+    pub fn new(network: N, options: SplitterOptions) -> Result<Self, SplitterError> {
+        let SplitterOptions {
+            config,
+            listen_address: address,
+            clock,
+            ..
+        } = options;
+        let splitter = Splitter::new(clock.now(), config.clone(), rand::random())?;
+        let convert_error = |transport| {
+            move |cause| SplitterError::Bind {
+                transport,
+                address,
+                cause,
+            }
+        };
+        let listener = {
+            let _context = options.connection_runtime.enter();
+            network
+                .bind_listener(address)
+                .map_err(convert_error("TCP"))?
+        };
+        let socket = network
+            .bind_socket(address, SOCKET_BUFFER_SIZE)
+            .map_err(convert_error("UDP"))?;
+
+        let mut tasks = JoinSet::new();
+        let (updates, server_updates) = UpdateSender::new();
+        let server_links = Arc::new(ServerLinks {
+            network,
+            tls: TlsClient::for_splitter(config.stream, &config.key, &config.certificate),
+            updates,
+            group_name: config.group_name,
+            own_index: config.server_index,
+            server_count: config.servers.len(),
+        });
+        for (server_index, host_port) in options.link_addresses.into_iter().enumerate() {
+            if server_index != config.server_index {
+                tasks.spawn(
+                    server_links
+                        .clone()
+                        .maintain_outbound_link(server_index, host_port),
+                );
+            }
+        }
+        let (updates, viewer_updates) = UpdateSender::new();
+        let acceptor = Arc::new(Acceptor {
+            tls: TlsServer::new(config.stream, &config.key, &config.certificate),
+            updates,
+            server_links,
+            server_link_runtime: Handle::current(),
+        });
+        tasks.spawn_on(
+            acceptor.accept_connections(listener),
+            &options.connection_runtime,
+        );
+
+        Ok(Self {
+            status: watch::Sender::new(splitter.get_status(clock.now())),
+            splitter,
+            clock,
+            get_wall_time: options.get_wall_time,
+            pump: DatagramPump::new(socket),
+            store: StoreWorker::spawn(options.store),
+            viewers: HashMap::new(),
+            viewer_updates,
+            servers: HashMap::new(),
+            server_updates,
+            next_status_at: Time::MIN,
+            drain_switch: watch::Sender::new(false),
+            play_deadline: Duration::from_millis(config.delivery.play_deadline_ms.into()),
+            _tasks: tasks,
+        })
+    }
+
+    pub fn subscribe_status(&self) -> watch::Receiver<SplitterStatus> {
+        self.status.subscribe()
+    }
+
+    /// Returns a channel whose values go to [`Splitter::set_draining`].
+    pub fn get_drain_switch(&self) -> watch::Sender<bool> {
+        self.drain_switch.clone()
+    }
+
+    /// Serves until `source` ends or fails or `shutdown` completes, then hands over to a standby.
+    /// Dropping the future stops the splitter at once, as a crash would.
+    pub async fn run(
+        mut self,
+        mut source: impl MediaSource,
+        shutdown: impl Future<Output = ()>,
+        mut observe_event: impl FnMut(&SplitterEvent),
+    ) -> Result<(), SplitterError> {
+        let mut shutdown = pin!(shutdown);
+        let mut drain_requests = self.drain_switch.subscribe();
+        let mut input_result = None;
+        let mut shutdown_at = Time::MAX;
+        loop {
+            let now = self.clock.now();
+            if now >= shutdown_at {
+                self.splitter.begin_shutdown(now);
+            }
+            self.advance_protocol(now, &mut observe_event);
+            if self.splitter.is_shutdown_complete(now) {
+                return Ok(input_result.unwrap_or(Ok(()))?);
+            }
+            let deadline = self.splitter.poll_timeout().min(self.pump.poll_timeout());
+            tokio::select! {
+                () = self.clock.sleep_until(deadline) => {}
+                () = self.pump.socket.wait_readable(), if deadline > now => {}
+                Some(update) = self.server_updates.recv() => self.handle_update(update),
+                Some(update) = self.viewer_updates.recv() => {
+                    self.handle_viewer_updates(update);
+                    // The server links share this thread, and this queue may never be empty.
+                    tokio::task::yield_now().await;
+                }
+                update = self.store.updates.recv() => {
+                    self.handle_store_update(update.ok_or(SplitterError::StoreStopped)?);
+                }
+                result = source.receive_segment(), if input_result.is_none() => match result {
+                    Ok(Some(MediaSegment { packets, is_start_point })) => {
+                        self.splitter.handle_media(self.clock.now(), packets, is_start_point);
+                    }
+                    Ok(None) => {
+                        tracing::info!("the input has ended");
+                        input_result = Some(Ok(()));
+                        shutdown_at = shutdown_at.min(now + self.play_deadline + DRAIN_MARGIN);
+                    }
+                    Err(error) => (input_result, shutdown_at) = (Some(Err(error)), now),
+                },
+                Ok(()) = drain_requests.changed() => {
+                    self.splitter.set_draining(*drain_requests.borrow_and_update());
+                }
+                () = &mut shutdown, if now < shutdown_at => shutdown_at = now,
+            }
+        }
+    }
+
+    fn advance_protocol(&mut self, now: Time, observe_event: &mut impl FnMut(&SplitterEvent)) {
+        let splitter = &mut self.splitter;
+        self.pump.receive_datagrams(|source, datagram| {
+            splitter.handle_datagram(now, source, datagram);
+        });
+        if now >= splitter.poll_timeout() {
+            splitter.handle_timeout(now);
+        }
+        let now = self.clock.now();
+        self.pump
+            .send_datagrams(now, |datagram| splitter.poll_transmit(now, datagram));
+        while let Some(event) = self.splitter.poll_event() {
+            observe_event(&event);
+            self.handle_event(now, event);
+        }
+        if now >= self.next_status_at {
+            self.next_status_at = now + STATUS_INTERVAL;
+            self.status.send_replace(self.splitter.get_status(now));
+        }
+    }
+
+    fn handle_event(&mut self, now: Time, event: SplitterEvent) {
+        match event {
+            SplitterEvent::SendControl {
+                connection,
+                message,
+            } => {
+                if self
+                    .viewers
+                    .get(&connection)
+                    .is_some_and(|sender| !sender.try_send(message))
+                {
+                    self.handle_update(Update::ViewerClosed(connection));
+                }
+            }
+            SplitterEvent::Disconnect { connection } => drop(self.viewers.remove(&connection)),
+            SplitterEvent::SendServer {
+                server_index,
+                message,
+            } => {
+                if self
+                    .servers
+                    .get(&server_index)
+                    .is_some_and(|sender| !sender.try_send(message))
+                {
+                    self.servers.remove(&server_index);
+                }
+            }
+            SplitterEvent::ReserveEpoch { minimum } => {
+                self.store.request_epoch(minimum, (self.get_wall_time)())
+            }
+            SplitterEvent::CommitBan(ban) => self.store.commit_ban(ban, (self.get_wall_time)()),
+            SplitterEvent::PublishGroup { name, record } => {
+                self.store.publish_group(name, record.into())
+            }
+            SplitterEvent::RoleChanged { .. } => self.next_status_at = now,
+            _ => {}
+        }
+    }
+
+    fn handle_viewer_updates(&mut self, first: Update) {
+        let deadline = self.clock.now() + VIEWER_UPDATE_BUDGET;
+        self.handle_update(first);
+        while self.clock.now() < deadline
+            && let Ok(update) = self.viewer_updates.try_recv()
+        {
+            self.handle_update(update);
+        }
+    }
+
+    fn handle_update(&mut self, update: Update) {
+        let (now, splitter) = (self.clock.now(), &mut self.splitter);
+        match update {
+            Update::ViewerOpened {
+                id,
+                address,
+                peer_id,
+                first_message,
+                sender,
+            } => {
+                self.viewers.insert(id, sender);
+                splitter.handle_control_opened(now, id, address, peer_id);
+                splitter.handle_control_message(now, id, &first_message);
+            }
+            Update::ViewerMessage(id, message) => {
+                splitter.handle_control_message(now, id, &message.bytes)
+            }
+            Update::ViewerClosed(id) => {
+                self.viewers.remove(&id);
+                splitter.handle_control_closed(now, id);
+            }
+            Update::ServerOpened(server_index, sender) => {
+                drop(self.servers.insert(server_index, sender))
+            }
+            Update::ServerMessage(server_index, message) => {
+                splitter.handle_server_message(now, server_index, &message.bytes)
+            }
+            Update::ServerRefused(server_index) => splitter.handle_server_refused(server_index),
+        }
+    }
+
+    fn handle_store_update(&mut self, update: StoreUpdate) {
+        let now = self.clock.now();
+        match update {
+            StoreUpdate::EpochReserved(epoch) => self.splitter.handle_epoch_reserved(epoch),
+            StoreUpdate::BansStored(keys) => self.splitter.handle_bans_stored(now, keys),
+            StoreUpdate::BansLoaded => self.splitter.handle_bans_loaded(),
+            StoreUpdate::Groups(groups) => groups
+                .iter()
+                .for_each(|group| self.splitter.handle_group_record(now, &group.record)),
+        }
+    }
+}
+
+impl MediaSource for Input {
+    async fn receive_segment(&mut self) -> Result<Option<MediaSegment>, InputError> {
+        self.receive().await
+    }
+}
+
+impl MediaSource for mpsc::Receiver<MediaSegment> {
+    async fn receive_segment(&mut self) -> Result<Option<MediaSegment>, InputError> {
+        Ok(self.recv().await)
+    }
+}

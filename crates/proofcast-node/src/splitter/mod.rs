@@ -1,0 +1,51 @@
+//! Runs a splitter on sockets.
+//!
+//! The state machine and its UDP socket run in the task that awaits [`SplitterDriver::run`]. Viewer
+//! connections run on a second runtime and the store on a thread of its own, so neither a storm of
+//! handshakes nor a slow disk delays the media.
+
+mod acceptor;
+mod driver;
+mod pending;
+mod server_link;
+mod store_worker;
+
+use std::net::SocketAddr;
+
+use proofcast_proto::{ConnectionId, PeerId};
+use tokio::sync::mpsc;
+
+pub use self::driver::{MediaSource, SplitterDriver, SplitterError, SplitterOptions};
+use crate::connection::{InboundMessage, MessageSender};
+
+/// What the connection tasks tell the state machine.
+enum Update {
+    ViewerOpened {
+        id: ConnectionId,
+        address: SocketAddr,
+        peer_id: PeerId,
+        first_message: Vec<u8>,
+        sender: MessageSender,
+    },
+    ViewerMessage(ConnectionId, InboundMessage),
+    ViewerClosed(ConnectionId),
+    ServerOpened(usize, MessageSender),
+    ServerMessage(usize, InboundMessage),
+    ServerRefused(usize),
+}
+
+/// The queue is bounded by the count of connections and the inbound bound of each.
+#[derive(Clone)]
+struct UpdateSender(mpsc::UnboundedSender<Update>);
+
+impl UpdateSender {
+    fn new() -> (Self, mpsc::UnboundedReceiver<Update>) {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        (Self(sender), receiver)
+    }
+
+    /// After the driver has stopped, the update is dropped, which closes its connection.
+    fn send_update(&self, update: Update) {
+        let _ = self.0.send(update);
+    }
+}

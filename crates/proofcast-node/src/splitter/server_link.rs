@@ -1,0 +1,148 @@
+//! The links between the processes of a group.
+//!
+//! Each process dials every other and sends only on the links that it dialed. The first frame is
+//! the dialer's big-endian `u16` index and its group's name. The acceptor answers with empty
+//! frames, so each end detects a dead link long before TCP would.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofcast_proto::splitter::MAX_SERVER_MESSAGE_SIZE;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Update, UpdateSender};
+use crate::connection::{Connection, InboundMessage, write_frame};
+use crate::network::Network;
+use crate::tls::TlsClient;
+
+const REDIAL_INTERVAL: Duration = Duration::from_millis(100);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Bounds a dial, and the silence on a link. It outlasts two TCP retransmissions.
+const LINK_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A replacement host may take over a name.
+const RESOLVE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Holds the snapshot of 200,000 members.
+const MAX_QUEUE_SIZE: usize = 64 * 1024 * 1024;
+
+pub struct ServerLinks<N> {
+    pub network: N,
+    pub tls: TlsClient,
+    pub updates: UpdateSender,
+    pub group_name: String,
+    pub own_index: usize,
+    pub server_count: usize,
+}
+
+impl<N: Network> ServerLinks<N> {
+    /// Keeps a link open to the process `server_index` at `host_port`.
+    pub async fn maintain_outbound_link(self: Arc<Self>, server_index: usize, host_port: String) {
+        let mut logged_error_kind = None;
+        loop {
+            let addresses = self
+                .network
+                .resolve_address(&host_port)
+                .await
+                .unwrap_or_default();
+            let resolved_at = Instant::now();
+            while resolved_at.elapsed() < RESOLVE_INTERVAL {
+                let mut errors = Vec::new();
+                for address in &addresses {
+                    errors.extend(self.run_outbound_link(server_index, *address).await.err());
+                }
+                let error = errors.first().filter(|_| errors.len() == addresses.len());
+                if let Some(error) = error {
+                    if errors
+                        .iter()
+                        .all(|error| error.kind() == ErrorKind::ConnectionRefused)
+                    {
+                        self.updates
+                            .send_update(Update::ServerRefused(server_index));
+                    }
+                    if logged_error_kind != Some(error.kind()) {
+                        tracing::warn!("cannot connect to splitter {host_port}, retrying: {error}");
+                    }
+                }
+                logged_error_kind = error.map(io::Error::kind);
+                sleep(REDIAL_INTERVAL).await;
+            }
+        }
+    }
+
+    pub async fn serve_inbound_link(
+        self: Arc<Self>,
+        stream: impl AsyncRead + AsyncWrite,
+        address: SocketAddr,
+        hello: Vec<u8>,
+    ) {
+        let Some(server_index) = (0..self.server_count)
+            .find(|index| *index != self.own_index && self.encode_hello(*index) == hello)
+        else {
+            tracing::warn!(
+                "the splitter on {} is not another member of group {:?}; its `groups` differ from this process's",
+                address.ip(),
+                self.group_name
+            );
+            // Slows its redials, and with them this warning.
+            return sleep(LINK_TIMEOUT).await;
+        };
+        let (sender, connection) = Connection::new(0);
+        let send_keepalives = async {
+            while sender.try_send(bytes::Bytes::new()) {
+                sleep(KEEPALIVE_INTERVAL).await;
+            }
+        };
+        let handle_message = |message| {
+            self.updates
+                .send_update(Update::ServerMessage(server_index, message))
+        };
+        tokio::select! {
+            () = exchange_until_idle(connection, stream, handle_message) => {}
+            () = send_keepalives => {}
+        }
+    }
+
+    /// Returns `Ok` when a link that was open has ended.
+    async fn run_outbound_link(&self, server_index: usize, address: SocketAddr) -> io::Result<()> {
+        let mut stream = timeout(LINK_TIMEOUT, self.tls.connect(&self.network, address)).await??;
+        write_frame(&mut stream, &self.encode_hello(self.own_index)).await?;
+        let (sender, connection) = Connection::new(MAX_QUEUE_SIZE);
+        self.updates
+            .send_update(Update::ServerOpened(server_index, sender));
+        tracing::info!("connected to splitter {address}");
+        exchange_until_idle(connection, stream, drop).await;
+        Ok(())
+    }
+
+    fn encode_hello(&self, server_index: usize) -> Vec<u8> {
+        [
+            &(server_index as u16).to_be_bytes(),
+            self.group_name.as_bytes(),
+        ]
+        .concat()
+    }
+}
+
+/// Runs `connection` until it ends or has received nothing for [`LINK_TIMEOUT`].
+async fn exchange_until_idle(
+    connection: Connection,
+    stream: impl AsyncRead + AsyncWrite,
+    mut handle_message: impl FnMut(InboundMessage),
+) {
+    let activity = Notify::new();
+    let handle_message = |message| {
+        activity.notify_one();
+        handle_message(message);
+    };
+    tokio::select! {
+        biased;
+        () = connection.exchange_messages(stream, MAX_SERVER_MESSAGE_SIZE, handle_message) => {}
+        () = async { while timeout(LINK_TIMEOUT, activity.notified()).await.is_ok() {} } => {}
+    }
+}

@@ -1,0 +1,134 @@
+//! Runs a [`Synchronizer`] on its own thread, because store calls block.
+
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::time::{Duration, SystemTime};
+
+use proofcast_proto::splitter::{Ban, BanKey};
+use proofcast_proto::{AccountId, Epoch, PublicKey};
+use proofcast_store::{BanRecord, GroupRecord, Store, SyncOutput, Synchronizer};
+use tokio::sync::mpsc;
+
+/// A ban from another group takes effect here within this time.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The state machine takes about 1 ms for this many bans.
+const BAN_SLICE_LENGTH: usize = 4_096;
+
+/// The thread waits while the state machine is this many updates behind.
+const UPDATE_QUEUE_LENGTH: usize = 16;
+
+/// Dropping it stops the thread after its current store call.
+pub struct StoreWorker {
+    requests: Sender<Request>,
+    pub updates: mpsc::Receiver<StoreUpdate>,
+}
+
+pub enum StoreUpdate {
+    EpochReserved(Epoch),
+    BansStored(Vec<BanKey>),
+    BansLoaded,
+    Groups(Vec<GroupRecord>),
+}
+
+type Request = Box<dyn FnOnce(&mut Synchronizer) + Send>;
+
+impl StoreWorker {
+    pub fn spawn(store: Box<dyn Store>) -> Self {
+        let (requests, request_receiver) = channel();
+        let (update_sender, updates) = mpsc::channel(UPDATE_QUEUE_LENGTH);
+        std::thread::spawn(move || synchronize_store(store, &request_receiver, &update_sender));
+        Self { requests, updates }
+    }
+
+    pub fn request_epoch(&self, minimum: Epoch, wall_time: SystemTime) {
+        // A clock beyond the year 2106 is wrong, and must not use up the epochs.
+        let unix_seconds = get_unix_time(wall_time).as_secs().try_into().unwrap_or(0);
+        self.send_request(move |synchronizer| {
+            synchronizer.request_epoch(minimum.0.max(unix_seconds))
+        });
+    }
+
+    pub fn commit_ban(&self, ban: Ban, wall_time: SystemTime) {
+        let record = BanRecord {
+            peer_id: ban.key.peer_id.0,
+            account: ban.key.account.map(|account| account.0),
+            proof: ban.proof.into(),
+            banned_at_unix_ms: get_unix_time(wall_time).as_millis() as u64,
+        };
+        self.send_request(|synchronizer| synchronizer.add_ban(record));
+    }
+
+    pub fn publish_group(&self, name: String, record: Vec<u8>) {
+        self.send_request(|synchronizer| synchronizer.publish_group(name, record));
+    }
+
+    fn send_request(&self, request: impl FnOnce(&mut Synchronizer) + Send + 'static) {
+        // If the thread has ended, the closed `updates` channel reports it.
+        let _ = self.requests.send(Box::new(request));
+    }
+}
+
+fn synchronize_store(
+    mut store: Box<dyn Store>,
+    requests: &Receiver<Request>,
+    updates: &mpsc::Sender<StoreUpdate>,
+) {
+    let mut synchronizer = Synchronizer::new();
+    let mut is_failing = false;
+    loop {
+        requests
+            .try_iter()
+            .for_each(|request| request(&mut synchronizer));
+        let output = synchronizer.run_once(&mut *store);
+        match (
+            &output.error,
+            std::mem::replace(&mut is_failing, output.error.is_some()),
+        ) {
+            (Some(error), false) => tracing::warn!("a store call failed, retrying: {error}"),
+            (None, true) => tracing::info!("the store is available again"),
+            _ => {}
+        }
+        if output.is_restore_detected {
+            tracing::warn!(
+                "the store has lost bans, as after a restore from a backup; writing them back"
+            );
+        }
+        let timeout = if output.has_more_work {
+            Duration::ZERO
+        } else {
+            POLL_INTERVAL
+        };
+        if list_updates(&output).any(|update| updates.blocking_send(update).is_err()) {
+            return;
+        }
+        match requests.recv_timeout(timeout) {
+            Ok(request) => request(&mut synchronizer),
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return,
+        }
+    }
+}
+
+fn list_updates(output: &SyncOutput) -> impl Iterator<Item = StoreUpdate> {
+    let convert_key = |key: &proofcast_store::BanKey| BanKey {
+        peer_id: PublicKey(key.peer_id),
+        account: key.account.map(AccountId),
+    };
+    output
+        .durable_bans
+        .chunks(BAN_SLICE_LENGTH)
+        .map(move |keys| StoreUpdate::BansStored(keys.iter().map(convert_key).collect()))
+        .chain(output.is_loaded.then_some(StoreUpdate::BansLoaded))
+        .chain(
+            output
+                .reserved_epoch
+                .map(|epoch| StoreUpdate::EpochReserved(Epoch(epoch))),
+        )
+        .chain([StoreUpdate::Groups(output.groups.clone())])
+}
+
+fn get_unix_time(wall_time: SystemTime) -> Duration {
+    wall_time
+        .duration_since(SystemTime::UNIX_EPOCH)
+        .unwrap_or_default()
+}

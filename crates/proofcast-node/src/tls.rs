@@ -1,0 +1,338 @@
+//! Mutually authenticated TLS 1.3 with Proofcast's keys in place of X.509.
+//!
+//! Each end's one certificate entry is a viewer's 32-byte public key or a splitter's encoded
+//! [`Certificate`]. rustls checks the handshake signature under the key that the entry names.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use proofcast_proto::{Certificate, PeerId, PublicKey, Role, SecretKey, StreamId};
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, SignatureScheme};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
+
+use crate::network::Network;
+
+const VIEWER_ALPN: &[u8] = b"proofcast";
+const SPLITTER_ALPN: &[u8] = b"proofcast-splitter";
+
+/// The DER that precedes the 32 key bytes of an Ed25519 private or public key (RFC 8410).
+const PRIVATE_KEY_PREFIX: &[u8] =
+    b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+
+/// Connects to the splitters of one stream.
+#[derive(Clone)]
+pub struct TlsClient(TlsConnector);
+
+/// Accepts viewers and other splitters on one port.
+#[derive(Clone)]
+pub struct TlsServer {
+    acceptor: TlsAcceptor,
+    verifier: Arc<Verifier>,
+}
+
+/// Who a client has proven to be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClientIdentity {
+    Viewer(PeerId),
+    Splitter,
+}
+
+impl TlsClient {
+    pub fn for_viewer(stream: StreamId, identity: &SecretKey) -> Self {
+        Self::new(
+            stream,
+            create_signer(identity, identity.public_key().0.to_vec()),
+            VIEWER_ALPN,
+        )
+    }
+
+    pub fn for_splitter(stream: StreamId, key: &SecretKey, certificate: &Certificate) -> Self {
+        Self::new(
+            stream,
+            create_signer(key, certificate.to_bytes()),
+            SPLITTER_ALPN,
+        )
+    }
+
+    /// Returns a stream whose remote end holds a splitter key certified for this stream.
+    pub async fn connect<N: Network>(
+        &self,
+        network: &N,
+        address: SocketAddr,
+    ) -> io::Result<client::TlsStream<N::Stream>> {
+        let stream = network.connect_stream(address).await?;
+        let result = self.0.connect(ServerName::from(address.ip()), stream).await;
+        result.map_err(|error| match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+            Some(rustls::Error::InvalidCertificate(_)) => io::Error::new(
+                error.kind(),
+                "it is not certified for this stream's key; check that the stream link is current",
+            ),
+            _ => error,
+        })
+    }
+
+    fn new(stream: StreamId, signer: Arc<SingleCertAndKey>, alpn: &[u8]) -> Self {
+        let mut config = rustls::ClientConfig::builder_with_provider(create_provider())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect("the provider has TLS 1.3 cipher suites")
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(Verifier::new(stream)))
+            .with_client_cert_resolver(signer);
+        config.alpn_protocols = vec![alpn.to_vec()];
+        config.resumption = rustls::client::Resumption::disabled();
+        Self(Arc::new(config).into())
+    }
+}
+
+impl TlsServer {
+    pub fn new(stream: StreamId, key: &SecretKey, certificate: &Certificate) -> Self {
+        let verifier = Arc::new(Verifier::new(stream));
+        let mut config = rustls::ServerConfig::builder_with_provider(create_provider())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect("the provider has TLS 1.3 cipher suites")
+            .with_client_cert_verifier(verifier.clone())
+            .with_cert_resolver(create_signer(key, certificate.to_bytes()));
+        config.alpn_protocols = vec![VIEWER_ALPN.to_vec(), SPLITTER_ALPN.to_vec()];
+        config.send_tls13_tickets = 0;
+        Self {
+            acceptor: Arc::new(config).into(),
+            verifier,
+        }
+    }
+
+    pub async fn accept<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        stream: S,
+    ) -> io::Result<(server::TlsStream<S>, ClientIdentity)> {
+        let stream = self.acceptor.accept(stream).await?;
+        let session = stream.get_ref().1;
+        let identity = match (session.alpn_protocol(), session.peer_certificates()) {
+            (Some(VIEWER_ALPN), Some([entry])) => parse_subject(entry).map(ClientIdentity::Viewer),
+            (Some(SPLITTER_ALPN), Some([entry])) => self
+                .verifier
+                .verify_splitter(entry)
+                .map(|()| ClientIdentity::Splitter),
+            _ => Err(rustls::Error::NoApplicationProtocol),
+        };
+        Ok((stream, identity.map_err(io::Error::other)?))
+    }
+}
+
+#[derive(Debug)]
+struct Verifier {
+    stream: StreamId,
+    algorithms: WebPkiSupportedAlgorithms,
+}
+
+impl Verifier {
+    fn new(stream: StreamId) -> Self {
+        Self {
+            stream,
+            algorithms: create_provider().signature_verification_algorithms,
+        }
+    }
+
+    fn verify_splitter(&self, entry: &[u8]) -> Result<(), rustls::Error> {
+        let certificate = Certificate::from_bytes(entry).or(Err(CertificateError::BadEncoding))?;
+        Ok(certificate
+            .verify(self.stream, Role::Splitter)
+            .or(Err(CertificateError::UnknownIssuer))?)
+    }
+}
+
+/// Defines the methods that rustls's client and server verifier traits have in common.
+macro_rules! define_signature_methods {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _: &[u8],
+            _: &CertificateDer,
+            _: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            Err(rustls::PeerIncompatible::Tls12NotOfferedOrEnabled.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            entry: &CertificateDer,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            let key = [PUBLIC_KEY_PREFIX, &parse_subject(entry)?.0].concat();
+            rustls::crypto::verify_tls13_signature_with_raw_key(
+                message,
+                &key.into(),
+                signature,
+                &self.algorithms,
+            )
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+    };
+}
+
+impl ServerCertVerifier for Verifier {
+    fn verify_server_cert(
+        &self,
+        entry: &CertificateDer,
+        _: &[CertificateDer],
+        _: &ServerName,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        self.verify_splitter(entry)
+            .map(|()| ServerCertVerified::assertion())
+    }
+
+    define_signature_methods!();
+}
+
+impl ClientCertVerifier for Verifier {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    /// Any key may connect. [`TlsServer::accept`] checks the certificate of a splitter.
+    fn verify_client_cert(
+        &self,
+        entry: &CertificateDer,
+        _: &[CertificateDer],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, rustls::Error> {
+        parse_subject(entry).map(|_| ClientCertVerified::assertion())
+    }
+
+    define_signature_methods!();
+}
+
+fn parse_subject(entry: &[u8]) -> Result<PublicKey, rustls::Error> {
+    entry
+        .try_into()
+        .map(PublicKey)
+        .or_else(|_| Certificate::from_bytes(entry).map(|certificate| certificate.subject))
+        .or(Err(CertificateError::BadEncoding.into()))
+}
+
+/// A post-quantum key share would add 2 KB to each handshake, for secrets that expire with the match.
+#[allow(
+    deprecated,
+    reason = "rustls deprecates ring for its lack of post-quantum algorithms"
+)]
+fn create_provider() -> Arc<CryptoProvider> {
+    Arc::new(CryptoProvider {
+        cipher_suites: vec![
+            ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
+            ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+        ],
+        kx_groups: vec![ring::kx_group::X25519],
+        ..ring::default_provider()
+    })
+}
+
+fn create_signer(key: &SecretKey, entry: Vec<u8>) -> Arc<SingleCertAndKey> {
+    let key = ring::sign::any_eddsa_type(&[PRIVATE_KEY_PREFIX, &key.to_bytes()].concat().into())
+        .expect("any 32 bytes are an Ed25519 seed");
+    Arc::new(CertifiedKey::new(vec![entry.into()], key).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::network::SystemNetwork;
+
+    const ROOT: u8 = 1;
+    const SPLITTER: u8 = 2;
+    const VIEWER: u8 = 3;
+    const STRANGER: u8 = 4;
+
+    fn create_key(seed: u8) -> SecretKey {
+        SecretKey::from_bytes(&[seed; 32])
+    }
+
+    fn get_stream() -> StreamId {
+        StreamId(create_key(ROOT).public_key())
+    }
+
+    fn issue_certificate(issuer: u8, role: Role) -> Certificate {
+        Certificate::issue(&create_key(issuer), role, create_key(SPLITTER).public_key())
+    }
+
+    fn create_server() -> TlsServer {
+        TlsServer::new(
+            get_stream(),
+            &create_key(SPLITTER),
+            &issue_certificate(ROOT, Role::Splitter),
+        )
+    }
+
+    /// Returns whether the client accepted the server, and whom the server accepted.
+    async fn run_handshake(client: TlsClient, server: TlsServer) -> (bool, Option<ClientIdentity>) {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (connected, accepted) = tokio::join!(
+            client.connect(&SystemNetwork, listener.local_addr().unwrap()),
+            async { server.accept(listener.accept().await?.0).await },
+        );
+        (
+            connected.is_ok(),
+            accepted.ok().map(|(_, identity)| identity),
+        )
+    }
+
+    #[tokio::test]
+    async fn server_identifies_viewers_and_splitters() {
+        let viewer = TlsClient::for_viewer(get_stream(), &create_key(VIEWER));
+        let expected = ClientIdentity::Viewer(create_key(VIEWER).public_key());
+        assert_eq!(
+            run_handshake(viewer, create_server()).await,
+            (true, Some(expected))
+        );
+        let splitter = TlsClient::for_splitter(
+            get_stream(),
+            &create_key(SPLITTER),
+            &issue_certificate(ROOT, Role::Splitter),
+        );
+        assert_eq!(
+            run_handshake(splitter, create_server()).await,
+            (true, Some(ClientIdentity::Splitter))
+        );
+    }
+
+    #[tokio::test]
+    async fn viewer_cannot_claim_another_identity() {
+        let signer = create_signer(
+            &create_key(STRANGER),
+            create_key(VIEWER).public_key().0.to_vec(),
+        );
+        let client = TlsClient::new(get_stream(), signer, VIEWER_ALPN);
+        assert_eq!(run_handshake(client, create_server()).await.1, None);
+    }
+
+    #[tokio::test]
+    async fn splitter_needs_the_key_of_a_root_signed_splitter_certificate() {
+        for (key, issuer, role) in [
+            (STRANGER, ROOT, Role::Splitter),
+            (SPLITTER, STRANGER, Role::Splitter),
+            (SPLITTER, ROOT, Role::Monitor),
+        ] {
+            let (key, certificate) = (create_key(key), issue_certificate(issuer, role));
+            let viewer = TlsClient::for_viewer(get_stream(), &create_key(VIEWER));
+            assert!(
+                !run_handshake(viewer, TlsServer::new(get_stream(), &key, &certificate))
+                    .await
+                    .0
+            );
+            let client = TlsClient::for_splitter(get_stream(), &key, &certificate);
+            assert_eq!(run_handshake(client, create_server()).await.1, None);
+        }
+    }
+}

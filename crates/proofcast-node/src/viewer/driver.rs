@@ -1,0 +1,246 @@
+//! Runs a viewer state machine on sockets.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::{Ipv6Addr, SocketAddr};
+use std::time::Duration;
+
+use proofcast_proto::viewer::{ControlEvent, ViewerState};
+use proofcast_proto::wire::MAX_SPLITTER_MESSAGE_SIZE;
+use proofcast_proto::{ConnectionId, Time, ViewerConfig, ViewerEvent, ViewerProtocol};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use super::wakeups::WakeupPolicy;
+use crate::Clock;
+use crate::connection::{
+    Connection, InboundMessage, LINGER_TIMEOUT, MAX_CONTROL_QUEUE_SIZE, MessageSender,
+};
+use crate::network::{DatagramPump, DatagramSocket, Network};
+use crate::tls::TlsClient;
+
+/// Holds two seconds of the stream, so a scheduling delay loses nothing that could still be played.
+const SOCKET_BUFFER_SIZE: usize = 1024 * 1024;
+
+/// An unreachable splitter is retried many times a second, but logged only this often.
+const FAILURE_LOG_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Runs a [`ViewerProtocol`] on a [`Network`] while [`Self::receive_event`] is polled.
+///
+/// Dropping the driver closes its sockets at once, as a crash would. See [`Self::leave`].
+pub struct ViewerDriver<P, N: Network> {
+    protocol: P,
+    network: N,
+    clock: Clock,
+    tls: TlsClient,
+    pump: DatagramPump<N::Socket>,
+    wakeups: WakeupPolicy,
+    connections: HashMap<ConnectionId, MessageSender>,
+    connection_tasks: JoinSet<()>,
+    /// Bounded by each connection's inbound bound.
+    updates: mpsc::UnboundedReceiver<(ConnectionId, Update)>,
+    update_sender: mpsc::UnboundedSender<(ConnectionId, Update)>,
+    failure_log_times: HashMap<SocketAddr, Time>,
+}
+
+#[derive(Clone)]
+pub struct DriverOptions {
+    pub clock: Clock,
+    pub tls: TlsClient,
+    /// The local UDP address. The default is any port of both address families.
+    pub bind_address: SocketAddr,
+    /// Handles each datagram on arrival instead of on the 20 ms timer. It saves about 10 ms a hop
+    /// and is off because the wakeups cost CPU. Turn it on where latency matters more than power.
+    /// See journal/viewer-wakeups.md.
+    pub wakes_per_datagram: bool,
+}
+
+enum Update {
+    Opened,
+    Message(InboundMessage),
+    Closed,
+    Failed(SocketAddr, io::Error),
+}
+
+impl DriverOptions {
+    /// `clock` must be the one whose time the protocol was created with.
+    pub fn new(clock: Clock, config: &ViewerConfig) -> Self {
+        Self {
+            clock,
+            tls: TlsClient::for_viewer(config.stream, &config.identity),
+            bind_address: (Ipv6Addr::UNSPECIFIED, 0).into(),
+            wakes_per_datagram: false,
+        }
+    }
+}
+
+impl<P: ViewerProtocol, N: Network> ViewerDriver<P, N> {
+    /// Binds the UDP socket.
+    pub fn new(protocol: P, network: N, options: DriverOptions) -> io::Result<Self> {
+        let socket = network.bind_socket(options.bind_address, SOCKET_BUFFER_SIZE)?;
+        let (update_sender, updates) = mpsc::unbounded_channel();
+        Ok(Self {
+            protocol,
+            network,
+            clock: options.clock,
+            tls: options.tls,
+            pump: DatagramPump::new(socket),
+            wakeups: WakeupPolicy::new(options.wakes_per_datagram),
+            connections: HashMap::new(),
+            connection_tasks: JoinSet::new(),
+            updates,
+            update_sender,
+            failure_log_times: HashMap::new(),
+        })
+    }
+
+    pub fn protocol(&self) -> &P {
+        &self.protocol
+    }
+
+    /// Closes the sockets at once and returns the state machine.
+    pub fn into_protocol(self) -> P {
+        self.protocol
+    }
+
+    /// Runs the viewer until it has an event for the application. It is cancel-safe.
+    pub async fn receive_event(&mut self) -> ViewerEvent {
+        loop {
+            if let Some(event) = self.poll_application_event() {
+                return event;
+            }
+            self.wait_for_input().await;
+            self.advance_protocol();
+        }
+    }
+
+    /// Tells the splitter that the viewer leaves, so that it gets no more relay turns.
+    pub async fn leave(&mut self) {
+        self.protocol.leave(self.clock.now());
+        while self.poll_application_event().is_some() {}
+        self.connections.clear();
+        let flush = async { while self.connection_tasks.join_next().await.is_some() {} };
+        let _ = tokio::time::timeout(LINGER_TIMEOUT, flush).await;
+    }
+
+    async fn wait_for_input(&mut self) {
+        let now = self.clock.now();
+        let wakes_per_datagram = self.wakeups.is_enabled(now);
+        if !wakes_per_datagram {
+            self.pump.socket.disable_wakeups();
+        }
+        let deadline = self.protocol.poll_timeout().min(self.pump.poll_timeout());
+        tokio::select! {
+            biased;
+            Some((id, update)) = self.updates.recv(), if self.protocol.is_reading_control(now) => {
+                self.handle_update(id, update);
+            }
+            () = self.clock.sleep_until(deadline) => {}
+            () = self.pump.socket.wait_readable(), if wakes_per_datagram && deadline > now => {}
+        }
+    }
+
+    fn advance_protocol(&mut self) {
+        let (now, protocol) = (self.clock.now(), &mut self.protocol);
+        let datagram_count = self.pump.receive_datagrams(|source, datagram| {
+            protocol.handle_datagram(now, source, datagram);
+        });
+        self.wakeups.record_datagrams(now, datagram_count);
+        if now >= protocol.poll_timeout() {
+            protocol.handle_timeout(now);
+        }
+        self.pump
+            .send_datagrams(now, |datagram| protocol.poll_transmit(now, datagram));
+    }
+
+    /// Carries out connection events, up to the first event of another kind.
+    fn poll_application_event(&mut self) -> Option<ViewerEvent> {
+        loop {
+            match self.protocol.poll_event()? {
+                ViewerEvent::Connect {
+                    connection,
+                    address,
+                } => self.open_connection(connection, address),
+                ViewerEvent::SendControl {
+                    connection,
+                    message,
+                } => {
+                    if self
+                        .connections
+                        .get(&connection)
+                        .is_some_and(|sender| !sender.try_send(message))
+                    {
+                        self.handle_update(connection, Update::Closed);
+                    }
+                }
+                ViewerEvent::Disconnect { connection } => {
+                    drop(self.connections.remove(&connection))
+                }
+                event => {
+                    if matches!(event, ViewerEvent::Joined { .. }) {
+                        self.wakeups.record_join(self.clock.now());
+                    }
+                    return Some(event);
+                }
+            }
+        }
+    }
+
+    fn open_connection(&mut self, id: ConnectionId, address: SocketAddr) {
+        while self.connection_tasks.try_join_next().is_some() {}
+        let (sender, mut connection) = Connection::new(MAX_CONTROL_QUEUE_SIZE);
+        self.connections.insert(id, sender);
+        let (network, tls, updates) = (
+            self.network.clone(),
+            self.tls.clone(),
+            self.update_sender.clone(),
+        );
+        self.connection_tasks.spawn(async move {
+            let send_update = |update| drop(updates.send((id, update)));
+            let result = tokio::select! {
+                result = tls.connect(&network, address) => result,
+                () = connection.wait_closed() => return,
+            };
+            let stream = match result {
+                Ok(stream) => stream,
+                Err(error) => return send_update(Update::Failed(address, error)),
+            };
+            send_update(Update::Opened);
+            let handle_message = |message| send_update(Update::Message(message));
+            connection
+                .exchange_messages(stream, MAX_SPLITTER_MESSAGE_SIZE, handle_message)
+                .await;
+            send_update(Update::Closed);
+        });
+    }
+
+    fn handle_update(&mut self, id: ConnectionId, update: Update) {
+        if !self.connections.contains_key(&id) {
+            return;
+        }
+        if let Update::Failed(address, error) = &update {
+            self.log_failure(*address, error);
+        }
+        let event = match &update {
+            Update::Opened => ControlEvent::Opened,
+            Update::Message(message) => ControlEvent::Message(&message.bytes),
+            Update::Closed | Update::Failed(..) => {
+                self.connections.remove(&id);
+                ControlEvent::Closed
+            }
+        };
+        self.protocol.handle_control(self.clock.now(), id, event);
+    }
+
+    fn log_failure(&mut self, address: SocketAddr, error: &io::Error) {
+        let now = self.clock.now();
+        self.failure_log_times
+            .retain(|_, logged_at| now - *logged_at < FAILURE_LOG_INTERVAL);
+        if self.protocol.get_status().state == ViewerState::Connecting {
+            self.failure_log_times.entry(address).or_insert_with(|| {
+                tracing::warn!("cannot connect to splitter {address}, retrying: {error}");
+                now
+            });
+        }
+    }
+}

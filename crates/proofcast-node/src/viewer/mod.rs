@@ -1,0 +1,144 @@
+//! Runs a viewer on sockets. Applications use [`Playback`]; the lab uses [`ViewerDriver`] directly.
+
+mod driver;
+mod wakeups;
+
+use std::io;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use proofcast_proto::wire::Refusal;
+use proofcast_proto::{
+    SecretKey, StreamLink, Viewer, ViewerConfig, ViewerEvent, ViewerProtocol, ViewerStatus,
+};
+use tokio::sync::watch;
+use tokio::time::MissedTickBehavior;
+
+pub use self::driver::{DriverOptions, ViewerDriver};
+use crate::Clock;
+use crate::network::{Network, SystemNetwork};
+use crate::output::MediaHub;
+
+const STATUS_INTERVAL: Duration = Duration::from_millis(250);
+
+/// One viewer that joins a broadcast, relays it, and yields its verified packets.
+///
+/// ```no_run
+#[doc = include_str!("../../examples/embed.rs")]
+/// ```
+pub struct Playback {
+    driver: ViewerDriver<Viewer, SystemNetwork>,
+    media: MediaHub,
+    status: watch::Sender<ViewerStatus>,
+    logged_refusal: Option<Refusal>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ViewerError {
+    #[error("cannot resolve splitter {address}: {cause}")]
+    Resolve { address: String, cause: io::Error },
+    #[error("cannot open a UDP socket: {0}")]
+    Bind(io::Error),
+    /// A refusal that no retry can change, such as a ban.
+    #[error(transparent)]
+    Refused(Refusal),
+}
+
+/// Returns the default configuration for watching `link`. One splitter that resolves is enough.
+pub async fn resolve_link(
+    link: &StreamLink,
+    identity: SecretKey,
+) -> Result<ViewerConfig, ViewerError> {
+    let lookups = join_all(
+        link.splitters
+            .iter()
+            .map(|address| SystemNetwork.resolve_address(address)),
+    )
+    .await;
+    let (mut splitters, mut error) = (Vec::new(), None);
+    for (address, lookup) in link.splitters.iter().cloned().zip(lookups) {
+        match lookup {
+            Ok(addresses) => splitters.extend(addresses),
+            Err(cause) => error = Some(ViewerError::Resolve { address, cause }),
+        }
+    }
+    match error {
+        Some(error) if splitters.is_empty() => Err(error),
+        _ => Ok(ViewerConfig::new(link.stream, splitters, identity)),
+    }
+}
+
+impl Playback {
+    /// Binds the UDP socket. Nothing is sent before [`Self::run`].
+    pub fn new(config: ViewerConfig) -> Result<Self, ViewerError> {
+        let options = DriverOptions::new(Clock::default(), &config);
+        Self::with_options(config, options)
+    }
+
+    pub fn with_options(config: ViewerConfig, options: DriverOptions) -> Result<Self, ViewerError> {
+        let viewer = Viewer::new(options.clock.now(), config, rand::random());
+        Ok(Self {
+            status: watch::Sender::new(viewer.get_status()),
+            driver: ViewerDriver::new(viewer, SystemNetwork, options).map_err(ViewerError::Bind)?,
+            media: MediaHub::new(),
+            logged_refusal: None,
+        })
+    }
+
+    /// The verified MPEG-TS packets. Its readers end after [`Self::run`] has returned.
+    pub fn media(&self) -> &MediaHub {
+        &self.media
+    }
+
+    pub fn subscribe_status(&self) -> watch::Receiver<ViewerStatus> {
+        self.status.subscribe()
+    }
+
+    /// Watches and relays until `shutdown` completes, through any failover, outage or temporary
+    /// refusal. It needs a Tokio runtime, and one thread is enough.
+    pub async fn run(mut self, shutdown: impl Future<Output = ()>) -> Result<(), ViewerError> {
+        tokio::select! {
+            refusal = self.play_until_refused() => return Err(ViewerError::Refused(refusal)),
+            () = shutdown => {}
+        }
+        self.driver.leave().await;
+        Ok(())
+    }
+
+    async fn play_until_refused(&mut self) -> Refusal {
+        let mut status_timer = tokio::time::interval(STATUS_INTERVAL);
+        status_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                biased;
+                event = self.driver.receive_event() => match event {
+                    ViewerEvent::Play { bytes, .. } => self.media.push(&bytes),
+                    ViewerEvent::Refused(refusal) if refusal.is_permanent() => return refusal,
+                    event => self.log_event(&event),
+                },
+                _ = status_timer.tick() => {
+                    self.status.send_replace(self.driver.protocol().get_status());
+                }
+            }
+        }
+    }
+
+    fn log_event(&mut self, event: &ViewerEvent) {
+        match *event {
+            ViewerEvent::Joined { splitter } => {
+                self.logged_refusal = None;
+                tracing::info!("joined at splitter {splitter}");
+            }
+            ViewerEvent::EpochChanged { epoch } => tracing::info!("following epoch {epoch}"),
+            ViewerEvent::Refused(refusal)
+                if self.logged_refusal.replace(refusal) != Some(refusal) =>
+            {
+                tracing::warn!("not admitted, retrying: {refusal}");
+            }
+            ViewerEvent::BanConfirmed { peer_id } => {
+                tracing::info!("peer {peer_id} was expelled for a forgery")
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! `proofcast init`
+
+use std::path::PathBuf;
+
+use proofcast_node::config::{CONFIG_FILE_NAME, ROOT_KEY_FILE_NAME, initialize_directory};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The directory for the keys, splitter.toml and stream.link
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+    /// An address at which viewers reach a splitter; repeat it for each standby
+    #[arg(long = "splitter", value_name = "HOST:PORT", required = true)]
+    splitters: Vec<String>,
+    /// sqlite://PATH (relative to DIR) or etcd://HOST:PORT,... [default: SQLite in DIR]
+    #[arg(long, value_name = "URL")]
+    store: Option<String>,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments {
+        directory,
+        splitters,
+        store,
+    } = arguments;
+    let link = initialize_directory(&directory, &splitters, store.as_deref())?;
+    eprintln!(
+        "Wrote {}. Keep {} offline: no splitter needs it. Give viewers this link:",
+        directory.join(CONFIG_FILE_NAME).display(),
+        directory.join(ROOT_KEY_FILE_NAME).display()
+    );
+    println!("{link}");
+    Ok(())
+}

@@ -1,0 +1,121 @@
+//! `proofcast splitter`
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use proofcast_node::admin::{AdminContext, AdminServer};
+use proofcast_node::config::ConfigFile;
+use proofcast_node::input::{InputUrl, open_input};
+use proofcast_node::network::{SystemNetwork, raise_descriptor_limit};
+use proofcast_node::splitter::SplitterDriver;
+use proofcast_proto::SplitterEvent;
+use tokio::runtime::Handle;
+use tracing::{info, warn};
+
+use crate::arguments::parse_listen_address;
+use crate::runtime::{block_on, listen_for_shutdown};
+
+/// A handshake costs about 0.25 ms, so these threads carry 8,000 reconnects a second twice over.
+const MAX_CONNECTION_THREAD_COUNT: usize = 4;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The splitter.toml that `proofcast init` wrote
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The local address for viewers and other splitters, on both TCP and UDP
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_listen_address)]
+    listen: SocketAddr,
+    /// This splitter's address in the config, where --listen fits several
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<String>,
+    /// The MPEG-TS feed: udp://, rtp://, srt://, http(s)://, a file, or - for stdin
+    #[arg(long, value_name = "URL")]
+    input: InputUrl,
+    /// The address of the dashboard, metrics and API; off loopback it needs PROOFCAST_ADMIN_TOKEN
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_listen_address, default_value = "127.0.0.1:0")]
+    admin: SocketAddr,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let thread_count = std::thread::available_parallelism()?
+        .get()
+        .min(MAX_CONNECTION_THREAD_COUNT);
+    let connection_runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(thread_count)
+        .thread_name("connections")
+        .enable_all()
+        .build()?;
+    let result = block_on(run_splitter(arguments, connection_runtime.handle()));
+    connection_runtime.shutdown_background();
+    result
+}
+
+async fn run_splitter(arguments: Arguments, connection_runtime: &Handle) -> anyhow::Result<()> {
+    let shutdown = listen_for_shutdown()?;
+    let descriptor_limit = raise_descriptor_limit();
+    let config = ConfigFile::load(&arguments.config)?;
+    let mut options = config
+        .create_options(
+            &SystemNetwork,
+            arguments.listen,
+            arguments.advertise.as_deref(),
+        )
+        .await?;
+    options.connection_runtime = connection_runtime.clone();
+    let admin = connection_runtime
+        .spawn(AdminServer::bind(
+            arguments.admin,
+            config.admin_token.clone(),
+        ))
+        .await??;
+    let admin_store = config.open_store()?;
+    let input = open_input(&arguments.input)?;
+    let driver = SplitterDriver::new(SystemNetwork, options)?;
+
+    info!(
+        "listening on {}; dashboard: http://{}/",
+        arguments.listen,
+        admin.local_address()
+    );
+    let viewer_capacity = config.limits.team_capacity * config.limits.max_team_count;
+    if let Some(limit) = descriptor_limit.filter(|limit| *limit < viewer_capacity.into()) {
+        warn!(
+            "the hard limit of {limit} open files is below the configured capacity of {viewer_capacity} viewers"
+        );
+    }
+    connection_runtime.spawn(admin.run(AdminContext {
+        status: driver.subscribe_status(),
+        is_draining: driver.get_drain_switch(),
+        store: admin_store,
+    }));
+    Ok(driver.run(input, shutdown, log_event).await?)
+}
+
+fn log_event(event: &SplitterEvent) {
+    match event {
+        SplitterEvent::RoleChanged {
+            is_active: true,
+            epoch,
+        } => info!("active in epoch {epoch}"),
+        SplitterEvent::RoleChanged { epoch, .. } => info!("standby of epoch {epoch}"),
+        SplitterEvent::ForgeryProven(verdict) => {
+            info!(
+                "banned peer {}: it signed a forgery of chunk {}",
+                verdict.guilty_peer, verdict.number
+            );
+        }
+        SplitterEvent::CapacityChanged {
+            team_index,
+            is_short: true,
+        } => {
+            warn!(
+                "the uplinks of team {team_index} cannot carry the stream; sending the rest within fallback_kbps"
+            );
+        }
+        SplitterEvent::CapacityChanged { team_index, .. } => {
+            info!("the uplinks of team {team_index} carry the stream again")
+        }
+        _ => {}
+    }
+}

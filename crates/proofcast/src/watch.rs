@@ -1,0 +1,162 @@
+//! `proofcast watch`
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use proofcast_node::Clock;
+use proofcast_node::key_file::{KeyKind, generate_key, load_certificate, load_or_create_key};
+use proofcast_node::output::{OutputUrl, launch_player, serve_viewer_http, write_output};
+use proofcast_node::text_file::read_text_file;
+use proofcast_node::viewer::{DriverOptions, Playback, resolve_link};
+use proofcast_proto::{Role, ViewerConfig};
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+
+use crate::arguments::{load_link, parse_listen_address, parse_rate_kbps};
+use crate::runtime::{block_on, listen_for_shutdown};
+
+/// Tried in order, so that a second viewer on the machine gets any free port.
+const DEFAULT_HTTP_PORTS: [u16; 2] = [8470, 0];
+
+/// Leaves room in a join message for the revisions of the largest roster.
+const MAX_TICKET_SIZE: usize = 8 * 1024;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The stream link, or a file that holds it
+    link: String,
+    /// The identity key file, which is created if absent [default: a new identity for this run]
+    #[arg(long, value_name = "FILE")]
+    identity: Option<PathBuf>,
+    /// The address of the player page and /stream.ts [default: 127.0.0.1:8470, or any free port]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_listen_address)]
+    http: Option<SocketAddr>,
+    /// Launch mpv, ffplay or VLC, and exit when it does
+    #[arg(long)]
+    play: bool,
+    /// Also write the stream to udp://HOST:PORT, or to stdout with -
+    #[arg(long, value_name = "URL")]
+    output: Option<OutputUrl>,
+    /// Cap the upload in bits per second, such as 5M or 800k; with 0, only watch
+    #[arg(long = "max-upload", value_name = "RATE", value_parser = parse_rate_kbps)]
+    max_upload_kbps: Option<u32>,
+    /// Exchange datagrams with at most this many viewers, for a router with a small NAT table
+    #[arg(long = "max-peers", value_name = "COUNT", value_parser = clap::value_parser!(u16).range(8..))]
+    max_peer_count: Option<u16>,
+    /// The ticket from the broadcaster's login, if the stream needs one
+    #[arg(
+        long,
+        value_name = "JWT",
+        env = "PROOFCAST_TICKET",
+        hide_env_values = true
+    )]
+    ticket: Option<String>,
+    /// A file that holds the ticket; it overrides --ticket
+    #[arg(long, value_name = "FILE")]
+    ticket_file: Option<PathBuf>,
+    /// Join as a hidden monitor, with the output of `proofcast issue-monitor`
+    #[arg(long, value_name = "FILE", requires = "identity")]
+    monitor_credential: Option<PathBuf>,
+    /// Handle each datagram on arrival: less latency for more CPU
+    #[arg(long)]
+    wake_per_datagram: bool,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    block_on(watch_stream(arguments))
+}
+
+async fn watch_stream(arguments: Arguments) -> anyhow::Result<()> {
+    let config = create_config(&arguments).await?;
+    let signal = listen_for_shutdown()?;
+    let peer_id = config.identity.public_key();
+    let listener = bind_http_listener(arguments.http).await?;
+    let http_address = listener.local_addr()?;
+    let mut options = DriverOptions::new(Clock::default(), &config);
+    options.wakes_per_datagram = arguments.wake_per_datagram;
+    let playback = Playback::with_options(config, options)?;
+
+    let status = playback.subscribe_status();
+    tokio::spawn(serve_viewer_http(listener, playback.media(), move || {
+        status.borrow().clone()
+    }));
+    let mut outputs = JoinSet::<anyhow::Result<()>>::new();
+    if let Some(url) = arguments.output {
+        let reader = playback.media().subscribe();
+        outputs.spawn(async { Ok(write_output(url, reader).await?) });
+    }
+    if arguments.play {
+        let mut player = launch_player(http_address)?;
+        outputs.spawn(async move {
+            let exit_status = player.wait().await?;
+            ensure!(
+                exit_status.success(),
+                "the player failed with {exit_status}"
+            );
+            Ok(())
+        });
+    }
+    tracing::info!("watching as peer {peer_id}; player: http://{http_address}/");
+
+    let mut output_result = Ok(Ok(()));
+    let shutdown = async {
+        tokio::select! {
+            biased;
+            () = signal => {}
+            Some(result) = outputs.join_next() => output_result = result,
+        }
+    };
+    playback.run(shutdown).await?;
+    output_result?
+}
+
+async fn create_config(arguments: &Arguments) -> anyhow::Result<ViewerConfig> {
+    let link = load_link(&arguments.link)?;
+    let identity = match &arguments.identity {
+        Some(path) => load_or_create_key(path, KeyKind::Identity)?,
+        None => generate_key(),
+    };
+    let mut config = resolve_link(&link, identity).await?;
+    config.max_upload_kbps = arguments.max_upload_kbps;
+    config.max_peer_count = arguments.max_peer_count.map(usize::from);
+    config.ticket = load_ticket(arguments)?;
+    if let Some(path) = &arguments.monitor_credential {
+        let credential = load_certificate(path)?;
+        ensure!(
+            credential.subject == config.identity.public_key()
+                && credential.verify(link.stream, Role::Monitor).is_ok(),
+            "{} is not a monitor credential for this identity and stream",
+            path.display()
+        );
+        config.monitor_credential = Some(credential);
+    }
+    Ok(config)
+}
+
+fn load_ticket(arguments: &Arguments) -> anyhow::Result<Option<String>> {
+    let text = match &arguments.ticket_file {
+        Some(path) => read_text_file(path)
+            .with_context(|| format!("cannot read ticket file {}", path.display()))?,
+        None => arguments.ticket.clone().unwrap_or_default(),
+    };
+    let ticket = text.trim();
+    ensure!(
+        ticket.len() <= MAX_TICKET_SIZE,
+        "the ticket has {} bytes, expected at most {MAX_TICKET_SIZE}",
+        ticket.len()
+    );
+    Ok((!ticket.is_empty()).then(|| ticket.to_owned()))
+}
+
+async fn bind_http_listener(address: Option<SocketAddr>) -> anyhow::Result<TcpListener> {
+    let defaults = DEFAULT_HTTP_PORTS.map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
+    let candidates = if address.is_some() {
+        address.as_slice()
+    } else {
+        &defaults
+    };
+    TcpListener::bind(candidates)
+        .await
+        .with_context(|| format!("cannot listen on the HTTP address {}", candidates[0]))
+}
