@@ -20,6 +20,10 @@ const JOIN_TIMEOUT: Duration = millis(5_000);
 /// A household's devices. More would let one account crowd a team.
 const MAX_SESSIONS_PER_ACCOUNT: usize = 4;
 
+/// Each join costs a roster, and a key agreement at every teammate.
+const REJOINS_PER_SECOND: f64 = 0.2;
+const REJOIN_BURST: f64 = 10.0;
+
 /// A forger that leaves at once is still banned together with its account within this time.
 const DEPARTURE_RETENTION: Duration = millis(600_000);
 const MAX_DEPARTURE_COUNT: usize = 500_000;
@@ -30,6 +34,8 @@ pub(super) struct Admission {
     connections: HashMap<ConnectionId, Connection>,
     join_deadlines: VecDeque<(Time, ConnectionId)>,
     prefix_budgets: HashMap<IpAddr, TokenBucket>,
+    /// By placement hash, which stands for the account or else the identity.
+    rejoin_budgets: HashMap<u64, TokenBucket>,
     next_prune_at: Time,
     /// The account and the departure time of each recent member.
     departed_peers: HashMap<PeerId, (Option<AccountId>, Time)>,
@@ -193,6 +199,9 @@ impl Splitter {
             admission
                 .prefix_budgets
                 .retain(|_, budget| !budget.is_full(now));
+            admission
+                .rejoin_budgets
+                .retain(|_, budget| !budget.is_full(now));
         }
     }
 
@@ -258,6 +267,12 @@ impl Splitter {
         let team_index = self
             .select_team(now, placement_hash, is_monitor)
             .ok_or(SplitterMessage::Refusal(Refusal::AtCapacity))?;
+        let rejoin_budget = self
+            .admission
+            .rejoin_budgets
+            .entry(placement_hash)
+            .or_insert(TokenBucket::new(REJOINS_PER_SECOND, REJOIN_BURST));
+        require(rejoin_budget.try_take(now, 1.0), Refusal::RateLimited)?;
         let record = MemberRecord {
             session: SessionId(self.random.random()),
             session_key: self.random.random(),

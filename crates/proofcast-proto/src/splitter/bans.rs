@@ -13,8 +13,11 @@ use crate::{AccountId, PeerId, Proof, SessionId, Time};
 /// The reporter resubmits what does not fit.
 const MAX_REPORTS_PER_MEMBER: usize = 4;
 
-/// Proof checks take at most about a tenth of a core.
-const PROOF_CHECKS_PER_TICK: usize = 6;
+/// At half a core, this exposes 10,000 first-time liars within the 5 s of promise 2.
+const PROOF_CHECKS_PER_TICK: usize = 24;
+
+/// A suspect's report counts as this many checks, so a lasting flood takes a twentieth of a core.
+const SUSPECT_CHECK_COST: usize = 8;
 
 /// A member is expelled once its ban is durable, or after this long if the store is slow.
 const COMMIT_TIMEOUT: Duration = millis(200);
@@ -30,8 +33,8 @@ pub(super) struct Bans {
     accounts: HashSet<AccountId>,
     pending: BTreeMap<PeerId, PendingBan>,
     expulsion_deadlines: VecDeque<(Time, BanKey)>,
-    /// Members with queued reports. Those that ever sent a false one are in the second queue.
-    reporters: [VecDeque<SessionId>; 2],
+    /// Members with queued reports, by [`Credibility`].
+    reporters: [VecDeque<SessionId>; 3],
     stranger_budget: FairBudget,
 }
 
@@ -44,8 +47,19 @@ struct PendingBan {
 #[derive(Default)]
 pub(super) struct ReportQueue {
     proofs: VecDeque<Proof>,
-    has_false_report: bool,
+    credibility: Credibility,
     stranger_usage: Usage,
+}
+
+/// Decides whose reports are checked first. It follows the member's last checked report.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Credibility {
+    /// It proved a member guilty.
+    Proven,
+    #[default]
+    Unknown,
+    /// It sent a false report, or one against an identity that was never admitted.
+    Suspect,
 }
 
 impl Bans {
@@ -87,6 +101,11 @@ impl Splitter {
     /// Takes bans that are durable in the store, whichever process put them there.
     pub fn handle_bans_stored(&mut self, now: Time, keys: impl IntoIterator<Item = BanKey>) {
         for key in keys {
+            // The ban may come from a group that never saw the forger's ticket.
+            let key = self
+                .find_ban_key(key.peer_id)
+                .filter(|_| key.account.is_none())
+                .unwrap_or(key);
             self.bans.insert_key(key);
             self.expel_members(now, key);
             for reporter in self
@@ -143,8 +162,11 @@ impl Splitter {
         {
             return;
         }
+        if member.record.is_monitor {
+            queue.credibility = Credibility::Proven;
+        }
         if queue.proofs.is_empty() {
-            self.bans.reporters[usize::from(queue.has_false_report)].push_back(session);
+            self.bans.reporters[queue.credibility as usize].push_back(session);
         }
         queue.proofs.push_back(proof);
     }
@@ -165,12 +187,20 @@ impl Splitter {
             let Some(proof) = queue.proofs.pop_front() else {
                 continue;
             };
-            if !queue.proofs.is_empty() {
-                self.bans.reporters[usize::from(queue.has_false_report)].push_back(session);
-            }
             if !self.bans.peers.contains(&proof.accused) {
-                check_count += 1;
+                check_count += if queue.credibility == Credibility::Suspect {
+                    SUSPECT_CHECK_COST
+                } else {
+                    1
+                };
                 self.check_proof(now, session, &proof);
+            }
+            if let Some(member) = self
+                .members
+                .get_member_mut(session)
+                .filter(|member| !member.reports.proofs.is_empty())
+            {
+                self.bans.reporters[member.reports.credibility as usize].push_back(session);
             }
             if let Some(pending) = self.bans.pending.get_mut(&proof.accused) {
                 pending.reporters.insert(session);
@@ -190,8 +220,13 @@ impl Splitter {
     fn check_proof(&mut self, now: Time, reporter: SessionId, proof: &Proof) -> Option<()> {
         let known_key = self.find_ban_key(proof.accused);
         let queue = &mut self.members.get_member_mut(reporter)?.reports;
-        let Ok(verdict) = proof.verify(self.config.stream) else {
-            queue.has_false_report = true;
+        let result = proof.verify(self.config.stream);
+        queue.credibility = if result.is_ok() && known_key.is_some() {
+            Credibility::Proven
+        } else {
+            Credibility::Suspect
+        };
+        let Ok(verdict) = result else {
             self.output.counters.rejected_report_count += 1;
             return None;
         };

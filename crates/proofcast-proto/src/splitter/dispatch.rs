@@ -151,25 +151,28 @@ impl Dispatcher<'_> {
         }
     }
 
+    /// Anyone can claim to need a direct feed. So the budget goes first to the members that have no
+    /// other path, and among them to those that have been in the team longest.
     fn feed_direct_members(&mut self, manifest: &Content, chunks: &[Content], data_count: usize) {
+        let is_small_team = self.team.is_fed_directly;
+        let members = self.team.iterate_members().map(|(_, member)| member);
+        let mut members: Vec<_> = members
+            .filter(|member| {
+                !member.is_silent(self.now)
+                    && (member.record.needs_direct_feed || (is_small_team && member.is_in_mesh()))
+            })
+            .collect();
+        members.sort_by_key(|member| (member.record.address.is_some(), member.entered_team_at));
         let mut direct_count = 0;
-        for (_, member) in self
-            .team
-            .iterate_members()
-            .filter(|(_, member)| !member.is_silent(self.now))
-        {
-            let is_in_small_team = self.team.is_fed_directly && member.is_in_mesh();
+        for member in members {
             // TLS loses nothing, so it needs no parity.
             let chunks = if member.record.address.is_some() {
                 chunks
             } else {
                 &chunks[..data_count]
             };
-            let is_alone = self.team.member_count() == 1;
-            if is_in_small_team
-                || (member.record.needs_direct_feed
-                    && (is_alone || self.output.take_fallback_budget(self.now, chunks.len() + 1)))
-            {
+            let is_exempt = member.is_in_mesh() || self.team.member_count() == 1;
+            if is_exempt || self.output.take_fallback_budget(self.now, chunks.len() + 1) {
                 direct_count += 1;
                 std::iter::once(manifest)
                     .chain(chunks)

@@ -149,8 +149,8 @@ impl Splitter {
             cookie: cookie.unwrap_or_default(),
             received_at: now,
             next_block: self.tenure.as_ref().map(|tenure| tenure.next_block),
-            receipt_delay_ms: (member.is_sampled && !is_fed_directly)
-                .then_some(team.receipt_delay_ms),
+            receipt_delay_ms: team.receipt_delay_ms,
+            is_sampled: member.is_sampled && !is_fed_directly,
             roster_update_count: member.connection.map(|_| member.roster_update_count),
             is_fed_directly,
             // Only a proven address gets a large reply, so a spoofed ping amplifies nothing.

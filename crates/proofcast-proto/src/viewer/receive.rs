@@ -235,7 +235,10 @@ impl Viewer {
         if self.blocks.is_stale(arrival.content.number().block()) {
             return DatagramOutcome::Ignored;
         }
-        let quota = (MAX_PENDING_CHUNKS / (self.roster.peer_count() + 1)).max(1);
+        let quota = (MAX_PENDING_CHUNKS / (self.roster.peer_count() + 1)).max(1)
+            + arrival.sender.map_or(0, |sender| {
+                self.subscriptions.get_chunk_mask(sender.slot).count_ones() as usize * 2
+            });
         match arrival
             .sender
             .and_then(|sender| self.roster.get_peer_mut(sender.slot))

@@ -121,13 +121,16 @@ impl Repair {
 impl Viewer {
     pub(super) fn request_repairs(&mut self, now: Time) {
         self.expire_requests(now);
-        if !self.delivery.pull_repair {
+        let Some(session) = self.session.as_ref().filter(|_| self.delivery.pull_repair) else {
             return;
-        }
+        };
+        // Relays with graded delays could otherwise walk the estimate up step by step.
         let arrival_delay = self
             .repair
             .arrival_delay
-            .min(millis(self.delivery.play_deadline_ms.into()) / 2);
+            .min(session.receipt_delay)
+            .max(MIN_ARRIVAL_DELAY);
+        self.repair.arrival_delay = arrival_delay;
         let due_blocks: Vec<BlockId> = self
             .blocks
             .iterate_from(self.playout.current_block())

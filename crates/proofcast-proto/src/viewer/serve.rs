@@ -20,8 +20,10 @@ const SUBSCRIPTION_LEASE: Duration = millis(1_700);
 
 /// The part of the uplink that repair may take from bursts and from the household.
 const REPAIR_UPLINK_SHARE: f64 = 0.3;
-const MAX_REPAIR_KBPS: f64 = 8_000.0;
-const REPAIR_BURST_SECONDS: f64 = 0.15;
+
+/// However fast the uplink, a flood of requests adds no more than this to the upload.
+const MAX_REPAIR_KBPS: f64 = 3_000.0;
+const REPAIR_BURST_SECONDS: f64 = 0.25;
 
 /// Small replies take at most a fifth of a 1 Mb/s uplink. The burst answers a whole team at join.
 const REPLIES_PER_SECOND: f64 = 400.0;

@@ -45,7 +45,8 @@ pub(super) struct Session {
     /// The viewer's state that every ping reports.
     pub report: Ping,
     pub is_fed_directly: bool,
-    pub receipt_delay: Option<Duration>,
+    pub is_sampled: bool,
+    pub receipt_delay: Duration,
     /// The active splitter first.
     paths: Vec<Path>,
     pending_pings: VecDeque<PendingPing>,
@@ -98,7 +99,8 @@ impl Session {
             link: Link::to_splitter(&welcome.session_key),
             report: Ping::default(),
             is_fed_directly: false,
-            receipt_delay: None,
+            is_sampled: false,
+            receipt_delay: millis(welcome.delivery.play_deadline_ms.into()) / 2,
             paths: Vec::new(),
             pending_pings: VecDeque::new(),
             uplink_clock: ClockOffset::default(),
@@ -297,9 +299,8 @@ impl Session {
     fn apply_active_state(&mut self, now: Time, pong: &Pong) {
         self.heard_at = now;
         self.is_fed_directly = pong.is_fed_directly;
-        self.receipt_delay = pong
-            .receipt_delay_ms
-            .map(|delay_ms| millis(delay_ms.into()));
+        self.is_sampled = pong.is_sampled;
+        self.receipt_delay = millis(pong.receipt_delay_ms.into());
         if pong
             .roster_update_count
             .is_some_and(|count| count.wrapping_sub(self.roster_update_count) as i8 <= 0)

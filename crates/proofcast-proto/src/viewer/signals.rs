@@ -183,7 +183,7 @@ impl Viewer {
         let Some(delay) = self
             .session
             .as_ref()
-            .and_then(|session| session.receipt_delay)
+            .and_then(|session| session.is_sampled.then_some(session.receipt_delay))
         else {
             return;
         };

@@ -107,7 +107,8 @@ impl Subscriptions {
         }
     }
 
-    fn get_chunk_mask(&self, slot: Slot) -> u64 {
+    /// Returns the chunks of each block that the viewer has subscribed to at `slot`.
+    pub fn get_chunk_mask(&self, slot: Slot) -> u64 {
         (0..STRIPE_COUNT)
             .filter(|index| self.stripes[*index].source == Some(slot))
             .fold(0, |mask, index| mask | FIRST_STRIPE_MASK << index)

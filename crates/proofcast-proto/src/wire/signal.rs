@@ -95,8 +95,10 @@ pub struct Pong {
     pub received_at: Time,
     /// The next block to be sealed. A standby sends `None`.
     pub next_block: Option<BlockId>,
-    /// Set while the viewer is sampled: how long after a block is sealed its receipt is due.
-    pub receipt_delay_ms: Option<u16>,
+    /// How long after a block is sealed its bursts are late, and its receipt is due.
+    pub receipt_delay_ms: u16,
+    /// Whether the viewer is to send receipts.
+    pub is_sampled: bool,
     /// Wrapping count of the roster updates sent on the control connection, if there is one.
     pub roster_update_count: Option<u8>,
     pub is_fed_directly: bool,

@@ -83,7 +83,7 @@ fn joining_does_not_draw_a_receipt_sample() {
                 matches!(
                     datagram.message,
                     Message::Signal(Signal::Pong(Pong {
-                        receipt_delay_ms: Some(_),
+                        is_sampled: true,
                         ..
                     }))
                 )
