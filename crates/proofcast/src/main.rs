@@ -3,6 +3,8 @@
 mod arguments;
 mod certify;
 mod init;
+mod lab;
+mod lab_attack;
 mod runtime;
 mod splitter;
 mod watch;
@@ -44,6 +46,9 @@ enum Command {
     CertifySplitter(certify::SplitterArguments),
     /// Issue the credential of a hidden monitor with the root key
     IssueMonitor(certify::MonitorArguments),
+    /// Rehearse attacks and faults
+    #[command(subcommand)]
+    Lab(lab::Command),
 }
 
 fn main() -> ExitCode {
@@ -64,6 +69,7 @@ fn main() -> ExitCode {
         Command::Splitter(arguments) => splitter::run_command(arguments),
         Command::CertifySplitter(arguments) => certify::certify_splitter(arguments),
         Command::IssueMonitor(arguments) => certify::issue_monitor(arguments),
+        Command::Lab(command) => lab::run_command(command),
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,
