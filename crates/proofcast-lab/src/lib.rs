@@ -1,10 +1,13 @@
 //! Scenarios, link model, attackers and history checker.
 
 pub mod attack;
+pub mod check;
 pub mod history;
 pub mod link;
 pub mod plan;
 pub mod random;
+pub mod report;
 pub mod scenario;
+pub mod sim;
 pub mod source;
 pub mod time;

@@ -27,6 +27,8 @@ pub enum Event {
     Started {
         peer_id: PeerId,
     },
+    /// A peer's process stopped on schedule. It may be omitted at the end of a planned session.
+    Stopped,
     /// An honest viewer played consecutive source chunks with the right bytes.
     Played {
         first_chunk: u32,

@@ -263,3 +263,12 @@ impl PeerPlan {
         self.find_session(time).is_some()
     }
 }
+
+impl std::fmt::Display for Node {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Host(index) => write!(formatter, "host {index}"),
+            Self::Peer(index) => write!(formatter, "peer {index}"),
+        }
+    }
+}

@@ -135,6 +135,13 @@ impl FaultKind {
         )
     }
 
+    pub fn ends_process(&self) -> bool {
+        matches!(
+            self,
+            Self::SplitterPowerLoss {} | Self::SplitterCrash {} | Self::SplitterTerminate {}
+        )
+    }
+
     /// Whether the fault can interrupt one host's service, so that failover metrics apply.
     pub fn is_failover_fault(&self) -> bool {
         matches!(

@@ -5,6 +5,7 @@
 mod attackers;
 mod criteria;
 mod faults;
+mod overrides;
 #[cfg(test)]
 mod tests;
 mod validate;
@@ -53,11 +54,20 @@ pub struct Scenario {
 impl Scenario {
     /// Reads, parses and validates the file at `path`.
     pub fn load(path: &Path) -> Result<Self, ScenarioError> {
+        Self::load_with_overrides(path, &[])
+    }
+
+    /// Like [`Self::load`], after `KEY=VALUE` edits. A key is a dotted path such as
+    /// `attacker_groups.0.count`, or the bare name of a switch in `protocol`.
+    pub fn load_with_overrides(path: &Path, overrides: &[String]) -> Result<Self, ScenarioError> {
         let text = std::fs::read_to_string(path).map_err(|error| ScenarioError::Read {
             path: path.to_owned(),
             error,
         })?;
-        Self::parse(&text)
+        match overrides {
+            [] => Self::parse(&text),
+            _ => overrides::apply_overrides(&text, overrides),
+        }
     }
 
     /// Parses and validates a TOML document.

@@ -1,0 +1,176 @@
+//! Statistics of the (viewer, chunk) pairs in a scope.
+
+use std::ops::Range;
+
+use proofcast_proto::Time;
+
+use super::audience::{RECOVERY_TIME, Span, ViewerHistory};
+use super::{Checker, Scope, divide_counts, find_quantile, find_rank};
+use crate::history::Latency;
+use crate::plan::END_MARGIN;
+use crate::report::INFINITE;
+use crate::time::{SECOND, convert_to_time, get_next_second};
+
+#[derive(Default)]
+pub(super) struct Delivery {
+    /// The viewers with at least one counted pair.
+    pub viewers: Vec<ViewerDelivery>,
+    pub verified: Histogram,
+    pub played: Histogram,
+}
+
+#[derive(Default)]
+pub(super) struct ViewerDelivery {
+    pub peer_index: usize,
+    pub pair_count: u64,
+    pub missed_count: u64,
+    second_count: u64,
+    /// The end of each second with a chunk that was not on time.
+    pub errored_seconds: Vec<Time>,
+}
+
+/// Counts by whole milliseconds.
+#[derive(Default)]
+pub(super) struct Histogram {
+    counts: Vec<u64>,
+    /// Includes the missing chunks, which `counts` leaves out.
+    total_count: u64,
+}
+
+impl Checker<'_> {
+    /// Measures the pairs outside the excluded windows.
+    pub(super) fn measure_delivery(&self, scope: &Scope) -> Delivery {
+        self.measure_spans(scope, |span| !span.is_failover)
+    }
+
+    pub(super) fn measure_spans(&self, scope: &Scope, is_included: fn(&Span) -> bool) -> Delivery {
+        let mut delivery = Delivery::default();
+        for (viewer, spans) in self.select_spans(scope) {
+            let mut result = ViewerDelivery {
+                peer_index: viewer.peer_index,
+                ..ViewerDelivery::default()
+            };
+            let mut second_end = Time::MIN;
+            for chunk in spans
+                .into_iter()
+                .filter(is_included)
+                .flat_map(|span| span.chunks)
+            {
+                let (produced_at, latency) =
+                    (self.source.chunk_times()[chunk], viewer.get_latency(chunk));
+                if produced_at >= second_end {
+                    second_end = get_next_second(produced_at);
+                    result.second_count += 1;
+                }
+                result.pair_count += 1;
+                delivery.verified.add_sample(latency.verified_ms);
+                delivery.played.add_sample(latency.played_ms);
+                if latency.verified_ms > self.deadline_ms {
+                    result.missed_count += 1;
+                    if result.errored_seconds.last() != Some(&second_end) {
+                        result.errored_seconds.push(second_end);
+                    }
+                }
+            }
+            if result.pair_count > 0 {
+                delivery.viewers.push(result);
+            }
+        }
+        delivery
+    }
+
+    /// Returns the 95th percentile over the joins in the scope's interval, or without any, over all joins.
+    pub(super) fn measure_startup(&self, scope: &Scope) -> Option<f64> {
+        let end_at = convert_to_time(self.plan.scenario.duration_s);
+        let mut samples = Vec::new();
+        for viewer in self.select_viewers(scope) {
+            for session in &self.plan.peers[viewer.peer_index].sessions {
+                let interval =
+                    session.interval.start..session.interval.end.min(end_at) - END_MARGIN;
+                if scope
+                    .team
+                    .is_none_or(|team| team == viewer.get_team(interval.start + RECOVERY_TIME))
+                {
+                    let is_long = interval.end - interval.start >= RECOVERY_TIME + SECOND;
+                    let latency = self
+                        .find_startup_latency(viewer, &interval)
+                        .or(is_long.then_some(INFINITE));
+                    samples.extend(
+                        latency.map(|latency| (scope.interval.contains(&interval.start), latency)),
+                    );
+                }
+            }
+        }
+        if samples.iter().any(|(is_inside, _)| *is_inside) {
+            samples.retain(|(is_inside, _)| *is_inside);
+        }
+        find_quantile(samples.into_iter().map(|(_, latency)| latency), 0.95)
+    }
+
+    /// Returns the milliseconds from the join until the viewer verifies the first chunk of a whole
+    /// second of on-time chunks that were all produced after the join.
+    fn find_startup_latency(&self, viewer: &ViewerHistory, interval: &Range<Time>) -> Option<f64> {
+        let (times, chunks) = (self.source.chunk_times(), self.source.find_chunks(interval));
+        let mut first = chunks.start;
+        for chunk in chunks {
+            if times[chunk] - times[first] >= SECOND {
+                let waited_ms = (times[first] - interval.start).as_millis() as f64;
+                return Some(waited_ms + f64::from(viewer.get_latency(first).verified_ms));
+            }
+            if viewer.get_latency(chunk).verified_ms > self.deadline_ms {
+                first = chunk + 1;
+            }
+        }
+        None
+    }
+}
+
+impl Delivery {
+    pub fn count_missed_pairs(&self) -> u64 {
+        self.viewers.iter().map(|viewer| viewer.missed_count).sum()
+    }
+
+    pub fn get_on_time_ratio(&self) -> Option<f64> {
+        let pair_count = self.verified.total_count;
+        divide_counts(pair_count - self.count_missed_pairs(), pair_count)
+    }
+
+    pub fn get_error_free_ratio(&self) -> Option<f64> {
+        let second_count = self.viewers.iter().map(|viewer| viewer.second_count).sum();
+        let errored_count: usize = self
+            .viewers
+            .iter()
+            .map(|viewer| viewer.errored_seconds.len())
+            .sum();
+        divide_counts(second_count - errored_count as u64, second_count)
+    }
+}
+
+impl ViewerDelivery {
+    pub fn get_on_time_ratio(&self) -> f64 {
+        (self.pair_count - self.missed_count) as f64 / self.pair_count as f64
+    }
+}
+
+impl Histogram {
+    pub fn find_quantile(&self, ratio: f64) -> Option<f64> {
+        let rank = find_rank(ratio, self.total_count);
+        let mut seen_count = 0;
+        let index = self.counts.iter().position(|count| {
+            seen_count += count;
+            seen_count >= rank
+        });
+        (self.total_count > 0).then(|| index.map_or(INFINITE, |latency_ms| latency_ms as f64))
+    }
+
+    fn add_sample(&mut self, latency_ms: u16) {
+        self.total_count += 1;
+        if latency_ms != Latency::MISSING.verified_ms {
+            let index = usize::from(latency_ms);
+            if index >= self.counts.len() {
+                self.counts.resize(index + 1, 0);
+            }
+            self.counts[index] += 1;
+        }
+    }
+}

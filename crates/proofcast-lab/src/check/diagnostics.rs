@@ -1,0 +1,162 @@
+//! Breakdowns that explain a result. No criterion depends on them.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap};
+
+use super::{Checker, Scope};
+use crate::history::Event;
+use crate::plan::Node;
+use crate::report::{Diagnostics, GroupDiagnostics, NotableEvent, WorstViewer};
+use crate::scenario::Selector;
+use crate::time::{SECOND, convert_to_seconds};
+
+const WORST_VIEWER_COUNT: usize = 8;
+const SLOWEST_EXPULSION_COUNT: usize = 3;
+const LISTED_SECOND_COUNT: usize = 12;
+
+impl Checker<'_> {
+    pub(super) fn create_diagnostics(&self) -> Diagnostics {
+        let scope = self.create_scope();
+        let classes = self
+            .plan
+            .scenario
+            .link_classes
+            .iter()
+            .map(|class| Selector::Class(class.name.clone()));
+        let selectors = classes.chain([Selector::Victims, Selector::NewViewers]);
+        let host_traffic = self.sum_host_traffic(&scope.interval);
+        Diagnostics {
+            groups: selectors
+                .filter_map(|viewers| {
+                    self.describe_group(&Scope {
+                        viewers,
+                        ..scope.clone()
+                    })
+                })
+                .collect(),
+            stream_bytes: self.source.count_bytes(&scope.interval),
+            splitter_datagram_bytes: host_traffic.sent_datagram_bytes,
+            splitter_control_bytes: host_traffic.sent_control_bytes,
+            monitor_bytes: self.count_monitor_bytes(&scope.interval),
+            worst_viewers: self.list_worst_viewers(&scope),
+            events: self.list_notable_events(),
+            counters: self.sum_counters(),
+        }
+    }
+
+    fn describe_group(&self, scope: &Scope) -> Option<GroupDiagnostics> {
+        let delivery = self.measure_delivery(scope);
+        let (upload_ratio, download_ratio) =
+            self.measure_viewer_traffic(&delivery, &scope.interval)?;
+        Some(GroupDiagnostics {
+            name: scope.viewers.to_string(),
+            viewer_count: delivery.viewers.len(),
+            on_time_ratio: delivery.get_on_time_ratio()?,
+            error_free_second_ratio: delivery.get_error_free_ratio()?,
+            latency_p50_ms: delivery.verified.find_quantile(0.5)?,
+            latency_p90_ms: delivery.verified.find_quantile(0.9)?,
+            latency_p99_ms: delivery.verified.find_quantile(0.99)?,
+            latency_p999_ms: delivery.verified.find_quantile(0.999)?,
+            upload_ratio,
+            download_ratio,
+        })
+    }
+
+    fn list_worst_viewers(&self, scope: &Scope) -> Vec<WorstViewer> {
+        let mut viewers = self.measure_delivery(scope).viewers;
+        viewers.retain(|viewer| viewer.missed_count > 0);
+        viewers.sort_by(|a, b| a.get_on_time_ratio().total_cmp(&b.get_on_time_ratio()));
+        (viewers.iter().take(WORST_VIEWER_COUNT))
+            .map(|viewer| WorstViewer {
+                peer_index: viewer.peer_index,
+                profile: self
+                    .plan
+                    .create_profile(viewer.peer_index, viewer.errored_seconds[0]),
+                on_time_ratio: viewer.get_on_time_ratio(),
+                errored_second_count: viewer.errored_seconds.len(),
+                first_errored_seconds: (viewer.errored_seconds.iter().take(LISTED_SECOND_COUNT))
+                    .map(|end| convert_to_seconds(*end - SECOND) as u32)
+                    .collect(),
+            })
+            .collect()
+    }
+
+    fn list_notable_events(&self) -> Vec<NotableEvent> {
+        let faults = &self.plan.scenario.faults;
+        let viewer_faults = faults.iter().filter(|fault| fault.kind.is_viewer_fault());
+        let mut events: Vec<_> = viewer_faults
+            .map(|fault| NotableEvent {
+                at_s: fault.at_s,
+                is_fault: true,
+                description: fault.kind.get_name(),
+            })
+            .collect();
+        for record in self.records {
+            let node = record.node;
+            let description = match &record.event {
+                Event::FaultStarted { fault_index } => {
+                    format!("{} ({node})", faults[*fault_index].kind.get_name())
+                }
+                Event::RoleChanged {
+                    is_active: true,
+                    epoch,
+                } => format!("{node} is active in epoch {epoch}"),
+                Event::UnscheduledExit { reason } => format!("{node} exited: {reason}"),
+                _ => continue,
+            };
+            let is_fault = matches!(record.event, Event::FaultStarted { .. });
+            events.push(NotableEvent {
+                at_s: convert_to_seconds(record.at),
+                is_fault,
+                description,
+            });
+        }
+        let mut expulsions = self.expulsions.intervals.clone();
+        expulsions.sort_by_key(|interval| Reverse(interval.end - interval.start));
+        events.extend(
+            expulsions
+                .iter()
+                .take(SLOWEST_EXPULSION_COUNT)
+                .map(|interval| NotableEvent {
+                    at_s: convert_to_seconds(interval.start),
+                    is_fault: false,
+                    description: format!(
+                        "one of the slowest of {} expulsions starts, and takes {} ms",
+                        expulsions.len(),
+                        (interval.end - interval.start).as_millis()
+                    ),
+                }),
+        );
+        events.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+        events
+    }
+
+    fn sum_counters(&self) -> BTreeMap<String, u64> {
+        let mut totals = BTreeMap::<String, u64>::new();
+        let mut peer_indices = HashMap::new();
+        for record in self.records {
+            match (record.node, &record.event) {
+                (Node::Peer(index), Event::Started { peer_id }) => {
+                    peer_indices.extend([(peer_id, index)])
+                }
+                (_, Event::Counters(counters)) => counters
+                    .iter()
+                    .for_each(|(name, count)| *totals.entry(name.clone()).or_default() += count),
+                (_, Event::Demoted { peer_id }) => {
+                    let Some(&index) = peer_indices.get(peer_id) else {
+                        continue;
+                    };
+                    let class = &self.plan.scenario.link_classes[self.plan.peers[index].link_class];
+                    let name = self
+                        .plan
+                        .get_attacker_group(index)
+                        .map_or(&class.name, |group| &group.name);
+                    *totals.entry(format!("demotions.{name}")).or_default() += 1;
+                }
+                _ => {}
+            }
+        }
+        totals.retain(|_, count| *count > 0);
+        totals
+    }
+}

@@ -1,0 +1,182 @@
+//! Promises 2 and 3: forgers are expelled in time and stay banned, and nobody else is.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use proofcast_proto::{PeerId, Proof, Time};
+
+use super::audience::list_outages;
+use super::intersect_ranges;
+use crate::history::{Event, Record};
+use crate::plan::{Node, Plan};
+use crate::scenario::ExpectedOutcome;
+use crate::time::convert_to_time;
+
+/// A forgery this long before the end leaves time for its detection and the expulsion.
+const EXPOSURE_MARGIN: Duration = Duration::from_secs(8);
+
+#[derive(Default)]
+pub(super) struct Expulsions {
+    /// For each rejected identity of an `expelled` group: from the first rejection to the last exclusion.
+    pub intervals: Vec<Range<Time>>,
+    pub missed_count: u64,
+    pub wrongful_count: u64,
+    pub banned_admission_count: u64,
+    /// `None` if the history does not list the store.
+    pub lost_ban_count: Option<u64>,
+    pub has_exposed_forger: bool,
+}
+
+/// What happened to one key.
+#[derive(Default)]
+struct Identity {
+    peer_index: Option<usize>,
+    exposed_at: Option<Time>,
+    rejected_at: Option<Time>,
+    /// The hosts whose current process has banned it.
+    banning_hosts: BTreeSet<Node>,
+    banned_at: Option<Time>,
+    expelled_at: Option<Time>,
+    is_confirmed: bool,
+    has_invalid_proof: bool,
+    /// When it was on each honest peer's roster.
+    memberships: BTreeMap<usize, Vec<Range<Time>>>,
+}
+
+impl Expulsions {
+    /// `records` must be in time order.
+    pub fn new(plan: &Plan, records: &[Record]) -> Self {
+        let mut result = Self::default();
+        let mut identities = BTreeMap::<PeerId, Identity>::new();
+        let mut stored_bans = None;
+        for record in records {
+            match &record.event {
+                Event::StoreListed { banned_peers } => {
+                    stored_bans = Some(BTreeSet::from_iter(banned_peers))
+                }
+                Event::FaultStarted { fault_index }
+                    if plan.scenario.faults[*fault_index].kind.ends_process() =>
+                {
+                    identities.values_mut().for_each(|identity| {
+                        identity.banning_hosts.retain(|host| *host != record.node)
+                    });
+                }
+                Event::Admitted { peer_id, .. } => {
+                    let is_banned = identities
+                        .get(peer_id)
+                        .is_some_and(|identity| identity.is_banned_at(record.node));
+                    result.banned_admission_count += u64::from(is_banned);
+                }
+                Event::Started { peer_id }
+                | Event::ForgeryReceived { peer_id }
+                | Event::ForgeryRejected { peer_id }
+                | Event::RosterChanged { peer_id, .. }
+                | Event::Banned { peer_id, .. }
+                | Event::BanConfirmed { peer_id }
+                | Event::Expelled { peer_id } => identities
+                    .entry(*peer_id)
+                    .or_default()
+                    .apply_record(plan, record),
+                _ => {}
+            }
+        }
+        result.lost_ban_count = stored_bans.map(|stored| {
+            identities
+                .iter()
+                .filter(|(peer_id, identity)| identity.is_confirmed && !stored.contains(peer_id))
+                .count() as u64
+        });
+        identities
+            .iter()
+            .for_each(|(peer_id, identity)| result.judge_identity(plan, peer_id, identity));
+        result
+    }
+
+    fn judge_identity(&mut self, plan: &Plan, peer_id: &PeerId, identity: &Identity) {
+        let expected = match identity
+            .peer_index
+            .and_then(|index| plan.get_attacker_group(index))
+        {
+            Some(group) => group.expected_outcome,
+            None if plan.is_honest(peer_id) => ExpectedOutcome::NotExpelled,
+            None => ExpectedOutcome::Unspecified,
+        };
+        let is_banned = identity.banned_at.is_some() || identity.is_confirmed;
+        let is_wrongful = if is_banned {
+            expected == ExpectedOutcome::NotExpelled || identity.has_invalid_proof
+        } else {
+            identity.expelled_at.is_some()
+        };
+        self.wrongful_count += u64::from(is_wrongful);
+        if expected == ExpectedOutcome::Expelled {
+            let cutoff = convert_to_time(plan.scenario.duration_s) - EXPOSURE_MARGIN;
+            let is_exposed = identity.exposed_at.is_some_and(|at| at <= cutoff);
+            self.has_exposed_forger |= is_exposed;
+            self.missed_count += u64::from(is_exposed && !is_banned);
+            self.intervals.extend(
+                identity
+                    .rejected_at
+                    .map(|at| at..identity.find_exclusion_time(plan, at)),
+            );
+        }
+    }
+}
+
+impl Identity {
+    fn apply_record(&mut self, plan: &Plan, record: &Record) {
+        let keep_first = |time: &mut Option<Time>| *time = time.or(Some(record.at));
+        match (record.node, &record.event) {
+            (Node::Peer(index), Event::Started { .. }) => self.peer_index = Some(index),
+            (_, Event::ForgeryReceived { .. }) => keep_first(&mut self.exposed_at),
+            (_, Event::ForgeryRejected { .. }) => {
+                keep_first(&mut self.exposed_at);
+                keep_first(&mut self.rejected_at);
+            }
+            (Node::Peer(index), Event::RosterChanged { is_member, .. }) => {
+                let intervals = self.memberships.entry(index).or_default();
+                if let Some(interval) = intervals.last_mut() {
+                    interval.end = interval.end.min(record.at);
+                }
+                if *is_member && let Some(session) = plan.peers[index].find_session(record.at) {
+                    intervals.push(record.at..session.interval.end.min(plan.end_at));
+                }
+            }
+            (host, Event::Banned { peer_id, proof }) => {
+                keep_first(&mut self.banned_at);
+                self.banning_hosts.insert(host);
+                let verdict = Proof::from_bytes(proof).and_then(|proof| proof.verify(plan.stream));
+                self.has_invalid_proof |=
+                    !verdict.is_ok_and(|verdict| verdict.guilty_peer == *peer_id);
+            }
+            (_, Event::BanConfirmed { .. }) => self.is_confirmed = true,
+            (_, Event::Expelled { .. }) => keep_first(&mut self.expelled_at),
+            _ => {}
+        }
+    }
+
+    /// A ban binds the host that holds it at once, and every host once it is durable or acted on.
+    fn is_banned_at(&self, host: Node) -> bool {
+        self.is_confirmed || self.expelled_at.is_some() || self.banning_hosts.contains(&host)
+    }
+
+    /// Returns when the splitter and every reachable honest member had dropped the identity, or
+    /// else the end of the run.
+    fn find_exclusion_time(&self, plan: &Plan, rejected_at: Time) -> Time {
+        let splitter_at = self
+            .banned_at
+            .map_or(plan.end_at, |at| at.max(self.expelled_at.unwrap_or(at)));
+        let member_times = self.memberships.iter().filter_map(|(index, intervals)| {
+            let waiting = rejected_at..intervals.last()?.end;
+            let outages = list_outages(&plan.peers[*index])
+                .filter(|outage| !intersect_ranges(outage, &waiting).is_empty());
+            // A member that becomes unreachable counts only until then.
+            Some(
+                outages
+                    .map(|outage| outage.start)
+                    .fold(waiting.end, Time::min),
+            )
+        });
+        member_times.fold(splitter_at, Time::max)
+    }
+}

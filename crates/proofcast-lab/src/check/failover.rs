@@ -1,0 +1,135 @@
+//! Promise 5: a standby resumes in time, and no chunk number is used twice.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use proofcast_proto::Time;
+
+use super::audience::NO_TEAM;
+use super::{Checker, Scope};
+use crate::history::{Event, Latency, Record};
+use crate::plan::{Node, Plan};
+
+/// A longer pause in the source's output is the source's own, and is not charged to the splitter.
+const MAX_FRAME_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A fault that could interrupt one group's service.
+pub(super) struct ServerFault {
+    pub interval: Range<Time>,
+    group_index: usize,
+}
+
+pub(super) fn list_server_faults(plan: &Plan, records: &[Record]) -> Vec<ServerFault> {
+    let convert_record = |record: &Record| {
+        let (Node::Host(host_index), Event::FaultStarted { fault_index }) =
+            (record.node, &record.event)
+        else {
+            return None;
+        };
+        let fault = &plan.scenario.faults[*fault_index];
+        let group_index = plan.hosts[host_index].group_index;
+        fault.kind.is_failover_fault().then(|| ServerFault {
+            interval: fault.get_interval(record.at),
+            group_index,
+        })
+    };
+    records.iter().filter_map(convert_record).collect()
+}
+
+/// Counts the numbers that two different manifests cover. An empty block counts as one number.
+pub(super) fn count_reused_numbers(records: &[Record]) -> u64 {
+    let mut blocks = HashMap::new();
+    let mut reused_count = 0;
+    for record in records {
+        if let Event::BlockSealed {
+            block,
+            chunk_count,
+            manifest_hash,
+        } = record.event
+        {
+            let (first_hash, first_count) =
+                *blocks.entry(block).or_insert((manifest_hash, chunk_count));
+            if first_hash != manifest_hash {
+                reused_count += u64::from(first_count.min(chunk_count).max(1));
+            }
+        }
+    }
+    reused_count
+}
+
+impl ServerFault {
+    pub fn affects_team(&self, plan: &Plan, team: usize) -> bool {
+        team != NO_TEAM && plan.get_team_group(team) == self.group_index
+    }
+}
+
+impl Checker<'_> {
+    /// Returns the longest interruption that a fault in the scope's interval caused in any team.
+    pub(super) fn measure_failover_latency(&self, scope: &Scope) -> Duration {
+        let mut latency = Duration::ZERO;
+        for team in (0..self.plan.scenario.deployment.max_team_count)
+            .filter(|team| scope.team.is_none_or(|only| only == *team))
+        {
+            let is_relevant = |fault: &&ServerFault| {
+                fault.affects_team(self.plan, team)
+                    && scope.interval.contains(&fault.interval.start)
+            };
+            let mut faults = self.server_faults.iter().filter(is_relevant).peekable();
+            if faults.peek().is_some() {
+                let progress = self.trace_progress(&Scope {
+                    interval: Time::MIN..Time::MAX,
+                    team: Some(team),
+                    ..scope.clone()
+                });
+                latency = faults
+                    .map(|fault| measure_interruption(&fault.interval, &progress))
+                    .fold(latency, Duration::max);
+            }
+        }
+        latency
+    }
+
+    /// Returns, for each chunk that is due in `scope`, when it was produced and when the first viewer
+    /// verified it or a later chunk.
+    fn trace_progress(&self, scope: &Scope) -> Vec<(Time, Time)> {
+        let times = self.source.chunk_times();
+        let mut first_times = vec![None; times.len()];
+        for (viewer, spans) in self.select_spans(scope) {
+            for chunk in spans.into_iter().flat_map(|span| span.chunks) {
+                let first_at = first_times[chunk].get_or_insert(self.plan.end_at);
+                let latency = viewer.get_latency(chunk);
+                if latency != Latency::MISSING {
+                    *first_at = (times[chunk] + Duration::from_millis(latency.verified_ms.into()))
+                        .min(*first_at);
+                }
+            }
+        }
+        let mut progress: Vec<_> = times
+            .iter()
+            .zip(first_times)
+            .filter_map(|(at, first_at)| Some((*at, first_at?)))
+            .collect();
+        for index in (1..progress.len()).rev() {
+            progress[index - 1].1 = progress[index - 1].1.min(progress[index].1);
+        }
+        progress
+    }
+}
+
+fn measure_interruption(fault: &Range<Time>, progress: &[(Time, Time)]) -> Duration {
+    let measure_wait = |since: Time, (produced_at, reached_at): (Time, Time)| {
+        reached_at - since.max(produced_at - MAX_FRAME_INTERVAL)
+    };
+    let first_after = progress
+        .iter()
+        .find(|(produced_at, _)| *produced_at > fault.start);
+    let resumption = first_after.map(|chunk| measure_wait(fault.start, *chunk));
+    let gaps = progress
+        .array_windows()
+        .filter(|[previous, _]| fault.contains(&previous.1));
+    gaps.map(|[previous, next]| measure_wait(previous.1, *next))
+        .chain(resumption)
+        .max()
+        .unwrap_or_default()
+}

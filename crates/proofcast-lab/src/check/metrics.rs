@@ -1,0 +1,148 @@
+//! The value of every metric in one scope.
+
+use proofcast_proto::Time;
+
+use super::delivery::{Delivery, ViewerDelivery};
+use super::failover::count_reused_numbers;
+use super::{Checker, Metrics, Scope, find_quantile};
+use crate::history::{Event, Record};
+use crate::plan::Node;
+use crate::scenario::Metric::*;
+
+impl Checker<'_> {
+    pub(super) fn measure_scope(&self, scope: &Scope) -> Metrics {
+        let whole_run = Scope {
+            interval: Time::MIN..Time::MAX,
+            ..scope.clone()
+        };
+        // An expulsion or a failover during the warmup is judged too, unless the criterion has its own interval.
+        let event_scope = if scope.interval == self.create_scope().interval {
+            &whole_run
+        } else {
+            scope
+        };
+        let delivery = self.measure_delivery(scope);
+        let viewer_ratios = || {
+            delivery
+                .viewers
+                .iter()
+                .map(ViewerDelivery::get_on_time_ratio)
+        };
+        let (upload_ratio, download_ratio) = self
+            .measure_viewer_traffic(&delivery, &scope.interval)
+            .unzip();
+        let (cpu_cores, memory_mib) = self.measure_resources(scope, &delivery);
+        let expulsions = &self.expulsions;
+        let expulsion_latency = (expulsions.intervals.iter())
+            .filter(|interval| event_scope.interval.contains(&interval.start))
+            .map(|interval| interval.end - interval.start)
+            .max();
+        let convert_to_ms =
+            |duration: std::time::Duration| Some(duration.as_micros().div_ceil(1000) as f64);
+        let count_records = |is_counted: &dyn Fn(&Record) -> bool| {
+            Some(
+                self.records
+                    .iter()
+                    .filter(|record| is_counted(record))
+                    .count() as f64,
+            )
+        };
+        let is_trusted =
+            |node: Node| !matches!(node, Node::Peer(index) if !self.plan.peers[index].is_honest());
+        [
+            (ErrorFreeSecondRatio, delivery.get_error_free_ratio()),
+            (OnTimeRatio, delivery.get_on_time_ratio()),
+            (ViewerOnTimeRatioP05, find_quantile(viewer_ratios(), 0.05)),
+            (ViewerOnTimeRatioMin, find_quantile(viewer_ratios(), 0.0)),
+            (DeliveryLatencyP50Ms, delivery.verified.find_quantile(0.5)),
+            (DeliveryLatencyP99Ms, delivery.verified.find_quantile(0.99)),
+            (PlayoutLatencyP99Ms, delivery.played.find_quantile(0.99)),
+            (StartupLatencyP95Ms, self.measure_startup(scope)),
+            (
+                InvalidPlayedChunkCount,
+                count_records(&|record| matches!(record.event, Event::InvalidPlay { .. })),
+            ),
+            (
+                ReusedChunkNumberCount,
+                Some(count_reused_numbers(self.records) as f64),
+            ),
+            (
+                ExpulsionLatencyMaxMs,
+                convert_to_ms(expulsion_latency.unwrap_or_default()),
+            ),
+            (MissedExpulsionCount, Some(expulsions.missed_count as f64)),
+            (
+                WrongfulExpulsionCount,
+                Some(expulsions.wrongful_count as f64),
+            ),
+            (
+                BannedAdmissionCount,
+                Some(expulsions.banned_admission_count as f64),
+            ),
+            (
+                LostBanCount,
+                expulsions.lost_ban_count.map(|count| count as f64),
+            ),
+            (
+                UnscheduledExitCount,
+                count_records(&|record| {
+                    matches!(record.event, Event::UnscheduledExit { .. }) && is_trusted(record.node)
+                }),
+            ),
+            (
+                FailoverLatencyMaxMs,
+                convert_to_ms(self.measure_failover_latency(event_scope)),
+            ),
+            (
+                FailoverMissedChunkCount,
+                Some(
+                    self.measure_spans(&whole_run, |span| span.is_failover)
+                        .count_missed_pairs() as f64,
+                ),
+            ),
+            (OffloadRatio, self.measure_offload(&scope.interval)),
+            (ViewerUploadRatioMean, upload_ratio),
+            (ViewerDownloadRatioMean, download_ratio),
+            (ViewerCpuP95Cores, cpu_cores),
+            (ViewerMemoryMaxMib, memory_mib),
+        ]
+        .into_iter()
+        .filter_map(|(metric, value)| Some((metric, value?)))
+        .collect()
+    }
+
+    /// Returns the 95th percentile of the viewers' mean CPU use, and their highest memory use.
+    fn measure_resources(&self, scope: &Scope, delivery: &Delivery) -> (Option<f64>, Option<f64>) {
+        let mut samples = vec![Vec::new(); self.plan.peers.len()];
+        for record in self
+            .records
+            .iter()
+            .filter(|record| scope.interval.contains(&record.at))
+        {
+            if let (
+                Node::Peer(index),
+                &Event::ResourceUsage {
+                    cpu_cores,
+                    memory_mib,
+                },
+            ) = (record.node, &record.event)
+            {
+                samples[index].push((cpu_cores, memory_mib));
+            }
+        }
+        let viewers = || {
+            delivery
+                .viewers
+                .iter()
+                .map(|viewer| &samples[viewer.peer_index])
+                .filter(|samples| !samples.is_empty())
+        };
+        let cpu_means = viewers().map(|samples| {
+            samples.iter().map(|sample| sample.0).sum::<f64>() / samples.len() as f64
+        });
+        (
+            find_quantile(cpu_means, 0.95),
+            find_quantile(viewers().flatten().map(|sample| sample.1), 1.0),
+        )
+    }
+}

@@ -1,0 +1,160 @@
+//! The result of a run, as JSON, as a terminal summary (`Display`) and as one HTML page.
+
+mod progress;
+mod summary;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use serde::Serialize;
+
+pub use progress::Progress;
+
+use crate::attack::PeerProfile;
+use crate::scenario::{Criterion, Metric};
+
+/// The latency of a missing chunk. JSON has no infinity, and this number exceeds every bound too.
+pub const INFINITE: f64 = 1e308;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub scenario: String,
+    pub seed: u64,
+    pub mode: Mode,
+    pub verdict: Verdict,
+    /// A metric without samples is absent.
+    pub metrics: BTreeMap<Metric, f64>,
+    pub criteria: Vec<CriterionResult>,
+    /// The scenario fields that the run ignored.
+    pub unsupported: Vec<String>,
+    pub partial_reasons: Vec<String>,
+    pub diagnostics: Diagnostics,
+    pub timeline: Vec<TimelineEntry>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Mode {
+    Sim,
+    Net,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    Pass,
+    Fail,
+    /// The run was not the one that the scenario describes.
+    Partial,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct CriterionResult {
+    #[serde(flatten)]
+    pub criterion: Criterion,
+    /// The worst group's value, or `None` without samples.
+    pub value: Option<f64>,
+    pub required: bool,
+    pub passed: bool,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub groups: BTreeMap<String, f64>,
+}
+
+/// Byte counts cover the default measurement interval.
+#[derive(Clone, Debug, Serialize)]
+pub struct Diagnostics {
+    pub groups: Vec<GroupDiagnostics>,
+    pub stream_bytes: u64,
+    pub splitter_datagram_bytes: u64,
+    pub splitter_control_bytes: u64,
+    pub monitor_bytes: u64,
+    pub worst_viewers: Vec<WorstViewer>,
+    pub events: Vec<NotableEvent>,
+    /// The nodes' own counters over the whole run.
+    pub counters: BTreeMap<String, u64>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct GroupDiagnostics {
+    pub name: String,
+    pub viewer_count: usize,
+    pub on_time_ratio: f64,
+    pub error_free_second_ratio: f64,
+    pub latency_p50_ms: f64,
+    pub latency_p90_ms: f64,
+    pub latency_p99_ms: f64,
+    pub latency_p999_ms: f64,
+    pub upload_ratio: f64,
+    pub download_ratio: f64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct WorstViewer {
+    pub peer_index: usize,
+    #[serde(flatten)]
+    pub profile: PeerProfile,
+    pub on_time_ratio: f64,
+    pub errored_second_count: usize,
+    pub first_errored_seconds: Vec<u32>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct NotableEvent {
+    pub at_s: f64,
+    pub is_fault: bool,
+    pub description: String,
+}
+
+/// One second of the run. Delivery figures belong to the second in which a chunk was produced.
+#[derive(Clone, Debug, Serialize)]
+pub struct TimelineEntry {
+    pub second: u32,
+    pub honest_count: usize,
+    /// Attackers that are online and not banned.
+    pub attacker_count: usize,
+    pub on_time_ratio: Option<f64>,
+    pub error_free_ratio: Option<f64>,
+    pub latency_p50_ms: Option<f64>,
+    pub latency_p99_ms: Option<f64>,
+    pub stream_kbps: u64,
+    pub splitter_kbps: u64,
+    pub upload_ratio: Option<f64>,
+    pub expulsion_count: usize,
+    pub demotion_count: usize,
+}
+
+impl Report {
+    /// Notes why the run cannot pass. A failed run stays failed.
+    pub fn mark_partial(&mut self, reason: impl Into<String>) {
+        self.partial_reasons.push(reason.into());
+        if self.verdict == Verdict::Pass {
+            self.verdict = Verdict::Partial;
+        }
+    }
+
+    /// Notes a scenario field that the run ignored.
+    pub fn mark_unsupported(&mut self, field: impl Into<String>) {
+        let field = field.into();
+        self.mark_partial(format!("`{field}` was ignored"));
+        self.unsupported.push(field);
+    }
+
+    /// Writes the JSON to `json_path` and the HTML page beside it, and returns the page's path.
+    pub fn write_files(&self, json_path: &Path) -> io::Result<PathBuf> {
+        let html_path = match json_path.extension() {
+            Some(extension) if extension == "json" => json_path.with_extension("html"),
+            _ => json_path.with_added_extension("html"),
+        };
+        std::fs::write(json_path, serde_json::to_string_pretty(self)? + "\n")?;
+        std::fs::write(&html_path, self.render_html()?)?;
+        Ok(html_path)
+    }
+
+    /// Returns a page that needs no other file.
+    pub fn render_html(&self) -> serde_json::Result<String> {
+        // Without a `<`, no name from the scenario can end the script element.
+        let json = serde_json::to_string(self)?.replace('<', "\\u003c");
+        Ok(include_str!("page.html").replace("REPORT_JSON", &json))
+    }
+}

@@ -1,0 +1,151 @@
+//! The terminal summary of a report.
+
+use std::fmt::{Display, Formatter, Result};
+
+use super::{CriterionResult, Diagnostics, INFINITE, Report};
+use crate::scenario::Selector;
+
+/// The alternate form (`{:#}`) adds the nodes' counters.
+impl Display for Report {
+    fn fmt(&self, output: &mut Formatter<'_>) -> Result {
+        writeln!(output, "Metrics")?;
+        for (metric, value) in &self.metrics {
+            writeln!(
+                output,
+                "  {:<30}{:>10}",
+                metric.get_name(),
+                format_number(*value)
+            )?;
+        }
+        self.diagnostics.fmt(output)?;
+        writeln!(output, "\nCriteria")?;
+        self.criteria
+            .iter()
+            .try_for_each(|result| writeln!(output, "  {result}"))?;
+        self.partial_reasons
+            .iter()
+            .try_for_each(|reason| writeln!(output, "  partial: {reason}"))?;
+        let verdict = format!("{:?}", self.verdict).to_uppercase();
+        write!(
+            output,
+            "\n{verdict}: {}, seed {}",
+            self.scenario.escape_debug(),
+            self.seed
+        )
+    }
+}
+
+impl Display for CriterionResult {
+    fn fmt(&self, output: &mut Formatter<'_>) -> Result {
+        let criterion = &self.criterion;
+        let status = match (self.passed, self.required) {
+            (true, _) => "ok",
+            (false, true) => "FAIL",
+            (false, false) => "miss",
+        };
+        let absent = if self.passed { "n/a" } else { "no samples" };
+        let value = self.value.map_or(absent.into(), format_number);
+        let worst_group = self
+            .groups
+            .iter()
+            .find(|(_, value)| Some(**value) == self.value);
+        let notes = [
+            criterion.min.map(|min| format!(">= {min}")),
+            criterion.max.map(|max| format!("<= {max}")),
+            criterion
+                .promise
+                .map(|promise| format!("promise {promise}")),
+            (!self.required).then(|| "advisory".into()),
+            (criterion.viewers != Selector::All).then(|| criterion.viewers.to_string()),
+            (!criterion.exclude_classes.is_empty())
+                .then(|| format!("without {}", criterion.exclude_classes.join(" and "))),
+            criterion.start_s.map(|start_s| format!("from {start_s} s")),
+            criterion.end_s.map(|end_s| format!("until {end_s} s")),
+            worst_group.map(|(name, _)| format!("worst group {name}")),
+        ];
+        let notes = notes.into_iter().flatten().collect::<Vec<_>>().join(", ");
+        write!(
+            output,
+            "{status:<5}{:<29}{value:>10}  {}",
+            criterion.metric.get_name(),
+            notes.escape_debug()
+        )
+    }
+}
+
+impl Display for Diagnostics {
+    fn fmt(&self, output: &mut Formatter<'_>) -> Result {
+        writeln!(
+            output,
+            "\n{:<24}count   on time  error-free  p50 ms  p90 ms  p99 ms  p99.9 ms  upload  download",
+            "Viewers"
+        )?;
+        for group in &self.groups {
+            let [p50, p90, p99, p999] = [
+                group.latency_p50_ms,
+                group.latency_p90_ms,
+                group.latency_p99_ms,
+                group.latency_p999_ms,
+            ]
+            .map(format_number);
+            writeln!(
+                output,
+                "  {:<22}{:>5}{:>10.6}{:>12.6}{p50:>8}{p90:>8}{p99:>8}{p999:>10}{:>7.2}x{:>9.2}x",
+                group.name.escape_debug().to_string(),
+                group.viewer_count,
+                group.on_time_ratio,
+                group.error_free_second_ratio,
+                group.upload_ratio,
+                group.download_ratio,
+            )?;
+        }
+        let [datagram, control, monitor] = [
+            self.splitter_datagram_bytes,
+            self.splitter_control_bytes,
+            self.monitor_bytes,
+        ]
+        .map(|size| size as f64 / self.stream_bytes.max(1) as f64);
+        writeln!(
+            output,
+            "\nBroadcaster upload in copies of the stream: UDP {datagram:.2}, control {control:.2}, monitors {monitor:.2}"
+        )?;
+        if !self.worst_viewers.is_empty() {
+            writeln!(output, "\nWorst viewers")?;
+        }
+        for viewer in &self.worst_viewers {
+            let profile = &viewer.profile;
+            writeln!(
+                output,
+                "  peer {} ({}, {:?}, joined at {:.1} s): {:.4} on time, {} errored seconds, first {:?}",
+                viewer.peer_index,
+                profile.link_class.escape_debug(),
+                profile.role,
+                profile.joined_at_s,
+                viewer.on_time_ratio,
+                viewer.errored_second_count,
+                viewer.first_errored_seconds,
+            )?;
+        }
+        writeln!(output, "\nEvents")?;
+        self.events.iter().try_for_each(|event| {
+            writeln!(output, "  {:>8.3} s  {}", event.at_s, event.description)
+        })?;
+        if output.alternate() {
+            writeln!(output, "\nCounters")?;
+            self.counters.iter().try_for_each(|(name, count)| {
+                writeln!(output, "  {count:>12}  {}", name.escape_debug())
+            })?;
+        }
+        Ok(())
+    }
+}
+
+fn format_number(value: f64) -> String {
+    if value >= INFINITE {
+        "inf".into()
+    } else if value.fract() == 0.0 {
+        value.to_string()
+    } else {
+        format!("{value:.6}")
+    }
+}

@@ -1,0 +1,298 @@
+//! One machine's network stack: its access link, its UDP socket and its TCP connections.
+
+use std::cmp::Reverse;
+use std::collections::binary_heap::PeekMut;
+use std::collections::{BinaryHeap, VecDeque};
+use std::net::SocketAddr;
+use std::ops::Range;
+
+use proofcast_proto::Time;
+
+use super::Context;
+use super::network::{Datagram, Notice, Outbox, Packet, Payload};
+use super::tcp::TcpStack;
+use crate::history::{Event, Traffic};
+use crate::link::{Link, UDP_HEADER_SIZE, get_link_class};
+use crate::plan::Node;
+use crate::scenario::Direction;
+use crate::time::{SECOND, get_next_second};
+
+pub(super) struct Endpoint<'a> {
+    context: &'a Context<'a>,
+    pub node: Node,
+    link: Link,
+    pub tcp: TcpStack,
+    /// While false, the machine answers nothing.
+    pub is_powered: bool,
+    /// When this host is cut off from the other servers.
+    pub partitions: Vec<(Range<Time>, Direction)>,
+    pub notices: Vec<Notice>,
+    incoming: BinaryHeap<Packet>,
+    /// The times of the packets in `incoming` that cannot wait for the process's timer.
+    urgent_times: BinaryHeap<Reverse<Time>>,
+    socket: VecDeque<Box<Datagram>>,
+    socket_capacity: usize,
+    sent_count: u64,
+    traffic: Traffic,
+    /// The end of the second that `traffic` covers.
+    traffic_until: Time,
+}
+
+impl<'a> Endpoint<'a> {
+    pub fn new(context: &'a Context<'a>, node: Node, socket_capacity: usize) -> Self {
+        Self {
+            context,
+            node,
+            link: Link::new(context.plan, node),
+            tcp: TcpStack::new(node, get_link_class(context.plan, node).mtu_bytes),
+            is_powered: false,
+            partitions: Vec::new(),
+            notices: Vec::new(),
+            incoming: BinaryHeap::new(),
+            urgent_times: BinaryHeap::new(),
+            socket: VecDeque::new(),
+            socket_capacity,
+            sent_count: 0,
+            traffic: Traffic::default(),
+            traffic_until: Time::MIN,
+        }
+    }
+
+    pub fn accept_packet(&mut self, packet: Packet) {
+        if !matches!(packet.payload, Payload::Datagram(_)) {
+            self.urgent_times.push(Reverse(packet.at));
+        }
+        self.incoming.push(packet);
+    }
+
+    /// Returns the time of the next TCP timer, segment or notice.
+    pub fn poll_timeout(&self) -> Time {
+        self.urgent_times
+            .peek()
+            .map_or(Time::MAX, |time| time.0)
+            .min(self.tcp.poll_timeout())
+    }
+
+    /// Returns the time of the next packet of any kind.
+    pub fn poll_arrival(&self) -> Time {
+        self.incoming.peek().map_or(Time::MAX, |packet| packet.at)
+    }
+
+    /// Passes every packet that is due through the downlink, each at its own time.
+    pub fn receive_packets(&mut self, now: Time, outbox: &mut Outbox) {
+        if now >= self.traffic_until {
+            self.flush_traffic(outbox);
+            self.traffic_until = get_next_second(now);
+        }
+        loop {
+            let Some(mut packet) = self
+                .incoming
+                .peek_mut()
+                .filter(|packet| packet.at <= now)
+                .map(PeekMut::pop)
+            else {
+                break;
+            };
+            if !matches!(packet.payload, Payload::Datagram(_)) {
+                self.urgent_times.pop();
+            }
+            if packet.is_past_downlink {
+                self.deliver_packet(packet);
+            } else if let Some(at) = self.cross_downlink(&packet) {
+                (packet.at, packet.is_past_downlink) = (at.max(packet.at), true);
+                self.accept_packet(packet);
+            }
+        }
+        self.tcp.handle_timeout(now);
+    }
+
+    pub fn poll_datagram(&mut self) -> Option<Box<Datagram>> {
+        self.socket.pop_front()
+    }
+
+    pub fn has_datagrams(&self) -> bool {
+        !self.socket.is_empty()
+    }
+
+    /// Sends `datagram` from this node's public address, or else from `spoofed_source`.
+    pub fn send_datagram(
+        &mut self,
+        now: Time,
+        mut datagram: Box<Datagram>,
+        spoofed_source: Option<SocketAddr>,
+        outbox: &mut Outbox,
+    ) {
+        let Some(source) =
+            spoofed_source.or_else(|| self.link.nat.translate_outbound(now, datagram.destination))
+        else {
+            return;
+        };
+        datagram.source = source;
+        for _ in 1..self.link.uplink.corrupt_datagram(now, &mut datagram.bytes) {
+            let copy = Datagram {
+                bytes: datagram.bytes.clone(),
+                ..*datagram
+            };
+            self.transmit_datagram(now, Box::new(copy), outbox);
+        }
+        self.transmit_datagram(now, datagram, outbox);
+    }
+
+    pub fn send_segments(&mut self, now: Time, outbox: &mut Outbox) {
+        while let Some((receiver, segment)) = self.tcp.poll_segment(now) {
+            let size = segment.get_wire_size();
+            self.traffic.sent_control_bytes += size as u64;
+            if !self.is_partitioned_from(now, receiver, Direction::Uplink)
+                && let Some(at) =
+                    self.link
+                        .uplink
+                        .transmit_packet(now, self.get_address(receiver), size)
+            {
+                self.push_packet(
+                    now,
+                    at,
+                    receiver,
+                    Payload::Segment(Box::new(segment)),
+                    outbox,
+                );
+            }
+        }
+    }
+
+    /// `notice` arrives one lookahead later, and so no later than any packet sent at the same time.
+    pub fn send_notice(&mut self, now: Time, receiver: Node, notice: Notice, outbox: &mut Outbox) {
+        self.push_packet(
+            now,
+            Time::MIN,
+            receiver,
+            Payload::Notice(Box::new(notice)),
+            outbox,
+        );
+    }
+
+    /// Returns the source address of `node`'s TCP connections.
+    pub fn get_address(&self, node: Node) -> SocketAddr {
+        self.context.plan.get_addresses(node).get_address(0)
+    }
+
+    /// Drops the sockets without a word to the other ends.
+    pub fn cut_power(&mut self) {
+        self.is_powered = false;
+        self.tcp.forget_connections();
+    }
+
+    pub fn clear_socket(&mut self) {
+        self.socket.clear();
+    }
+
+    pub fn finish_run(&mut self, outbox: &mut Outbox) {
+        self.flush_traffic(outbox);
+        let kind = match self.node {
+            Node::Host(_) => "splitter",
+            Node::Peer(index) if self.context.plan.peers[index].is_honest() => "viewer",
+            Node::Peer(_) => "attacker",
+        };
+        for (name, half) in [
+            ("uplink", &mut self.link.uplink),
+            ("downlink", &mut self.link.downlink),
+        ] {
+            let event =
+                Event::from_counters(&format!("{kind}.{name}_drops"), &half.take_drop_counts());
+            outbox.push_record(self.context.plan.end_at, self.node, event);
+        }
+    }
+
+    fn transmit_datagram(&mut self, now: Time, datagram: Box<Datagram>, outbox: &mut Outbox) {
+        let size = datagram.bytes.len() + UDP_HEADER_SIZE;
+        self.traffic.sent_datagram_bytes += self.link.uplink.get_wire_size(size) as u64;
+        if let Some(at) = self
+            .link
+            .uplink
+            .transmit_packet(now, datagram.destination, size)
+            && let Some(receiver) = self.context.plan.find_node(datagram.destination)
+        {
+            self.push_packet(now, at, receiver, Payload::Datagram(datagram), outbox);
+        }
+    }
+
+    /// The receiver's fixed delay is charged here, ahead of its queue. That shifts nothing but
+    /// doubles the lookahead.
+    fn push_packet(
+        &mut self,
+        now: Time,
+        left_uplink_at: Time,
+        receiver: Node,
+        payload: Payload,
+        outbox: &mut Outbox,
+    ) {
+        let network = &self.context.network;
+        self.sent_count += 1;
+        outbox.push_packet(Packet {
+            at: (left_uplink_at + network.get_delay(receiver)).max(now + network.lookahead),
+            is_past_downlink: false,
+            sender: self.node,
+            sequence: self.sent_count,
+            receiver,
+            payload,
+        });
+    }
+
+    fn cross_downlink(&mut self, packet: &Packet) -> Option<Time> {
+        let (source, size) = match &packet.payload {
+            Payload::Datagram(datagram) => {
+                (datagram.source, datagram.bytes.len() + UDP_HEADER_SIZE)
+            }
+            Payload::Segment(segment) => (self.get_address(packet.sender), segment.get_wire_size()),
+            Payload::Notice(_) => return Some(packet.at),
+        };
+        if !self.is_powered
+            || self.is_partitioned_from(packet.at, packet.sender, Direction::Downlink)
+        {
+            return None;
+        }
+        let entered_at = packet.at - self.context.network.get_delay(self.node);
+        let at = self
+            .link
+            .downlink
+            .transmit_packet(entered_at, source, size)?;
+        self.traffic.received_bytes += self.link.downlink.get_wire_size(size) as u64;
+        Some(at)
+    }
+
+    fn deliver_packet(&mut self, packet: Packet) {
+        match packet.payload {
+            _ if !self.is_powered => {}
+            Payload::Datagram(datagram) => {
+                if self
+                    .link
+                    .nat
+                    .accepts_inbound(packet.at, datagram.source, datagram.destination)
+                    && self.socket.len() < self.socket_capacity
+                {
+                    self.socket.push_back(datagram);
+                }
+            }
+            Payload::Segment(segment) => {
+                self.tcp.handle_segment(packet.at, packet.sender, *segment)
+            }
+            Payload::Notice(notice) => self.notices.push(*notice),
+        }
+    }
+
+    fn is_partitioned_from(&self, now: Time, other: Node, direction: Direction) -> bool {
+        matches!(other, Node::Host(_))
+            && self.partitions.iter().any(|(interval, cut)| {
+                interval.contains(&now) && [Direction::Both, direction].contains(cut)
+            })
+    }
+
+    fn flush_traffic(&mut self, outbox: &mut Outbox) {
+        if self.traffic != Traffic::default() {
+            outbox.push_record(
+                self.traffic_until - SECOND,
+                self.node,
+                Event::Traffic(std::mem::take(&mut self.traffic)),
+            );
+        }
+    }
+}

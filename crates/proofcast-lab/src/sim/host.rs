@@ -1,0 +1,217 @@
+//! One splitter machine: its process, its copy of the feed, and the faults that act on it alone.
+
+use std::time::Duration;
+
+use proofcast_proto::{SplitterEvent, Time};
+use proofcast_store::MemoryStore;
+
+use super::endpoint::Endpoint;
+use super::network::{Notice, Outbox};
+use super::splitter_process::SplitterProcess;
+use super::store_client::{deliver_output, list_new_bans};
+use super::{Context, START_AT};
+use crate::history::Event;
+use crate::plan::Node;
+use crate::scenario::{FaultKind, Trigger};
+use crate::time::convert_to_seconds;
+
+/// The datagrams that fit the production driver's 32 MiB socket buffer.
+const SOCKET_CAPACITY: usize = 29_000;
+
+/// Standbys start this long after the process that is to become active.
+const STANDBY_START_DELAY: Duration = Duration::from_millis(500);
+
+/// The wall clock at the start of the stream: an instant in 2027.
+const START_UNIX_SECONDS: f64 = 1.8e9;
+
+pub(super) struct Host<'a> {
+    context: &'a Context<'a>,
+    index: usize,
+    pub endpoint: Endpoint<'a>,
+    pub process: Option<SplitterProcess<'a>>,
+    /// When the next process starts, if none is running then.
+    start_at: Time,
+    paused_until: Time,
+    feed_lost_until: Time,
+    next_write_index: usize,
+    wall_clock_offset_s: f64,
+}
+
+impl<'a> Host<'a> {
+    pub fn new(context: &'a Context<'a>, index: usize) -> Self {
+        let mut endpoint = Endpoint::new(context, Node::Host(index), SOCKET_CAPACITY);
+        endpoint.is_powered = true;
+        let is_standby = context.plan.hosts[index].server_index > 0;
+        Self {
+            context,
+            index,
+            endpoint,
+            process: None,
+            start_at: START_AT + STANDBY_START_DELAY * u32::from(is_standby),
+            paused_until: Time::MIN,
+            feed_lost_until: Time::MIN,
+            next_write_index: 0,
+            wall_clock_offset_s: 0.0,
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        let write_at = self
+            .context
+            .source
+            .writes()
+            .get(self.next_write_index)
+            .map_or(Time::MAX, |write| write.at);
+        let process_at = self.process.as_ref().map_or(self.start_at, |process| {
+            process.poll_timeout().min(write_at).max(self.paused_until)
+        });
+        process_at
+            .min(self.endpoint.poll_timeout())
+            .min(self.endpoint.poll_arrival())
+    }
+
+    /// Runs the first half of a step, which has no effect outside the process except on the store.
+    /// Returns the steps of an expulsion that were reached.
+    pub fn handle_inputs(
+        &mut self,
+        now: Time,
+        store: &mut MemoryStore,
+        sync_latency: Duration,
+        outbox: &mut Outbox,
+    ) -> Vec<Trigger> {
+        self.endpoint.receive_packets(now, outbox);
+        if self.process.is_none() && now >= self.start_at {
+            self.start_process(now);
+        }
+        let notices = std::mem::take(&mut self.endpoint.notices);
+        let mut triggers = Vec::new();
+        let Some(process) = self.process.as_mut().filter(|_| now >= self.paused_until) else {
+            return triggers;
+        };
+        let (local_now, source) = (process.clock.to_local(now), self.context.source);
+        while let Some(write) = source
+            .writes()
+            .get(self.next_write_index)
+            .filter(|write| write.at <= now)
+        {
+            self.next_write_index += 1;
+            if write.at >= self.feed_lost_until {
+                process.splitter.handle_media(
+                    local_now,
+                    source.create_bytes(write.packets.clone()).into(),
+                    write.is_start_point,
+                );
+            }
+        }
+        if let Some(output) = process.store.handle_timeout(now, store, sync_latency) {
+            deliver_output(&mut process.splitter, local_now, &output);
+            for peer_id in list_new_bans(&output.durable_bans) {
+                outbox.push_record(now, self.endpoint.node, Event::BanConfirmed { peer_id });
+                triggers.extend(
+                    process
+                        .banned_peers
+                        .contains(&peer_id)
+                        .then_some(Trigger::FirstCommit),
+                );
+            }
+        }
+        process.handle_inputs(now, &mut self.endpoint, outbox);
+        let has_ban = process
+            .events
+            .iter()
+            .any(|event| matches!(event, SplitterEvent::ForgeryProven(_)));
+        triggers.extend(has_ban.then_some(Trigger::FirstBan));
+        for notice in notices {
+            if let Notice::Observed(trigger, peer_id) = notice
+                && (trigger == Trigger::FirstRejection || process.banned_peers.contains(&peer_id))
+            {
+                triggers.push(trigger);
+            }
+        }
+        triggers
+    }
+
+    /// Runs the second half of a step. A fault between the halves loses these outputs.
+    pub fn send_outputs(&mut self, now: Time, outbox: &mut Outbox) {
+        let mut is_finished = false;
+        if let Some(process) = self.process.as_mut().filter(|_| now >= self.paused_until) {
+            let unix_seconds =
+                START_UNIX_SECONDS + convert_to_seconds(now) + self.wall_clock_offset_s;
+            process.send_outputs(now, unix_seconds, &mut self.endpoint, outbox);
+            is_finished = process
+                .splitter
+                .is_shutdown_complete(process.clock.to_local(now));
+        }
+        self.endpoint.send_segments(now, outbox);
+        if is_finished {
+            self.stop_process(now, outbox);
+        }
+    }
+
+    /// Applies the fault at `fault_index` of the scenario, if it is one that acts on a single host.
+    pub fn apply_fault(&mut self, now: Time, fault_index: usize, outbox: &mut Outbox) {
+        let fault = &self.context.plan.scenario.faults[fault_index];
+        let interval = fault.get_interval(now);
+        outbox.push_record(now, self.endpoint.node, Event::FaultStarted { fault_index });
+        match fault.kind {
+            FaultKind::SplitterPowerLoss {} => {
+                self.start_at = Time::MAX;
+                self.endpoint.cut_power();
+                self.stop_process(now, outbox);
+            }
+            FaultKind::SplitterCrash {} => {
+                self.start_at = interval.end;
+                self.stop_process(now, outbox);
+            }
+            FaultKind::SplitterTerminate {} => {
+                self.start_at = interval.end;
+                if let Some(process) = &mut self.process {
+                    process
+                        .splitter
+                        .begin_shutdown(process.clock.to_local(now.max(self.paused_until)));
+                }
+            }
+            FaultKind::SplitterPause {} => self.paused_until = self.paused_until.max(interval.end),
+            FaultKind::SplitterPartition { direction } => {
+                self.endpoint.partitions.push((interval, direction))
+            }
+            FaultKind::SplitterFeedLoss {} => {
+                self.feed_lost_until = self.feed_lost_until.max(interval.end)
+            }
+            FaultKind::SplitterClockStep { offset_s } => self.wall_clock_offset_s += offset_s,
+            FaultKind::StandbyReplacement {} if self.process.is_none() => self.start_at = now,
+            _ => {}
+        }
+    }
+
+    pub fn stop_process(&mut self, now: Time, outbox: &mut Outbox) {
+        let Some(process) = self.process.take() else {
+            return;
+        };
+        let counters = process
+            .splitter
+            .get_status(process.clock.to_local(now))
+            .group
+            .counters;
+        outbox.push_record(
+            now,
+            self.endpoint.node,
+            Event::from_counters("splitter", &counters),
+        );
+        self.endpoint.tcp.reset_connections();
+        self.endpoint.send_segments(now, outbox);
+    }
+
+    fn start_process(&mut self, now: Time) {
+        (self.start_at, self.paused_until) = (Time::MAX, Time::MIN);
+        self.next_write_index = self
+            .context
+            .source
+            .writes()
+            .partition_point(|write| write.at < now);
+        self.endpoint.is_powered = true;
+        self.endpoint.tcp.is_listening = true;
+        self.endpoint.clear_socket();
+        self.process = Some(SplitterProcess::new(now, self.context.plan, self.index));
+    }
+}

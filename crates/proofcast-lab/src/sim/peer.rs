@@ -1,0 +1,239 @@
+//! One viewer's machine: it starts, pauses and stops the viewer process as the plan says.
+
+use proofcast_proto::viewer::ViewerState;
+use proofcast_proto::wire::Refusal;
+use proofcast_proto::{PeerId, Time, ViewerEvent};
+
+use super::endpoint::Endpoint;
+use super::network::{Notice, Outbox, Packet};
+use super::viewer_process::ViewerProcess;
+use super::{Context, catch_exit};
+use crate::history::Event;
+use crate::plan::{Exit, Lifecycle, Node, PeerFault, Transition};
+use crate::scenario::{FaultKind, Trigger};
+
+/// The datagrams that fit the production driver's 1 MiB socket buffer.
+const SOCKET_CAPACITY: usize = 900;
+
+pub(super) struct Peer<'a> {
+    context: &'a Context<'a>,
+    index: usize,
+    endpoint: Endpoint<'a>,
+    lifecycle: Lifecycle<'a>,
+    faults: &'a [PeerFault],
+    process: Option<ViewerProcess<'a>>,
+    /// An attacker between two sessions.
+    stopped_attacker: Option<ViewerProcess<'a>>,
+    events: Vec<ViewerEvent>,
+    /// The time of the last step.
+    now: Time,
+}
+
+impl<'a> Peer<'a> {
+    pub fn new(context: &'a Context<'a>, index: usize) -> Self {
+        Self {
+            context,
+            index,
+            endpoint: Endpoint::new(context, Node::Peer(index), SOCKET_CAPACITY),
+            lifecycle: Lifecycle::new(context.plan, index),
+            faults: &context.plan.peers[index].faults,
+            process: None,
+            stopped_attacker: None,
+            events: Vec::new(),
+            now: Time::MIN,
+        }
+    }
+
+    pub fn accept_packet(&mut self, packet: Packet) {
+        self.endpoint.accept_packet(packet);
+    }
+
+    pub fn run_until(&mut self, end: Time, outbox: &mut Outbox) {
+        while let Some(now) = Some(self.poll_timeout()).filter(|at| *at < end) {
+            self.now = now;
+            if let Err(exit) = catch_exit(|| self.run_step(outbox)) {
+                outbox.push_record(now, self.endpoint.node, exit);
+                self.stop_process(Exit::PowerLoss, outbox);
+            }
+        }
+    }
+
+    pub fn finish_run(&mut self, outbox: &mut Outbox) {
+        self.now = self.context.plan.end_at;
+        self.stop_process(Exit::PowerLoss, outbox);
+        self.endpoint.finish_run(outbox);
+    }
+
+    fn poll_timeout(&self) -> Time {
+        let process_at = match &self.process {
+            Some(process) if !self.is_paused() => process.poll_timeout(&self.endpoint),
+            _ => self.endpoint.poll_arrival(),
+        };
+        let fault_times = self
+            .faults
+            .iter()
+            .flat_map(|fault| [fault.interval.start, fault.interval.end]);
+        let fault_at = fault_times
+            .filter(|at| *at > self.now)
+            .min()
+            .unwrap_or(Time::MAX);
+        // A stopped state machine has no timer, but its socket must not grow without bound.
+        let drain_at = self.endpoint.poll_arrival() + crate::time::SECOND;
+        process_at
+            .min(fault_at)
+            .min(drain_at)
+            .min(self.endpoint.poll_timeout())
+            .min(self.lifecycle.poll_timeout())
+            .max(self.now)
+    }
+
+    fn run_step(&mut self, outbox: &mut Outbox) {
+        let now = self.now;
+        self.endpoint.receive_packets(now, outbox);
+        for notice in self.endpoint.notices.drain(..) {
+            if let Notice::TeamAssigned(team_index) = notice {
+                self.lifecycle.handle_team_assignment(team_index);
+            }
+        }
+        if self
+            .faults
+            .iter()
+            .any(|fault| fault.kind == FaultKind::NatRebinding {} && fault.interval.start == now)
+        {
+            self.endpoint.tcp.rebind_connections();
+        }
+        while let Some(transition) = self.lifecycle.poll_transition(now) {
+            match transition {
+                Transition::Start { generation } => self.start_process(generation, outbox),
+                Transition::Stop(exit) => self.stop_process(exit, outbox),
+            }
+        }
+        if !self.is_paused()
+            && let Some(process) = &mut self.process
+        {
+            process.run_step(now, &mut self.endpoint, &mut self.events, outbox);
+            while let Some(event) = self.events.pop() {
+                self.handle_event(event, outbox);
+            }
+        }
+        self.endpoint.send_segments(now, outbox);
+    }
+
+    fn is_paused(&self) -> bool {
+        self.faults.iter().any(|fault| {
+            fault.kind == FaultKind::ViewerPause {} && fault.interval.contains(&self.now)
+        })
+    }
+
+    fn start_process(&mut self, generation: u32, outbox: &mut Outbox) {
+        let peer_id = self
+            .context
+            .plan
+            .create_identity(self.index, generation)
+            .public_key();
+        let process = match self
+            .stopped_attacker
+            .take()
+            .filter(|attacker| attacker.peer_id == peer_id)
+        {
+            Some(mut attacker) => {
+                attacker.restart_attacker(self.now);
+                attacker
+            }
+            None => ViewerProcess::new(self.now, self.context, self.index, generation),
+        };
+        self.endpoint.is_powered = true;
+        self.endpoint.clear_socket();
+        if self.lifecycle.is_banned() {
+            process.probe_hosts(self.now, &mut self.endpoint);
+        }
+        outbox.push_record(self.now, self.endpoint.node, Event::Started { peer_id });
+        self.process = Some(process);
+    }
+
+    fn stop_process(&mut self, exit: Exit, outbox: &mut Outbox) {
+        let Some(mut process) = self.process.take() else {
+            return;
+        };
+        outbox.push_record(self.now, self.endpoint.node, Event::Stopped);
+        let status = process.get_status();
+        if exit == Exit::Leave {
+            process.leave_team(self.now, &mut self.endpoint);
+        }
+        match exit {
+            Exit::PowerLoss => self.endpoint.cut_power(),
+            Exit::Leave | Exit::Crash => self.endpoint.tcp.reset_connections(),
+        }
+        let Some(recorder) = &mut process.recorder else {
+            self.stopped_attacker = Some(process);
+            return;
+        };
+        outbox.records.extend(recorder.take_records(self.now));
+        outbox.push_record(
+            self.now,
+            self.endpoint.node,
+            Event::from_counters("viewer", &status.counters),
+        );
+        if status.state == ViewerState::Watching {
+            let name = format!("viewer.final_path.{:?}", status.path).to_lowercase();
+            outbox.push_record(
+                self.now,
+                self.endpoint.node,
+                Event::from_counters(&name, &1),
+            );
+        }
+    }
+
+    fn handle_event(&mut self, event: ViewerEvent, outbox: &mut Outbox) {
+        let plan = self.context.plan;
+        match (event, plan.peers[self.index].is_honest()) {
+            (ViewerEvent::Refused(refusal), true)
+                if refusal.is_permanent() && self.process.is_some() =>
+            {
+                outbox.push_record(
+                    self.now,
+                    self.endpoint.node,
+                    Event::UnscheduledExit {
+                        reason: refusal.to_string(),
+                    },
+                );
+                self.stop_process(Exit::Crash, outbox);
+            }
+            (ViewerEvent::Refused(Refusal::Banned), false) => {
+                // No attacker can meet the new key for seconds, so the order of threads has no effect.
+                if let Some(generation) = self.lifecycle.handle_ban(self.now) {
+                    let peer_id = plan.create_identity(self.index, generation).public_key();
+                    self.context
+                        .coalition
+                        .insert_peer(peer_id, plan.create_profile(self.index, self.now));
+                }
+            }
+            (ViewerEvent::ForgeryRejected { peer_id, .. }, true) => {
+                self.notify_hosts(Trigger::FirstRejection, peer_id, outbox)
+            }
+            (ViewerEvent::PeerRemoved { peer_id }, true) => {
+                self.notify_hosts(Trigger::FirstExpulsion, peer_id, outbox)
+            }
+            _ => {}
+        }
+    }
+
+    fn notify_hosts(&mut self, trigger: Trigger, peer_id: PeerId, outbox: &mut Outbox) {
+        let plan = self.context.plan;
+        if plan
+            .scenario
+            .faults
+            .iter()
+            .any(|fault| fault.trigger == Some(trigger))
+        {
+            for index in 0..plan.hosts.len() {
+                self.endpoint.send_notice(
+                    self.now,
+                    Node::Host(index),
+                    Notice::Observed(trigger, peer_id),
+                    outbox,
+                );
+            }
+        }
+    }
+}

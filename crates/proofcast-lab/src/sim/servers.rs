@@ -1,0 +1,228 @@
+//! The hosts, their store and the schedule of server faults. They share the store, so they run on
+//! one thread in one time order.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use proofcast_proto::Time;
+use proofcast_store::{Fault as StoreFault, MemoryBackup, MemoryStore};
+
+use super::host::Host;
+use super::network::{Outbox, Packet};
+use super::store_client::list_new_bans;
+use super::{Context, START_AT, catch_exit};
+use crate::history::Event;
+use crate::plan::{Node, Plan};
+use crate::scenario::{Fault, FaultKind, Trigger};
+use crate::time::convert_to_time;
+
+pub(super) struct Servers<'a> {
+    plan: &'a Plan,
+    hosts: Vec<Host<'a>>,
+    store: MemoryStore,
+    /// What a partitioned host sees in place of the store.
+    unreachable_store: MemoryStore,
+    sync_latency: Duration,
+    /// By fault index.
+    backups: BTreeMap<usize, MemoryBackup>,
+    /// Latest first, each with its fault index.
+    schedule: Vec<(Time, Action, usize)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Action {
+    CreateBackup,
+    /// For a deferred fault, this is its timeout.
+    Start,
+    End,
+}
+
+impl<'a> Servers<'a> {
+    pub fn new(context: &'a Context<'a>) -> Self {
+        let plan = context.plan;
+        let (mut store, unreachable_store) = (MemoryStore::new(), MemoryStore::new());
+        plan.prepare_store(&mut store)
+            .expect("a new memory store has no fault");
+        unreachable_store.set_fault(Some(StoreFault::Down));
+        let mut schedule = Vec::new();
+        for (index, fault) in plan
+            .scenario
+            .faults
+            .iter()
+            .enumerate()
+            .filter(|(_, fault)| !fault.kind.is_viewer_fault())
+        {
+            let delay_s = fault
+                .trigger
+                .map_or(0.0, |_| fault.trigger_timeout_s.unwrap_or(f64::INFINITY));
+            let interval = fault.get_interval(convert_to_time(fault.at_s + delay_s));
+            schedule.extend([
+                (interval.start, Action::Start, index),
+                (interval.end, Action::End, index),
+            ]);
+            if let FaultKind::StoreRestore { backup_age_s } = fault.kind {
+                schedule.push((
+                    convert_to_time(fault.at_s - backup_age_s).max(START_AT),
+                    Action::CreateBackup,
+                    index,
+                ));
+            }
+        }
+        schedule.sort_by_key(|entry| Reverse(*entry));
+        Self {
+            plan,
+            hosts: (0..plan.hosts.len())
+                .map(|index| Host::new(context, index))
+                .collect(),
+            store,
+            unreachable_store,
+            sync_latency: Duration::ZERO,
+            backups: BTreeMap::new(),
+            schedule,
+        }
+    }
+
+    pub fn accept_packet(&mut self, host_index: usize, packet: Packet) {
+        self.hosts[host_index].endpoint.accept_packet(packet);
+    }
+
+    pub fn run_until(&mut self, end: Time, outbox: &mut Outbox) {
+        loop {
+            let timeouts = self.hosts.iter().map(Host::poll_timeout).zip(0..);
+            let (now, host_index) = timeouts.min().expect("a plan has a host");
+            if let Some((at, action, fault_index)) =
+                self.schedule.pop_if(|(at, ..)| *at <= now && *at < end)
+            {
+                self.apply_action(at, action, fault_index, outbox);
+            } else if now >= end {
+                return;
+            } else if let Err(exit) = catch_exit(|| self.run_host(now, host_index, outbox)) {
+                outbox.push_record(now, Node::Host(host_index), exit);
+                self.hosts[host_index].process = None;
+                self.hosts[host_index].endpoint.tcp.reset_connections();
+            }
+        }
+    }
+
+    pub fn finish_run(&mut self, outbox: &mut Outbox) {
+        let end_at = self.plan.end_at;
+        for host in &mut self.hosts {
+            host.stop_process(end_at, outbox);
+            host.endpoint.finish_run(outbox);
+        }
+        let banned_peers = list_new_bans(&self.store.list_all_bans()).collect();
+        outbox.push_record(end_at, Node::Host(0), Event::StoreListed { banned_peers });
+    }
+
+    fn run_host(&mut self, now: Time, host_index: usize, outbox: &mut Outbox) {
+        let host = &mut self.hosts[host_index];
+        let is_partitioned = host
+            .endpoint
+            .partitions
+            .iter()
+            .any(|(interval, _)| interval.contains(&now));
+        let store = if is_partitioned {
+            &mut self.unreachable_store
+        } else {
+            &mut self.store
+        };
+        for trigger in host.handle_inputs(now, store, self.sync_latency, outbox) {
+            self.start_deferred_fault(now, host_index, trigger, outbox);
+        }
+        self.hosts[host_index].send_outputs(now, outbox);
+    }
+
+    fn start_deferred_fault(
+        &mut self,
+        now: Time,
+        host_index: usize,
+        trigger: Trigger,
+        outbox: &mut Outbox,
+    ) {
+        let is_triggered = |(_, action, index): &(Time, Action, usize)| {
+            let fault = &self.plan.scenario.faults[*index];
+            *action == Action::Start
+                && fault.trigger == Some(trigger)
+                && now >= convert_to_time(fault.at_s)
+                && self.select_host(fault) == Some(host_index)
+        };
+        if let Some(position) = self.schedule.iter().rposition(is_triggered) {
+            let (.., fault_index) = self.schedule.remove(position);
+            self.hosts[host_index].apply_fault(now, fault_index, outbox);
+        }
+    }
+
+    fn apply_action(&mut self, now: Time, action: Action, fault_index: usize, outbox: &mut Outbox) {
+        let fault = &self.plan.scenario.faults[fault_index];
+        match action {
+            Action::CreateBackup => {
+                drop(self.backups.insert(fault_index, self.store.create_backup()))
+            }
+            Action::Start => {
+                if let Some(backup) = self.backups.remove(&fault_index) {
+                    self.store.restore_backup(&backup);
+                }
+                if let Some(host_index) = self.select_host(fault) {
+                    self.hosts[host_index].apply_fault(now, fault_index, outbox);
+                }
+            }
+            Action::End => {}
+        }
+        if fault.kind == (FaultKind::GroupDrain {}) {
+            for index in self
+                .plan
+                .list_group_hosts(self.plan.get_team_group(fault.team_index))
+            {
+                if let Some(process) = &mut self.hosts[index].process {
+                    process.splitter.set_draining(action == Action::Start);
+                }
+            }
+        }
+        self.update_store_faults(now);
+    }
+
+    fn update_store_faults(&mut self, now: Time) {
+        let mut store_fault = None;
+        self.sync_latency = Duration::ZERO;
+        let faults = self.plan.scenario.faults.iter();
+        for fault in faults.filter(|fault| {
+            fault
+                .get_interval(convert_to_time(fault.at_s))
+                .contains(&now)
+        }) {
+            match fault.kind {
+                FaultKind::StoreOutage {} => store_fault = Some(StoreFault::Down),
+                FaultKind::StoreFull {} => store_fault = store_fault.or(Some(StoreFault::Full)),
+                FaultKind::SplitterDiskLatency { sync_latency_ms } => {
+                    self.sync_latency = self
+                        .sync_latency
+                        .max(Duration::from_secs_f64(sync_latency_ms / 1e3));
+                }
+                _ => {}
+            }
+        }
+        self.store.set_fault(store_fault);
+    }
+
+    /// Returns the running host with the newest epoch in the fault's group, or for a replacement, a
+    /// failed host of that group or else of any.
+    fn select_host(&self, fault: &Fault) -> Option<usize> {
+        let group = self
+            .plan
+            .list_group_hosts(self.plan.get_team_group(fault.team_index));
+        if fault.kind == (FaultKind::StandbyReplacement {}) {
+            let failed = group
+                .chain(0..self.hosts.len())
+                .filter(|index| self.hosts[*index].process.is_none());
+            return failed.min_by_key(|index| self.hosts[*index].endpoint.is_powered);
+        }
+        let running = group.filter_map(|index| {
+            Some((
+                Reverse(self.hosts[index].process.as_ref()?.active_epoch),
+                index,
+            ))
+        });
+        running.min().map(|(_, index)| index)
+    }
+}

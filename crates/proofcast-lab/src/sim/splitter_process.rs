@@ -1,0 +1,211 @@
+//! The splitter driver in virtual time: one state machine on one [`Endpoint`].
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use proofcast_proto::{ConnectionId, Epoch, PeerId, Splitter, SplitterEvent, Time};
+
+use super::endpoint::Endpoint;
+use super::network::{Notice, Outbox};
+use super::server_links::ServerLinks;
+use super::store_client::StoreClient;
+use super::tcp::{ConnectionKey, TcpEvent};
+use super::{ProcessClock, round_deadline};
+use crate::history::Event;
+use crate::plan::{Node, Plan};
+use crate::random::derive_seed;
+
+pub(super) struct SplitterProcess<'a> {
+    plan: &'a Plan,
+    host_index: usize,
+    pub splitter: Splitter,
+    pub clock: ProcessClock,
+    pub store: StoreClient,
+    /// Set while the process considers itself active.
+    pub active_epoch: Option<Epoch>,
+    pub banned_peers: BTreeSet<PeerId>,
+    /// Polled from the state machine, but not carried out yet.
+    pub events: Vec<SplitterEvent>,
+    server_links: ServerLinks,
+    /// Indexed by [`ConnectionId`].
+    connection_keys: Vec<ConnectionKey>,
+    connection_ids: BTreeMap<ConnectionKey, ConnectionId>,
+    attacker_nodes: BTreeMap<PeerId, Node>,
+    timer_at: Time,
+}
+
+impl<'a> SplitterProcess<'a> {
+    pub fn new(now: Time, plan: &'a Plan, host_index: usize) -> Self {
+        let config = plan.create_splitter_config(host_index);
+        let seed = derive_seed(
+            plan.scenario.seed,
+            &format!("splitter {host_index}"),
+            now.as_micros() as u64,
+        );
+        Self {
+            plan,
+            host_index,
+            server_links: ServerLinks::new(plan, host_index, config.key.public_key()),
+            splitter: Splitter::new(Time::ZERO, config, seed)
+                .expect("a valid scenario gives a valid configuration"),
+            clock: ProcessClock { origin: now },
+            store: StoreClient::new(now),
+            active_epoch: None,
+            banned_peers: BTreeSet::new(),
+            events: Vec::new(),
+            connection_keys: Vec::new(),
+            connection_ids: BTreeMap::new(),
+            attacker_nodes: BTreeMap::new(),
+            timer_at: now,
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.timer_at.min(self.store.poll_timeout())
+    }
+
+    /// Passes what the sockets hold to the state machine, and runs its timer.
+    pub fn handle_inputs(&mut self, now: Time, endpoint: &mut Endpoint, outbox: &mut Outbox) {
+        let local_now = self.clock.to_local(now);
+        while let Some((key, event)) = endpoint.tcp.poll_event(now) {
+            match key.client {
+                Node::Host(_) => self.server_links.handle_event(
+                    now,
+                    local_now,
+                    (key, event),
+                    &mut self.splitter,
+                    &mut endpoint.tcp,
+                ),
+                Node::Peer(_) => self.handle_control(local_now, key, event, endpoint),
+            }
+        }
+        while let Some(datagram) = endpoint.poll_datagram() {
+            self.splitter
+                .handle_datagram(local_now, datagram.source, &datagram.bytes);
+            outbox.recycle_datagram(datagram);
+        }
+        if local_now >= self.splitter.poll_timeout() {
+            self.splitter.handle_timeout(local_now);
+            self.server_links.handle_timeout(now, &mut endpoint.tcp);
+        }
+        self.events
+            .extend(std::iter::from_fn(|| self.splitter.poll_event()));
+    }
+
+    /// `unix_seconds` is the host's wall clock.
+    pub fn send_outputs(
+        &mut self,
+        now: Time,
+        unix_seconds: f64,
+        endpoint: &mut Endpoint,
+        outbox: &mut Outbox,
+    ) {
+        let mut datagram = outbox.allocate_datagram();
+        while let Some(destination) = self
+            .splitter
+            .poll_transmit(self.clock.to_local(now), &mut datagram.bytes)
+        {
+            datagram.destination = destination;
+            endpoint.send_datagram(now, datagram, None, outbox);
+            datagram = outbox.allocate_datagram();
+        }
+        outbox.recycle_datagram(datagram);
+        self.events
+            .extend(std::iter::from_fn(|| self.splitter.poll_event()));
+        for event in std::mem::take(&mut self.events) {
+            self.record_event(now, &event, endpoint, outbox);
+            match event {
+                SplitterEvent::SendControl {
+                    connection,
+                    message,
+                } => {
+                    endpoint
+                        .tcp
+                        .send_message(self.connection_keys[connection.0 as usize], message);
+                }
+                SplitterEvent::Disconnect { connection } => {
+                    let key = self.connection_keys[connection.0 as usize];
+                    self.connection_ids.remove(&key);
+                    endpoint.tcp.close_connection(now, key);
+                }
+                SplitterEvent::SendServer {
+                    server_index,
+                    message,
+                } => self
+                    .server_links
+                    .send_message(server_index, message, &mut endpoint.tcp),
+                SplitterEvent::ReserveEpoch { .. }
+                | SplitterEvent::CommitBan(_)
+                | SplitterEvent::PublishGroup { .. } => {
+                    self.store.push_request(now, event, unix_seconds);
+                }
+                _ => {}
+            }
+        }
+        self.timer_at = round_deadline(now, self.clock.to_global(self.splitter.poll_timeout()));
+    }
+
+    fn handle_control(
+        &mut self,
+        local_now: Time,
+        key: ConnectionKey,
+        event: TcpEvent,
+        endpoint: &Endpoint,
+    ) {
+        match (event, self.connection_ids.get(&key).copied()) {
+            (TcpEvent::Opened(Some(peer_id)), _) => {
+                let id = ConnectionId(self.connection_keys.len() as u64);
+                self.connection_keys.push(key);
+                self.connection_ids.insert(key, id);
+                if !self.plan.is_honest(&peer_id) {
+                    self.attacker_nodes.insert(peer_id, key.client);
+                }
+                self.splitter.handle_control_opened(
+                    local_now,
+                    id,
+                    endpoint.get_address(key.client),
+                    peer_id,
+                );
+            }
+            (TcpEvent::Message(message), Some(id)) => self
+                .splitter
+                .handle_control_message(local_now, id, &message),
+            (TcpEvent::Closed { .. }, Some(id)) => {
+                self.connection_ids.remove(&key);
+                self.splitter.handle_control_closed(local_now, id);
+            }
+            _ => {}
+        }
+    }
+
+    fn record_event(
+        &mut self,
+        now: Time,
+        event: &SplitterEvent,
+        endpoint: &mut Endpoint,
+        outbox: &mut Outbox,
+    ) {
+        let Some(event) = Event::from_splitter_event(self.plan, self.host_index, event) else {
+            return;
+        };
+        match event {
+            Event::RoleChanged { is_active, epoch } => {
+                self.active_epoch = is_active.then_some(epoch)
+            }
+            Event::Banned { peer_id, .. } => self.banned_peers.extend([peer_id]),
+            Event::Admitted {
+                peer_id,
+                team_index,
+            }
+            | Event::Moved {
+                peer_id,
+                team_index,
+            } => {
+                if let Some(node) = self.attacker_nodes.get(&peer_id) {
+                    endpoint.send_notice(now, *node, Notice::TeamAssigned(team_index), outbox);
+                }
+            }
+            _ => {}
+        }
+        outbox.push_record(now, endpoint.node, event);
+    }
+}

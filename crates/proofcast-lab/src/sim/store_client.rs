@@ -1,0 +1,122 @@
+//! The splitter driver's store thread in virtual time.
+
+use std::time::Duration;
+
+use proofcast_proto::splitter::BanKey;
+use proofcast_proto::{AccountId, Epoch, PublicKey, Splitter, SplitterEvent, Time};
+use proofcast_store::{BanRecord, MemoryStore, SyncOutput, Synchronizer};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The round trips of one run inside a data centre, on a healthy disk.
+const RUN_DURATION: Duration = Duration::from_millis(4);
+
+pub(super) struct StoreClient {
+    synchronizer: Synchronizer,
+    /// The requests for the next run, each with the host's Unix time in seconds.
+    requests: Vec<(SplitterEvent, f64)>,
+    is_running: bool,
+    /// When the current run ends, or the next one starts.
+    due_at: Time,
+}
+
+impl StoreClient {
+    pub fn new(now: Time) -> Self {
+        Self {
+            synchronizer: Synchronizer::new(),
+            requests: Vec::new(),
+            is_running: false,
+            due_at: now,
+        }
+    }
+
+    pub fn push_request(&mut self, now: Time, request: SplitterEvent, unix_seconds: f64) {
+        self.requests.push((request, unix_seconds));
+        if !self.is_running {
+            self.due_at = now;
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.due_at
+    }
+
+    /// Starts or completes a run. Its writes take effect at its end, each after `sync_latency`.
+    pub fn handle_timeout(
+        &mut self,
+        now: Time,
+        store: &mut MemoryStore,
+        sync_latency: Duration,
+    ) -> Option<SyncOutput> {
+        if now < self.due_at {
+            return None;
+        }
+        self.is_running = !self.is_running;
+        if self.is_running {
+            self.due_at = now + RUN_DURATION + sync_latency * self.queue_writes();
+            return None;
+        }
+        let output = self.synchronizer.run_once(store);
+        let has_work = output.has_more_work || !self.requests.is_empty();
+        self.due_at = if has_work { now } else { now + POLL_INTERVAL };
+        Some(output)
+    }
+
+    /// Hands the requests to the synchronizer, and returns the count of its transactions.
+    fn queue_writes(&mut self) -> u32 {
+        let (mut has_epoch, mut has_bans, mut has_group) = (false, false, false);
+        for (request, unix_seconds) in self.requests.drain(..) {
+            match request {
+                SplitterEvent::ReserveEpoch { minimum } => {
+                    has_epoch = true;
+                    self.synchronizer.request_epoch(
+                        minimum
+                            .0
+                            .max(u32::try_from(unix_seconds as u64).unwrap_or(0)),
+                    );
+                }
+                SplitterEvent::CommitBan(ban) => {
+                    has_bans = true;
+                    self.synchronizer.add_ban(BanRecord {
+                        peer_id: ban.key.peer_id.0,
+                        account: ban.key.account.map(|account| account.0),
+                        proof: ban.proof.into(),
+                        banned_at_unix_ms: (unix_seconds * 1e3).max(1.0) as u64,
+                    });
+                }
+                SplitterEvent::PublishGroup { name, record } => {
+                    has_group = true;
+                    self.synchronizer.publish_group(name, record.into());
+                }
+                _ => {}
+            }
+        }
+        u32::from(has_epoch) + u32::from(has_bans) + u32::from(has_group)
+    }
+}
+
+/// Passes the results of a run to the state machine.
+pub(super) fn deliver_output(splitter: &mut Splitter, now: Time, output: &SyncOutput) {
+    let keys = output.durable_bans.iter().map(|key| BanKey {
+        peer_id: PublicKey(key.peer_id),
+        account: key.account.map(AccountId),
+    });
+    splitter.handle_bans_stored(now, keys);
+    if output.is_loaded {
+        splitter.handle_bans_loaded();
+    }
+    if let Some(epoch) = output.reserved_epoch {
+        splitter.handle_epoch_reserved(Epoch(epoch));
+    }
+    output
+        .groups
+        .iter()
+        .for_each(|group| splitter.handle_group_record(now, &group.record));
+}
+
+/// Yields the peers that were banned during the run. Preloaded bans have no time.
+pub(super) fn list_new_bans(keys: &[proofcast_store::BanKey]) -> impl Iterator<Item = PublicKey> {
+    keys.iter()
+        .filter(|key| key.banned_at_unix_ms > 0)
+        .map(|key| PublicKey(key.peer_id))
+}

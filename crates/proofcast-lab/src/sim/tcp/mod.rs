@@ -1,0 +1,379 @@
+//! Control connections: TCP and TLS 1.3 as packets on the same links as the datagrams.
+//!
+//! Handshakes and records take their real round trips and sizes, but nothing is encrypted.
+
+mod stream;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use proofcast_proto::{PeerId, Time};
+
+use crate::link::TCP_HEADER_SIZE;
+use crate::plan::Node;
+use stream::{Acknowledgement, Data, Stream};
+
+/// The drivers' bound on a viewer connection's send queue.
+const MAX_QUEUE_SIZE: usize = 256 * 1024;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long the kernel keeps retransmitting for a closed socket.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
+
+const LENGTH_PREFIX_SIZE: usize = 4;
+const RECORD_OVERHEAD: usize = 22;
+const MAX_RECORD_SIZE: usize = 16 * 1024;
+
+/// The connections of one machine. Segments are handled as a kernel would, even while the process
+/// is paused; TLS advances only in [`Self::poll_event`].
+pub(super) struct TcpStack {
+    node: Node,
+    max_segment_size: usize,
+    pub is_listening: bool,
+    opened_count: u64,
+    connections: BTreeMap<ConnectionKey, Connection>,
+    timers: BTreeSet<(Time, ConnectionKey)>,
+    writable: BTreeSet<ConnectionKey>,
+    readable: BTreeSet<ConnectionKey>,
+    resets: VecDeque<(Node, ConnectionKey)>,
+}
+
+/// Names a connection at both ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct ConnectionKey {
+    pub client: Node,
+    number: u64,
+}
+
+#[derive(Debug, PartialEq)]
+pub(super) enum TcpEvent {
+    /// The handshake is complete. At the accepting end, it names the client's key.
+    Opened(Option<PeerId>),
+    Message(Bytes),
+    /// `is_refused` says that the remote kernel had no listener.
+    Closed {
+        is_refused: bool,
+    },
+}
+
+#[derive(Debug)]
+pub(super) struct Segment {
+    key: ConnectionKey,
+    /// The sender's NAT has forgotten the connection, so the receiver does not recognize it.
+    is_rebound: bool,
+    /// A segment with neither data nor an acknowledgement is a reset.
+    data: Option<Data>,
+    acknowledgement: Option<Acknowledgement>,
+}
+
+#[derive(Clone, Debug)]
+enum Item {
+    Syn { max_segment_size: usize },
+    SynAck,
+    ClientHello,
+    ServerFinished,
+    ClientFinished(PeerId),
+    Message(Bytes),
+    Finish,
+}
+
+struct Connection {
+    remote: Node,
+    /// Set at the connecting end.
+    identity: Option<PeerId>,
+    max_segment_size: usize,
+    stream: Stream,
+    state: State,
+    is_rebound: bool,
+    /// When the handshake or the linger time ends.
+    expires_at: Time,
+    /// This connection's entry in `timers`.
+    timer_at: Time,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Opening,
+    Refused,
+    Open,
+    /// The process is done with it, and the kernel sends what remains.
+    Lingering,
+}
+
+impl TcpStack {
+    pub fn new(node: Node, mtu_bytes: usize) -> Self {
+        Self {
+            node,
+            max_segment_size: mtu_bytes.min(1500) - TCP_HEADER_SIZE,
+            is_listening: false,
+            opened_count: 0,
+            connections: BTreeMap::new(),
+            timers: BTreeSet::new(),
+            writable: BTreeSet::new(),
+            readable: BTreeSet::new(),
+            resets: VecDeque::new(),
+        }
+    }
+
+    pub fn open_connection(&mut self, now: Time, remote: Node, identity: PeerId) -> ConnectionKey {
+        self.opened_count += 1;
+        let key = ConnectionKey {
+            client: self.node,
+            number: self.opened_count,
+        };
+        let max_segment_size = self.max_segment_size;
+        let mut connection = Connection::new(now, remote, max_segment_size);
+        connection.identity = Some(identity);
+        connection.stream.write_item(Item::Syn { max_segment_size });
+        self.connections.insert(key, connection);
+        self.writable.insert(key);
+        key
+    }
+
+    /// Queues `message`. A viewer's connection whose queue is full is aborted instead.
+    pub fn send_message(&mut self, key: ConnectionKey, message: Bytes) {
+        let Some(connection) = self.connections.get_mut(&key) else {
+            return;
+        };
+        if matches!(key.client, Node::Peer(_))
+            && connection.stream.unsent_size + message.len() > MAX_QUEUE_SIZE
+        {
+            connection.stream.handle_reset();
+            self.readable.insert(key);
+        } else if connection.state == State::Open {
+            connection.stream.write_item(Item::Message(message));
+            self.writable.insert(key);
+        }
+    }
+
+    /// Sends what is queued, then closes. No more events follow for `key`.
+    pub fn close_connection(&mut self, now: Time, key: ConnectionKey) {
+        if let Some(connection) = self.connections.get_mut(&key) {
+            connection.stream.write_item(Item::Finish);
+            (connection.state, connection.expires_at) = (State::Lingering, now + LINGER_TIMEOUT);
+            self.writable.insert(key);
+        }
+    }
+
+    /// Resets the open connections, as the kernel does for a process that has ended.
+    pub fn reset_connections(&mut self) {
+        self.is_listening = false;
+        self.readable.clear();
+        let open = self
+            .connections
+            .extract_if(.., |_, connection| connection.state != State::Lingering);
+        self.resets
+            .extend(open.map(|(key, connection)| (connection.remote, key)));
+    }
+
+    pub fn forget_connections(&mut self) {
+        self.reset_connections();
+        self.connections.clear();
+        self.resets.clear();
+    }
+
+    /// Models a NAT that lost its mappings: each connection is silent until its next segment draws a reset.
+    pub fn rebind_connections(&mut self) {
+        self.connections
+            .values_mut()
+            .for_each(|connection| connection.is_rebound = true);
+    }
+
+    pub fn handle_segment(&mut self, now: Time, sender: Node, segment: Segment) {
+        let key = segment.key;
+        let is_reset = segment.data.is_none() && segment.acknowledgement.is_none();
+        if self.is_listening
+            && let Some(Item::Syn { max_segment_size }) =
+                segment.data.as_ref().and_then(|data| data.items.first())
+        {
+            self.connections.entry(key).or_insert_with(|| {
+                let mut connection = Connection::new(now, sender, *max_segment_size);
+                connection.stream.write_item(Item::SynAck);
+                connection
+            });
+        }
+        match self
+            .connections
+            .get_mut(&key)
+            .filter(|_| !segment.is_rebound)
+        {
+            None if is_reset => {}
+            None => self.resets.push_back((sender, key)),
+            Some(connection) if connection.is_rebound && !is_reset => {}
+            Some(connection) => {
+                if is_reset {
+                    connection.stream.handle_reset();
+                    if connection.state == State::Opening {
+                        connection.state = State::Refused;
+                    }
+                }
+                if let Some(acknowledgement) = segment.acknowledgement {
+                    connection
+                        .stream
+                        .handle_acknowledgement(now, acknowledgement);
+                }
+                if let Some(data) = segment.data {
+                    connection.stream.handle_data(data);
+                }
+                if connection.stream.is_readable() && connection.state != State::Lingering {
+                    self.readable.insert(key);
+                }
+                self.writable.insert(key);
+            }
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        while self.poll_timeout() <= now
+            && let Some((_, key)) = self.timers.pop_first()
+        {
+            self.writable.insert(key);
+            match self
+                .connections
+                .get_mut(&key)
+                .filter(|connection| now >= connection.expires_at)
+            {
+                Some(connection) if connection.state == State::Lingering => {
+                    drop(self.connections.remove(&key))
+                }
+                Some(connection) => {
+                    connection.expires_at = Time::MAX;
+                    connection.stream.handle_reset();
+                    self.readable.insert(key);
+                }
+                None => {}
+            }
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.timers.first().map_or(Time::MAX, |(at, _)| *at)
+    }
+
+    pub fn is_readable(&self) -> bool {
+        !self.readable.is_empty()
+    }
+
+    pub fn poll_event(&mut self, now: Time) -> Option<(ConnectionKey, TcpEvent)> {
+        loop {
+            let key = *self.readable.first()?;
+            if let Some(event) = self
+                .connections
+                .get_mut(&key)
+                .and_then(Connection::read_event)
+            {
+                if matches!(event, TcpEvent::Closed { .. }) {
+                    self.close_connection(now, key);
+                }
+                return Some((key, event));
+            }
+            self.readable.remove(&key);
+        }
+    }
+
+    /// Returns the next segment and its receiver.
+    pub fn poll_segment(&mut self, now: Time) -> Option<(Node, Segment)> {
+        if let Some((receiver, key)) = self.resets.pop_front() {
+            return Some((
+                receiver,
+                Segment {
+                    key,
+                    is_rebound: false,
+                    data: None,
+                    acknowledgement: None,
+                },
+            ));
+        }
+        loop {
+            let key = *self.writable.first()?;
+            if let Some(connection) = self.connections.get_mut(&key) {
+                let data = connection
+                    .stream
+                    .poll_data(now, connection.max_segment_size);
+                let acknowledgement = connection.stream.poll_acknowledgement();
+                if data.is_some() || acknowledgement.is_some() {
+                    return Some((
+                        connection.remote,
+                        Segment {
+                            key,
+                            is_rebound: connection.is_rebound,
+                            data,
+                            acknowledgement,
+                        },
+                    ));
+                }
+                self.timers.remove(&(connection.timer_at, key));
+                connection.timer_at = connection.stream.poll_timeout().min(connection.expires_at);
+                self.timers.insert((connection.timer_at, key));
+            }
+            self.writable.remove(&key);
+        }
+    }
+}
+
+impl Connection {
+    fn new(now: Time, remote: Node, max_segment_size: usize) -> Self {
+        Self {
+            remote,
+            identity: None,
+            max_segment_size,
+            stream: Stream::default(),
+            state: State::Opening,
+            is_rebound: false,
+            expires_at: now + HANDSHAKE_TIMEOUT,
+            timer_at: Time::MAX,
+        }
+    }
+
+    /// Advances the handshake, up to the next event for the process.
+    fn read_event(&mut self) -> Option<TcpEvent> {
+        let client_identity = loop {
+            match self
+                .stream
+                .read_item()
+                .filter(|_| self.state != State::Lingering)?
+            {
+                Item::Syn { .. } => {}
+                Item::SynAck => self.stream.write_item(Item::ClientHello),
+                Item::ClientHello => self.stream.write_item(Item::ServerFinished),
+                Item::ServerFinished => {
+                    self.stream.write_item(Item::ClientFinished(self.identity?));
+                    break None;
+                }
+                Item::ClientFinished(peer_id) => break Some(peer_id),
+                Item::Message(message) => return Some(TcpEvent::Message(message)),
+                Item::Finish => {
+                    return Some(TcpEvent::Closed {
+                        is_refused: self.state == State::Refused,
+                    });
+                }
+            }
+        };
+        (self.state, self.expires_at) = (State::Open, Time::MAX);
+        Some(TcpEvent::Opened(client_identity))
+    }
+}
+
+impl Segment {
+    pub fn get_wire_size(&self) -> usize {
+        TCP_HEADER_SIZE + self.data.as_ref().map_or(0, |data| data.size)
+    }
+}
+
+impl Item {
+    /// The handshake sizes are estimates for X25519 and raw Ed25519 keys on both sides.
+    fn get_size(&self) -> usize {
+        match self {
+            Self::Syn { .. } | Self::SynAck | Self::Finish => 0,
+            Self::ClientHello => 250,
+            Self::ServerFinished => 550,
+            Self::ClientFinished(_) => 250,
+            Self::Message(message) => {
+                let size = LENGTH_PREFIX_SIZE + message.len();
+                size + size.div_ceil(MAX_RECORD_SIZE) * RECORD_OVERHEAD
+            }
+        }
+    }
+}

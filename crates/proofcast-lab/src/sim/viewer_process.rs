@@ -1,0 +1,258 @@
+//! The viewer driver in virtual time: one state machine on one [`Endpoint`].
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use proofcast_proto::viewer::ControlEvent;
+use proofcast_proto::wire::{Join, ViewerMessage, encode_message};
+use proofcast_proto::{
+    ConnectionId, PROTOCOL_VERSION, PeerId, Time, Viewer, ViewerEvent, ViewerProtocol, ViewerStatus,
+};
+
+use super::endpoint::Endpoint;
+use super::network::Outbox;
+use super::tcp::{ConnectionKey, TcpEvent};
+use super::{Context, ProcessClock, round_deadline};
+use crate::attack::Attacker;
+use crate::history::ViewerRecorder;
+use crate::plan::{Node, Plan};
+use crate::random::derive_seed;
+
+/// As in the production driver, datagrams wait in the socket for the next timer, except for this
+/// long after a join or a flood.
+const WAKEUP_DURATION: Duration = Duration::from_secs(2);
+const FLOOD_DATAGRAM_COUNT: usize = 90;
+
+pub(super) struct ViewerProcess<'a> {
+    plan: &'a Plan,
+    protocol: Protocol,
+    pub peer_id: PeerId,
+    /// Set for an honest viewer.
+    pub recorder: Option<ViewerRecorder<'a>>,
+    clock: ProcessClock,
+    connections: BTreeMap<ConnectionId, ConnectionKey>,
+    timer_at: Time,
+    wakes_per_datagram_until: Time,
+}
+
+enum Protocol {
+    Honest(Box<Viewer>),
+    Hostile(Box<Attacker>),
+}
+
+impl<'a> ViewerProcess<'a> {
+    pub fn new(now: Time, context: &Context<'a>, peer_index: usize, generation: u32) -> Self {
+        let (plan, clock) = (context.plan, ProcessClock { origin: now });
+        let config = plan.create_viewer_config(peer_index, generation);
+        let seed = derive_seed(
+            plan.scenario.seed,
+            &format!("viewer {peer_index}"),
+            now.as_micros() as u64,
+        );
+        let attack =
+            plan.create_attacker_config(peer_index, &context.coalition, clock.to_local(Time::ZERO));
+        Self {
+            plan,
+            peer_id: config.identity.public_key(),
+            recorder: attack
+                .is_none()
+                .then(|| ViewerRecorder::new(plan, context.source, peer_index)),
+            protocol: match attack {
+                Some(attack) => {
+                    Protocol::Hostile(Box::new(Attacker::new(Time::ZERO, config, attack, seed)))
+                }
+                None => Protocol::Honest(Box::new(Viewer::new(Time::ZERO, config, seed))),
+            },
+            clock,
+            connections: BTreeMap::new(),
+            timer_at: now,
+            wakes_per_datagram_until: Time::MIN,
+        }
+    }
+
+    /// Restarts an attacker with its identity and with what it has captured.
+    pub fn restart_attacker(&mut self, now: Time) {
+        if let Protocol::Hostile(attacker) = &mut self.protocol {
+            attacker.restart(self.clock.to_local(now));
+        }
+        self.connections.clear();
+        self.timer_at = now;
+    }
+
+    /// Opens a connection to every host, on which [`Self::read_control`] then sends a join.
+    pub fn probe_hosts(&self, now: Time, endpoint: &mut Endpoint) {
+        for index in 0..self.plan.hosts.len() {
+            endpoint
+                .tcp
+                .open_connection(now, Node::Host(index), self.peer_id);
+        }
+    }
+
+    pub fn get_status(&mut self) -> ViewerStatus {
+        self.protocol.as_dyn().get_status()
+    }
+
+    pub fn poll_timeout(&self, endpoint: &Endpoint) -> Time {
+        let arrival =
+            Some(endpoint.poll_arrival()).filter(|at| *at < self.wakes_per_datagram_until);
+        arrival.map_or(self.timer_at, |at| at.min(self.timer_at))
+    }
+
+    /// Runs one iteration of the driver's loop, if anything wakes it.
+    /// Events that are not about connections or media go to `events`.
+    pub fn run_step(
+        &mut self,
+        now: Time,
+        endpoint: &mut Endpoint,
+        events: &mut Vec<ViewerEvent>,
+        outbox: &mut Outbox,
+    ) {
+        let local_now = self.clock.to_local(now);
+        let has_control =
+            endpoint.tcp.is_readable() && self.protocol.as_dyn().is_reading_control(local_now);
+        if has_control {
+            self.read_control(now, endpoint);
+        } else if now < self.timer_at
+            && !(now < self.wakes_per_datagram_until && endpoint.has_datagrams())
+        {
+            return;
+        }
+        self.read_datagrams(now, endpoint, outbox);
+        let protocol = self.protocol.as_dyn();
+        if local_now >= protocol.poll_timeout() {
+            protocol.handle_timeout(local_now);
+        }
+        self.send_datagrams(now, endpoint, outbox);
+        self.handle_events(now, endpoint, events);
+        self.timer_at = round_deadline(
+            now,
+            self.clock.to_global(self.protocol.as_dyn().poll_timeout()),
+        );
+    }
+
+    pub fn leave_team(&mut self, now: Time, endpoint: &mut Endpoint) {
+        self.protocol.as_dyn().leave(self.clock.to_local(now));
+        self.handle_events(now, endpoint, &mut Vec::new());
+    }
+
+    fn read_control(&mut self, now: Time, endpoint: &mut Endpoint) {
+        while let Some((key, event)) = endpoint.tcp.poll_event(now) {
+            let Some((&id, _)) = self
+                .connections
+                .iter()
+                .find(|(_, candidate)| **candidate == key)
+            else {
+                if matches!(event, TcpEvent::Opened(_)) {
+                    let join = Join {
+                        version: PROTOCOL_VERSION,
+                        monitor_credential: None,
+                        ticket: None,
+                        resume: None,
+                    };
+                    endpoint
+                        .tcp
+                        .send_message(key, encode_message(&ViewerMessage::Join(join)));
+                }
+                continue;
+            };
+            let event = match &event {
+                TcpEvent::Opened(_) => ControlEvent::Opened,
+                TcpEvent::Message(message) => ControlEvent::Message(message),
+                TcpEvent::Closed { .. } => {
+                    self.connections.remove(&id);
+                    ControlEvent::Closed
+                }
+            };
+            self.protocol
+                .as_dyn()
+                .handle_control(self.clock.to_local(now), id, event);
+        }
+    }
+
+    fn read_datagrams(&mut self, now: Time, endpoint: &mut Endpoint, outbox: &mut Outbox) {
+        let mut datagram_count = 0;
+        while let Some(datagram) = endpoint.poll_datagram() {
+            if let (Some(recorder), Some((forger, number))) = (&mut self.recorder, datagram.forgery)
+            {
+                recorder.handle_forgery(now, forger, number);
+            }
+            self.protocol.as_dyn().handle_datagram(
+                self.clock.to_local(now),
+                datagram.source,
+                &datagram.bytes,
+            );
+            outbox.recycle_datagram(datagram);
+            datagram_count += 1;
+        }
+        if datagram_count > FLOOD_DATAGRAM_COUNT {
+            self.wakes_per_datagram_until = now + WAKEUP_DURATION;
+        }
+    }
+
+    fn send_datagrams(&mut self, now: Time, endpoint: &mut Endpoint, outbox: &mut Outbox) {
+        loop {
+            let mut datagram = outbox.allocate_datagram();
+            let Some(destination) = self
+                .protocol
+                .as_dyn()
+                .poll_transmit(self.clock.to_local(now), &mut datagram.bytes)
+            else {
+                return outbox.recycle_datagram(datagram);
+            };
+            datagram.destination = destination;
+            let mut spoofed_source = None;
+            if let Protocol::Hostile(attacker) = &self.protocol {
+                datagram.forgery = attacker
+                    .forged_number()
+                    .map(|number| (self.peer_id, number));
+                spoofed_source = attacker.spoofed_source();
+            }
+            endpoint.send_datagram(now, datagram, spoofed_source, outbox);
+        }
+    }
+
+    fn handle_events(&mut self, now: Time, endpoint: &mut Endpoint, events: &mut Vec<ViewerEvent>) {
+        while let Some(event) = self.protocol.as_dyn().poll_event() {
+            if let Some(recorder) = &mut self.recorder {
+                recorder.handle_event(now, &event);
+            }
+            match event {
+                ViewerEvent::Connect {
+                    connection,
+                    address,
+                } => {
+                    let key = self
+                        .plan
+                        .find_node(address)
+                        .map(|node| endpoint.tcp.open_connection(now, node, self.peer_id));
+                    self.connections.extend(key.map(|key| (connection, key)));
+                }
+                ViewerEvent::SendControl {
+                    connection,
+                    message,
+                } => {
+                    if let Some(key) = self.connections.get(&connection) {
+                        endpoint.tcp.send_message(*key, message);
+                    }
+                }
+                ViewerEvent::Disconnect { connection } => {
+                    if let Some(key) = self.connections.remove(&connection) {
+                        endpoint.tcp.close_connection(now, key);
+                    }
+                }
+                ViewerEvent::Joined { .. } => self.wakes_per_datagram_until = now + WAKEUP_DURATION,
+                ViewerEvent::ChunkVerified { .. } | ViewerEvent::Play { .. } => {}
+                event => events.push(event),
+            }
+        }
+    }
+}
+
+impl Protocol {
+    fn as_dyn(&mut self) -> &mut dyn ViewerProtocol {
+        match self {
+            Self::Honest(viewer) => &mut **viewer,
+            Self::Hostile(attacker) => &mut **attacker,
+        }
+    }
+}
