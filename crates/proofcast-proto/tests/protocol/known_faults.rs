@@ -214,25 +214,11 @@ fn signature_checks_have_a_budget_per_sender() {
 #[test]
 fn join_limit_covers_a_whole_ipv6_prefix() {
     let mut network = Network::start();
-    let (now, splitter) = (network.now, &mut network.splitters[0]);
-    let join = encode_message(&ViewerMessage::Join(Join {
-        version: PROTOCOL_VERSION,
-        monitor_credential: None,
-        ticket: None,
-        resume: None,
-    }));
     let mut try_join = |site: u16, index: u16| {
         let address = SocketAddr::from(([0x2001, 0xdb8, site, index, 0, 0, 0, index], 1));
-        let connection = ConnectionId(1_000 + u64::from(index));
-        splitter.handle_control_opened(
-            now,
-            connection,
-            address,
-            create_identity(TEAM_SIZE + usize::from(index)).public_key(),
-        );
-        splitter.handle_control_message(now, connection, &join);
-        std::iter::from_fn(|| splitter.poll_event())
-            .any(|event| matches!(event, SplitterEvent::Admitted { .. }))
+        network
+            .try_join(TEAM_SIZE + usize::from(index), address)
+            .is_some()
     };
     assert_eq!((0..130).filter(|index| try_join(1, *index)).count(), 100);
     assert!(try_join(2, 130));

@@ -1,4 +1,4 @@
-//! Well-formed messages that must not steer failover, receipts or repair.
+//! Well-formed messages that must not steer failover, receipts, repair, admission or bans.
 
 use proofcast_proto::wire::*;
 use proofcast_proto::*;
@@ -138,4 +138,47 @@ fn signals_reach_a_member_that_left_the_roster_and_returned() {
         network.send_to_viewer(0, 1, &challenge),
         DatagramOutcome::Accepted
     );
+}
+
+#[test]
+fn rejoining_is_limited_per_identity() {
+    let mut network = Network::start();
+    let address = get_viewer_address(TEAM_SIZE);
+    assert_eq!(
+        (0..100)
+            .filter_map(|_| network.try_join(TEAM_SIZE, address))
+            .count(),
+        10
+    );
+    assert!(network.try_join(TEAM_SIZE + 1, address).is_some());
+    network.run_for(6_000);
+    assert!(network.try_join(TEAM_SIZE, address).is_some());
+}
+
+#[test]
+fn backlog_of_false_reports_does_not_delay_a_valid_proof() {
+    let mut network = Network::start();
+    let mut proof = Proof::from_bytes(include_bytes!("../fixtures/version_1.proof")).unwrap();
+    proof.accused = create_identity(0).public_key();
+    let report = encode_message(&ViewerMessage::Report(proof.to_bytes().into()));
+    for index in TEAM_SIZE..TEAM_SIZE + 80 {
+        let connection = network.try_join(index, get_viewer_address(index)).unwrap();
+        for _ in 0..4 {
+            network.splitters[0].handle_control_message(network.now, connection, &report);
+        }
+    }
+    network.run_for(50);
+    let number = network.list_blocks()[1].0.get_chunk_number(0);
+    network.send_to_viewer(
+        1,
+        0,
+        &network.create_burst(1, ContentKind::Chunk, number, b"forged"),
+    );
+    network.run_for(20);
+    assert_eq!(
+        network.list_banned_peers(),
+        [create_identity(1).public_key()]
+    );
+    let counters = network.splitters[0].get_status(network.now).group.counters;
+    assert!((80..160).contains(&counters.rejected_report_count));
 }

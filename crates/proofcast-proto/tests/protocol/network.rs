@@ -7,7 +7,8 @@ use bytes::Bytes;
 use proofcast_proto::splitter::Limits;
 use proofcast_proto::viewer::{ControlEvent, Recipient};
 use proofcast_proto::wire::{
-    Datagram, Link, Message, Origin, Purpose, SplitterMessage, decode_message,
+    Datagram, Join, Link, Message, Origin, Purpose, SplitterMessage, ViewerMessage, decode_message,
+    encode_message,
 };
 use proofcast_proto::*;
 use rand::rngs::StdRng;
@@ -135,6 +136,27 @@ impl Network {
             (self.active_index..2).for_each(|index| self.drive_splitter(index));
             (0..self.viewers.len()).for_each(|index| self.drive_viewer(index));
         }
+    }
+
+    /// Sends a join with no viewer behind it, and returns the connection if it is admitted.
+    pub fn try_join(&mut self, identity_index: usize, address: SocketAddr) -> Option<ConnectionId> {
+        let join = ViewerMessage::Join(Join {
+            version: PROTOCOL_VERSION,
+            monitor_credential: None,
+            ticket: None,
+            resume: None,
+        });
+        let (splitter, connection) = (&mut self.splitters[0], ConnectionId(self.random.random()));
+        splitter.handle_control_opened(
+            self.now,
+            connection,
+            address,
+            create_identity(identity_index).public_key(),
+        );
+        splitter.handle_control_message(self.now, connection, &encode_message(&join));
+        std::iter::from_fn(|| splitter.poll_event())
+            .any(|event| matches!(event, SplitterEvent::Admitted { .. }))
+            .then_some(connection)
     }
 
     pub fn get_recipient(&self, index: usize) -> Recipient {
