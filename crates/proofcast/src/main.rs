@@ -1,12 +1,14 @@
 //! Live video relay that proves forgers guilty and expels them.
 
 mod arguments;
+mod bans;
 mod certify;
 mod init;
 mod lab;
 mod lab_attack;
 mod runtime;
 mod splitter;
+mod verify_proof;
 mod watch;
 
 use std::process::ExitCode;
@@ -42,6 +44,10 @@ enum Command {
     Init(init::Arguments),
     /// Broadcast a feed, as the active splitter or a standby
     Splitter(splitter::Arguments),
+    /// List the bans, or export the proof of one
+    Bans(bans::Arguments),
+    /// Check a proof offline, from the stream link alone
+    VerifyProof(verify_proof::Arguments),
     /// Certify a splitter key with the root key
     CertifySplitter(certify::SplitterArguments),
     /// Issue the credential of a hidden monitor with the root key
@@ -67,6 +73,8 @@ fn main() -> ExitCode {
         Command::Watch(arguments) => watch::run_command(arguments),
         Command::Init(arguments) => init::run_command(arguments),
         Command::Splitter(arguments) => splitter::run_command(arguments),
+        Command::Bans(arguments) => bans::run_command(arguments),
+        Command::VerifyProof(arguments) => verify_proof::run_command(arguments),
         Command::CertifySplitter(arguments) => certify::certify_splitter(arguments),
         Command::IssueMonitor(arguments) => certify::issue_monitor(arguments),
         Command::Lab(command) => lab::run_command(command),

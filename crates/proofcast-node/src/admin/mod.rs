@@ -21,6 +21,7 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 
 use self::access::{AccessPolicy, MIN_TOKEN_LENGTH};
+pub use self::bans::BanSummary;
 use crate::http_server::serve_http;
 
 /// A bound admin port. Binding is separate from serving so that a splitter fails before it starts.
