@@ -52,3 +52,28 @@ libFuzzer ran 40 s per target on a loaded 2-core machine and found nothing. That
 | `mpeg_ts` | 77,063 |
 | `proof` | 169,084 |
 | `stream_link` | 287,426 |
+
+## The attack scenarios
+
+One run each (seed 1) in `sim`, with 150 viewers of which 30 attack, after the fixes above and the limits
+on reports, rejoins and fallback claims. Every run passed, with `on_time_ratio` and
+`error_free_second_ratio` of 1.000. The attacks cost latency and traffic instead.
+
+| Scenario | Latency p99, ms | Upload ratio | Offload ratio | Demotions |
+|---|---|---|---|---|
+| `no_attack` | 366 | 1.05 | 0.992 | 3 |
+| `concealed_forgery` | 381 | 1.10 | 0.987 | 22 |
+| `fallback_drain` | 375 | 1.30 | 0.835 | 4 |
+| `false_liveness` | 371 | 1.05 | 0.990 | 3 |
+| `false_receipts` | 366 | 1.05 | 0.992 | 3 |
+| `graded_delay` | 919 | 1.05 | 0.984 | 5 |
+| `manifest_withholding` | 481 | 1.05 | 0.992 | 3 |
+| `minority_withholding` | 626 | 1.33 | 0.990 | 34 |
+| The same with `fraction = 0.35` | 599 | 1.09 | 0.991 | 3 |
+| `repair_drain` | 455 | 1.84 | 0.985 | 4 |
+| `repair_stalling` | 479 | 0.98 | 0.991 | 4 |
+| `roster_churn` | 366 | 1.20 | 0.979 | 3 |
+
+`fallback_drain` also has 10% honest viewers without UDP, whose feed is part of its offload figure.
+Starving half of the honest viewers was expected to escape demotion, and did not; 0.35 does. The file
+keeps 0.5, which does more damage. The 3 demotions without an attack were not investigated.
