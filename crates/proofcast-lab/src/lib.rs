@@ -4,6 +4,8 @@ pub mod attack;
 pub mod check;
 pub mod history;
 pub mod link;
+#[cfg(all(feature = "net", target_os = "linux"))]
+pub mod net;
 pub mod plan;
 pub mod random;
 pub mod report;

@@ -6,6 +6,9 @@ mod certify;
 mod init;
 mod lab;
 mod lab_attack;
+#[cfg(target_os = "linux")]
+mod lab_net;
+mod lab_run;
 mod runtime;
 mod splitter;
 mod verify_proof;

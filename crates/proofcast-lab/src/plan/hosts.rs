@@ -103,16 +103,23 @@ impl Plan {
                 .min(u32::MAX - SPARE_EPOCH_COUNT)
                 .saturating_sub(2),
         )?;
-        let bans: Vec<_> = (0..self.scenario.deployment.preloaded_ban_count as u64)
-            .map(|index| BanRecord {
-                peer_id: derive_seed(self.scenario.seed, "preloaded ban", index),
-                account: None,
-                proof: Vec::new(),
-                banned_at_unix_ms: 0,
-            })
-            .collect();
-        store.insert_bans(&bans)
+        store.insert_bans(&create_preloaded_bans(
+            self.scenario.seed,
+            self.scenario.deployment.preloaded_ban_count,
+        ))
     }
+}
+
+/// Returns bans without proofs, of identities that nobody holds.
+pub fn create_preloaded_bans(seed: u64, count: usize) -> Vec<BanRecord> {
+    (0..count as u64)
+        .map(|index| BanRecord {
+            peer_id: derive_seed(seed, "preloaded ban", index),
+            account: None,
+            proof: Vec::new(),
+            banned_at_unix_ms: 0,
+        })
+        .collect()
 }
 
 /// A host without a team acts as a standby.

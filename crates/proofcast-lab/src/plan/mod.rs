@@ -19,7 +19,7 @@ use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
 pub use addresses::AddressRange;
-pub use hosts::HostPlan;
+pub use hosts::{HostPlan, create_preloaded_bans};
 pub use lifecycle::{Exit, Lifecycle, Transition};
 
 use crate::attack::{AttackerConfig, Coalition, PeerProfile, PeerRole};
@@ -113,6 +113,11 @@ impl Plan {
     pub fn create_identity(&self, peer_index: usize, generation: u32) -> SecretKey {
         let index = u64::from(generation) << 32 | peer_index as u64;
         SecretKey::from_bytes(&derive_seed(self.scenario.seed, "identity", index))
+    }
+
+    /// Makes the plan describe a rehearsal on a real stream, whose keys the seed does not decide.
+    pub fn replace_identities(&mut self, stream: StreamId, peer_indices: HashMap<PeerId, usize>) {
+        (self.stream, self.peer_indices) = (stream, peer_indices);
     }
 
     pub fn is_honest(&self, peer_id: &PeerId) -> bool {

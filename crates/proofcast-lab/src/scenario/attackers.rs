@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::{Behavior, get_infinity};
 
 /// Colluding attackers that share one link class and one list of behaviors.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 pub struct AttackerGroup {
     pub name: String,
@@ -25,7 +25,7 @@ pub struct AttackerGroup {
     pub behaviors: Vec<Behavior>,
 }
 
-#[derive(Clone, Copy, Debug, Default, Deserialize, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize, PartialEq, Eq)]
 #[serde(rename_all = "snake_case")]
 pub enum JoinOrder {
     #[default]
@@ -33,7 +33,7 @@ pub enum JoinOrder {
     Contiguous,
 }
 
-#[derive(Clone, Copy, Debug, Default, Deserialize, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize, PartialEq, Eq)]
 #[serde(rename_all = "snake_case")]
 pub enum AfterExpulsion {
     /// Keeps sending.

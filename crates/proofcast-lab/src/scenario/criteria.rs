@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Selector;
 
-#[derive(Clone, Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Criteria {
     pub required: Vec<Criterion>,

@@ -22,7 +22,7 @@ pub use faults::*;
 pub use crate::attack::{Behavior, BehaviorKind, Selector};
 
 /// A parsed and validated scenario.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 pub struct Scenario {
     pub schema_version: u32,
@@ -100,7 +100,7 @@ pub enum ScenarioError {
 }
 
 /// The source feed.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Stream {
     /// The unit that delivery metrics count: a multiple of 188.
@@ -132,7 +132,7 @@ impl Default for Stream {
     }
 }
 
-#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Deserialize, Serialize, PartialEq, Eq)]
 #[serde(rename_all = "snake_case")]
 pub enum Pacing {
     /// Chunks are written at even intervals.
@@ -141,7 +141,7 @@ pub enum Pacing {
     FrameBurst,
 }
 
-#[derive(Clone, Copy, Debug, Deserialize)]
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 pub struct BitrateStep {
     pub at_s: f64,
@@ -149,7 +149,7 @@ pub struct BitrateStep {
 }
 
 /// The broadcaster's machines.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Deployment {
     pub max_team_count: usize,
@@ -179,7 +179,7 @@ impl Default for Deployment {
 }
 
 /// The honest audience.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Population {
     pub initial_honest_count: usize,
@@ -204,7 +204,7 @@ impl Default for Population {
     }
 }
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 pub struct PopulationEvent {
     pub at_s: f64,
@@ -216,7 +216,7 @@ pub struct PopulationEvent {
     pub crash_ratio: Option<f64>,
 }
 
-#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Deserialize, Serialize, PartialEq, Eq)]
 #[serde(rename_all = "snake_case")]
 pub enum PopulationAction {
     Join,

@@ -17,8 +17,9 @@ use super::{BATCH_SIZE, DatagramSocket, Network, StreamListener, Transmit, canon
 /// Holds every viewer of a failed splitter at once. The kernel caps it at `somaxconn`.
 const LISTEN_BACKLOG: i32 = 65_535;
 
-/// One byte more than the limit, so that an oversized datagram is not truncated to a valid size.
-pub(super) type ReceiveBuffer = [u8; MAX_DATAGRAM_SIZE + 1];
+/// More than the limit, so that an oversized datagram is not truncated to a valid size. The excess
+/// fits the header of the lab's emulated network.
+pub(super) type ReceiveBuffer = [u8; MAX_DATAGRAM_SIZE + 80];
 
 /// Real sockets. `[::]` binds both address families, or only IPv4 on a host without IPv6.
 #[derive(Clone, Copy, Debug, Default)]

@@ -98,6 +98,10 @@ impl<P: ViewerProtocol, N: Network> ViewerDriver<P, N> {
         &self.protocol
     }
 
+    pub fn protocol_mut(&mut self) -> &mut P {
+        &mut self.protocol
+    }
+
     /// Closes the sockets at once and returns the state machine.
     pub fn into_protocol(self) -> P {
         self.protocol

@@ -29,6 +29,7 @@ use rand::{Rng, SeedableRng};
 
 pub use admission::get_address_prefix;
 pub use api::{Ban, BanKey, Limits, SplitterConfig, SplitterEvent, TicketVerifier};
+pub use placement::compute_team_index;
 pub use replication::MAX_SERVER_MESSAGE_SIZE;
 pub use status::{GroupStatus, SplitterCounters, SplitterRole, SplitterStatus, TeamStatus};
 

@@ -22,6 +22,15 @@ pub(super) const SETTLING_TIME: Duration = millis(800);
 /// A team that is small enough to be fed directly can take this many moves at once.
 const MIN_CONCURRENT_MOVES: usize = 4;
 
+/// Returns the team in which a viewer without a ticket belongs while `team_count` teams are open.
+pub fn compute_team_index(
+    placement_secret: &[u8; 32],
+    peer_id: PeerId,
+    team_count: usize,
+) -> usize {
+    select_bucket(compute_keyed_hash(placement_secret, &peer_id.0), team_count)
+}
+
 impl Splitter {
     pub(super) fn compute_placement_hash(
         &self,
@@ -32,8 +41,7 @@ impl Splitter {
     }
 
     pub(super) fn compute_secret_hash(&self, fields: &[&[u8]]) -> u64 {
-        let hash = blake3::keyed_hash(&self.config.placement_secret, &fields.concat());
-        u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
+        compute_keyed_hash(&self.config.placement_secret, &fields.concat())
     }
 
     /// Opens or closes a team to suit `viewer_count`.
@@ -131,6 +139,11 @@ impl Splitter {
         };
         (is_better || location.team_index >= self.members.open_team_count).then_some(index)
     }
+}
+
+fn compute_keyed_hash(secret: &[u8; 32], input: &[u8]) -> u64 {
+    let hash = blake3::keyed_hash(secret, input);
+    u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
 }
 
 /// Jump consistent hashing (Lamping and Veach): one more bucket takes an equal share of the keys

@@ -1,0 +1,156 @@
+//! The run's SQLite store, and the faults between a host and it.
+
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofcast_store::{BanRecord, GroupRecord, Id, LogEntry, Store, StoreConfig, StoreError};
+
+use crate::net::shaping::AccessLink;
+use crate::plan::Plan;
+use crate::scenario::FaultKind;
+use crate::time::convert_to_time;
+
+/// Every store call holds a shared lock on the directory, so a copy is never made during one.
+pub struct StoreFiles {
+    directory: PathBuf,
+    database: PathBuf,
+}
+
+/// One host's client of the store.
+pub struct FaultyStore {
+    pub store: Box<dyn Store>,
+    pub files: StoreFiles,
+    pub plan: Arc<Plan>,
+    pub link: AccessLink,
+    /// Held during each call. A host takes it before it stops, because a stopped process would keep
+    /// SQLite's file lock, and the scenario's store survives the loss of any host.
+    pub call_lock: Arc<std::sync::Mutex<()>>,
+}
+
+impl StoreFiles {
+    pub fn new(directory: &Path) -> Self {
+        Self {
+            directory: directory.to_owned(),
+            database: directory.join("store.sqlite"),
+        }
+    }
+
+    pub fn open_store(&self, plan: &Plan) -> Result<Box<dyn Store>, StoreError> {
+        proofcast_store::open_store(
+            &StoreConfig::new(format!("sqlite://{}", self.database.display())),
+            plan.stream.0.0,
+        )
+    }
+
+    pub fn create_backup(&self, index: usize) -> io::Result<()> {
+        let _lock = self.lock_directory(File::lock)?;
+        std::fs::copy(
+            &self.database,
+            self.database.with_added_extension(index.to_string()),
+        )
+        .map(drop)
+    }
+
+    pub fn restore_backup(&self, index: usize) -> io::Result<()> {
+        let _lock = self.lock_directory(File::lock)?;
+        std::fs::rename(
+            self.database.with_added_extension(index.to_string()),
+            &self.database,
+        )
+    }
+
+    fn lock_directory(&self, lock_file: fn(&File) -> io::Result<()>) -> io::Result<File> {
+        let file = File::open(&self.directory)?;
+        lock_file(&file).map(|()| file)
+    }
+}
+
+impl FaultyStore {
+    fn run_read<T>(
+        &mut self,
+        call: impl FnOnce(&mut dyn Store) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        let now = self.link.clock.now();
+        let is_partitioned = self
+            .link
+            .lock_state()
+            .partitions
+            .iter()
+            .any(|(interval, _)| interval.contains(&now));
+        if is_partitioned
+            || self
+                .list_active_faults()
+                .any(|kind| *kind == FaultKind::StoreOutage {})
+        {
+            return Err(StoreError::Unavailable("injected fault".into()));
+        }
+        let _call_lock = self.call_lock.lock();
+        let _file_lock = self
+            .files
+            .lock_directory(File::lock_shared)
+            .map_err(|error| StoreError::Unavailable(error.to_string()))?;
+        call(&mut *self.store)
+    }
+
+    fn run_write<T>(
+        &mut self,
+        call: impl FnOnce(&mut dyn Store) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        let mut latency_ms = 0.0;
+        for kind in self.list_active_faults() {
+            match kind {
+                FaultKind::StoreFull {} => return Err(StoreError::Full("injected fault".into())),
+                FaultKind::SplitterDiskLatency { sync_latency_ms } => {
+                    latency_ms = sync_latency_ms.max(latency_ms)
+                }
+                _ => {}
+            }
+        }
+        std::thread::sleep(Duration::from_secs_f64(latency_ms / 1e3));
+        self.run_read(call)
+    }
+
+    fn list_active_faults(&self) -> impl Iterator<Item = &FaultKind> {
+        let now = self.link.clock.now();
+        (self.plan.scenario.faults.iter())
+            .filter(move |fault| {
+                fault
+                    .get_interval(convert_to_time(fault.at_s))
+                    .contains(&now)
+            })
+            .map(|fault| &fault.kind)
+    }
+}
+
+impl Store for FaultyStore {
+    fn reserve_epoch(&mut self, minimum: u32) -> Result<u32, StoreError> {
+        self.run_write(|store| store.reserve_epoch(minimum))
+    }
+
+    fn insert_bans(&mut self, records: &[BanRecord]) -> Result<(), StoreError> {
+        self.run_write(|store| store.insert_bans(records))
+    }
+
+    fn count_bans(&mut self) -> Result<u64, StoreError> {
+        self.run_read(|store| store.count_bans())
+    }
+
+    fn read_log(&mut self, start_index: u64, limit: usize) -> Result<Vec<LogEntry>, StoreError> {
+        self.run_read(|store| store.read_log(start_index, limit))
+    }
+
+    fn get_proofs(&mut self, peer_ids: &[Id]) -> Result<Vec<Option<Vec<u8>>>, StoreError> {
+        self.run_read(|store| store.get_proofs(peer_ids))
+    }
+
+    fn put_group(&mut self, name: &str, record: &[u8]) -> Result<(), StoreError> {
+        self.run_write(|store| store.put_group(name, record))
+    }
+
+    fn list_groups(&mut self) -> Result<Vec<GroupRecord>, StoreError> {
+        self.run_read(|store| store.list_groups())
+    }
+}

@@ -1,0 +1,17 @@
+//! The lab on real sockets, with the production drivers. See docs/lab-network.md.
+
+mod clock;
+mod history_file;
+pub mod load;
+mod local;
+mod peer;
+mod peer_protocol;
+mod placement;
+mod shaping;
+pub mod swarm;
+mod system;
+mod throttle;
+mod usage;
+
+pub use local::{run_node, run_scenario};
+pub use placement::Placement;

@@ -1,0 +1,255 @@
+//! Runs every session of one planned peer on the production driver.
+
+use std::io;
+use std::sync::Arc;
+
+use proofcast_node::Clock;
+use proofcast_node::viewer::{DriverOptions, ViewerDriver};
+use proofcast_proto::wire::Refusal;
+use proofcast_proto::{Time, Viewer, ViewerConfig, ViewerEvent, ViewerProtocol};
+use tokio::sync::mpsc;
+
+use super::clock::StreamClock;
+use super::history_file::{Entry, HistoryWriter};
+use super::peer_protocol::{PeerProtocol, StateMachine};
+use super::shaping::{AccessLink, ShapedNetwork, Transport};
+use super::swarm::Broadcast;
+use super::throttle::Throttle;
+use crate::attack::{Attacker, Coalition};
+use crate::history::{Event, ViewerRecorder};
+use crate::plan::{Exit, Lifecycle, Node, Plan, Transition};
+use crate::scenario::{AfterExpulsion, FaultKind};
+use crate::source::Source;
+use crate::time::get_next_second;
+
+/// Bounds the startup time. An attacker that is expelled more often is a stranger to the others.
+const MAX_KNOWN_GENERATION: u32 = 64;
+
+/// What the peers of one process share.
+pub struct PeerContext {
+    pub plan: Arc<Plan>,
+    pub clock: StreamClock,
+    pub history: HistoryWriter,
+    /// Set if the lab does not run the splitters.
+    pub broadcast: Option<Broadcast>,
+    source: Source,
+    coalition: Arc<Coalition>,
+}
+
+struct Peer<'a, T> {
+    context: &'a PeerContext,
+    index: usize,
+    network: ShapedNetwork<T>,
+    /// The state machine's clock, which like a real viewer's knows nothing of the stream.
+    local_clock: Clock,
+    lifecycle: Lifecycle<'a>,
+    throttle: Throttle,
+    team_assignments: mpsc::UnboundedReceiver<usize>,
+}
+
+type Driver<'a, T> = ViewerDriver<PeerProtocol<'a>, ShapedNetwork<T>>;
+
+impl PeerContext {
+    pub fn new(
+        plan: Arc<Plan>,
+        clock: StreamClock,
+        history: HistoryWriter,
+        broadcast: Option<Broadcast>,
+    ) -> Self {
+        Self {
+            source: Source::new(&plan.scenario, plan.end_at),
+            coalition: Arc::new(plan.create_coalition()),
+            plan,
+            clock,
+            history,
+            broadcast,
+        }
+    }
+
+    /// Tells this process's attackers the keys with which attackers in any process may rejoin.
+    pub fn share_replacement_identities(&self) {
+        for index in 0..self.plan.peers.len() {
+            if self
+                .plan
+                .get_attacker_group(index)
+                .is_some_and(|group| group.after_expulsion == AfterExpulsion::RejoinNewIdentity)
+            {
+                for generation in 1..=MAX_KNOWN_GENERATION {
+                    let peer_id = self
+                        .create_viewer_config(index, generation)
+                        .identity
+                        .public_key();
+                    self.coalition
+                        .insert_peer(peer_id, self.plan.create_profile(index, Time::MIN));
+                }
+            }
+        }
+    }
+
+    /// Returns after the peer's last session, or at the end of the run.
+    pub async fn run_peer(
+        &self,
+        index: usize,
+        transport: impl Transport,
+        team_assignments: mpsc::UnboundedReceiver<usize>,
+    ) -> io::Result<()> {
+        let planned = &self.plan.peers[index];
+        let pauses = planned
+            .faults
+            .iter()
+            .filter(|fault| fault.kind == FaultKind::ViewerPause {});
+        let mut peer = Peer {
+            context: self,
+            index,
+            network: ShapedNetwork {
+                link: AccessLink::new(&self.plan, Node::Peer(index), self.clock),
+                transport,
+            },
+            local_clock: Clock::default(),
+            lifecycle: Lifecycle::new(&self.plan, index),
+            throttle: Throttle {
+                clock: self.clock,
+                cpu_limit_cores: self.plan.scenario.link_classes[planned.link_class]
+                    .cpu_limit_cores,
+                pauses: pauses
+                    .map(|fault| fault.interval.start..fault.interval.end.min(self.plan.end_at))
+                    .collect(),
+            },
+            team_assignments,
+        };
+        let mut previous = None;
+        while peer.lifecycle.poll_timeout() < self.plan.end_at
+            && self.clock.now() < self.plan.end_at
+        {
+            self.clock.sleep_until(peer.lifecycle.poll_timeout()).await;
+            if let Some(Transition::Start { generation }) =
+                peer.lifecycle.poll_transition(self.clock.now())
+            {
+                let mut driver = peer.start_session(generation, previous.take())?;
+                let exit = peer.run_session(&mut driver).await;
+                previous = Some(peer.end_session(driver, exit).await);
+            }
+        }
+        Ok(())
+    }
+
+    fn create_viewer_config(&self, index: usize, generation: u32) -> ViewerConfig {
+        match &self.broadcast {
+            Some(broadcast) => broadcast.create_viewer_config(&self.plan, index, generation),
+            None => self.plan.create_viewer_config(index, generation),
+        }
+    }
+
+    fn record_traffic(&self, link: &AccessLink) {
+        self.history.write_entries([Entry::Record(
+            link.lock_state().take_traffic(self.clock.now()),
+        )]);
+    }
+}
+
+impl<'a, T: Transport> Peer<'a, T> {
+    fn start_session(
+        &self,
+        generation: u32,
+        previous: Option<PeerProtocol<'a>>,
+    ) -> io::Result<Driver<'a, T>> {
+        let (context, node) = (self.context, Node::Peer(self.index));
+        let config = context.create_viewer_config(self.index, generation);
+        let peer_id = config.identity.public_key();
+        let options = DriverOptions::new(self.local_clock, &config);
+        let (now, local_now) = (context.clock.now(), self.local_clock.now());
+        let stream_started_at = Time::from_micros(local_now.as_micros() - now.as_micros());
+        let previous = previous
+            .filter(|previous| previous.peer_id == peer_id)
+            .map(|previous| previous.machine);
+        let machine = match (
+            previous,
+            context
+                .plan
+                .create_attacker_config(self.index, &context.coalition, stream_started_at),
+        ) {
+            (Some(StateMachine::Attacker(mut attacker)), _) => {
+                attacker.restart(local_now);
+                StateMachine::Attacker(attacker)
+            }
+            (_, Some(behavior)) => StateMachine::Attacker(Box::new(Attacker::new(
+                local_now,
+                config,
+                behavior,
+                rand::random(),
+            ))),
+            (_, None) => StateMachine::Honest(
+                Box::new(Viewer::new(local_now, config, rand::random())),
+                Box::new(ViewerRecorder::new(
+                    &context.plan,
+                    &context.source,
+                    self.index,
+                )),
+            ),
+        };
+        context.record_traffic(&self.network.link);
+        context
+            .history
+            .write_event(now, node, Event::Started { peer_id });
+        let protocol = PeerProtocol {
+            context,
+            node,
+            peer_id,
+            link: self.network.link.clone(),
+            machine,
+            events: Default::default(),
+        };
+        ViewerDriver::new(protocol, self.network.clone(), options)
+    }
+
+    async fn run_session(&mut self, driver: &mut Driver<'a, T>) -> Exit {
+        let (clock, end_at) = (self.context.clock, self.context.plan.end_at);
+        let session = async {
+            loop {
+                let receive_ban = async {
+                    while driver.receive_event().await != ViewerEvent::Refused(Refusal::Banned) {}
+                };
+                let due_at = get_next_second(clock.now())
+                    .min(self.lifecycle.poll_timeout())
+                    .min(end_at);
+                tokio::select! {
+                    biased;
+                    () = clock.sleep_until(due_at) => {}
+                    Some(team_index) = self.team_assignments.recv() => self.lifecycle.handle_team_assignment(team_index),
+                    () = receive_ban => drop(self.lifecycle.handle_ban(clock.now())),
+                }
+                driver.protocol_mut().flush_records();
+                self.context.record_traffic(&self.network.link);
+                match self.lifecycle.poll_transition(clock.now()) {
+                    Some(Transition::Stop(exit)) => return exit,
+                    _ if clock.now() >= end_at => return Exit::Leave,
+                    _ => {}
+                }
+            }
+        };
+        self.throttle.run_future(session).await
+    }
+
+    async fn end_session(&self, mut driver: Driver<'a, T>, exit: Exit) -> PeerProtocol<'a> {
+        let (now, link) = (self.context.clock.now(), &self.network.link);
+        let write_event = |event| {
+            self.context
+                .history
+                .write_event(now, Node::Peer(self.index), event)
+        };
+        write_event(Event::Stopped);
+        write_event(link.lock_state().take_drop_counts());
+        if self.context.plan.peers[self.index].is_honest() {
+            write_event(Event::from_counters(
+                "viewer",
+                &driver.protocol().get_status().counters,
+            ));
+        }
+        match exit {
+            Exit::Leave => driver.leave().await,
+            Exit::Crash => {}
+            Exit::PowerLoss => link.lock_state().connection_loss_times.push(now),
+        }
+        driver.into_protocol()
+    }
+}

@@ -1,0 +1,174 @@
+//! Puts the checker's observer between a peer's state machine and the production driver.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use proofcast_proto::viewer::ControlEvent;
+use proofcast_proto::wire::{Datagram, Origin};
+use proofcast_proto::{
+    ConnectionId, ContentKind, DatagramOutcome, PeerId, SplitterEvent, Time, Viewer, ViewerEvent,
+    ViewerProtocol, ViewerStatus,
+};
+
+use super::history_file::Entry;
+use super::peer::PeerContext;
+use super::shaping::{AccessLink, Annotation};
+use crate::attack::Attacker;
+use crate::history::{Event, ViewerRecorder};
+use crate::plan::Node;
+
+pub struct PeerProtocol<'a> {
+    pub context: &'a PeerContext,
+    pub node: Node,
+    pub peer_id: PeerId,
+    pub link: AccessLink,
+    pub machine: StateMachine<'a>,
+    /// Events that are recorded, and not yet passed to the driver.
+    pub events: VecDeque<ViewerEvent>,
+}
+
+pub enum StateMachine<'a> {
+    Honest(Box<Viewer>, Box<ViewerRecorder<'a>>),
+    Attacker(Box<Attacker>),
+}
+
+impl PeerProtocol<'_> {
+    pub fn flush_records(&mut self) {
+        if let StateMachine::Honest(_, recorder) = &mut self.machine {
+            let records = recorder.take_records(self.context.clock.now());
+            self.context
+                .history
+                .write_entries(records.into_iter().map(Entry::Record));
+        }
+    }
+
+    fn inner(&self) -> &dyn ViewerProtocol {
+        match &self.machine {
+            StateMachine::Honest(viewer, _) => &**viewer,
+            StateMachine::Attacker(attacker) => &**attacker,
+        }
+    }
+
+    fn inner_mut(&mut self) -> &mut dyn ViewerProtocol {
+        match &mut self.machine {
+            StateMachine::Honest(viewer, _) => &mut **viewer,
+            StateMachine::Attacker(attacker) => &mut **attacker,
+        }
+    }
+
+    fn record_events(&mut self) {
+        while let Some(event) = self.inner_mut().poll_event() {
+            if let StateMachine::Honest(_, recorder) = &mut self.machine {
+                recorder.handle_event(self.context.clock.now(), &event);
+            }
+            match event {
+                // A deferred fault may be waiting for these.
+                ViewerEvent::ForgeryRejected { .. } | ViewerEvent::PeerRemoved { .. } => {
+                    self.flush_records()
+                }
+                ViewerEvent::Joined { .. } if self.context.broadcast.is_some() => {
+                    self.write_event(Event::Admitted {
+                        peer_id: self.peer_id,
+                        team_index: 0,
+                    });
+                }
+                _ => {}
+            }
+            self.events.push_back(event);
+        }
+    }
+
+    /// A splitter that the lab does not run keeps no history, so its blocks are recorded on arrival.
+    fn record_manifest(&self, source: SocketAddr, bytes: &[u8]) -> Option<()> {
+        let plan = &self.context.plan;
+        self.context
+            .broadcast
+            .as_ref()
+            .filter(|broadcast| broadcast.splitters.contains(&source))?;
+        let datagram = Datagram::parse(plan.stream, bytes)
+            .ok()
+            .filter(|datagram| datagram.origin == Origin::Splitter)?;
+        let content = datagram
+            .message
+            .content()
+            .filter(|content| content.kind() == ContentKind::Manifest)?;
+        let event = SplitterEvent::BlockSealed {
+            block: content.number().block(),
+            manifest: content.payload().clone(),
+        };
+        self.write_event(Event::from_splitter_event(plan, 0, &event)?);
+        Some(())
+    }
+
+    fn write_event(&self, event: Event) {
+        self.context
+            .history
+            .write_event(self.context.clock.now(), self.node, event);
+    }
+}
+
+impl ViewerProtocol for PeerProtocol<'_> {
+    fn handle_datagram(
+        &mut self,
+        now: Time,
+        source: SocketAddr,
+        datagram: &[u8],
+    ) -> DatagramOutcome {
+        if let StateMachine::Honest(_, recorder) = &mut self.machine
+            && let Some((peer_id, number)) = self.link.lock_state().delivered_forgery
+        {
+            recorder.handle_forgery(self.context.clock.now(), peer_id, number);
+        }
+        let outcome = self.inner_mut().handle_datagram(now, source, datagram);
+        if outcome == DatagramOutcome::Accepted {
+            self.record_manifest(source, datagram);
+        }
+        // The recorder must know whether the viewer lacks a chunk that the next datagram forges.
+        self.record_events();
+        outcome
+    }
+
+    fn handle_control(&mut self, now: Time, connection: ConnectionId, event: ControlEvent) {
+        self.inner_mut().handle_control(now, connection, event);
+    }
+
+    fn handle_timeout(&mut self, now: Time) {
+        self.inner_mut().handle_timeout(now);
+    }
+
+    fn leave(&mut self, now: Time) {
+        self.inner_mut().leave(now);
+    }
+
+    fn poll_timeout(&self) -> Time {
+        self.inner().poll_timeout()
+    }
+
+    fn poll_transmit(&mut self, now: Time, datagram: &mut Vec<u8>) -> Option<SocketAddr> {
+        let destination = self.inner_mut().poll_transmit(now, datagram)?;
+        if let StateMachine::Attacker(attacker) = &self.machine
+            && self.context.broadcast.is_none()
+        {
+            self.link.lock_state().annotations.push_back(Annotation {
+                spoofed_source: attacker.spoofed_source(),
+                forgery: attacker
+                    .forged_number()
+                    .map(|number| (self.peer_id, number)),
+            });
+        }
+        Some(destination)
+    }
+
+    fn poll_event(&mut self) -> Option<ViewerEvent> {
+        self.record_events();
+        self.events.pop_front()
+    }
+
+    fn get_status(&self) -> ViewerStatus {
+        self.inner().get_status()
+    }
+
+    fn is_reading_control(&self, now: Time) -> bool {
+        self.inner().is_reading_control(now)
+    }
+}

@@ -1,0 +1,187 @@
+//! One node's link model, shared by its UDP socket and its connections.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use proofcast_node::network::Transmit;
+use proofcast_proto::{ChunkNumber, PeerId, Time};
+
+use super::{Packet, PacketHeader};
+use crate::history::{Event, Record, Traffic};
+use crate::link::{Link, UDP_HEADER_SIZE, get_link_class};
+use crate::net::clock::StreamClock;
+use crate::net::system::lock_mutex;
+use crate::plan::{Node, Plan};
+use crate::scenario::{Direction, FaultKind};
+
+#[derive(Clone)]
+pub struct AccessLink {
+    pub clock: StreamClock,
+    pub(super) mtu_bytes: usize,
+    state: Arc<Mutex<LinkState>>,
+}
+
+pub struct LinkState {
+    /// An attacker adds one for each datagram that it gives to its socket.
+    pub annotations: VecDeque<Annotation>,
+    /// The forgery in the datagram that the socket is delivering.
+    pub delivered_forgery: Option<(PeerId, ChunkNumber)>,
+    /// When a host is cut off from the other hosts.
+    pub partitions: Vec<(Range<Time>, Direction)>,
+    /// At each of these times every open connection goes silent without being closed.
+    pub connection_loss_times: Vec<Time>,
+    plan: Arc<Plan>,
+    node: Node,
+    link: Link,
+    traffic: Traffic,
+    traffic_since: Time,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Annotation {
+    pub spoofed_source: Option<SocketAddr>,
+    pub forgery: Option<(PeerId, ChunkNumber)>,
+}
+
+impl AccessLink {
+    pub fn new(plan: &Arc<Plan>, node: Node, clock: StreamClock) -> Self {
+        let faults = match node {
+            Node::Host(_) => &[][..],
+            Node::Peer(index) => &plan.peers[index].faults,
+        };
+        let rebindings = faults
+            .iter()
+            .filter(|fault| fault.kind == FaultKind::NatRebinding {});
+        let state = LinkState {
+            annotations: VecDeque::new(),
+            delivered_forgery: None,
+            partitions: Vec::new(),
+            connection_loss_times: rebindings.map(|fault| fault.interval.start).collect(),
+            plan: plan.clone(),
+            node,
+            link: Link::new(plan, node),
+            traffic: Traffic::default(),
+            traffic_since: clock.now(),
+        };
+        Self {
+            clock,
+            mtu_bytes: get_link_class(plan, node).mtu_bytes,
+            state: Arc::new(Mutex::new(state)),
+        }
+    }
+
+    pub fn lock_state(&self) -> MutexGuard<'_, LinkState> {
+        lock_mutex(&self.state)
+    }
+}
+
+impl LinkState {
+    /// Returns the traffic since the last call, which is due at every whole second.
+    pub fn take_traffic(&mut self, now: Time) -> Record {
+        Record {
+            at: std::mem::replace(&mut self.traffic_since, now),
+            node: self.node,
+            event: Event::Traffic(std::mem::take(&mut self.traffic)),
+        }
+    }
+
+    pub fn take_drop_counts(&mut self) -> Event {
+        let counts = serde_json::json!({
+            "uplink": self.link.uplink.take_drop_counts(),
+            "downlink": self.link.downlink.take_drop_counts(),
+        });
+        Event::from_counters(
+            if matches!(self.node, Node::Host(_)) {
+                "drops.splitter"
+            } else {
+                "drops.peer"
+            },
+            &counts,
+        )
+    }
+
+    /// Offers a packet of `size` bytes to one half, and returns when it leaves that half.
+    pub(super) fn transmit_packet(
+        &mut self,
+        now: Time,
+        direction: Direction,
+        remote: SocketAddr,
+        size: usize,
+    ) -> Option<Time> {
+        let is_partitioned = self.partitions.iter().any(|(interval, affected)| {
+            interval.contains(&now) && [Direction::Both, direction].contains(affected)
+        });
+        if is_partitioned && matches!(self.plan.find_node(remote), Some(Node::Host(_))) {
+            return None;
+        }
+        if direction == Direction::Uplink {
+            return self.link.uplink.transmit_packet(now, remote, size);
+        }
+        let arrives_at = self.link.downlink.transmit_packet(now, remote, size)?;
+        self.traffic.received_bytes += self.link.downlink.get_wire_size(size) as u64;
+        Some(arrives_at)
+    }
+
+    pub(super) fn transmit_segment(
+        &mut self,
+        now: Time,
+        direction: Direction,
+        remote: SocketAddr,
+        size: usize,
+    ) -> Option<Time> {
+        if direction == Direction::Uplink {
+            self.traffic.sent_control_bytes += size as u64;
+        }
+        self.transmit_packet(now, direction, remote, size)
+    }
+
+    /// Passes a datagram through the NAT and the uplink, and appends what is not lost to `packets`.
+    pub(super) fn send_datagram(
+        &mut self,
+        now: Time,
+        transmit: &Transmit,
+        packets: &mut Vec<Packet>,
+    ) {
+        let Annotation {
+            spoofed_source,
+            forgery,
+        } = self.annotations.pop_front().unwrap_or_default();
+        let Transmit {
+            destination,
+            mut payload,
+        } = transmit.clone();
+        let Some(source) =
+            spoofed_source.or_else(|| self.link.nat.translate_outbound(now, destination))
+        else {
+            return;
+        };
+        let size = payload.len() + UDP_HEADER_SIZE;
+        let copy_count = self.link.uplink.corrupt_datagram(now, &mut payload);
+        for payload in std::iter::repeat_n(payload, copy_count) {
+            self.traffic.sent_datagram_bytes += self.link.uplink.get_wire_size(size) as u64;
+            if let Some(transit_at) =
+                self.transmit_packet(now, Direction::Uplink, destination, size)
+            {
+                packets.push(Packet {
+                    header: PacketHeader {
+                        transit_at,
+                        source,
+                        destination,
+                        forgery,
+                    },
+                    payload,
+                });
+            }
+        }
+    }
+
+    /// Returns whether the NAT lets in a datagram that has crossed the downlink.
+    pub(super) fn accept_datagram(&mut self, now: Time, header: &PacketHeader) -> bool {
+        self.delivered_forgery = header.forgery;
+        self.link
+            .nat
+            .accepts_inbound(now, header.source, header.destination)
+    }
+}

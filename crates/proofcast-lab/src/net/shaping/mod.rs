@@ -1,0 +1,132 @@
+//! A [`Network`] that applies one node's access link to real sockets.
+
+mod access_link;
+mod direct;
+mod loopback;
+mod socket;
+mod stream;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::net::SocketAddr;
+
+use proofcast_node::network::Network;
+use proofcast_proto::{ChunkNumber, PeerId, Time};
+use tokio::io::DuplexStream;
+use tokio::net::{TcpListener, TcpStream};
+
+pub use access_link::{AccessLink, Annotation};
+pub use direct::DirectTransport;
+pub use loopback::{LoopbackTransport, PortReservation};
+
+#[derive(Clone)]
+pub struct ShapedNetwork<T> {
+    pub link: AccessLink,
+    pub transport: T,
+}
+
+/// What lies between the sender's uplink and the receiver's downlink.
+pub trait Transport: Clone + Send + Sync + 'static {
+    type Socket: PacketSocket;
+
+    fn bind_socket(&self, buffer_size: usize) -> io::Result<Self::Socket>;
+
+    fn bind_listener(&self) -> io::Result<TcpListener>;
+
+    fn connect_stream(
+        &self,
+        address: SocketAddr,
+    ) -> impl Future<Output = io::Result<TcpStream>> + Send;
+
+    /// Returns the address under which a client appears, or `None` if it is not a node of the run.
+    fn translate_client_address(&self, real_address: SocketAddr) -> Option<SocketAddr>;
+}
+
+pub trait PacketSocket: Send + 'static {
+    fn send_packets(&mut self, packets: Vec<Packet>);
+
+    /// Passes on some of the packets that have arrived. Returns whether more may be waiting.
+    fn receive_packets(&mut self, handle_packet: impl FnMut(Packet)) -> bool;
+
+    /// As [`proofcast_node::network::DatagramSocket::wait_readable`].
+    fn wait_readable(&mut self) -> impl Future<Output = ()> + Send;
+
+    fn disable_wakeups(&mut self) {}
+}
+
+/// A datagram between the two links of its path.
+pub struct Packet {
+    pub header: PacketHeader,
+    pub payload: Vec<u8>,
+}
+
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct PacketHeader {
+    /// When it leaves the sender's uplink and enters the receiver's downlink.
+    pub transit_at: Time,
+    pub source: SocketAddr,
+    pub destination: SocketAddr,
+    /// For the checker only: who forged which chunk in this datagram.
+    pub forgery: Option<(PeerId, ChunkNumber)>,
+}
+
+impl<T: Transport> Network for ShapedNetwork<T> {
+    type Socket = socket::ShapedSocket<T::Socket>;
+    type Stream = DuplexStream;
+    type Listener = stream::ShapedListener<T>;
+
+    fn bind_socket(&self, _address: SocketAddr, buffer_size: usize) -> io::Result<Self::Socket> {
+        Ok(socket::ShapedSocket::new(
+            self.link.clone(),
+            self.transport.bind_socket(buffer_size)?,
+        ))
+    }
+
+    fn bind_listener(&self, _address: SocketAddr) -> io::Result<Self::Listener> {
+        Ok(stream::ShapedListener {
+            listener: self.transport.bind_listener()?,
+            network: self.clone(),
+        })
+    }
+
+    async fn connect_stream(&self, address: SocketAddr) -> io::Result<DuplexStream> {
+        stream::connect_stream(self, address).await
+    }
+}
+
+/// Items in time order, and in insertion order at equal times.
+struct DelayQueue<T> {
+    items: std::collections::BTreeMap<(Time, u64), T>,
+    insertion_count: u64,
+}
+
+impl<T> DelayQueue<T> {
+    fn new() -> Self {
+        Self {
+            items: Default::default(),
+            insertion_count: 0,
+        }
+    }
+
+    fn insert_item(&mut self, due_at: Time, item: T) {
+        self.insertion_count += 1;
+        self.items.insert((due_at, self.insertion_count), item);
+    }
+
+    fn get_due_time(&self) -> Time {
+        self.items
+            .keys()
+            .next()
+            .map_or(Time::MAX, |(due_at, _)| *due_at)
+    }
+
+    fn pop_due_item(&mut self, now: Time) -> Option<(Time, T)> {
+        let ((due_at, _), item) = self
+            .items
+            .first_entry()
+            .filter(|entry| entry.key().0 <= now)?
+            .remove_entry();
+        Some((due_at, item))
+    }
+}

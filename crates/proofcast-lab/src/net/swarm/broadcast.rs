@@ -1,0 +1,71 @@
+//! The identities with which a swarm joins a real broadcast.
+
+use std::net::SocketAddr;
+use std::time::SystemTime;
+
+use proofcast_proto::wire::encode_message;
+use proofcast_proto::{Certificate, Role, SecretKey, ViewerConfig};
+
+use crate::attack::PeerRole;
+use crate::net::Placement;
+use crate::plan::Plan;
+
+pub struct Broadcast {
+    pub splitters: Vec<SocketAddr>,
+    pub(super) stream_start: SystemTime,
+    pub(super) placement: Placement,
+    pub(super) team_index: usize,
+    pub(super) root_key: Option<SecretKey>,
+}
+
+impl Broadcast {
+    pub fn create_viewer_config(
+        &self,
+        plan: &Plan,
+        peer_index: usize,
+        generation: u32,
+    ) -> ViewerConfig {
+        let identity = self.create_identity(plan, peer_index, generation);
+        ViewerConfig {
+            monitor_credential: self
+                .get_issuer(plan, peer_index)
+                .map(|root_key| Certificate::issue(root_key, Role::Monitor, identity.public_key())),
+            ..ViewerConfig::new(plan.stream, self.splitters.clone(), identity)
+        }
+    }
+
+    /// Every shard derives the same key. It depends on the start time, because the bans of an earlier
+    /// run remain, and a monitor's depends on the root key, because its credential is real.
+    pub(super) fn create_identity(
+        &self,
+        plan: &Plan,
+        peer_index: usize,
+        generation: u32,
+    ) -> SecretKey {
+        let secret = self.get_issuer(plan, peer_index).map(SecretKey::to_bytes);
+        let mut hasher = blake3::Hasher::new_derive_key("proofcast lab swarm identity");
+        let mut seeds = hasher
+            .update(&encode_message(&(
+                plan.scenario.seed,
+                self.stream_start,
+                peer_index,
+                generation,
+                secret,
+            )))
+            .finalize_xof();
+        loop {
+            let mut seed = [0; 32];
+            seeds.fill(&mut seed);
+            let identity = SecretKey::from_bytes(&seed);
+            if self.placement.get_team_index(&identity) == self.team_index {
+                return identity;
+            }
+        }
+    }
+
+    fn get_issuer(&self, plan: &Plan, peer_index: usize) -> Option<&SecretKey> {
+        self.root_key
+            .as_ref()
+            .filter(|_| plan.peers[peer_index].role == PeerRole::Monitor)
+    }
+}

@@ -1,0 +1,253 @@
+//! Merges the histories of several machines into one report.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, bail, ensure};
+use proofcast_node::config::ConfigFile;
+use proofcast_proto::{PublicKey, Time};
+use proofcast_store::{BAN_PAGE_SIZE, Store};
+
+use super::{FORMAT_VERSION, hash_scenario};
+use crate::history::{Event, Record};
+use crate::net::clock::convert_wall_time;
+use crate::net::history_file::{Entry, Header, MergedHistory, Writer, read_entry};
+use crate::plan::{Node, Plan};
+use crate::report::Report;
+use crate::scenario::{Metric, Scenario};
+use crate::time::{convert_to_seconds, convert_to_time};
+
+/// The lab neither sees the splitters' sockets nor gives each viewer a process.
+const UNOBSERVED_METRICS: &[Metric] = &[
+    Metric::OffloadRatio,
+    Metric::ViewerCpuP95Cores,
+    Metric::ViewerMemoryMaxMib,
+];
+
+const METRICS_FROM_STORE: &[Metric] = &[
+    Metric::ExpulsionLatencyMaxMs,
+    Metric::MissedExpulsionCount,
+    Metric::WrongfulExpulsionCount,
+    Metric::LostBanCount,
+];
+
+/// When the operator carried out an entry of the scenario's `faults`.
+#[derive(Clone, Copy, Debug)]
+pub struct DeclaredFault {
+    pub fault_index: usize,
+    pub started_at: SystemTime,
+}
+
+/// `config` gives access to the store, whose bans and proofs complete the history.
+pub async fn check_histories(
+    mut scenario: Scenario,
+    paths: &[PathBuf],
+    faults: &[DeclaredFault],
+    config: Option<&ConfigFile>,
+) -> anyhow::Result<Report> {
+    let mut history = MergedHistory::default();
+    let unmeasured = [
+        UNOBSERVED_METRICS,
+        if config.is_some() {
+            &[]
+        } else {
+            METRICS_FROM_STORE
+        },
+    ]
+    .concat();
+    scenario
+        .criteria
+        .advisory
+        .retain(|criterion| !unmeasured.contains(&criterion.metric));
+    for criterion in scenario
+        .criteria
+        .required
+        .extract_if(.., |criterion| unmeasured.contains(&criterion.metric))
+    {
+        history.add_entry(Entry::Unsupported(format!(
+            "criteria.required.{}",
+            criterion.metric.get_name()
+        )));
+    }
+    let mut plan = Plan::new(scenario);
+
+    let (mut headers, mut partial_reasons) = (Vec::<Header>::new(), Vec::new());
+    for path in paths {
+        let (header, is_complete) = read_history(path, &plan, &mut history)
+            .await
+            .with_context(|| path.display().to_string())?;
+        ensure!(
+            headers
+                .iter()
+                .all(|other| other.stream_start == header.stream_start),
+            "{} and {} have different start times",
+            paths[0].display(),
+            path.display()
+        );
+        partial_reasons
+            .extend((!is_complete).then(|| format!("{} ends before its run did", path.display())));
+        headers.push(header);
+    }
+    if headers.iter().all(|header| header.writer != Writer::Source) {
+        partial_reasons.push("the source's history is missing".into());
+    }
+    let stream = check_shards(&headers)?;
+    let stream_start = headers[0].stream_start;
+    let identities =
+        history
+            .records
+            .iter()
+            .filter_map(|record| match (record.node, &record.event) {
+                (Node::Peer(index), Event::Started { peer_id }) => Some((*peer_id, index)),
+                _ => None,
+            });
+    plan.replace_identities(stream, identities.collect());
+
+    for fault in faults {
+        history
+            .records
+            .push(fault.create_record(&plan.scenario, stream_start)?);
+    }
+    if let Some(config) = config {
+        ensure!(
+            config.stream == stream,
+            "the config and the histories are for different streams"
+        );
+        history
+            .records
+            .extend(read_bans(&mut *config.open_store()?, &plan, stream_start)?);
+    }
+    let mut report = history.create_report(&plan);
+    report
+        .metrics
+        .retain(|metric, _| !unmeasured.contains(metric));
+    partial_reasons
+        .into_iter()
+        .for_each(|reason| report.mark_partial(reason));
+    Ok(report)
+}
+
+impl DeclaredFault {
+    fn create_record(
+        self,
+        scenario: &Scenario,
+        stream_start: SystemTime,
+    ) -> anyhow::Result<Record> {
+        let Self {
+            fault_index,
+            started_at,
+        } = self;
+        let at = convert_wall_time(started_at, stream_start);
+        ensure!(
+            fault_index < scenario.faults.len(),
+            "the scenario has no faults[{fault_index}]"
+        );
+        ensure!(
+            (Time::ZERO..convert_to_time(scenario.duration_s)).contains(&at),
+            "faults[{fault_index}] is declared at {:.1} s of a run of {} s",
+            convert_to_seconds(at),
+            scenario.duration_s
+        );
+        Ok(Record {
+            at,
+            node: Node::Host(0),
+            event: Event::FaultStarted { fault_index },
+        })
+    }
+}
+
+/// Adds the file's entries to `history`. Returns its header, and whether its writer finished.
+async fn read_history(
+    path: &Path,
+    plan: &Plan,
+    history: &mut MergedHistory,
+) -> anyhow::Result<(Header, bool)> {
+    let bytes = std::fs::read(path)?;
+    let input = &mut &bytes[..];
+    let Ok(Some(Entry::Header(header))) = read_entry(input).await else {
+        bail!("not a history from `lab swarm` or `lab source`");
+    };
+    ensure!(
+        header.format_version == FORMAT_VERSION,
+        "the format version is {}, expected {FORMAT_VERSION}",
+        header.format_version
+    );
+    ensure!(
+        header.scenario_hash == hash_scenario(&plan.scenario)?,
+        "recorded with another scenario, seed or --set"
+    );
+    let mut is_complete = false;
+    while let Some(entry) = read_entry(input).await? {
+        if let Entry::Record(Record { node, event, .. }) = &entry {
+            let is_planned_peer = matches!(node, Node::Peer(index) if *index < plan.peers.len());
+            ensure!(
+                is_planned_peer && !matches!(event, Event::FaultStarted { .. }),
+                "invalid record of {node:?}"
+            );
+        }
+        is_complete |= matches!(entry, Entry::End);
+        history.add_entry(entry);
+    }
+    Ok((header, is_complete))
+}
+
+/// Returns the stream, if `headers` hold each of its shards once.
+fn check_shards(headers: &[Header]) -> anyhow::Result<proofcast_proto::StreamId> {
+    let (mut run, mut indices) = (None, BTreeSet::new());
+    for header in headers {
+        if let Writer::Swarm {
+            stream,
+            shard_index,
+            shard_count,
+        } = header.writer
+        {
+            ensure!(
+                *run.get_or_insert((stream, shard_count)) == (stream, shard_count),
+                "the histories have different stream links or shard counts"
+            );
+            ensure!(
+                indices.insert(shard_index),
+                "the history of shard {shard_index}/{shard_count} is given twice"
+            );
+        }
+    }
+    let (stream, shard_count) = run.context("no history is from `lab swarm`")?;
+    match (0..shard_count).find(|index| !indices.contains(index)) {
+        Some(index) => bail!("the history of shard {index}/{shard_count} is missing"),
+        None => Ok(stream),
+    }
+}
+
+/// Returns the bans of the run, each at the time that its splitter gave it, and the store's listing.
+fn read_bans(
+    store: &mut dyn Store,
+    plan: &Plan,
+    stream_start: SystemTime,
+) -> anyhow::Result<Vec<Record>> {
+    let (mut records, mut banned_peers) = (Vec::new(), Vec::new());
+    for start_index in (0..store.count_bans()?).step_by(BAN_PAGE_SIZE) {
+        for entry in store.read_log(start_index, BAN_PAGE_SIZE)? {
+            let peer_id = PublicKey(entry.key.peer_id);
+            let at = convert_wall_time(
+                SystemTime::UNIX_EPOCH + Duration::from_millis(entry.key.banned_at_unix_ms),
+                stream_start,
+            );
+            if (Time::ZERO..plan.end_at).contains(&at) {
+                let proof = store.get_proof(&peer_id.0)?.unwrap_or_default().into();
+                records.push(Record {
+                    at,
+                    node: Node::Host(0),
+                    event: Event::Banned { peer_id, proof },
+                });
+            }
+            banned_peers.push(peer_id);
+        }
+    }
+    records.push(Record {
+        at: plan.end_at,
+        node: Node::Host(0),
+        event: Event::StoreListed { banned_peers },
+    });
+    Ok(records)
+}

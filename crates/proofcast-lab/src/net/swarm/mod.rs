@@ -1,0 +1,228 @@
+//! The lab across machines: shaped viewers and a synthetic source around the operator's own splitters.
+//!
+//! Every process derives the same plan from the same scenario, and counts from the same wall-clock
+//! instant. So they need no connection to each other, and their histories are merged afterwards.
+
+mod broadcast;
+mod check;
+mod source;
+
+use std::fs::File;
+use std::net::Ipv4Addr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use anyhow::{Context, ensure};
+use proofcast_proto::{SecretKey, StreamLink};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+pub(super) use broadcast::Broadcast;
+pub use check::{DeclaredFault, check_histories};
+pub use source::run_source;
+
+use super::Placement;
+use super::clock::StreamClock;
+use super::history_file::{Entry, Header, HistoryWriter, Writer};
+use super::peer::PeerContext;
+use super::shaping::DirectTransport;
+use super::system::{Workers, reserve_descriptors, resolve_link};
+use crate::attack::{BehaviorKind, SenderAuth};
+use crate::plan::Plan;
+use crate::report::Progress;
+use crate::scenario::{FaultKind, NatKind, Scenario};
+use crate::time::SECOND;
+
+/// Raised with every change to the encoding of a history entry.
+const FORMAT_VERSION: u8 = 1;
+
+pub struct SwarmOptions<'a> {
+    pub link: StreamLink,
+    pub stream_start: SystemTime,
+    pub history_path: &'a Path,
+    /// This process runs the peers whose index is `shard_index` modulo `shard_count`.
+    pub shard_index: usize,
+    pub shard_count: usize,
+    /// Every identity is chosen to belong in `team_index`.
+    pub placement: Placement,
+    pub team_index: usize,
+    /// Issues the monitors' credentials. Without it they join as ordinary viewers.
+    pub root_key: Option<SecretKey>,
+    pub thread_count: usize,
+}
+
+/// Runs one shard of the scenario's viewers and attackers, and writes its history.
+pub async fn run_swarm(scenario: Scenario, options: SwarmOptions<'_>) -> anyhow::Result<()> {
+    let SwarmOptions {
+        stream_start,
+        shard_index,
+        shard_count,
+        ..
+    } = options;
+    let stream = options.link.stream;
+    options.placement.check_team_index(options.team_index)?;
+    ensure!(
+        options
+            .root_key
+            .as_ref()
+            .is_none_or(|key| key.public_key() == stream.0),
+        "the root key and the stream link are for different streams"
+    );
+    let mut splitters = resolve_link(&options.link).await?;
+    splitters.retain(|address| address.is_ipv4());
+    ensure!(
+        !splitters.is_empty(),
+        "the link model needs a splitter with an IPv4 address"
+    );
+    let is_local = splitters.iter().all(|address| address.ip().is_loopback());
+
+    let clock = StreamClock::from_wall_time(stream_start);
+    let mut plan = Plan::new(scenario);
+    // A UDP socket with its duplicate, and a connection with its replacement.
+    reserve_descriptors(4 * plan.peers.len().div_ceil(shard_count))?;
+    let history = create_history(
+        options.history_path,
+        &plan.scenario,
+        stream_start,
+        Writer::Swarm {
+            stream,
+            shard_index,
+            shard_count,
+        },
+    )?;
+    history.write_entries(
+        list_unsupported_fields(&plan.scenario, options.root_key.is_some())
+            .into_iter()
+            .map(Entry::Unsupported),
+    );
+    let broadcast = Broadcast {
+        splitters,
+        stream_start,
+        placement: options.placement,
+        team_index: options.team_index,
+        root_key: options.root_key,
+    };
+    plan.replace_identities(
+        stream,
+        (0..plan.peers.len())
+            .map(|index| {
+                (
+                    broadcast.create_identity(&plan, index, 0).public_key(),
+                    index,
+                )
+            })
+            .collect(),
+    );
+    let context = Arc::new(PeerContext::new(
+        Arc::new(plan),
+        clock,
+        history.clone(),
+        Some(broadcast),
+    ));
+    context.share_replacement_identities();
+
+    let workers = Workers::spawn(options.thread_count)?;
+    let transport = DirectTransport {
+        clock,
+        local_ip: if is_local {
+            Ipv4Addr::LOCALHOST
+        } else {
+            Ipv4Addr::UNSPECIFIED
+        },
+    };
+    history
+        .wait_for_start(clock, proofcast_proto::Time::ZERO)
+        .await;
+    let mut progress = Progress::new(&context.plan);
+    let mut peers = JoinSet::new();
+    for (index, runtime) in (shard_index..context.plan.peers.len())
+        .step_by(shard_count)
+        .zip(workers.runtimes.iter().cycle())
+    {
+        let (context, transport) = (context.clone(), transport.clone());
+        let (_, team_assignments) = mpsc::unbounded_channel();
+        peers.spawn_on(
+            async move { context.run_peer(index, transport, team_assignments).await },
+            runtime,
+        );
+    }
+    for runtime in &workers.runtimes {
+        runtime.spawn(history.clone().record_lags());
+    }
+    while !peers.is_empty() {
+        if let Ok(Some(result)) = tokio::time::timeout(SECOND, peers.join_next()).await {
+            result?.context("cannot open a viewer's socket")?;
+        }
+        progress.update(clock.now());
+        history.check_output()?;
+    }
+    history.write_entries([Entry::End]);
+    history.check_output()
+}
+
+fn create_history(
+    path: &Path,
+    scenario: &Scenario,
+    stream_start: SystemTime,
+    writer: Writer,
+) -> anyhow::Result<HistoryWriter> {
+    if let Ok(elapsed) = stream_start.elapsed() {
+        anyhow::bail!("the start time passed {:.1} s ago", elapsed.as_secs_f64());
+    }
+    let history = HistoryWriter::new(
+        File::create_new(path).with_context(|| format!("cannot create {}", path.display()))?,
+    );
+    history.write_entries([Entry::Header(Header {
+        format_version: FORMAT_VERSION,
+        scenario_hash: hash_scenario(scenario)?,
+        stream_start,
+        writer,
+    })]);
+    history.check_output().map(|()| history)
+}
+
+/// The criteria are left out, so that one recording can be judged by several.
+fn hash_scenario(scenario: &Scenario) -> anyhow::Result<[u8; 32]> {
+    let scenario = Scenario {
+        criteria: Default::default(),
+        ..scenario.clone()
+    };
+    Ok(blake3::hash(toml::to_string(&scenario)?.as_bytes()).into())
+}
+
+/// Returns the fields that need emulated addresses, or knowledge that only a splitter has.
+fn list_unsupported_fields(scenario: &Scenario, has_root_key: bool) -> Vec<String> {
+    let mut fields = Vec::new();
+    if scenario.deployment.monitors_per_team > 0 && !has_root_key {
+        fields.push("deployment.monitors_per_team".into());
+    }
+    for (index, class) in scenario.link_classes.iter().enumerate() {
+        fields.extend(
+            (class.nat == NatKind::Symmetric).then(|| format!("link_classes[{index}].nat")),
+        );
+        fields.extend(
+            (class.peers_per_address > 1)
+                .then(|| format!("link_classes[{index}].peers_per_address")),
+        );
+    }
+    for (index, fault) in scenario.faults.iter().enumerate() {
+        fields.extend(
+            matches!(
+                fault.kind,
+                FaultKind::PeerPartition { .. } | FaultKind::NatRebinding {}
+            )
+            .then(|| format!("faults[{index}]")),
+        );
+    }
+    for (group_index, group) in scenario.attacker_groups.iter().enumerate() {
+        for (index, behavior) in group.behaviors.iter().enumerate() {
+            if behavior.kind == BehaviorKind::SelectTeam
+                || behavior.sender_auth == SenderAuth::Impersonated
+            {
+                fields.push(format!("attacker_groups[{group_index}].behaviors[{index}]"));
+            }
+        }
+    }
+    fields
+}

@@ -1,0 +1,76 @@
+//! The `proofcast lab` commands that use real sockets.
+
+mod load;
+mod swarm;
+
+use std::num::NonZeroUsize;
+use std::path::Path;
+
+use proofcast_lab::net::{self, Placement};
+use proofcast_lab::plan::Plan;
+use proofcast_lab::report::Report;
+use proofcast_node::config::ConfigFile;
+use proofcast_proto::StreamLink;
+
+use crate::runtime::{block_on, listen_for_shutdown};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run a scenario's shaped viewers and attackers against your own broadcast
+    Swarm(swarm::SwarmArguments),
+    /// Send a scenario's synthetic stream to your splitters
+    Source(swarm::SourceArguments),
+    /// Merge the histories of `lab swarm` and `lab source` into a report
+    Check(swarm::CheckArguments),
+    /// Load your own splitter with light viewers that skip the peer-to-peer relay
+    Load(load::LoadArguments),
+    /// Fill an empty test store with bans of random identities
+    PreloadBans(load::PreloadArguments),
+    /// One child process of `lab run --mode net`
+    #[command(hide = true)]
+    Node { settings: String },
+}
+
+pub fn run_command(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Swarm(arguments) => block_on(swarm::run_swarm(arguments)),
+        Command::Source(arguments) => block_on(swarm::run_source(arguments)),
+        Command::Check(arguments) => block_on(swarm::check_histories(arguments)),
+        Command::Load(arguments) => block_on(load::run_load(arguments)),
+        Command::PreloadBans(arguments) => load::preload_bans(arguments),
+        Command::Node { settings } => block_on(net::run_node(&settings)),
+    }
+}
+
+/// Runs `plan` with copies of this program as its nodes.
+pub fn run_scenario(plan: &Plan) -> anyhow::Result<Report> {
+    let create_command = || {
+        // Unlike the program's path, this stays the same build if the file is replaced during a run.
+        let mut command = std::process::Command::new("/proc/self/exe");
+        std::os::unix::process::CommandExt::arg0(&mut command, "proofcast").args([
+            "--log-level",
+            "error",
+            "lab",
+            "node",
+        ]);
+        command
+    };
+    block_on(async {
+        tokio::select! {
+            () = listen_for_shutdown()? => anyhow::bail!("interrupted"),
+            report = net::run_scenario(plan, create_command) => report,
+        }
+    })
+}
+
+fn load_placement(config: Option<&Path>, link: &StreamLink) -> anyhow::Result<Placement> {
+    config.map_or(Ok(Placement::UNKNOWN), |path| {
+        Placement::load(&ConfigFile::load(path)?, link.stream)
+    })
+}
+
+fn select_thread_count(argument: Option<NonZeroUsize>) -> std::io::Result<usize> {
+    argument
+        .map_or_else(std::thread::available_parallelism, Ok)
+        .map(NonZeroUsize::get)
+}
