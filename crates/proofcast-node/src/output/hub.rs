@@ -14,8 +14,9 @@ const REPLAY_CAPACITY: usize = 4 * 1024 * 1024;
 const MAX_READ_PACKET_COUNT: usize = 48 * 7;
 
 /// Packets that arrive within this time of a reader's last wakeup share its next one. That bounds
-/// the cost of a player at 50 writes a second, however the driver divides its pushes.
-const MIN_WAKEUP_INTERVAL: Duration = Duration::from_millis(20);
+/// the cost of a player at 67 writes a second, however the driver divides its pushes. It is
+/// shorter than the viewer's 20 ms tick, so the pushes of consecutive ticks need no timer.
+const MIN_WAKEUP_INTERVAL: Duration = Duration::from_millis(15);
 
 /// The last few seconds of verified media, in fixed memory.
 ///
@@ -78,13 +79,14 @@ impl MediaReader {
             if has_ended {
                 return None;
             }
-            if now < self.earliest_wakeup {
-                sleep_until(self.earliest_wakeup).await;
-            }
             // The next iteration tells new packets, the deadline and the end of the stream apart.
             match gate_deadline {
                 Some(deadline) => _ = timeout_at(deadline.into(), self.buffer.changed()).await,
                 None => _ = self.buffer.changed().await,
+            }
+            // After the wait, not before it: a timer that finds no packets would waste a wakeup.
+            if Instant::now() < self.earliest_wakeup {
+                sleep_until(self.earliest_wakeup).await;
             }
             self.earliest_wakeup = Instant::now() + MIN_WAKEUP_INTERVAL;
         }

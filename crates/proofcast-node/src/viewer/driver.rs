@@ -158,7 +158,7 @@ impl<P: ViewerProtocol, N: Network> ViewerDriver<P, N> {
     }
 
     /// Carries out connection events, up to the first event of another kind.
-    fn poll_application_event(&mut self) -> Option<ViewerEvent> {
+    pub(super) fn poll_application_event(&mut self) -> Option<ViewerEvent> {
         loop {
             match self.protocol.poll_event()? {
                 ViewerEvent::Connect {

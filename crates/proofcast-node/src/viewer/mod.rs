@@ -12,14 +12,15 @@ use proofcast_proto::{
     SecretKey, StreamLink, Viewer, ViewerConfig, ViewerEvent, ViewerProtocol, ViewerStatus,
 };
 use tokio::sync::watch;
-use tokio::time::MissedTickBehavior;
+use tokio::time::timeout;
 
 pub use self::driver::{DriverOptions, ViewerDriver};
 use crate::Clock;
 use crate::network::{Network, SystemNetwork};
 use crate::output::MediaHub;
 
-const STATUS_INTERVAL: Duration = Duration::from_millis(250);
+/// Longer than a block interval, so while media flows the status costs no wakeup of its own.
+const MAX_STATUS_AGE: Duration = Duration::from_millis(250);
 
 /// One viewer that joins a broadcast, relays it, and yields its verified packets.
 ///
@@ -105,21 +106,30 @@ impl Playback {
         Ok(())
     }
 
+    /// Handles all events of one wakeup together, so they share one notification of the players.
     async fn play_until_refused(&mut self) -> Refusal {
-        let mut status_timer = tokio::time::interval(STATUS_INTERVAL);
-        status_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut packets = Vec::new();
         loop {
-            tokio::select! {
-                biased;
-                event = self.driver.receive_event() => match event {
-                    ViewerEvent::Play { bytes, .. } => self.media.push(&bytes),
-                    ViewerEvent::Refused(refusal) if refusal.is_permanent() => return refusal,
+            let mut next_event = timeout(MAX_STATUS_AGE, self.driver.receive_event())
+                .await
+                .ok();
+            while let Some(event) = next_event {
+                match event {
+                    ViewerEvent::Play { bytes, .. } => packets.extend_from_slice(&bytes),
+                    ViewerEvent::Refused(refusal) if refusal.is_permanent() => {
+                        self.media.push(&packets);
+                        return refusal;
+                    }
                     event => self.log_event(&event),
-                },
-                _ = status_timer.tick() => {
-                    self.status.send_replace(self.driver.protocol().get_status());
                 }
+                next_event = self.driver.poll_application_event();
             }
+            if !packets.is_empty() {
+                self.media.push(&packets);
+                packets.clear();
+            }
+            self.status
+                .send_replace(self.driver.protocol().get_status());
         }
     }
 

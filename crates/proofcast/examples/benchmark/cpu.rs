@@ -18,6 +18,10 @@ pub struct Arguments {
     /// How long to measure, after 20 s of warm-up
     #[arg(long, default_value = "20s", value_parser = humantime::parse_duration)]
     duration: Duration,
+    /// The time between the forwarders' batches of chunks: a splitter's block interval, or 1ms for
+    /// arrivals that are spread evenly
+    #[arg(long, default_value = "170ms", value_parser = humantime::parse_duration)]
+    forwarder_interval: Duration,
     #[command(flatten)]
     team: TeamArguments,
 }
@@ -54,7 +58,11 @@ pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
     sleep(CALIBRATION_DURATION);
     let first = take_sample()?;
     let datagram_rate = first.compute_rate(&calibration, |sample| sample.viewer_datagram_count);
-    forwarders.send_chunks(datagram_rate, arguments.duration)?;
+    forwarders.send_chunks(
+        datagram_rate,
+        arguments.forwarder_interval,
+        arguments.duration,
+    )?;
     let last = take_sample()?;
     let forwarder_datagram_rate =
         forwarders.stop()? / viewers.len() as f64 / (last.taken_at - first.taken_at).as_secs_f64();

@@ -7,7 +7,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use proofcast_proto::{CHUNK_SIZE, DeliveryConfig};
+use proofcast_proto::CHUNK_SIZE;
 
 use crate::process::Process;
 
@@ -45,14 +45,17 @@ impl ForwarderTeam {
         })
     }
 
-    /// Sends chunks in round-robin order for `duration`, a block at a time as a splitter does.
-    pub fn send_chunks(&self, chunks_per_second: f64, duration: Duration) -> Result<()> {
-        let block_interval =
-            Duration::from_millis(DeliveryConfig::default().block_interval_ms.into());
+    /// Sends chunks in round-robin order for `duration`, one batch every `interval`.
+    pub fn send_chunks(
+        &self,
+        chunks_per_second: f64,
+        interval: Duration,
+        duration: Duration,
+    ) -> Result<()> {
         let started_at = Instant::now();
         let mut sent_count = 0;
         while started_at.elapsed() < duration {
-            sleep(block_interval);
+            sleep(interval);
             while (sent_count as f64) < chunks_per_second * started_at.elapsed().as_secs_f64() {
                 let relay = self.addresses[sent_count % self.addresses.len()];
                 self.splitter_socket.send_to(&[0; CHUNK_SIZE], relay)?;
