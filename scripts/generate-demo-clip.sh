@@ -11,13 +11,16 @@ cd "$(dirname "$0")/.."
 
 title="drawtext=text=Proofcast:font=Sans:fontsize=56:fontcolor=white"
 title="$title:box=1:boxcolor=black@0.7:boxborderw=18:x=(w-tw)/2:y=(h-th)/2"
+tone="sine=frequency=220:beep_factor=2:sample_rate=48000,volume=0.2"
+tone="$tone,atrim=end_sample=$((374 * 1024))"
 
+# The tone is delayed by the priming frame, so that no audio precedes the first keyframe.
 ffmpeg -hide_banner -loglevel error -y \
     -f lavfi -i "testsrc2=size=640x360:rate=25:duration=8,$title" \
-    -f lavfi -i "sine=frequency=220:beep_factor=2:sample_rate=48000,volume=0.2,atrim=end_sample=$((374 * 1024))" \
+    -f lavfi -i "$tone" \
     -c:v libx264 -preset slow -profile:v main -pix_fmt yuv420p -threads 1 \
     -b:v 700k -maxrate 700k -bufsize 350k -g 50 -sc_threshold 0 -bf 0 \
-    -c:a aac -b:a 48k \
+    -af asetpts=PTS+1024 -c:a aac -b:a 48k \
     -bitexact -metadata service_provider=Proofcast -metadata service_name=Demo \
     -f mpegts -mpegts_flags initial_discontinuity -pcr_period 40 -pes_payload_size 0 \
     crates/proofcast-media/assets/demo.ts

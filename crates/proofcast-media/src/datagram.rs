@@ -3,6 +3,7 @@
 use bytes::Bytes;
 
 use crate::framer::{FormatError, Framer};
+use crate::packet::is_whole_packets;
 use crate::rtp::{ReorderBuffer, RtpDatagram};
 
 /// A [`Framer`] for datagrams that detects and unwraps RTP.
@@ -10,17 +11,15 @@ use crate::rtp::{ReorderBuffer, RtpDatagram};
 pub struct DatagramFramer {
     framer: Framer,
     reorder_buffer: ReorderBuffer,
+    /// The SSRC and sequence number that would follow the last well-formed RTP header.
+    expected_header: Option<(u32, u16)>,
 }
 
 impl DatagramFramer {
     /// Consumes one datagram. The result is that of [`Framer::push`].
     pub fn push(&mut self, datagram: &[u8]) -> Result<Bytes, FormatError> {
-        // A datagram that continues a packet begins with arbitrary bytes, which can resemble an
-        // RTP header. At a packet boundary there is no ambiguity: 0x47 is not RTP version 2.
         match RtpDatagram::parse(datagram) {
-            Some(rtp) if !self.framer.is_inside_packet() => {
-                self.framer.push(&self.reorder_buffer.push(rtp))
-            }
+            Some(rtp) if self.detect_rtp(&rtp) => self.framer.push(&self.reorder_buffer.push(rtp)),
             _ => self.framer.push(datagram),
         }
     }
@@ -28,5 +27,21 @@ impl DatagramFramer {
     /// See [`Framer::take_discarded_byte_count`].
     pub fn take_discarded_byte_count(&mut self) -> usize {
         self.framer.take_discarded_byte_count()
+    }
+
+    /// A plain datagram that continues a packet begins with arbitrary bytes, which can resemble an
+    /// RTP header. A single header is therefore trusted only at a packet boundary.
+    fn detect_rtp(&mut self, datagram: &RtpDatagram<'_>) -> bool {
+        let RtpDatagram {
+            ssrc,
+            sequence_number,
+            payload,
+        } = *datagram;
+        let expected_header = self
+            .expected_header
+            .replace((ssrc, sequence_number.wrapping_add(1)));
+        self.reorder_buffer.ssrc() == Some(ssrc)
+            || expected_header == Some((ssrc, sequence_number))
+            || (is_whole_packets(payload) && !self.framer.is_inside_packet())
     }
 }

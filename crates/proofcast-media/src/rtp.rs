@@ -2,19 +2,18 @@
 
 use std::collections::VecDeque;
 
-use crate::packet::is_whole_packets;
-
 /// Datagrams that may overtake a missing one before it counts as lost: 56 ms at 3 Mb/s.
 const REORDER_WINDOW: usize = 16;
 
-/// A sequence number further behind than this means that the sender restarted.
-const MAX_MISORDER: u16 = 100;
+/// A sequence number further than this from the expected one restarts the sequence. The limit is
+/// the same in both directions, so the datagram after a spurious jump restores the old sequence.
+const MAX_DISTANCE: u16 = 32;
 
-/// An RTP datagram that carries whole MPEG-TS packets.
+/// A datagram whose first bytes are a well-formed RTP header.
 pub(crate) struct RtpDatagram<'a> {
-    ssrc: u32,
-    sequence_number: u16,
-    payload: &'a [u8],
+    pub(crate) ssrc: u32,
+    pub(crate) sequence_number: u16,
+    pub(crate) payload: &'a [u8],
 }
 
 impl<'a> RtpDatagram<'a> {
@@ -36,7 +35,7 @@ impl<'a> RtpDatagram<'a> {
         if has_padding {
             payload = &payload[..payload.len().checked_sub(usize::from(*payload.last()?))?];
         }
-        is_whole_packets(payload).then_some(Self {
+        Some(Self {
             ssrc: u32::from_be_bytes(*header.last_chunk()?),
             sequence_number: u16::from_be_bytes([header[2], header[3]]),
             payload,
@@ -54,6 +53,10 @@ pub(crate) struct ReorderBuffer {
 }
 
 impl ReorderBuffer {
+    pub(crate) fn ssrc(&self) -> Option<u32> {
+        self.ssrc
+    }
+
     /// Returns the concatenated payloads that `datagram` releases.
     pub(crate) fn push(&mut self, datagram: RtpDatagram<'_>) -> Vec<u8> {
         let mut released = Vec::new();
@@ -61,11 +64,11 @@ impl ReorderBuffer {
         let distance = datagram
             .sequence_number
             .wrapping_sub(self.next_sequence_number);
-        if is_same_source && distance > u16::MAX - MAX_MISORDER {
+        if is_same_source && distance > u16::MAX - MAX_DISTANCE {
             return released;
         }
         let mut index = usize::from(distance);
-        if !is_same_source || index > 2 * REORDER_WINDOW {
+        if !is_same_source || distance > MAX_DISTANCE {
             released.extend(self.slots.drain(..).flatten().flatten());
             self.next_sequence_number = datagram.sequence_number;
             index = 0;

@@ -1,9 +1,12 @@
 // Plays /stream.ts through mpegts.js, and restarts playback whenever it fails or stalls.
 
+import { ContinuousLoader } from "./loader.js";
+
 const CHECK_INTERVAL_MS = 1000;
 // Longer than a splitter failover plus the play deadline, which playback survives by itself.
 const STALL_TIMEOUT_MS = 6000;
 const PLAYER_CONFIG = {
+  customLoader: ContinuousLoader,
   enableStashBuffer: false,
   lazyLoad: false,
   autoCleanupSourceBuffer: true,
@@ -18,8 +21,6 @@ const PLAYER_CONFIG = {
   liveBufferLatencyChasing: true,
   liveBufferLatencyMaxLatency: 6,
   liveBufferLatencyMinRemain: 1,
-  // When enabled, this drops all audio after timestamps jump backward, which stalls playback.
-  fixAudioTimestampGap: false,
 };
 
 const video = document.querySelector("video");
@@ -38,7 +39,6 @@ function startPlayer() {
   lastProgressMs = performance.now();
   player = mpegts.createPlayer({ type: "mpegts", isLive: true, url: streamUrl }, PLAYER_CONFIG);
   player.on(mpegts.Events.ERROR, handleError);
-  player.on(mpegts.Events.LOADING_COMPLETE, () => reportFailure("Waiting for the stream…"));
   player.attachMediaElement(video);
   player.load();
   requestPlayback();

@@ -20,6 +20,7 @@ const LIBRARY_NAMES: &[&str] = cfg_select! {
 };
 
 const SRT_ERROR: c_int = -1;
+const SRT_EBINDCONFLICT: c_int = 5015;
 const SRT_EASYNCRCV: c_int = 6002;
 const SRT_ETIMEOUT: c_int = 6003;
 const SRTS_CONNECTING: c_int = 4;
@@ -117,6 +118,7 @@ impl Libsrt {
         // and is copied before the next call.
         Err(unsafe {
             match (self.srt_getlasterror)(ptr::null_mut()) {
+                SRT_EBINDCONFLICT => io::ErrorKind::AddrInUse.into(),
                 SRT_EASYNCRCV | SRT_ETIMEOUT => io::ErrorKind::WouldBlock.into(),
                 _ => io::Error::other(
                     CStr::from_ptr((self.srt_getlasterror_str)()).to_string_lossy(),

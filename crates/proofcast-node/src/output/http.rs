@@ -21,7 +21,7 @@ use crate::http_server::serve_http;
 const MAX_PLAYER_COUNT: usize = 32;
 
 /// The path, content type and content of each file of the player page.
-const ASSETS: [(&str, &str, &str); 5] = [
+const ASSETS: &[(&str, &str, &str)] = &[
     (
         "/",
         "text/html; charset=utf-8",
@@ -36,6 +36,16 @@ const ASSETS: [(&str, &str, &str); 5] = [
         "/player.js",
         JAVASCRIPT,
         include_str!("../../assets/player/player.js"),
+    ),
+    (
+        "/loader.js",
+        JAVASCRIPT,
+        include_str!("../../assets/player/loader.js"),
+    ),
+    (
+        "/timeline.js",
+        JAVASCRIPT,
+        include_str!("../../assets/player/timeline.js"),
     ),
     (
         "/status.js",
@@ -73,7 +83,7 @@ where
             "/api/status",
             get(move || std::future::ready(Json(get_status()))),
         );
-    for (path, content_type, content) in ASSETS {
+    for &(path, content_type, content) in ASSETS {
         router = router.route(path, get(([(header::CONTENT_TYPE, content_type)], content)));
     }
     serve_http(listener, router.layer(map_response(add_common_headers)))

@@ -1,0 +1,102 @@
+use proofcast_media::{DEMO_CLIP, FormatError, Framer, PACKET_SIZE};
+
+use crate::fixtures::{DATAGRAM_SIZE, get_clip_prefix};
+
+fn frame_feed(feed: &[u8], push_size: usize) -> Vec<u8> {
+    let mut framer = Framer::default();
+    feed.chunks(push_size)
+        .flat_map(|bytes| framer.push(bytes).unwrap())
+        .collect()
+}
+
+#[test]
+fn output_is_independent_of_push_size() {
+    let feed = get_clip_prefix(500);
+    for push_size in [1, 100, 187, 188, 189, 1316, 1472, 65_536] {
+        assert!(frame_feed(feed, push_size) == feed, "push_size {push_size}");
+    }
+}
+
+#[test]
+fn aligned_datagrams_are_not_delayed() {
+    for size in [PACKET_SIZE, DATAGRAM_SIZE] {
+        let mut framer = Framer::default();
+        for datagram in DEMO_CLIP.chunks(size) {
+            assert_eq!(framer.push(datagram).unwrap(), datagram);
+        }
+    }
+}
+
+#[test]
+fn deleted_byte_costs_only_its_packet() {
+    let feed = get_clip_prefix(100);
+    let packet_range = 50 * PACKET_SIZE..51 * PACKET_SIZE;
+    let expected = [&feed[..packet_range.start], &feed[packet_range.end..]].concat();
+    for offset in packet_range.skip(1) {
+        let damaged = [&feed[..offset], &feed[offset + 1..]].concat();
+        assert!(
+            frame_feed(&damaged, DATAGRAM_SIZE) == expected,
+            "offset {offset}"
+        );
+    }
+}
+
+#[test]
+fn deleted_sync_byte_also_costs_the_packet_that_it_would_confirm() {
+    let feed = get_clip_prefix(100);
+    let damaged = [&feed[..50 * PACKET_SIZE], &feed[50 * PACKET_SIZE + 1..]].concat();
+    let expected = [&feed[..49 * PACKET_SIZE], &feed[51 * PACKET_SIZE..]].concat();
+    assert!(frame_feed(&damaged, DATAGRAM_SIZE) == expected);
+}
+
+#[test]
+fn lost_unaligned_datagram_costs_only_the_packets_it_overlaps() {
+    let feed = get_clip_prefix(100);
+    let (start, end) = (3 * 1472_usize, 4 * 1472_usize);
+    let damaged = [&feed[..start], &feed[end..]].concat();
+    let expected = [
+        &feed[..start - start % PACKET_SIZE],
+        &feed[end.next_multiple_of(PACKET_SIZE)..],
+    ]
+    .concat();
+    assert!(frame_feed(&damaged, 1472) == expected);
+}
+
+#[test]
+fn feed_joined_in_mid_packet_starts_at_the_next_packet() {
+    let feed = get_clip_prefix(100);
+    assert!(frame_feed(&feed[77..], 1472) == feed[PACKET_SIZE..]);
+}
+
+#[test]
+fn payload_of_sync_bytes_does_not_cause_false_synchronization() {
+    let feed = [&[0x47, 1, 0, 0x10][..], &[0x47; 184]].concat().repeat(20);
+    assert!(frame_feed(&feed[10..], 1472) == feed[PACKET_SIZE..]);
+}
+
+#[test]
+fn foreign_format_is_named_with_its_fix() {
+    let mut mp4 = b"\0\0\0\x20ftypisom".to_vec();
+    mp4.resize(100_000, 0);
+    let mut framer = Framer::default();
+    let message = framer.push(&mp4).unwrap_err().to_string();
+    assert!(
+        message.contains("MP4") && message.contains("-f mpegts"),
+        "{message}"
+    );
+    assert_eq!(framer.push(get_clip_prefix(7)).unwrap(), get_clip_prefix(7));
+}
+
+#[test]
+fn short_input_without_packets_fails_at_its_end() {
+    let cases: [(&[u8], _); 3] = [
+        (b"", FormatError::Empty),
+        (b"Good evening", FormatError::NoPackets),
+        (b"#EXTM3U\n", FormatError::OtherFormat("an HLS playlist")),
+    ];
+    for (input, expected) in cases {
+        let mut framer = Framer::default();
+        assert!(framer.push(input).unwrap().is_empty());
+        assert_eq!(framer.finish(), Err(expected));
+    }
+}

@@ -1,0 +1,8 @@
+//! Tests of framing, pacing and start points, on synthetic streams in virtual time.
+
+mod fixtures;
+mod framing;
+mod pacing;
+mod properties;
+mod rtp;
+mod start_points;

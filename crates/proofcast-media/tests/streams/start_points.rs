@@ -1,0 +1,228 @@
+use std::time::{Duration, Instant};
+
+use proofcast_media::{
+    DEMO_CLIP, MediaSegment, PACKET_SIZE, ReplayBuffer, Segmenter, StartGate, split_packets,
+};
+
+use crate::fixtures::*;
+
+const FRAME_INTERVAL: Duration = Duration::from_millis(40);
+
+/// A replay buffer in virtual time, in which each push takes one frame interval.
+struct Replay {
+    buffer: ReplayBuffer,
+    now: Instant,
+}
+
+impl Replay {
+    fn new(packet_capacity: usize) -> Self {
+        Self {
+            buffer: ReplayBuffer::new(packet_capacity * PACKET_SIZE),
+            now: Instant::now(),
+        }
+    }
+
+    fn push(&mut self, packets: &[u8]) {
+        self.buffer.push(packets, self.now);
+        self.now += FRAME_INTERVAL;
+    }
+
+    fn read_all(&self, gate: &mut StartGate) -> Vec<u8> {
+        std::iter::from_fn(|| self.buffer.read(gate, 5, self.now))
+            .flatten()
+            .collect()
+    }
+}
+
+/// Returns what a player receives if it connects after `stream`.
+fn read_as_late_player(stream: &[u8]) -> Vec<u8> {
+    let mut replay = Replay::new(10_000);
+    replay.push(stream);
+    replay.read_all(&mut replay.buffer.create_gate())
+}
+
+fn split_into_segments(stream: &[u8], push_size: usize) -> Vec<MediaSegment> {
+    let (mut segmenter, now) = (Segmenter::default(), Instant::now());
+    stream
+        .chunks(push_size)
+        .for_each(|packets| segmenter.push(packets, now));
+    segmenter.flush();
+    std::iter::from_fn(|| segmenter.poll_segment()).collect()
+}
+
+#[test]
+fn segments_begin_at_tables_however_the_feed_is_divided() {
+    for packet_count in [1, 2, 7, 5000] {
+        let segments = split_into_segments(DEMO_CLIP, packet_count * PACKET_SIZE);
+        assert!(
+            segments
+                .iter()
+                .flat_map(|segment| &segment.packets)
+                .eq(DEMO_CLIP)
+        );
+        let starts = segments.iter().filter(|segment| segment.is_start_point);
+        let first_pids =
+            starts.map(|segment| split_packets(&segment.packets).next().unwrap().pid());
+        assert_eq!(first_pids.collect::<Vec<_>>(), [0; 4]);
+    }
+}
+
+#[test]
+fn only_trailing_tables_are_held_back() {
+    let (mut segmenter, now) = (Segmenter::default(), Instant::now());
+    segmenter.push(
+        &[build_delta_frame(0), build_video_tables(H264)].concat(),
+        now,
+    );
+    assert_eq!(
+        segmenter.poll_segment().unwrap().packets,
+        build_delta_frame(0)
+    );
+    assert_eq!(segmenter.poll_segment(), None);
+    assert_eq!(
+        segmenter.poll_timeout(),
+        Some(now + Duration::from_millis(100))
+    );
+    segmenter.flush();
+    assert_eq!(
+        segmenter.poll_segment().unwrap().packets,
+        build_video_tables(H264)
+    );
+    assert_eq!(segmenter.poll_timeout(), None);
+}
+
+#[test]
+fn random_access_indicator_on_audio_is_not_a_start_point() {
+    let tables = build_video_tables(H264);
+    let audio = build_frame(AUDIO_PID, RANDOM_ACCESS_FLAG, 0, 0);
+    let stream = [&tables[..], &build_keyframe(0), &tables, &audio].concat();
+    assert_eq!(read_as_late_player(&stream), stream);
+}
+
+#[test]
+fn keyframe_is_recognized_without_random_access_indicator() {
+    for (stream_type, keyframe_nal, delta_nal) in [
+        (H264, 0x65, 0x41),
+        (H264, 0x67, 0x01),
+        (HEVC, 21 << 1, 1 << 1),
+        (HEVC, 32 << 1, 0),
+    ] {
+        let gop = [
+            build_video_tables(stream_type),
+            build_frame(VIDEO_PID, 0, keyframe_nal, 0),
+            build_frame(VIDEO_PID, 0, delta_nal, 1),
+        ]
+        .concat();
+        assert_eq!(read_as_late_player(&gop.repeat(2)), gop);
+    }
+}
+
+#[test]
+fn current_tables_are_prepended_to_a_keyframe_without_them() {
+    // 60 audio streams make the PMT span two packets.
+    let streams: Vec<_> = (0x200..0x23c)
+        .map(|pid| (AAC, pid))
+        .chain([(H264, VIDEO_PID)])
+        .collect();
+    let tables = build_tables(&streams);
+    let mut damaged_tables = build_tables(&[(AAC, AUDIO_PID)]);
+    damaged_tables[PACKET_SIZE + 18] ^= 1;
+    let stream = [
+        &build_video_tables(HEVC)[..],
+        &tables,
+        &damaged_tables,
+        &build_delta_frame(0),
+        &build_keyframe(1),
+    ];
+    assert_eq!(
+        read_as_late_player(&stream.concat()),
+        [tables.clone(), build_keyframe(1)].concat()
+    );
+}
+
+#[test]
+fn keyframe_before_the_first_tables_is_a_start_point() {
+    let tables = build_video_tables(H264);
+    let stream = [
+        &build_keyframe(0)[..],
+        &build_delta_frame(1),
+        &tables,
+        &build_delta_frame(2),
+    ]
+    .concat();
+    assert_eq!(read_as_late_player(&stream), [tables, stream].concat());
+}
+
+#[test]
+fn early_player_misses_no_gop_of_a_burst() {
+    let mut replay = Replay::new(10_000);
+    let mut gate = replay.buffer.create_gate();
+    replay.push(DEMO_CLIP);
+    // The clip's first packet is a service description, which precedes the first PAT.
+    assert!(replay.read_all(&mut gate) == DEMO_CLIP[PACKET_SIZE..]);
+}
+
+#[test]
+fn overrun_reader_continues_at_the_latest_start_point() {
+    let build_gop = |index| {
+        [
+            build_video_tables(H264),
+            build_keyframe(index),
+            build_delta_frame(index).repeat(7),
+        ]
+        .concat()
+    };
+    let mut replay = Replay::new(25);
+    let mut gate = replay.buffer.create_gate();
+    replay.push(&build_gop(0));
+    assert_eq!(replay.read_all(&mut gate), build_gop(0));
+    (1..=9).for_each(|index| replay.push(&build_gop(index)));
+    assert_eq!(replay.read_all(&mut gate), build_gop(9));
+}
+
+#[test]
+fn player_waits_for_the_next_keyframe_if_the_gop_exceeds_the_buffer() {
+    let start = [build_video_tables(H264), build_keyframe(0)].concat();
+    let mut replay = Replay::new(25);
+    replay.push(&start);
+    let mut gate = replay.buffer.create_gate();
+    (1..250).for_each(|index| replay.push(&build_delta_frame(index)));
+    // An encoder stall must not count as time without a keyframe.
+    replay.now += Duration::from_secs(600);
+    replay.push(&build_delta_frame(250));
+    assert_eq!(replay.read_all(&mut gate), []);
+    replay.push(&start);
+    assert_eq!(replay.read_all(&mut gate), start);
+}
+
+#[test]
+fn video_without_keyframes_starts_after_12_seconds() {
+    let frame = [build_video_tables(H264), build_delta_frame(0)].concat();
+    let mut replay = Replay::new(10_000);
+    let mut gate = replay.buffer.create_gate();
+    (0..12 * 25).for_each(|_| replay.push(&frame));
+    assert_eq!(replay.read_all(&mut gate), []);
+    replay.push(&frame);
+    assert_eq!(replay.read_all(&mut gate), frame);
+}
+
+#[test]
+fn audio_only_stream_starts_at_its_tables() {
+    let audio = build_frame(AUDIO_PID, 0, 0, 0);
+    let expected = [&build_tables(&[(AAC, AUDIO_PID)])[..], &audio].concat();
+    assert_eq!(
+        read_as_late_player(&[&audio[..], &expected].concat()),
+        expected
+    );
+}
+
+#[test]
+fn stream_without_tables_is_released_whole_after_a_timeout() {
+    let stream: Vec<_> = (0..7).flat_map(build_delta_frame).collect();
+    let mut replay = Replay::new(100);
+    let mut gate = replay.buffer.create_gate();
+    replay.push(&stream);
+    assert_eq!(replay.read_all(&mut gate), []);
+    replay.now = replay.buffer.poll_timeout(replay.now).unwrap();
+    assert_eq!(replay.read_all(&mut gate), stream);
+}

@@ -1,0 +1,14 @@
+//! Tests of inputs and outputs on real sockets. They need `ffmpeg`, libsrt and `chromium`.
+
+#![cfg(unix)]
+
+mod browser;
+mod ffmpeg;
+mod http_output;
+mod input_urls;
+mod playback;
+mod player_page;
+mod srt_input;
+mod stream_input;
+mod support;
+mod udp_input;

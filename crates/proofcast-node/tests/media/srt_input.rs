@@ -1,0 +1,73 @@
+use crate::ffmpeg::{SECOND_SIZE, remux_clip, spawn_sender};
+use crate::support::*;
+
+const PASSPHRASE: &str = "passphrase=correct-horse";
+
+/// Keeps libsrt from dropping late packets on a loaded machine.
+const LATENCY: &str = "latency_ms=1000";
+
+async fn assert_sender_fails(url: &str) {
+    assert!(
+        !await_with_timeout(spawn_sender("mpegts", url).wait())
+            .await
+            .unwrap()
+            .success()
+    );
+}
+
+#[tokio::test]
+async fn listener_refuses_a_wrong_passphrase_and_survives_an_encoder_restart() {
+    let expected = &remux_clip().await[..SECOND_SIZE];
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "\u{feff}correct-horse\r\n\r\n").unwrap();
+    let path = file.path().display();
+    let (mut input, port) = open_listener(&format!(
+        "srt://127.0.0.1:PORT?mode=listener&{LATENCY}&passphrase_file={path}"
+    ));
+    assert_sender_fails(&format!("srt://127.0.0.1:{port}")).await;
+    assert_sender_fails(&format!(
+        "srt://127.0.0.1:{port}?passphrase=incorrect-horse"
+    ))
+    .await;
+
+    let url = format!("srt://127.0.0.1:{port}?{PASSPHRASE}");
+    let mut sender = spawn_sender("mpegts", &url);
+    assert_receives(&mut input, expected).await;
+    sender.kill().await.unwrap();
+    let _sender = spawn_sender("mpegts", &url);
+    receive_until_match(&mut input, expected).await;
+}
+
+#[tokio::test]
+async fn second_caller_does_not_disturb_the_first() {
+    let expected = remux_clip().await;
+    let (mut input, port) = open_listener(&format!("srt://127.0.0.1:PORT?mode=listener&{LATENCY}"));
+    let url = format!("srt://127.0.0.1:{port}");
+    let _sender = spawn_sender("mpegts", &url);
+    let received_size = receive_bytes(&mut input, 1).await.len();
+    assert_sender_fails(&url).await;
+    assert_receives(&mut input, &expected[received_size..5 * SECOND_SIZE]).await;
+}
+
+#[tokio::test]
+async fn caller_outside_the_allow_list_is_disconnected() {
+    let (mut input, port) = open_listener("srt://127.0.0.1:PORT?mode=listener&allow=127.0.0.2");
+    let url = format!("srt://127.0.0.1:{port}");
+    tokio::select! {
+        biased;
+        result = input.receive() => panic!("received {result:?}"),
+        () = assert_sender_fails(&url) => {}
+    }
+}
+
+#[tokio::test]
+async fn caller_connects_whenever_the_encoder_listens() {
+    let expected = &remux_clip().await[..SECOND_SIZE];
+    let url = format!("srt://127.0.0.1:{}?{PASSPHRASE}", find_free_udp_port());
+    let mut input = open_url(&format!("{url}&{LATENCY}")).unwrap();
+    for _ in 0..2 {
+        let mut sender = spawn_sender("mpegts", &format!("{url}&mode=listener"));
+        receive_until_match(&mut input, expected).await;
+        sender.kill().await.unwrap();
+    }
+}

@@ -1,0 +1,147 @@
+//! Files, pipes and HTTP. A named pipe shares its code path with stdin.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use proofcast_media::{DEMO_CLIP, PACKET_SIZE};
+use proofcast_node::input::{Input, InputUrl, open_input};
+use tempfile::TempDir;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpListener;
+
+use crate::ffmpeg::{SECOND_SIZE, run_ffmpeg};
+use crate::support::*;
+
+fn write_file(directory: &TempDir, name: &str, content: &[u8]) -> PathBuf {
+    let path = directory.path().join(name);
+    std::fs::write(&path, content).unwrap();
+    path
+}
+
+fn open_pipe(directory: &TempDir, content: Vec<u8>) -> Input {
+    let path = directory.path().join("pipe");
+    assert!(
+        std::process::Command::new("mkfifo")
+            .arg(&path)
+            .status()
+            .unwrap()
+            .success()
+    );
+    let input = open_input(&InputUrl::from_path(&path, false)).unwrap();
+    std::thread::spawn(move || std::fs::write(path, content));
+    input
+}
+
+async fn generate_mp4() -> Vec<u8> {
+    run_ffmpeg(
+        "-i - -an -c copy -movflags frag_keyframe -f mp4 -",
+        DEMO_CLIP,
+    )
+    .await
+}
+
+async fn answer_request(listener: &TcpListener, head: &str, body: &[u8]) -> HttpMessage {
+    let (stream, _) = await_with_timeout(listener.accept()).await.unwrap();
+    let mut request = HttpMessage::read_head(stream).await;
+    let head = format!("HTTP/1.1 {head}\r\nConnection: close\r\n\r\n");
+    request
+        .stream
+        .write_all(&[head.as_bytes(), body].concat())
+        .await
+        .unwrap();
+    request
+}
+
+#[tokio::test]
+async fn concatenated_recordings_are_paced_through_a_pipe() {
+    let directory = TempDir::new().unwrap();
+    let content = DEMO_CLIP[..SECOND_SIZE].repeat(3);
+    let start = Instant::now();
+    let mut input = open_pipe(&directory, content.clone());
+    assert!(receive_bytes(&mut input, usize::MAX).await == content);
+    assert!(start.elapsed() > Duration::from_secs(2));
+}
+
+#[tokio::test]
+async fn file_ends_unless_it_loops() {
+    let directory = TempDir::new().unwrap();
+    let packets = &DEMO_CLIP[..SECOND_SIZE];
+    // A recording that was interrupted ends in a partial packet.
+    let path = write_file(&directory, "first half?.ts", &DEMO_CLIP[..SECOND_SIZE + 50]);
+    let start = Instant::now();
+    let mut single = open_url(&path.display().to_string()).unwrap();
+    let mut looping = open_url(&format!("{}?loop", path.display())).unwrap();
+    assert!(receive_bytes(&mut single, usize::MAX).await == packets);
+    assert_receives(&mut looping, &packets.repeat(3)).await;
+    assert!(start.elapsed() > Duration::from_millis(2500));
+}
+
+#[tokio::test]
+async fn piped_mp4_fails_with_its_cause_and_fix() {
+    let directory = TempDir::new().unwrap();
+    let mut input = open_pipe(&directory, generate_mp4().await);
+    let message = await_with_timeout(input.receive())
+        .await
+        .unwrap_err()
+        .to_string();
+    assert!(
+        message.contains("MP4, not MPEG-TS") && message.contains("-f mpegts"),
+        "{message}"
+    );
+}
+
+#[tokio::test]
+async fn unusable_file_is_refused_when_opened() {
+    let directory = TempDir::new().unwrap();
+    for (path, expected) in [
+        (
+            write_file(&directory, "match.mp4", &generate_mp4().await),
+            "MP4",
+        ),
+        (write_file(&directory, "zero.ts", b""), "empty"),
+        (
+            write_file(&directory, "tables.ts", &DEMO_CLIP[..3 * PACKET_SIZE]),
+            "PCR",
+        ),
+        (
+            directory.path().join("missing.ts"),
+            "missing.ts: No such file",
+        ),
+        (directory.path().to_owned(), "directory"),
+    ] {
+        let message = open_input(&InputUrl::from_path(path, true))
+            .unwrap_err()
+            .to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[tokio::test]
+async fn http_input_reconnects_until_a_recording_completes() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut input = open_url(&format!(
+        "http://user:secret@{}/live?key=1",
+        listener.local_addr().unwrap()
+    ))
+    .unwrap();
+    let size = 20 * PACKET_SIZE;
+
+    let head = answer_request(&listener, "503 Service Unavailable", b"")
+        .await
+        .head;
+    assert!(
+        head.starts_with("get /live?key=1 ") && head.contains("authorization: basic "),
+        "{head}"
+    );
+    answer_request(&listener, "200 OK", &DEMO_CLIP[..size + 50]).await;
+    answer_request(&listener, "200 OK\r\nContent-Length: 6", b"<html>").await;
+    let _silent_connection = answer_request(&listener, "200 OK", &DEMO_CLIP[size..2 * size]).await;
+    answer_request(
+        &listener,
+        &format!("200 OK\r\nContent-Length: {size}"),
+        &DEMO_CLIP[2 * size..3 * size],
+    )
+    .await;
+
+    assert!(receive_bytes(&mut input, usize::MAX).await == DEMO_CLIP[..3 * size]);
+}
