@@ -7,6 +7,7 @@
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::net::SocketAddr;
 use std::sync::LazyLock;
+use std::time::Duration;
 use std::{io, ptr};
 
 use libloading::Library;
@@ -69,6 +70,7 @@ declare_functions! {
     srt_setloglevel(c_int);
     srt_create_socket() -> c_int;
     srt_setsockflag(c_int, c_int, *const c_void, c_int) -> c_int;
+    srt_getsockflag(c_int, c_int, *mut c_void, *mut c_int) -> c_int;
     srt_bind(c_int, *const c_void, c_int) -> c_int;
     srt_listen(c_int, c_int) -> c_int;
     srt_accept(c_int, *mut c_void, *mut c_int) -> c_int;
@@ -144,6 +146,20 @@ impl SrtSocket {
     pub(super) fn set_string_option(&self, option: SocketOption, value: &str) -> io::Result<()> {
         // SAFETY: the pointer and size describe `value`, which needs no NUL terminator.
         unsafe { self.set_option(option, value.as_ptr().cast(), value.len()) }
+    }
+
+    /// Returns the receive latency, which the handshake raises to the peer's if that is larger.
+    pub(super) fn query_latency(&self) -> io::Result<Duration> {
+        let Self { library, handle } = *self;
+        let option = SocketOption::LatencyMs as c_int;
+        let mut latency_ms: c_int = 0;
+        let mut size = size_of::<c_int>() as c_int;
+        // SAFETY: the pointer and size describe `latency_ms`.
+        let result = unsafe {
+            (library.srt_getsockflag)(handle, option, (&raw mut latency_ms).cast(), &mut size)
+        };
+        library.check_result(result)?;
+        Ok(Duration::from_millis(latency_ms.unsigned_abs().into()))
     }
 
     pub(super) fn listen(&self, address: SocketAddr, backlog: c_int) -> io::Result<()> {

@@ -110,30 +110,38 @@ impl Endpoint {
         Ok(socket)
     }
 
-    /// Forwards one caller at a time. A second caller waits for one activity window, and then
-    /// replaces the first if that was silent, or is disconnected.
+    /// Forwards one caller at a time. A second caller replaces the first if that falls silent, and
+    /// is disconnected once the first delivers data that it sent after the second connected.
     fn serve_callers(&self, listener: &SrtSocket, sink: &mut PacketSink) {
         let mut current: Option<Connection> = None;
+        let mut waiting: Option<Connection> = None;
         while !sink.is_closed() {
-            let waiting = self.accept_caller(listener, sink);
+            waiting = waiting.or_else(|| self.accept_caller(listener, sink));
+            let window_start = Instant::now();
             match current
                 .as_mut()
-                .map(|connection| connection.forward_window(sink))
+                .map(|connection| (connection.forward_window(sink), connection.latency))
             {
-                Some(Ok(1..)) if waiting.is_some() => {
-                    sink.log_warning("disconnected a second caller while the first is sending");
+                Some((Ok(1..), latency)) => {
+                    // libsrt delivers a dead encoder's buffered data for another `latency`.
+                    if waiting
+                        .take_if(|caller| window_start > caller.start_time + latency)
+                        .is_some()
+                    {
+                        sink.log_warning("disconnected a second caller while the first is sending");
+                    }
                     continue;
                 }
-                Some(Err(error)) => {
+                Some((Err(error), _)) => {
                     sink.log_warning(format_args!("{error}; waiting for the next caller"));
                     current = None;
                 }
                 None if waiting.is_none() => thread::sleep(POLL_INTERVAL),
-                Some(Ok(_)) | None => {}
+                Some((Ok(0), _)) | None => {}
             }
             if waiting.is_some() {
                 sink.log_connection();
-                current = waiting;
+                current = waiting.take();
             }
         }
     }
@@ -173,6 +181,8 @@ impl Endpoint {
 struct Connection {
     socket: SrtSocket,
     framer: DatagramFramer,
+    latency: Duration,
+    start_time: Instant,
 }
 
 impl Connection {
@@ -183,6 +193,8 @@ impl Connection {
             POLL_INTERVAL.as_millis() as i32,
         )?;
         Ok(Self {
+            latency: socket.query_latency()?,
+            start_time: Instant::now(),
             socket,
             framer: DatagramFramer::default(),
         })
