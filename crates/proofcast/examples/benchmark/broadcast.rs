@@ -1,7 +1,7 @@
 //! A splitter process with its source, and viewer processes.
 
-use std::io::Read;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::io::{ErrorKind, Read};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
@@ -176,7 +176,13 @@ pub fn wait_until(timeout: Duration, mut is_done: impl FnMut() -> bool) -> Resul
 /// Each `host_index` has its own loopback address, so no other child can take the port first.
 fn find_free_address(host_index: u32) -> Result<SocketAddr> {
     let host = Ipv4Addr::from_bits(Ipv4Addr::LOCALHOST.to_bits() + host_index);
-    Ok(TcpListener::bind((host, 0))?.local_addr()?)
+    loop {
+        let address = TcpListener::bind((host, 0))?.local_addr()?;
+        match UdpSocket::bind(address) {
+            Err(error) if error.kind() == ErrorKind::AddrInUse => {}
+            result => return Ok(result?.local_addr()?),
+        }
+    }
 }
 
 fn wait_until_listening(address: SocketAddr) -> Result<()> {
