@@ -51,7 +51,7 @@ pub struct DriverOptions {
     pub bind_address: SocketAddr,
     /// Handles each datagram on arrival instead of on the 20 ms timer. It saves about 10 ms a hop
     /// and is off because the wakeups cost CPU. Turn it on where latency matters more than power.
-    /// See journal/viewer-wakeups.md.
+    /// See journal/viewer-cpu.md.
     pub wakes_per_datagram: bool,
 }
 

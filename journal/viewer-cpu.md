@@ -1,0 +1,104 @@
+# Viewer CPU and memory
+
+The targets for one `proofcast watch` process at 3 Mb/s, relaying and serving a player: a third of
+P2PSP STrPe-DS, 1.5 times a bare UDP forwarder, and 20 MiB. The first and the last are met. The second
+is met in a team of 500 and missed in a team of 20.
+
+All figures are from virtual AMD EPYC machines, on loopback, at commits 970eaff to c1f8ee3 unless
+stated. CPU is the scheduler's run time in cores, over 12 s. The tool is
+`crates/proofcast/examples/benchmark`; it compares every player's output with the source.
+
+## Roofline
+
+From the costs of single operations in a hot loop:
+
+| Work per second | Count | Each, us | Core |
+|---|---|---|---|
+| Send and receive a datagram | 325 | 8 | 0.0026 |
+| Hash a chunk | 310 | 1.1 | 0.0003 |
+| Verify a manifest | 6 | 55 | 0.0003 |
+| Sign a relay turn (team of 20) | 15 | 35 | 0.0005 |
+| Total, without wakeups, MACs, decoding or a player | | | 0.0037 |
+
+The forwarder in a team of 20 measures 0.003, close to the first row. A viewer measures 0.009 to 0.013.
+
+## Beside P2PSP
+
+P2PSP/core 9aa9374 with the war-games console, `-O3 -DNDEBUG`, 1,316 B chunks, ported to current Boost
+and OpenSSL 3. Teams of 20 on 2 cores, run alternately.
+
+| Run | STrPe-DS peer | Unsigned DBS peer | Proofcast viewer | Forwarder | Viewer / STrPe-DS |
+|---|---|---|---|---|---|
+| 1 | 0.0504 | 0.0117 | 0.0116 | 0.0028 | 0.23 |
+| 2 | all peers exited; cause not examined | 0.0124 | 0.0118 | 0.0029 | |
+| 3 | 0.0582 | 0.0126 | 0.0134 | 0.0032 | 0.23 |
+| 4 | 0.0553 | not run | 0.0132 | 0.0029 | 0.24 |
+
+The STrPe-DS peer serves no player, which favours it. The splitters took 0.062 to 0.070 (STrPe-DS),
+0.008 to 0.009 (DBS) and 0.029 to 0.036 (Proofcast). P2PSP needs less memory: 10.4 and 7.3 MiB against 17.
+
+Three earlier STrPe-DS runs shared the machine with compilers and gave 0.025, 0.027 and 0.037. The
+first two received only 169 and 196 of 285 chunks a second. A CPU figure needs the datagram rate beside it.
+
+## Profile
+
+Before the changes below: kernel 43% (`sendmmsg` 18, `epoll_wait` 13, `recvmmsg` 6, the player's
+`writev` 4), Tokio 12%, Ed25519 10%, protocol logic 8%, allocator 6%, other libc 5%, SHA-256 4%,
+erasure decoding 3%, MACs 2%. No user-space function exceeds 4%.
+
+## Each change by itself
+
+Teams of 20 on 32 cores, all variants at the same time, three runs. Each team has its own random
+source, so its datagram rate varies by about 5%, which is as much as most of these gains.
+
+| Variant | Runs 1, 2, 3 | Wakeups/s | Mean change | Decision |
+|---|---|---|---|---|
+| Before (b12abd4) | 0.0093, 0.0102, 0.0105 | 71 | | |
+| A: a player waits for packets first and for its timer second | 0.0089, 0.0100, 0.0105 | 67 | -2% | kept |
+| B: one push per wakeup, no status timer while media flows | 0.0092, 0.0100, 0.0103 | 68 | -2% | kept |
+| A and B, the reference for the rows below | 0.0091, 0.0096, 0.0099 | 64 | -4% | default |
+| `--wake-per-datagram` | 0.0121, 0.0132, 0.0138 | 108 | +37% | a switch, off |
+| `recvfrom` and `sendto` on the same timer (`portable_calls.rs`) | 0.0090, 0.0096, 0.0100 | 62 | 0% | used off Linux |
+| The viewer as a spawned task instead of in `block_on` | 0.0095, 0.0100, 0.0103 | 62 | +4% | dropped |
+| `lto = true`, `codegen-units = 1` | 0.0085, 0.0091, 0.0098 | 63 | -4%, -0.9 MiB | off: slows every release build |
+| `TICK_INTERVAL` of 40 ms instead of 20 | 0.0077, 0.0084, 0.0088 | 40 | -13% | dropped: up to 20 ms more a hop |
+
+Wrong guesses:
+
+- That `recvmmsg` and `sendmmsg` matter. The whole gain of batching comes from the timer.
+- That Tokio's 12% was the `select!` per event, or `block_on` waking itself. Removing either changed little.
+
+The 40 ms tick prices a wakeup at about 50 us, so 64 wakeups are a third of a viewer's CPU. Not tried:
+skipping the ticks between blocks, which should gain little where bursts arrive continuously, and
+postponing decoding to the end of a batch (6% of chunks are decoded with no loss at all, because parity
+overtakes data), which can gain 3% at most.
+
+## The forwarder's cost depends on the arrival pattern
+
+| 32 cores | Forwarder | Its wakeups/s | Viewer | Ratio |
+|---|---|---|---|---|
+| Team of 20, a block at a time | 0.0032 to 0.0035 | 29 | 0.0091 to 0.0099 | 2.8 to 2.9 |
+| Team of 20, forwarders fed evenly (`--forwarder-interval 1ms`) | 0.0115 to 0.0136 | 335 | the same | 0.73 to 0.79 |
+| Team of 500, a block at a time | 0.0111 to 0.0123 | 185 | 0.0106 to 0.0121 | 0.92 to 1.04 |
+
+In a small team on loopback, a block reaches an unpaced forwarder so fast that it gets 11 datagrams per
+wakeup. The benchmark keeps this strictest pattern as its default. On 2 cores the ratio is 4.1 to 4.6.
+In the team of 500 the forwarders received 9 to 13% fewer datagrams than the viewers.
+
+## Memory
+
+Peak resident size, shared pages included: 17.0 to 17.4 MiB in a team of 20, and 18.4 to 18.5 MiB in a
+team of 500. At 15 Mb/s a viewer takes 29 MiB and 0.030 to 0.033 core (two runs).
+
+## Failures
+
+- **Kickoff with 500 viewers.** Launched within seconds of the splitter's start, viewers skipped chunks in
+  all nine runs, and 99% of a sampled viewer's repair requests failed. The first six runs aborted on that.
+  The benchmark now prints the skips of the warm-up (means of 423, 22 and 15 chunks per viewer; the host
+  was oversubscribed in the first) and checks the outputs after it, where all 500 were identical to the
+  source. That separates two measurements and fixes nothing. The untested guess is that no viewer has
+  measured its uplink yet, so few relay or serve repair, and `fallback_kbps` covers only about 60 viewers.
+- The first two runs with 20 viewers, made together on a heavily loaded machine, failed the output
+  check. They took 113 s instead of about 40, and the benchmark did not yet report where or why the output
+  differed. No later run with 20 viewers failed it, so the cause is unknown.
+- One run failed because the benchmark probed a port for TCP and used it for UDP. It now probes both.
