@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
 # Installs the programs that the tests start (Debian or Ubuntu), then runs every test.
+# Arguments go to `cargo test`, and leave out the Python tests.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-packages=(build-essential chromium curl etcd-client etcd-server ffmpeg iproute2 nftables openssl prometheus python3-venv shellcheck)
+packages=(build-essential chromium conntrack curl etcd-client etcd-server ffmpeg iproute2 nftables openssl prometheus python3-nacl python3-venv shellcheck)
 if ! dpkg --status "${packages[@]}" >/dev/null 2>&1; then
   as_root=(env DEBIAN_FRONTEND=noninteractive)
   [ "$(id -u)" = 0 ] || as_root=(sudo "${as_root[@]}")
@@ -11,4 +12,11 @@ if ! dpkg --status "${packages[@]}" >/dev/null 2>&1; then
   "${as_root[@]}" apt-get install --yes --no-install-recommends "${packages[@]}"
 fi
 
-cargo test --workspace --locked --no-fail-fast "$@"
+status=0
+cargo test --workspace --locked --no-fail-fast "$@" || status=$?
+if [ $# = 0 ]; then
+  # `cargo test` has built the binary. Only the system's interpreter sees python3-nacl.
+  PROOFCAST_BINARY=$(realpath "${CARGO_TARGET_DIR:-target}/debug/proofcast") \
+    /usr/bin/python3 -m unittest discover --verbose --start-directory tests/independent || status=$?
+fi
+exit "$status"

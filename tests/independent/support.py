@@ -1,0 +1,40 @@
+"""Paths, ports and polling for the tests and the fault run."""
+
+import os
+import random
+import socket
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+BINARY = os.environ.get("PROOFCAST_BINARY", str(REPOSITORY / "target/debug/proofcast"))
+
+# Below the ephemeral range, so that no outgoing connection takes a restarting server's port.
+CANDIDATE_PORTS = iter(random.sample(range(10_000, 32_000), 22_000))
+
+
+def allocate_address() -> str:
+    """Return a loopback HOST:PORT that is free for TCP and UDP and was not returned before."""
+    for port in CANDIDATE_PORTS:
+        try:
+            for socket_type in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
+                with socket.socket(type=socket_type) as probe:
+                    probe.bind(("127.0.0.1", port))
+        except OSError:
+            continue
+        return f"127.0.0.1:{port}"
+    raise OSError("no free port in CANDIDATE_PORTS")
+
+
+def parse_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    return host, int(port)
+
+
+def wait_until(predicate: Callable[[], object], description: str, timeout_s: float = 60) -> None:
+    deadline = time.monotonic() + timeout_s
+    while not predicate():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"timeout after {timeout_s} s: expected {description}")
+        time.sleep(0.2)
