@@ -3,6 +3,7 @@
 mod arguments;
 mod bans;
 mod certify;
+mod demo;
 mod init;
 mod lab;
 mod lab_attack;
@@ -41,6 +42,8 @@ struct CommandLine {
 
 #[derive(clap::Subcommand)]
 enum Command {
+    /// Run a whole broadcast on this machine, with attackers and a failover
+    Demo(demo::Arguments),
     /// Watch a stream and relay it to other viewers
     Watch(watch::Arguments),
     /// Create the keys, the config and the link of a new stream
@@ -73,6 +76,7 @@ fn main() -> ExitCode {
         runtime::exit_on_stdin_close();
     }
     let result = match command_line.command {
+        Command::Demo(arguments) => demo::run_command(arguments),
         Command::Watch(arguments) => watch::run_command(arguments),
         Command::Init(arguments) => init::run_command(arguments),
         Command::Splitter(arguments) => splitter::run_command(arguments),

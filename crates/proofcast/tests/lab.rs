@@ -33,6 +33,22 @@ fn net_run_keeps_the_promises() {
 }
 
 #[test]
+fn failovers_keep_the_promises_with_a_clock_step_a_slow_store_and_replayed_epochs() {
+    let run = NetRun::start(&[
+        "faults=[
+            { kind = 'splitter_clock_step', at_s = 5, offset_s = -3600 },
+            { kind = 'splitter_disk_latency', at_s = 5, duration_s = 4, sync_latency_ms = 500 },
+            { kind = 'splitter_crash', at_s = 8, duration_s = 2 },
+            { kind = 'splitter_crash', at_s = 13, duration_s = 2 },
+        ]",
+        "attacker_groups.1.behaviors=[
+            { kind = 'replay', rate_per_s = 100, min_age_s = 3, modes = ['chunks', 'splitter_control'] },
+        ]",
+    ]);
+    assert_promises(&run.wait_for_report());
+}
+
+#[test]
 fn unscheduled_stall_makes_the_run_partial_and_unscheduled_exit_fails_it() {
     for (signal, verdict, exit_count) in [("CONT", "partial", 0.0), ("KILL", "fail", 1.0)] {
         let run = NetRun::start(&["duration_s=8", "attacker_groups=[]", "faults=[]"]);

@@ -257,11 +257,8 @@ impl<N: Network> SplitterDriver<N> {
                 connection,
                 message,
             } => {
-                if self
-                    .viewers
-                    .get(&connection)
-                    .is_some_and(|sender| !sender.try_send(message))
-                {
+                let sender = self.viewers.get(&connection);
+                if sender.is_some_and(|sender| !sender.try_send(message)) {
                     self.handle_update(Update::ViewerClosed(connection));
                 }
             }
@@ -270,11 +267,8 @@ impl<N: Network> SplitterDriver<N> {
                 server_index,
                 message,
             } => {
-                if self
-                    .servers
-                    .get(&server_index)
-                    .is_some_and(|sender| !sender.try_send(message))
-                {
+                let sender = self.servers.get(&server_index);
+                if sender.is_some_and(|sender| !sender.try_send(message)) {
                     self.servers.remove(&server_index);
                 }
             }

@@ -1,0 +1,358 @@
+//! `proofcast demo`: a local broadcast with attackers and a failover, checked against the promises.
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use proofcast_local::{Feed, LocalAttacker, LocalBroadcast, LocalViewer, wait_until};
+use proofcast_node::input::{Input, InputUrl, open_input};
+use proofcast_proto::PACKET_SIZE;
+use tokio::sync::oneshot;
+
+use crate::runtime::{block_on, listen_for_shutdown};
+
+/// Attackers take these behaviors in turn.
+const BEHAVIORS: [&str; 4] = ["forge", "accuse", "forge", "withhold"];
+
+/// When the attack and the failover happen, as fractions of the duration.
+const ATTACK_FRACTION: f64 = 0.2;
+const FAILOVER_FRACTION: f64 = 0.55;
+
+/// The promised figures.
+const MAX_EXPULSION_LATENCY: Duration = Duration::from_secs(5);
+const MAX_TAKEOVER_LATENCY: Duration = Duration::from_secs(3);
+const MAX_SKIPPED_RATIO: f64 = 0.01;
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+const INPUT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Honest viewers
+    #[arg(long = "viewers", value_name = "N", default_value_t = 12, value_parser = clap::value_parser!(u16).range(1..=400))]
+    viewer_count: u16,
+    /// Hostile viewers in addition, which in turn forge, accuse, forge and withhold
+    #[arg(long = "attackers", value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u16).range(..=100))]
+    attacker_count: u16,
+    /// How long to play, such as 30s or 10m
+    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// A feed as for `proofcast splitter` [default: a bundled clip]
+    #[arg(long, value_name = "URL")]
+    input: Option<InputUrl>,
+}
+
+struct Demo {
+    attackers: Vec<(&'static str, LocalAttacker)>,
+    broadcast: LocalBroadcast,
+    /// The false accusations that the killed splitter had rejected.
+    earlier_accusation_count: u64,
+    /// Receives [`Interrupted`] or the failure of the input.
+    stop_reasons: Receiver<anyhow::Error>,
+    started_at: Instant,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("interrupted")]
+struct Interrupted;
+
+pub fn run_command(arguments: Arguments) -> Result<()> {
+    let (stop_sender, stop_reasons) = mpsc::channel();
+    spawn_task(stop_sender.clone(), async {
+        listen_for_shutdown()?.await;
+        Err(Interrupted.into())
+    });
+    let broadcast = LocalBroadcast::new(std::env::current_exe()?, 2)?;
+    let clip_path = broadcast.get_path("demo.ts");
+    std::fs::write(&clip_path, proofcast_media::DEMO_CLIP)?;
+    let mut demo = Demo {
+        attackers: Vec::new(),
+        broadcast,
+        earlier_accusation_count: 0,
+        stop_reasons,
+        started_at: Instant::now(),
+    };
+    let input_url = arguments
+        .input
+        .clone()
+        .unwrap_or_else(|| InputUrl::from_path(clip_path, true));
+    match demo.run_steps(&arguments, &input_url, stop_sender) {
+        Err(error) if error.is::<Interrupted>() => demo.check_authenticity(),
+        result => result,
+    }
+}
+
+impl Demo {
+    fn run_steps(
+        &mut self,
+        arguments: &Arguments,
+        input_url: &InputUrl,
+        stop_sender: Sender<anyhow::Error>,
+    ) -> Result<()> {
+        self.start_nodes(arguments.viewer_count)?;
+        let (feed_guard, feed_stop) = oneshot::channel();
+        let feed_thread = spawn_task(
+            stop_sender,
+            forward_input(
+                open_input(input_url)?,
+                self.broadcast.feed.clone(),
+                feed_stop,
+            ),
+        );
+        if arguments.input.is_some() {
+            println!("Waiting for MPEG-TS from {input_url}");
+        }
+        while self.broadcast.feed.count_packets() == 0 {
+            self.sleep_unless_stopped(INPUT_POLL_INTERVAL)?;
+        }
+        self.started_at = Instant::now();
+        self.play_until(arguments.duration.mul_f64(ATTACK_FRACTION))?;
+        self.run_attack(arguments.attacker_count)?;
+        self.play_until(arguments.duration.mul_f64(FAILOVER_FRACTION))?;
+        self.run_failover().context("promise 5 is broken")?;
+        self.play_until(arguments.duration)?;
+        drop(feed_guard);
+        ensure!(feed_thread.join().is_ok(), "the feed thread panicked");
+        println!();
+        self.check_authenticity()?;
+        self.check_bans()?;
+        self.check_delivery().context("promise 4 is broken")?;
+        println!("All five promises held.");
+        Ok(())
+    }
+
+    fn start_nodes(&mut self, viewer_count: u16) -> Result<()> {
+        println!("Starting a splitter, its standby and {viewer_count} viewers, one process each");
+        self.broadcast.start_splitter(0)?;
+        self.broadcast.start_splitter(1)?;
+        for _ in 0..viewer_count {
+            self.broadcast.start_viewer("")?;
+            self.sleep_unless_stopped(Duration::ZERO)?;
+        }
+        let LocalBroadcast {
+            viewers, splitters, ..
+        } = &self.broadcast;
+        println!("  Player:            http://{}/", viewers[0].http_address);
+        println!(
+            "  For mpv or VLC:    http://{}/stream.ts",
+            viewers[0].http_address
+        );
+        println!(
+            "  Dashboard:         http://{}/",
+            splitters[0].admin_address
+        );
+        println!(
+            "  Standby dashboard: http://{}/\n",
+            splitters[1].admin_address
+        );
+        Ok(())
+    }
+
+    fn play_until(&self, elapsed: Duration) -> Result<()> {
+        while let Some(remaining) = elapsed.checked_sub(self.started_at.elapsed()) {
+            self.sleep_unless_stopped(remaining.min(PROGRESS_INTERVAL))?;
+            let (mut packet_count, mut skipped_count, mut forged_count) = (0, 0, 0);
+            for viewer in &self.broadcast.viewers {
+                let counters = viewer
+                    .get_status()
+                    .context("a viewer has stopped")?
+                    .counters;
+                packet_count += viewer.get_output_check().packet_count;
+                skipped_count += counters.skipped_chunk_count;
+                forged_count += counters.forged_chunk_count;
+            }
+            let splitter = self
+                .broadcast
+                .splitters
+                .iter()
+                .find(|splitter| splitter.process.is_some());
+            let status = splitter
+                .and_then(|splitter| splitter.get_status().ok())
+                .context("a splitter has stopped")?;
+            self.print_event(&format!(
+                "{} viewers, {:.1} MB played, {skipped_count} chunks skipped, {forged_count} forged chunks rejected, {} false accusations ignored",
+                status.viewer_count,
+                (packet_count * PACKET_SIZE) as f64 / 1e6,
+                self.earlier_accusation_count + status.group.counters.rejected_report_count
+            ));
+        }
+        Ok(())
+    }
+
+    fn run_attack(&mut self, attacker_count: u16) -> Result<()> {
+        for behavior in BEHAVIORS.into_iter().cycle().take(attacker_count.into()) {
+            let attacker = self.broadcast.start_attacker(behavior)?;
+            self.print_event(&format!(
+                "ATTACK    peer {:.8} joins to {behavior}",
+                attacker.peer_id
+            ));
+            self.attackers.push((behavior, attacker));
+        }
+        for forger in self.list_attackers("forge") {
+            let (peer_id, latency) = (
+                forger.peer_id,
+                forger.wait_for_expulsion().context("promise 2 is broken")?,
+            );
+            ensure!(
+                latency <= MAX_EXPULSION_LATENCY,
+                "promise 2 is broken: expelling peer {peer_id} took {latency:.1?}"
+            );
+            self.print_event(&format!(
+                "EXPELLED  forger {peer_id:.8}, {} ms after it joined",
+                latency.as_millis()
+            ));
+            let verdict = self
+                .broadcast
+                .verify_ban(peer_id)
+                .context("promise 3 is broken")?;
+            self.print_event(&format!("PROOF     {}", verdict.trim()));
+        }
+        if self.list_attackers("accuse").next().is_some() {
+            self.broadcast.splitters[0].wait_for_status("an accusation is rejected", |status| {
+                status.group.counters.rejected_report_count > 0
+            })?;
+            self.print_event(
+                "IGNORED   accusations of honest viewers, because their proofs are invalid",
+            );
+        }
+        Ok(())
+    }
+
+    fn run_failover(&mut self) -> Result<()> {
+        self.broadcast.splitters[0].wait_for_standbys(1)?;
+        let status = self.broadcast.splitters[0].get_status()?;
+        let old_epoch = status.epoch;
+        self.earlier_accusation_count = status.group.counters.rejected_report_count;
+        self.print_event("CRASH     killing the active splitter");
+        self.broadcast.splitters[0].process = None;
+        let killed_at = Instant::now();
+        let standby = &self.broadcast.splitters[1];
+        standby.wait_until_active()?;
+        let (latency, epoch) = (killed_at.elapsed(), standby.get_status()?.epoch);
+        ensure!(
+            latency <= MAX_TAKEOVER_LATENCY,
+            "the takeover took {latency:.1?}"
+        );
+        ensure!(
+            epoch > old_epoch,
+            "epoch {epoch} is not above epoch {old_epoch}"
+        );
+        self.print_event(&format!(
+            "TAKEOVER  the standby is active after {} ms; dashboard: http://{}/",
+            latency.as_millis(),
+            standby.admin_address
+        ));
+        Ok(())
+    }
+
+    fn check_authenticity(&self) -> Result<()> {
+        let checks = self
+            .broadcast
+            .viewers
+            .iter()
+            .map(LocalViewer::get_output_check);
+        let foreign_count: usize = checks.map(|check| check.foreign_packet_count).sum();
+        ensure!(
+            foreign_count == 0,
+            "promise 1 is broken: viewers played {foreign_count} packets that are not in the source"
+        );
+        println!("Every played packet is in the source.");
+        Ok(())
+    }
+
+    fn check_bans(&self) -> Result<()> {
+        let bans = self.broadcast.list_bans()?;
+        let ban_count = self.list_attackers("forge").count();
+        ensure!(
+            bans.len() <= ban_count,
+            "promise 3 is broken: {} peers are banned, and {ban_count} forged",
+            bans.len()
+        );
+        let enforced_count = self.broadcast.splitters[1].get_status()?.group.ban_count;
+        ensure!(
+            enforced_count == ban_count
+                && self
+                    .list_attackers("forge")
+                    .all(|forger| bans.contains(&forger.peer_id)),
+            "promise 2 is broken: the failover lost a ban"
+        );
+        println!(
+            "{ban_count} of {ban_count} forgers are still banned after the failover, and nobody else is."
+        );
+        Ok(())
+    }
+
+    fn check_delivery(&self) -> Result<()> {
+        let LocalBroadcast { viewers, feed, .. } = &self.broadcast;
+        for viewer in viewers {
+            wait_until("each viewer has played to the end of the source", || {
+                viewer.get_output_check().get_position() == feed.count_packets()
+            })?;
+            let counters = viewer.get_status()?.counters;
+            let (skipped_count, total_count) = (
+                counters.skipped_chunk_count,
+                counters.skipped_chunk_count + counters.verified_chunk_count,
+            );
+            ensure!(
+                skipped_count as f64 <= MAX_SKIPPED_RATIO * total_count as f64,
+                "a viewer skipped {skipped_count} of {total_count} chunks"
+            );
+        }
+        let identical_count = viewers
+            .iter()
+            .filter(|viewer| viewer.get_output_check().is_identical())
+            .count();
+        println!(
+            "{identical_count} of {} viewers' outputs are byte-identical to the source, with no gap and no repeat.",
+            viewers.len()
+        );
+        Ok(())
+    }
+
+    fn list_attackers(&self, selected_behavior: &str) -> impl Iterator<Item = &LocalAttacker> {
+        self.attackers
+            .iter()
+            .filter_map(move |(behavior, attacker)| {
+                (*behavior == selected_behavior).then_some(attacker)
+            })
+    }
+
+    fn sleep_unless_stopped(&self, duration: Duration) -> Result<()> {
+        self.stop_reasons.recv_timeout(duration).map_or(Ok(()), Err)
+    }
+
+    fn print_event(&self, text: &str) {
+        println!("{:5.1} s  {text}", self.started_at.elapsed().as_secs_f64());
+    }
+}
+
+/// Runs `task` on a thread of its own, and sends its error to `stop_sender`.
+fn spawn_task(
+    stop_sender: Sender<anyhow::Error>,
+    task: impl Future<Output = Result<()>> + Send + 'static,
+) -> thread::JoinHandle<()> {
+    thread::spawn(move || {
+        if let Err(error) = block_on(task) {
+            let _ = stop_sender.send(error);
+        }
+    })
+}
+
+async fn forward_input(
+    mut input: Input,
+    feed: Arc<Feed>,
+    stop: oneshot::Receiver<()>,
+) -> Result<()> {
+    let forward = async {
+        while let Some(segment) = input.receive().await? {
+            feed.send_packets(&segment.packets);
+        }
+        Ok(())
+    };
+    tokio::select! {
+        result = forward => result,
+        _ = stop => Ok(()),
+    }
+}

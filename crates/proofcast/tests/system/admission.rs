@@ -1,0 +1,98 @@
+//! Who may join, and who cannot keep others from joining.
+
+use std::io::Read;
+use std::net::TcpStream;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::Result;
+use jsonwebtoken::{EncodingKey, Header, get_current_timestamp};
+use nix::sys::signal::Signal;
+use proofcast_local::Process;
+
+use crate::harness::{Harness, create_broadcast, edit_config, send_signal};
+
+const TICKET_SECRET: &str = "0123456789abcdef0123456789abcdef";
+
+fn format_ticket_argument(account: &str, lifetime_seconds: i64) -> String {
+    let claims = serde_json::json!({"sub": account, "exp": get_current_timestamp().saturating_add_signed(lifetime_seconds)});
+    let key = EncodingKey::from_secret(TICKET_SECRET.as_bytes());
+    format!(
+        "--ticket {}",
+        jsonwebtoken::encode(&Header::default(), &claims, &key).unwrap()
+    )
+}
+
+#[test]
+fn ticket_is_required_and_a_ban_follows_its_account_to_a_new_key() -> Result<()> {
+    let mut harness = Harness::new(1)?;
+    edit_config(
+        &harness,
+        "# [tickets]",
+        &format!("[tickets]\nalgorithm = 'HS256'\nsecret = '{TICKET_SECRET}'"),
+    )?;
+    harness.start_splitter(0)?;
+    harness.start_viewer(&format_ticket_argument("honest", 3_600))?;
+    harness.assert_refused("", "ticket")?;
+    harness.assert_refused(&format_ticket_argument("expired", -3_600), "ticket")?;
+    harness.expel_forgers(1, &format_ticket_argument("forger", 3_600))?;
+    harness.assert_refused(&format_ticket_argument("forger", 7_200), "banned")?;
+    harness.assert_identical_output(1)
+}
+
+#[test]
+fn viewer_past_capacity_is_told_so_and_joins_when_another_leaves() -> Result<()> {
+    let mut harness = Harness::new(1)?;
+    edit_config(
+        &harness,
+        "[limits]",
+        "[limits]\nteam_capacity = 2\nmax_team_count = 1",
+    )?;
+    harness.start_nodes(2)?;
+    harness.start_viewer("")?;
+    harness.viewers[2].process.wait_for_log("at capacity")?;
+    let leaver = harness.viewers.remove(0);
+    send_signal(&leaver.process, Signal::SIGTERM)?;
+    harness.assert_identical_output(1)
+}
+
+#[test]
+fn idle_connections_beyond_the_descriptor_limit_lock_nobody_out() -> Result<()> {
+    let mut broadcast = create_broadcast(1)?;
+    let address = broadcast.splitters[0].listen_address;
+    let script = format!(
+        "ulimit -n 64 && exec \"$0\" splitter --config splitter.toml --listen {address} --input udp://{}",
+        broadcast.splitters[0].input_address
+    );
+    let mut command = Command::new("sh");
+    command
+        .args(["-c", &script, env!("CARGO_BIN_EXE_proofcast")])
+        .current_dir(broadcast.get_path(""));
+    let splitter = Process::spawn(&mut command, broadcast.get_path("splitter.log"))?;
+    splitter.wait_for_log("active in epoch")?;
+
+    // The handshake timeout alone would need over a minute to clear these.
+    let mut connections = (0..600)
+        .map(|_| TcpStream::connect(address))
+        .collect::<Result<Vec<_>, _>>()?;
+    broadcast.start_viewer("")?;
+    broadcast.viewers[0].process.wait_for_log("joined")?;
+    for connection in &mut connections {
+        connection.set_read_timeout(Some(Duration::from_secs(30)))?;
+        assert_eq!(connection.read(&mut [0])?, 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn viewer_with_the_link_of_another_stream_says_why_it_cannot_join() -> Result<()> {
+    let (mut broadcast, other) = (create_broadcast(1)?, create_broadcast(1)?);
+    broadcast.start_splitter(0)?;
+    let [address, other_address] =
+        [&broadcast, &other].map(|broadcast| broadcast.splitters[0].listen_address.to_string());
+    let link =
+        std::fs::read_to_string(other.get_path("stream.link"))?.replace(&other_address, &address);
+    broadcast
+        .spawn_command(&format!("watch {link} --http 127.0.0.1:0"))?
+        .wait_for_log("not certified for this stream")
+}

@@ -1,0 +1,16 @@
+//! Tests that drive real `proofcast` processes. They need `ffmpeg`, `etcd` and `etcdctl`.
+#![cfg(unix)]
+
+mod admission;
+mod ban_commit;
+mod command_line;
+mod delivery;
+#[allow(dead_code, reason = "the store's tests use the rest")]
+#[path = "../../../proofcast-store/tests/store/etcd_cluster.rs"]
+mod etcd_cluster;
+mod failover;
+mod forgery;
+mod groups;
+mod harness;
+mod proxy;
+mod store_faults;

@@ -1,0 +1,126 @@
+//! Store faults, none of which may stop the stream, delay an expulsion or lose a ban.
+
+use anyhow::Result;
+use nix::sys::signal::Signal;
+use proofcast_local::wait_until;
+use proofcast_store::StoreError;
+
+use crate::etcd_cluster::EtcdCluster;
+use crate::harness::{Harness, TEAM_SIZE, edit_config};
+
+/// A quota that a test can fill with a few writes.
+const ETCD_FLAGS: &str = "--quota-backend-bytes=4000000";
+
+fn start_with_etcd(member_count: usize) -> Result<(Harness, EtcdCluster)> {
+    let mut harness = Harness::new(2)?;
+    let cluster = EtcdCluster::start(member_count, ETCD_FLAGS);
+    edit_config(
+        &harness,
+        "sqlite://store.sqlite",
+        &cluster.build_config(0).url,
+    )?;
+    harness.start_nodes(TEAM_SIZE)?;
+    Ok((harness, cluster))
+}
+
+#[test]
+fn bans_survive_the_etcd_leader_dying_with_the_splitter_and_an_empty_replacement() -> Result<()> {
+    let (mut harness, cluster) = start_with_etcd(3)?;
+    let mut forgers = harness.expel_forgers(1, "")?;
+    cluster.kill_member(cluster.find_leader());
+    harness.signal_splitter(0, Signal::SIGKILL)?;
+    harness.assert_takeover(1)?;
+    forgers.extend(harness.expel_forgers(1, "")?);
+
+    // With etcd, a splitter's disk holds only its keys. The replacement gets a new one.
+    for file_name in ["splitter.key", "splitter.cert"] {
+        std::fs::remove_file(harness.get_path(file_name))?;
+    }
+    harness.run_command(
+        "certify-splitter --root-key root.key --key splitter.key --output splitter.cert",
+    )?;
+    harness.start_splitter(0)?;
+    harness.splitters[1].wait_for_standbys(1)?;
+    harness.assert_identical_output(2)?;
+    harness.signal_splitter(1, Signal::SIGKILL)?;
+    harness.assert_takeover(0)?;
+    harness.assert_banned(&forgers)?;
+    harness.assert_identical_output(2)
+}
+
+#[test]
+fn expulsion_and_failover_work_while_etcd_is_down() -> Result<()> {
+    let (mut harness, cluster) = start_with_etcd(1)?;
+    cluster.kill_member(0);
+    let forgers = harness.expel_forgers(1, "")?;
+    harness.signal_splitter(0, Signal::SIGKILL)?;
+    harness.assert_takeover(1)?;
+    harness.assert_refused(
+        &format!("--identity {}", forgers[0].identity_file_name),
+        "banned",
+    )?;
+    assert_eq!(
+        harness.splitters[1].get_status()?.group.pending_ban_count,
+        1
+    );
+    cluster.start_members();
+    harness.assert_banned(&forgers)?;
+    harness.assert_identical_output(1)
+}
+
+#[test]
+fn ban_becomes_durable_when_a_locked_sqlite_store_is_released() -> Result<()> {
+    let mut harness = Harness::start(1)?;
+    let lock = harness.lock_store()?;
+    let forgers = harness.expel_forgers(1, "")?;
+    harness.assert_identical_output(2)?;
+    assert_eq!(
+        harness.splitters[0].get_status()?.group.pending_ban_count,
+        1
+    );
+    drop(lock);
+    harness.assert_banned(&forgers)?;
+    harness.assert_identical_output(1)
+}
+
+#[test]
+fn ban_becomes_durable_when_a_full_etcd_is_compacted() -> Result<()> {
+    let (mut harness, cluster) = start_with_etcd(1)?;
+    let mut other_stream = cluster.open_stream([0; 32]);
+    wait_until("the store is full", || {
+        matches!(
+            other_stream.put_group("padding", &[0; 200_000]),
+            Err(StoreError::Full(_))
+        )
+    })?;
+    let forgers = harness.expel_forgers(1, "")?;
+    harness.assert_identical_output(1)?;
+    assert_eq!(
+        harness.splitters[0].get_status()?.group.pending_ban_count,
+        1
+    );
+
+    let revision = &cluster.get_status(0)["header"]["revision"];
+    for arguments in [
+        &format!("compact --physical {revision}"),
+        "defrag",
+        "alarm disarm",
+    ] {
+        cluster.run_etcdctl(arguments);
+    }
+    harness.assert_banned(&forgers)?;
+    harness.assert_identical_output(1)
+}
+
+#[test]
+fn restoring_an_old_backup_loses_no_ban() -> Result<()> {
+    let (mut harness, cluster) = start_with_etcd(1)?;
+    cluster.run_etcdctl("snapshot save backup.db");
+    let forgers = harness.expel_forgers(1, "")?;
+    harness.assert_banned(&forgers)?;
+    cluster.restore_snapshot("backup.db");
+    harness.assert_banned(&forgers)?;
+    harness.signal_splitter(0, Signal::SIGKILL)?;
+    harness.assert_takeover(1)?;
+    harness.assert_identical_output(2)
+}
