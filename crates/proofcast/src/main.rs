@@ -7,6 +7,7 @@ mod demo;
 mod init;
 mod lab;
 mod lab_attack;
+mod lab_faults;
 #[cfg(target_os = "linux")]
 mod lab_net;
 mod lab_run;

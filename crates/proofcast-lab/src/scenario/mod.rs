@@ -77,6 +77,11 @@ impl Scenario {
         Ok(scenario)
     }
 
+    /// Returns a document that [`Self::parse`] reads back.
+    pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
+        toml::to_string(self)
+    }
+
     /// Returns the index of the link class called `name`.
     pub fn find_link_class(&self, name: &str) -> Option<usize> {
         self.link_classes

@@ -1,0 +1,126 @@
+//! A fault-injection campaign: many seeded random schedules of server faults, in the simulator.
+
+mod schedule;
+
+use std::fmt;
+use std::num::NonZeroUsize;
+use std::ops::Range;
+use std::sync::{Mutex, mpsc};
+
+pub use schedule::create_scenario;
+
+use crate::plan::Plan;
+use crate::report::{Report, Verdict};
+use crate::scenario::Metric;
+use crate::sim::run_scenario;
+
+/// The metrics whose distribution a [`Summary`] shows.
+const SUMMARY_METRICS: [Metric; 3] = [
+    Metric::FailoverLatencyMaxMs,
+    Metric::FailoverMissedChunkCount,
+    Metric::ExpulsionLatencyMaxMs,
+];
+
+/// Enough seeds to investigate, and few enough for one line.
+const WORST_SEED_COUNT: usize = 5;
+
+/// The results of a campaign.
+#[derive(Debug, Default)]
+pub struct Summary {
+    pub schedule_count: usize,
+    /// The seed and the causes of each run that did not pass, in seed order.
+    pub failures: Vec<(u64, String)>,
+    /// The value and the seed of each run for each of [`SUMMARY_METRICS`], highest value first.
+    samples: [Vec<(f64, u64)>; SUMMARY_METRICS.len()],
+}
+
+/// Runs the schedule of each of `seeds`. `report_progress` gets the summary after each run.
+pub fn run_campaign(
+    seeds: Range<u64>,
+    thread_count: NonZeroUsize,
+    mut report_progress: impl FnMut(&Summary),
+) -> Summary {
+    let seeds = Mutex::new(seeds);
+    let take_seed = || seeds.lock().expect("a range does not panic").next();
+    let (sender, reports) = mpsc::channel();
+    let mut summary = Summary::default();
+    std::thread::scope(|scope| {
+        for sender in std::iter::repeat_n(sender, thread_count.get()) {
+            scope.spawn(move || {
+                std::iter::from_fn(take_seed).try_for_each(|seed| {
+                    let plan = Plan::new(create_scenario(seed));
+                    sender
+                        .send(run_scenario(&plan, NonZeroUsize::MIN, |_| {}))
+                        .ok()
+                })
+            });
+        }
+        for report in reports {
+            summary.add_report(&report);
+            report_progress(&summary);
+        }
+    });
+    summary.failures.sort();
+    for samples in &mut summary.samples {
+        samples.sort_by(|a, b| b.0.total_cmp(&a.0).then(a.1.cmp(&b.1)));
+    }
+    summary
+}
+
+impl Summary {
+    fn add_report(&mut self, report: &Report) {
+        self.schedule_count += 1;
+        for (metric, samples) in SUMMARY_METRICS.iter().zip(&mut self.samples) {
+            samples.extend(
+                report
+                    .metrics
+                    .get(metric)
+                    .map(|value| (*value, report.seed)),
+            );
+        }
+        if report.verdict != Verdict::Pass {
+            let causes: Vec<_> = (report.criteria.iter())
+                .filter(|result| result.required && !result.passed)
+                .map(|result| {
+                    let value = result.value.unwrap_or(f64::NAN);
+                    format!("{} = {value}", result.criterion.metric.get_name())
+                })
+                .chain(report.partial_reasons.iter().cloned())
+                .collect();
+            self.failures.push((report.seed, causes.join(", ")));
+        }
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        for (seed, causes) in &self.failures {
+            writeln!(formatter, "seed {seed} failed: {causes}")?;
+        }
+        for (metric, samples) in SUMMARY_METRICS.iter().zip(&self.samples) {
+            let get_value = |divisor: usize| {
+                samples
+                    .get(samples.len() / divisor)
+                    .map_or(0.0, |sample| sample.0)
+            };
+            let worst: Vec<_> = (samples.iter().take(WORST_SEED_COUNT))
+                .map(|(value, seed)| format!("{value} (seed {seed})"))
+                .collect();
+            writeln!(
+                formatter,
+                "{}: median {}, p90 {}, p99 {}; worst {}",
+                metric.get_name(),
+                get_value(2),
+                get_value(10),
+                get_value(100),
+                worst.join(", ")
+            )?;
+        }
+        let passed_count = self.schedule_count - self.failures.len();
+        write!(
+            formatter,
+            "{passed_count} of {} schedules passed",
+            self.schedule_count
+        )
+    }
+}
