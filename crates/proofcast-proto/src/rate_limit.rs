@@ -5,6 +5,9 @@ use std::time::Duration;
 use crate::Time;
 use crate::time::millis;
 
+/// A viewer paces at this rate until it has measured its uplink.
+pub(crate) const INITIAL_UPLINK_KBPS: u32 = 5_000;
+
 /// The time constant with which a member's past usage is forgotten.
 const USAGE_DECAY_SECONDS: f64 = 3.0;
 

@@ -367,6 +367,11 @@ impl Splitter {
             self.members.count(),
         );
         let location = self.members.get_location(session)?;
+        let team = &self.members.teams[location.team_index];
+        let start_position = self
+            .feed
+            .start_position()
+            .filter(|_| join.resume.is_none() && team.can_serve_start_point(now));
         let member = self.members.get_member_at(location)?;
         member.connection = Some(id);
         member.connection_changed_at = now;
@@ -374,7 +379,7 @@ impl Splitter {
         member.epoch = tenure.epoch.number();
         member.is_redirected = false;
         let (start_block, start_block_sealed_at) =
-            tenure.select_start_block(now, &self.feed, join.resume.is_some());
+            tenure.select_start_block(now, start_position, join.resume.is_some());
         let welcome = Welcome {
             session,
             session_key: member.record.session_key,

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::time::Duration;
 
+use super::members::Location;
 use super::replication::ServerMessage;
+use super::team::Team;
 use super::{Ban, BanKey, Splitter, SplitterEvent};
 use crate::rate_limit::{FairBudget, Usage};
 use crate::time::millis;
@@ -22,6 +24,9 @@ const SUSPECT_CHECK_COST: usize = 8;
 /// A member is expelled once its ban is durable, or after this long if the store is slow.
 const COMMIT_TIMEOUT: Duration = millis(200);
 
+/// Longer than a burst of loss on a wireless link.
+const ANNOUNCEMENT_REPEAT_DELAY: Duration = millis(200);
+
 /// Anyone can make keys and sign forgeries with them offline, so bans of identities that this
 /// group never admitted are rate-limited. Real ones follow a restart that forgot the rosters.
 const STRANGER_BANS_PER_SECOND: f64 = 1.0;
@@ -33,6 +38,8 @@ pub(super) struct Bans {
     accounts: HashSet<AccountId>,
     pending: BTreeMap<PeerId, PendingBan>,
     expulsion_deadlines: VecDeque<(Time, BanKey)>,
+    /// When to announce an expulsion again, with the location and nonce that the member had.
+    repeated_announcements: VecDeque<(Time, Location, u32)>,
     /// Members with queued reports, by [`Credibility`].
     reporters: [VecDeque<SessionId>; 3],
     stranger_budget: FairBudget,
@@ -70,6 +77,7 @@ impl Bans {
             accounts: HashSet::new(),
             pending: BTreeMap::new(),
             expulsion_deadlines: VecDeque::new(),
+            repeated_announcements: VecDeque::new(),
             reporters: Default::default(),
             stranger_budget: FairBudget::new(STRANGER_BANS_PER_SECOND, STRANGER_BAN_BURST),
         }
@@ -215,6 +223,13 @@ impl Splitter {
         {
             self.expel_members(now, key);
         }
+        while let Some((_, location, nonce)) = self
+            .bans
+            .repeated_announcements
+            .pop_front_if(|(due_at, ..)| now >= *due_at)
+        {
+            self.send_expel_signals(location, nonce);
+        }
     }
 
     fn check_proof(&mut self, now: Time, reporter: SessionId, proof: &Proof) -> Option<()> {
@@ -230,6 +245,11 @@ impl Splitter {
             self.output.counters.rejected_report_count += 1;
             return None;
         };
+        // Another group may know the forger's account, which a ban from here would leave out.
+        let has_other_groups = self.directory.list_live_groups(now).next().is_some();
+        if known_key.is_none() && has_other_groups && self.config.ticket_verifier.is_some() {
+            return None;
+        }
         let stranger_key = BanKey {
             peer_id: verdict.guilty_peer,
             account: None,
@@ -273,32 +293,42 @@ impl Splitter {
             .chain(self.members.find_session(&key.peer_id))
             .collect();
         for session in sessions {
-            self.announce_expulsion(session);
+            self.announce_expulsion(now, session);
             self.dismiss_member(now, session, Some(Refusal::Banned));
         }
     }
 
-    /// Tells the team by datagram, ahead of the roster delta that makes it reliable.
-    fn announce_expulsion(&mut self, session: SessionId) -> Option<()> {
+    fn announce_expulsion(&mut self, now: Time, session: SessionId) -> Option<()> {
         let location = self
             .members
             .get_location(session)
             .filter(|_| self.tenure.is_some())?;
-        let team = &self.members.teams[location.team_index];
-        let record = &team.get_member(location.slot)?.record;
+        let record = &self.members.get_member_at(location)?.record;
+        let nonce = record.nonce;
         self.output.counters.expulsion_count += 1;
         self.output.events.push_back(SplitterEvent::Expelled {
             peer_id: record.peer_id,
         });
-        for (_, teammate) in team.iterate_members() {
-            self.output.send_signal(
-                teammate.record.session,
-                Signal::Expel {
-                    slot: location.slot,
-                    nonce: record.nonce,
-                },
-            );
-        }
+        self.bans.repeated_announcements.push_back((
+            now + ANNOUNCEMENT_REPEAT_DELAY,
+            location,
+            nonce,
+        ));
+        self.send_expel_signals(location, nonce);
         Some(())
+    }
+
+    /// Tells the team by datagram, ahead of the roster delta that makes it reliable.
+    fn send_expel_signals(&mut self, Location { team_index, slot }: Location, nonce: u32) {
+        for (_, teammate) in self
+            .members
+            .teams
+            .get(team_index)
+            .into_iter()
+            .flat_map(Team::iterate_members)
+        {
+            self.output
+                .send_signal(teammate.record.session, Signal::Expel { slot, nonce });
+        }
     }
 }

@@ -200,7 +200,7 @@ impl Dispatcher<'_> {
             },
             None,
         );
-        Some(Assignment {
+        (!member.is_new(self.now)).then_some(Assignment {
             slot,
             session,
             kind: content.kind(),

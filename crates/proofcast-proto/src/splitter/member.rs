@@ -6,7 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::bans::ReportQueue;
-use crate::rate_limit::{TokenBucket, Usage};
+use super::placement::SETTLING_TIME;
+use crate::rate_limit::{INITIAL_UPLINK_KBPS, TokenBucket, Usage};
 use crate::time::millis;
 use crate::wire::{Link, RosterEntry};
 use crate::{AccountId, ConnectionId, Epoch, PeerId, SessionId, Time};
@@ -141,6 +142,15 @@ impl Member {
     /// Treats the member as silent until it is heard again.
     pub fn mark_silent(&mut self, now: Time) {
         self.heard_at = self.heard_at.min(now - SILENCE_THRESHOLD);
+    }
+
+    pub fn estimate_uplink_kbps(&self) -> u32 {
+        self.record.uplink_kbps.unwrap_or(INITIAL_UPLINK_KBPS)
+    }
+
+    /// Returns whether the member's bursts may fail through no fault of its own.
+    pub fn is_new(&self, now: Time) -> bool {
+        self.record.uplink_kbps.is_none() || now - self.entered_team_at < SETTLING_TIME
     }
 
     pub fn is_in_mesh(&self) -> bool {

@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 
 use super::member::{Member, Standing};
-use super::placement::SETTLING_TIME;
+
 use super::team::Team;
 use crate::rate_limit::compute_send_duration;
 use crate::time::millis;
@@ -75,6 +75,8 @@ enum Tier {
     ProvenFast,
     UnprovenFast,
     Slow,
+    /// Not yet measured, or not yet known to the whole team.
+    New,
     Demoted,
 }
 
@@ -140,7 +142,7 @@ impl Plan {
     pub fn get_burst_duration(&self, member: &Member) -> Duration {
         compute_send_duration(
             self.burst_size * CHUNK_WIRE_SIZE,
-            member.record.uplink_kbps.unwrap_or(0),
+            member.estimate_uplink_kbps(),
         )
     }
 
@@ -179,7 +181,7 @@ impl Plan {
                 Tier::UnprovenFast | Tier::Slow => {
                     capacity_kbps < need_kbps * AMPLE_CAPACITY_FACTOR || is_narrow
                 }
-                Tier::Demoted => capacity_kbps < need_kbps * MIN_CAPACITY_FACTOR,
+                Tier::New | Tier::Demoted => capacity_kbps < need_kbps * MIN_CAPACITY_FACTOR,
             };
             // No claim counts for much more than a few members' need, least of all a demoted member's.
             candidate.uplink_kbps = candidate.uplink_kbps.min(
@@ -193,7 +195,9 @@ impl Plan {
             if is_needed {
                 capacity_kbps += candidate.uplink_kbps;
                 relay_count += 1;
-            } else if candidate.burst_duration <= burst_budget * 2 && candidate.tier != Tier::Slow {
+            } else if candidate.burst_duration <= burst_budget * 2
+                && !matches!(candidate.tier, Tier::Slow | Tier::New)
+            {
                 let is_due = |member: &&Member| {
                     member.awaits_probe(now)
                         && now - member.entered_team_at >= PROBATION
@@ -217,24 +221,18 @@ impl Plan {
         member: &Member,
         delivery: &DeliveryConfig,
     ) -> Option<Candidate> {
-        let uplink_kbps = member
-            .record
-            .uplink_kbps
-            .filter(|uplink_kbps| *uplink_kbps > 0)?;
+        let uplink_kbps =
+            Some(member.estimate_uplink_kbps()).filter(|uplink_kbps| *uplink_kbps > 0)?;
         let burst_duration = self.get_burst_duration(member);
         let is_too_slow = delivery.schedule == Schedule::Weighted
             && burst_duration
                 > millis(delivery.play_deadline_ms.into()).mul_f64(MAX_BURST_DEADLINE_RATIO);
-        if is_too_slow
-            || !member.is_in_mesh()
-            || member.is_silent(now)
-            || member.is_redirected
-            || now - member.entered_team_at < SETTLING_TIME
-        {
+        if is_too_slow || !member.is_in_mesh() || member.is_silent(now) || member.is_redirected {
             return None;
         }
         let tier = match member.record.standing {
             Standing::Demoted => Tier::Demoted,
+            _ if member.is_new(now) => Tier::New,
             _ if burst_duration > millis(delivery.burst_budget_ms.into()) => Tier::Slow,
             Standing::Proven => Tier::ProvenFast,
             Standing::Unproven => Tier::UnprovenFast,
@@ -244,7 +242,7 @@ impl Plan {
             tier,
             uplink_kbps: uplink_kbps.into(),
             burst_duration,
-            is_proven: member.record.standing == Standing::Proven,
+            is_proven: member.record.standing == Standing::Proven && tier != Tier::New,
         })
     }
 
@@ -262,6 +260,7 @@ impl Plan {
         };
         let (mut total_weight, mut unproven_weight, mut largest_weight) =
             (f64::MIN_POSITIVE, 0.0, 0.0f64);
+        let mut settled_weight = 0.0;
         let virtual_time = team.virtual_time;
         for relay in relays {
             let Some(member) = team.get_member_mut(relay.slot) else {
@@ -277,6 +276,7 @@ impl Plan {
                 .push(Reverse((member.next_turn, relay.slot, stride)));
             self.longest_burst = self.longest_burst.max(relay.burst_duration);
             total_weight += weight;
+            settled_weight += if relay.tier == Tier::New { 0.0 } else { weight };
             unproven_weight += if relay.is_proven { 0.0 } else { weight };
             largest_weight = largest_weight.max(weight);
         }
@@ -288,7 +288,7 @@ impl Plan {
             .min(MAX_PARITY_RATIO);
         if schedule == Schedule::Weighted {
             team.status.shortfall_ratio =
-                (1.0 - total_weight / (need_kbps * MIN_CAPACITY_FACTOR)).max(0.0);
+                (1.0 - settled_weight / (need_kbps * MIN_CAPACITY_FACTOR)).max(0.0);
         }
     }
 }

@@ -1,17 +1,25 @@
 //! One team: its members by slot, and what each has been told of the roster.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use super::TeamStatus;
 use super::member::Member;
 use super::receipts::Dispatch;
 use crate::rate_limit::FairBudget;
+use crate::time::millis;
 use crate::wire::{RosterEntry, RosterUpdate};
 use crate::{Slot, Time};
 
 /// The splitter repairs at most one 3 Mb/s stream's worth per team.
 const REPAIR_CHUNKS_PER_SECOND: f64 = 300.0;
 const REPAIR_BURST: f64 = 1_500.0;
+
+/// A new member is fetching its own start point for this long.
+const STARTUP_DURATION: Duration = millis(2_000);
+
+/// The splitter serves this many start points by itself.
+const MIN_CONCURRENT_STARTS: usize = 7;
 
 pub(super) struct Team {
     pub status: TeamStatus,
@@ -107,6 +115,15 @@ impl Team {
                     .filter(|(_, member)| !member.is_silent(now))
                     .count()
                     < capacity)
+    }
+
+    /// Returns whether enough members have been here long enough to serve a newcomer's start point.
+    pub fn can_serve_start_point(&self, now: Time) -> bool {
+        let new_count = self
+            .iterate_members()
+            .filter(|(_, member)| now - member.entered_team_at < STARTUP_DURATION)
+            .count();
+        new_count <= (self.member_count / 2).max(MIN_CONCURRENT_STARTS)
     }
 
     pub fn find_free_slot(&self) -> Slot {

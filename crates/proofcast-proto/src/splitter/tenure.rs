@@ -218,10 +218,14 @@ impl Tenure {
     }
 
     /// Returns the block at which a joining viewer starts, and when it was sealed.
-    pub fn select_start_block(&self, now: Time, feed: &Feed, is_moving: bool) -> (BlockId, Time) {
-        let start_position = feed
-            .start_position()
-            .map(|position| position.wrapping_add(self.resume_point.offset));
+    pub fn select_start_block(
+        &self,
+        now: Time,
+        start_position: Option<u64>,
+        is_moving: bool,
+    ) -> (BlockId, Time) {
+        let start_position =
+            start_position.map(|position| position.wrapping_add(self.resume_point.offset));
         let block = self.blocks.iter().find(|block| {
             let BlockHeader {
                 position,

@@ -12,7 +12,13 @@ use crate::time::millis;
 use crate::{BlockId, CHUNK_SIZE, PACKET_SIZE, Time, VerifiedChunk};
 
 /// Blocks from before a join get this long, although their own deadline may have passed.
-const STARTUP_GRACE: Duration = millis(2_000);
+const STARTUP_GRACE: Duration = millis(3_000);
+
+/// Hardly any relay knows a new member within this time of its join.
+const BURST_LEAD_TIME: Duration = millis(100);
+
+/// A keyframe spans at most this many blocks at ordinary bitrates.
+const KEYFRAME_BLOCK_COUNT: u64 = 2;
 
 /// The chunks whose bytes identify the splice point. Padding rarely fills this many in a row.
 const TAIL_CHUNK_COUNT: usize = 16;
@@ -26,7 +32,8 @@ pub(super) struct Playout {
     index: usize,
     /// Bytes before this position in the current timeline have been played.
     position: u64,
-    grace_until: Time,
+    start_block: BlockId,
+    started_at: Time,
     /// The last chunks played, and when their block was sealed.
     tail: VecDeque<Bytes>,
     tail_sealed_at: Time,
@@ -47,7 +54,8 @@ impl Playout {
     pub fn start_at(&mut self, now: Time, block: BlockId) {
         self.move_to(block);
         self.position = 0;
-        self.grace_until = now + STARTUP_GRACE;
+        self.start_block = block;
+        self.started_at = now;
         self.splice = (!self.tail.is_empty()).then(|| Splice {
             tail: self.tail.make_contiguous().concat(),
             window: Vec::new(),
@@ -60,7 +68,7 @@ impl Playout {
 
     /// Returns whether playout waits for a chunk of `block` that is in `chunk_mask`.
     pub fn is_waiting_for(&self, block: BlockId, chunk_mask: u64) -> bool {
-        block == self.block && chunk_mask >> self.index & 1 == 1
+        block == self.block && (self.tail.is_empty() || chunk_mask >> self.index & 1 == 1)
     }
 
     pub fn errored_second_count(&self) -> u8 {
@@ -68,7 +76,18 @@ impl Playout {
     }
 
     pub fn get_deadline(&self, block: &Block, play_deadline: Duration) -> Time {
-        (block.get_produced_at() + play_deadline).max(self.grace_until)
+        (block.get_produced_at() + play_deadline).max(self.started_at + STARTUP_GRACE)
+    }
+
+    /// Returns whether the block lies between the first picture and the join. Those are fetched last.
+    pub fn is_backlog(&self, id: BlockId, block: &Block) -> bool {
+        id.0.saturating_sub(self.start_block.0) >= KEYFRAME_BLOCK_COUNT
+            && block.sealed_at < self.started_at
+    }
+
+    /// Returns whether waiting for the block's bursts is useless.
+    pub fn precedes_bursts(&self, block: &Block) -> bool {
+        block.sealed_at < self.started_at + BURST_LEAD_TIME
     }
 
     /// Plays what is in order, skips what is overdue, and returns the count of skipped chunks.
@@ -143,6 +162,10 @@ impl Playout {
         let Some(manifest) = &block.manifest else {
             return is_overdue;
         };
+        // Playback starts with a whole block, so a bad start is a later start and not a glitch.
+        if self.tail.is_empty() && !block.is_complete() {
+            return is_overdue;
+        }
         while self.index < manifest.data_count() {
             let start = manifest
                 .header()

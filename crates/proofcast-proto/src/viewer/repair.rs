@@ -131,21 +131,24 @@ impl Viewer {
             .min(session.receipt_delay)
             .max(MIN_ARRIVAL_DELAY);
         self.repair.arrival_delay = arrival_delay;
-        let due_blocks: Vec<BlockId> = self
+        let mut due_blocks: Vec<_> = self
             .blocks
             .iterate_from(self.playout.current_block())
             .filter(|(_, block)| {
                 // The first of a manifest's copies arrives well before the last chunk.
-                let delay = if block.manifest.is_some() {
+                let delay = if self.playout.precedes_bursts(block) {
+                    Duration::ZERO
+                } else if block.manifest.is_some() {
                     arrival_delay
                 } else {
                     arrival_delay * 3 / 4
                 };
                 !block.is_complete() && now >= block.sealed_at + delay
             })
-            .map(|(id, _)| id)
+            .map(|(id, block)| (self.playout.is_backlog(id, block), id))
             .collect();
-        for id in due_blocks {
+        due_blocks.sort_unstable();
+        for (_, id) in due_blocks {
             self.request_block(now, id);
         }
     }

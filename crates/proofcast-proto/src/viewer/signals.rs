@@ -124,11 +124,11 @@ impl Viewer {
                 DatagramOutcome::Accepted
             }
             Message::Signal(Signal::Expel { slot, nonce }) => {
-                self.counters.expelled_peer_count += 1;
                 if self
                     .get_teammate(slot)
                     .is_some_and(|entry| entry.nonce == nonce)
                 {
+                    self.counters.expelled_peer_count += 1;
                     self.roster.remove_peer(slot, &mut self.events);
                 }
                 DatagramOutcome::Accepted

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use crate::Time;
-use crate::rate_limit::{Pacer, compute_send_duration};
+use crate::rate_limit::{INITIAL_UPLINK_KBPS, Pacer, compute_send_duration};
 use crate::time::millis;
 
 /// The queueing delay that a burst may add for the household. It exceeds ordinary jitter.
@@ -16,7 +16,6 @@ const TARGET_QUEUE_DELAY: Duration = millis(15);
 /// A ping that queues this long outside a train shows that other traffic needs the link.
 const CONGESTED_QUEUE_DELAY: Duration = millis(80);
 
-const INITIAL_RATE_KBPS: u32 = 5_000;
 const MIN_RATE_KBPS: u32 = 200;
 const MAX_RATE_KBPS: u32 = 100_000;
 const MIN_REPAIR_UPLINK_KBPS: u32 = 4_000;
@@ -62,7 +61,7 @@ impl Uplink {
         let max_rate_kbps = max_upload_kbps.unwrap_or(u32::MAX).min(MAX_RATE_KBPS);
         Self {
             max_rate_kbps,
-            rate_kbps: INITIAL_RATE_KBPS.min(max_rate_kbps),
+            rate_kbps: INITIAL_UPLINK_KBPS.min(max_rate_kbps),
             capacity_kbps: (max_rate_kbps == 0).then_some(0),
             pacer: Pacer::new(),
             train: None,
