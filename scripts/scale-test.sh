@@ -17,6 +17,7 @@ and the other teams get load viewers. At the end of the peak the splitter is kil
   --peak SECONDS      from the last join to the SIGKILL (30)
   --recovery SECONDS  from the SIGKILL to the end (25)
   --bans N            bans in the store before the splitters start (0)
+  --load-processes N  processes that share the load viewers (1)
   --threads N         threads of `lab load`, and of `lab swarm` (a third of the cores)
   --port N            the first of four loopback ports (17000)
   --scenario FILE     for the real team; its faults are replaced (scenarios/match_night.toml)
@@ -33,6 +34,7 @@ exit_with_error() {
 root=$(dirname "$0")/..
 declare -A options=(
     [output]='' [teams]=100 [team-size]=500 [join-rate]=2000 [peak]=30 [recovery]=25 [bans]=0
+    [load-processes]=1
     [threads]=$((($(nproc) + 2) / 3)) [port]=17000
     [scenario]=$root/scenarios/match_night.toml [program]=$root/target/release/proofcast
 )
@@ -50,7 +52,7 @@ while (($#)); do
     fi
     shift 2
 done
-for name in teams team-size join-rate peak recovery bans threads port; do
+for name in teams team-size join-rate peak recovery bans load-processes threads port; do
     [[ ${options[$name]} =~ ^[1-9][0-9]{0,7}$ || $name=${options[$name]} == bans=0 ]] ||
         exit_with_error "--$name is ${options[$name]}, expected a positive integer" 2
 done
@@ -164,12 +166,17 @@ start_process swarm lab swarm "$output/stream.link" "${scenario[@]}" --start-at 
     --threads "${options[threads]}"
 echo "running $viewer_count load viewers and one real team for $end_second s"
 wait_until_second "$WARMUP_SECONDS"
-start_process load lab load "$output/stream.link" --viewers "$viewer_count" --join-rate "$join_rate" \
-    --duration "$((end_second - peak_second))s" --config "$config" --exclude-team 0 \
-    --threads "${options[threads]}" --report "$output/load.json"
+load_count=${options[load-processes]}
+mapfile -t load_names < <(seq -f 'load%g' "$load_count")
+for name in "${load_names[@]}"; do
+    start_process "$name" lab load "$output/stream.link" \
+        --viewers $(((team_count - 1) * (team_size / load_count))) --join-rate $((join_rate / load_count)) \
+        --duration "$((end_second - peak_second))s" --config "$config" --exclude-team 0 \
+        --threads $(((options[threads] + load_count - 1) / load_count)) --report "$output/$name.json"
+done
 
 measure_phase 'during the joins' "$peak_second" splitter standby
-measure_phase 'at peak' "$kill_second" splitter standby swarm load
+measure_phase 'at peak' "$kill_second" splitter standby swarm "${load_names[@]}"
 killed_at=$EPOCHREALTIME
 kill -KILL "${process_ids[splitter]}"
 wait "${process_ids[splitter]}" 2>/dev/null || true
@@ -177,13 +184,13 @@ unset 'process_ids[splitter]'
 measure_phase 'after the takeover' $((end_second - 2)) standby
 
 exit_status=0
-for name in load swarm source; do
+for name in "${load_names[@]}" swarm source; do
     wait "${process_ids[$name]}" || {
         echo "$name: $(tail -n 1 "$output/$name.log")" >&2
         exit_status=1
     }
 done
-printf '\nLoad viewers (no peer-to-peer relay)\n%s\n\nReal team\n' "$(cat "$output/load.txt")"
+printf '\nLoad viewers (no peer-to-peer relay)\n%s\n\nReal team\n' "$(cat "$output"/load*.txt)"
 "$program" lab check "${scenario[@]}" "$output/source.history" "$output/swarm.history" \
     --fault "0=$killed_at" --config "$config" --report "$output/team.json"
 ((exit_status == 0))
