@@ -3,10 +3,12 @@
 Usage: promises.py OUTPUT_DIRECTORY
 """
 
+import bisect
 import itertools
 import math
 import statistics
 import sys
+from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -22,6 +24,8 @@ MIN_DELIVERY_RATIO = 0.99
 JOIN_ALLOWANCE_S = 1
 # A banned identity may have to wait for a stopped group and store before it is refused.
 REFUSAL_TIMEOUT_S = 60
+# After a restart of the group, both splitters can be active for a moment.
+MAX_JOINS_PER_FAULT = 2
 # Buffers fill during a process's first minutes, so a shorter life shows nothing about leaks.
 MIN_GROWTH_INTERVAL_S = 600
 # Growth is a last quarter above `factor * second quarter + offset`, as (factor, offset).
@@ -47,6 +51,13 @@ def check_authenticity(record: Record) -> Iterator[str]:
             next_index = span.end_index
     count = sum(span.packet_count for spans in record.played.values() for span in spans)
     yield f"{count} played packets compared with the source"
+
+
+def check_start_points(record: Record) -> Iterator[str]:
+    """Each output begins at the PAT before a keyframe."""
+    for name, spans in record.played.items():
+        if spans and spans[0].first_index % PACKETS_PER_SECOND:
+            yield Violation(f"{name} began at packet {spans[0].first_index}")
 
 
 def check_expulsion(record: Record) -> Iterator[str]:
@@ -168,6 +179,16 @@ def check_processes(record: Record) -> Iterator[str]:
                 yield Violation(f"{name} exited with status {event['status']}, expected {expected}")
 
 
+def check_rejoins(record: Record) -> Iterator[str]:
+    """A viewer without a fault of its own keeps its control connection between splitter faults."""
+    fault_times = [event["time"] for event in record.get_events("splitter_fault")]
+    for name in record.get_names("stable"):
+        joins = record.search_log(name, "joined at")
+        counts = Counter(bisect.bisect(fault_times, time) for time, _ in joins)
+        if (count := max(counts.values(), default=0)) > MAX_JOINS_PER_FAULT:
+            yield Violation(f"{name} joined {len(joins)} times, up to {count} after one fault")
+
+
 def check_growth(record: Record) -> Iterator[str]:
     """Memory, descriptors and latency do not grow in any process that lives for 10 minutes."""
     for name in record.get_names(*HONEST_ROLES, "splitter"):
@@ -189,6 +210,7 @@ def check_growth(record: Record) -> Iterator[str]:
 
 CHECKS = (
     check_authenticity,
+    check_start_points,
     check_expulsion,
     check_readmission,
     check_proofs,
@@ -196,6 +218,7 @@ CHECKS = (
     check_failover,
     check_epochs,
     check_processes,
+    check_rejoins,
     check_growth,
 )
 

@@ -68,6 +68,10 @@ class PromisesTest(unittest.TestCase):
         self.played.insert(5, self.played[5])
         self.assert_failures(promises.check_authenticity)
 
+    def test_start_without_keyframe(self) -> None:
+        del self.played[0]
+        self.assert_failures(promises.check_start_points)
+
     def test_slow_expulsion(self) -> None:
         self.expulsion["time"] = 6.1
         self.assert_failures(promises.check_expulsion)
@@ -111,6 +115,11 @@ class PromisesTest(unittest.TestCase):
     def test_crash(self) -> None:
         self.add_event(100, "exit", "splitter", status=101)
         self.assert_failures(promises.check_processes)
+
+    def test_rejoin_loop(self) -> None:
+        for time in (101, 103, 105):
+            self.add_event(time, "log", "stable", line="joined at splitter")
+        self.assert_failures(promises.check_rejoins)
 
     def test_memory_growth(self) -> None:
         for event in self.usage:

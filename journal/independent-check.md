@@ -1,0 +1,76 @@
+# The independent check
+
+The lab's checker shares its types and its assumptions with the product. This check was written in
+Python by a model that wrote none of the Rust. It read the protocol's source only after the first
+fault run, to locate causes. The code is in `tests/independent/`.
+
+## Promises
+
+| Source | Promise | Check |
+|---|---|---|
+| 1 | Nothing unsigned is played | Every byte of `/stream.ts` equals the source packet of its index, in order and once |
+| 2 | Expulsion within 5 s | Counted from the forger's join, which precedes any detection, until it is told |
+| 2, store.md | Bans outlive splitters and store outages | Banned identities retry all through the run; each is in `bans list` at the end |
+| 3 | No expulsion without a proof | Only forgers are banned, and the second checker accepts each exported proof |
+| 4 | 99% within 2 s | For each viewer process, from the encoder's send to the player's read |
+| 5 | A standby resumes within 3 s | Until the slowest unfaulted viewer plays a packet sent after the fault |
+| 5 | No chunk number is reused | Each observed activation has a higher epoch |
+| inputs.md | Output begins at a keyframe | The first packet's index |
+| attacks.md | Withholders and accusers keep watching | No unasked exit or panic; SIGTERM gives status 0 |
+| Soak | No growth | Median memory, descriptors and latency, last quarter against second |
+| Viewer guide | Any home network works | `test_home_networks.py` |
+
+Promise 4 excludes a viewer's first second, its own pauses, the 2 s before it is signalled, and the
+time from 2 s before both splitters are killed until 3 s after the servers recover.
+
+Not checked here: tickets, monitors, several teams or groups, partitions, a store member with an empty
+disk or a restored backup, demotion, unsigned forgeries, inputs other than UDP, and chunk numbers inside
+one epoch, which no output shows.
+
+## The second proof checker
+
+docs/protocol.md was sufficient: the checker agreed with `verify-proof` on its first run, on about 660
+proofs. Bit flips only ever exercise the signatures, so the tests also sign proofs of their own: every
+manifest rule from both sides, the size limit, small-order points, and a mixed-order key that tells the
+cofactorless equation from the cofactored one. The page lacked the fixture's expected verdict, the IPv6
+syntax of a link, and the name of a library that enforces its signature rules.
+
+## Fault runs
+
+The source is generated, with an index in each packet, because a looped clip cannot show where a played
+packet came from. 12 viewers, 3 attackers, 2 splitters and 3 etcd members share 2 virtual cores at 3 Mb/s.
+
+| Run | Packets missed | Resumption after a fault of the active | Slowest expulsion |
+|---|---|---|---|
+| 150 s, seed 4101, beside compilers and other tests, load average 13 | 1,204,413 of 3,342,353 | 0.7-5.6 s | 1.10 s |
+| 130 s, the same seed and binary, with scheduling priority | 0 of 2,828,231 | 0.33-0.61 s | 0.35 s |
+
+Promises 1 to 3 held in both. Findings, as they stood when reported:
+
+1. **A rejoin loop.** From a viewer's second connection to one splitter process, it rejoined every 2.5 s
+   without end. The viewer resets its count of roster updates at each `Welcome` and the splitter did
+   not. No promise check saw it, because no packet was lost. It was found by reading the logs, and
+   `check_rejoins` was added afterwards.
+2. **Collapse under CPU starvation.** In the first run all viewers missed packets for 49 s, and some played
+   nothing for 22 s. The first guess, that a plan without relays reports no shortfall, is wrong by the
+   source. The cause is not known: that run sampled no counters, and later runs do.
+3. **A wildcard listener on a host with several addresses.** The first namespace topology had the splitter
+   on the central router, and every viewer behind a NAT fell back to TLS. With the splitter on a host of
+   one address per family they use UDP. The inferred cause is that replies leave from the route's source
+   address instead of the dialled one.
+4. When both splitters restart at once, both can be active for under 0.1 s, and the lower epoch can win.
+   The epochs differ, so no number is reused.
+
+## Home networks
+
+One mixed team of 21 takes 40 s, where a team for each network would take minutes. Matching output alone
+proves little, because the TLS fallback also delivers it (finding 3). So most tests also assert that their
+condition took effect.
+
+- Behind a symmetric NAT among port-restricted ones, a viewer reaches nobody and the splitter feeds it.
+  One public IPv4 viewer was added so that it subscribes instead.
+- A dual-stack viewer is listed under its IPv6 address only, and reached 2 or 3 of 19 teammates.
+- Wrong guess: `--max-peers 4` seemed to play nothing. The minimum is 8, and the viewer had said so.
+- Wrong guess: `--max-peers 8` would never fill a table of 12 entries. One of two runs had 6 drops with
+  intact output. The splitter takes two entries, and a teammate that rebinds leaves its old one. The
+  assertion of no drops was replaced by a weaker one, on the reachable peer count.
