@@ -378,6 +378,7 @@ impl Splitter {
         member.heard_at = now;
         member.epoch = tenure.epoch.number();
         member.is_redirected = false;
+        member.roster_update_count = 0;
         let (start_block, start_block_sealed_at) =
             tenure.select_start_block(now, start_position, join.resume.is_some());
         let welcome = Welcome {

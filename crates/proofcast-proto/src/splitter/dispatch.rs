@@ -17,6 +17,9 @@ const PATH_ALLOWANCE: Duration = millis(120);
 /// A burst may take this much longer than its member's measured uplink predicts.
 const BURST_ALLOWANCE: Duration = millis(100);
 
+/// A relay drops turns that have waited longer.
+const MAX_RELAY_BACKLOG: Duration = millis(1_500);
+
 /// One more chunk of a block carries probes for every this many members that wait for one.
 const PROBE_BACKLOG_PER_CHUNK: usize = 24;
 const MAX_PROBE_CHUNK_COUNT: usize = 4;
@@ -189,7 +192,10 @@ impl Dispatcher<'_> {
         slice: Slice,
     ) -> Option<Assignment> {
         let member = self.team.get_member_mut(slot)?;
-        member.busy_until = member.busy_until.max(self.now) + self.plan.get_burst_duration(member);
+        member.busy_until = member
+            .busy_until
+            .clamp(self.now, self.now + MAX_RELAY_BACKLOG)
+            + self.plan.get_burst_duration(member);
         let session = member.record.session;
         self.output.send_urgent(
             session,

@@ -29,7 +29,7 @@ const AMPLE_CAPACITY_FACTOR: f64 = 2.2;
 /// Below this multiple, demoted members relay again and then the splitter fills in.
 const MIN_CAPACITY_FACTOR: f64 = 1.2;
 
-/// A member whose burst takes more than this part of the play deadline never relays.
+/// A member whose burst takes more than this part of the play deadline is only a reserve.
 const MAX_BURST_DEADLINE_RATIO: f64 = 0.4;
 
 /// New keys are free, so a member waits this long for its first probe unless the team needs it.
@@ -75,8 +75,8 @@ enum Tier {
     ProvenFast,
     UnprovenFast,
     Slow,
-    /// Not yet measured, or not yet known to the whole team.
-    New,
+    /// New or too slow. It gets the turns that the splitter's fallback budget does not cover.
+    Reserve,
     Demoted,
 }
 
@@ -181,7 +181,7 @@ impl Plan {
                 Tier::UnprovenFast | Tier::Slow => {
                     capacity_kbps < need_kbps * AMPLE_CAPACITY_FACTOR || is_narrow
                 }
-                Tier::New | Tier::Demoted => capacity_kbps < need_kbps * MIN_CAPACITY_FACTOR,
+                Tier::Reserve | Tier::Demoted => capacity_kbps < need_kbps * MIN_CAPACITY_FACTOR,
             };
             // No claim counts for much more than a few members' need, least of all a demoted member's.
             candidate.uplink_kbps = candidate.uplink_kbps.min(
@@ -196,7 +196,7 @@ impl Plan {
                 capacity_kbps += candidate.uplink_kbps;
                 relay_count += 1;
             } else if candidate.burst_duration <= burst_budget * 2
-                && !matches!(candidate.tier, Tier::Slow | Tier::New)
+                && !matches!(candidate.tier, Tier::Slow | Tier::Reserve)
             {
                 let is_due = |member: &&Member| {
                     member.awaits_probe(now)
@@ -227,12 +227,12 @@ impl Plan {
         let is_too_slow = delivery.schedule == Schedule::Weighted
             && burst_duration
                 > millis(delivery.play_deadline_ms.into()).mul_f64(MAX_BURST_DEADLINE_RATIO);
-        if is_too_slow || !member.is_in_mesh() || member.is_silent(now) || member.is_redirected {
+        if !member.is_in_mesh() || member.is_silent(now) || member.is_redirected {
             return None;
         }
         let tier = match member.record.standing {
             Standing::Demoted => Tier::Demoted,
-            _ if member.is_new(now) => Tier::New,
+            _ if is_too_slow || member.is_new(now) => Tier::Reserve,
             _ if burst_duration > millis(delivery.burst_budget_ms.into()) => Tier::Slow,
             Standing::Proven => Tier::ProvenFast,
             Standing::Unproven => Tier::UnprovenFast,
@@ -242,7 +242,7 @@ impl Plan {
             tier,
             uplink_kbps: uplink_kbps.into(),
             burst_duration,
-            is_proven: member.record.standing == Standing::Proven && tier != Tier::New,
+            is_proven: member.record.standing == Standing::Proven && tier != Tier::Reserve,
         })
     }
 
@@ -276,7 +276,11 @@ impl Plan {
                 .push(Reverse((member.next_turn, relay.slot, stride)));
             self.longest_burst = self.longest_burst.max(relay.burst_duration);
             total_weight += weight;
-            settled_weight += if relay.tier == Tier::New { 0.0 } else { weight };
+            settled_weight += if relay.tier == Tier::Reserve {
+                0.0
+            } else {
+                weight
+            };
             unproven_weight += if relay.is_proven { 0.0 } else { weight };
             largest_weight = largest_weight.max(weight);
         }

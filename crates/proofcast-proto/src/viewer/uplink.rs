@@ -9,12 +9,16 @@ use std::time::Duration;
 use crate::Time;
 use crate::rate_limit::{INITIAL_UPLINK_KBPS, Pacer, compute_send_duration};
 use crate::time::millis;
+use crate::wire::CHUNK_WIRE_SIZE;
 
 /// The queueing delay that a burst may add for the household. It exceeds ordinary jitter.
 const TARGET_QUEUE_DELAY: Duration = millis(15);
 
-/// A ping that queues this long outside a train shows that other traffic needs the link.
-const CONGESTED_QUEUE_DELAY: Duration = millis(80);
+/// Up to this much delay on an idle uplink is jitter or a busy host. More is the household's queue.
+const MAX_IDLE_DELAY: Duration = millis(60);
+
+/// A ping that is answered this long after the last media found the uplink idle.
+const IDLE_THRESHOLD: Duration = millis(150);
 
 const MIN_RATE_KBPS: u32 = 200;
 const MAX_RATE_KBPS: u32 = 100_000;
@@ -33,18 +37,26 @@ const CONCLUSIVE_DURATION: Duration = millis(40);
 /// A viewer that relays nothing measures again after this long, in case its link has cleared.
 const RECALIBRATION_INTERVAL: Duration = millis(20_000);
 
+const CONFIRMATION_DELAY: Duration = millis(1_000);
+
 pub(super) struct Uplink {
     max_rate_kbps: u32,
     rate_kbps: u32,
     capacity_kbps: Option<u32>,
     pacer: Pacer,
     train: Option<Train>,
-    /// When the ping of the last train was sent, while it is unanswered.
-    awaited_since: Option<Time>,
+    is_sample_unanswered: bool,
     next_sample_at: Time,
     next_calibration_at: Time,
     calibration_index: usize,
     is_calibrating: bool,
+    is_calibration_unanswered: bool,
+    last_calibration_kbps: u32,
+    /// The higher of the last two calibrations.
+    calibrated_kbps: u32,
+    media_sent_at: Time,
+    /// The mean queueing delay of pings on the idle uplink.
+    idle_delay: Duration,
 }
 
 /// Datagrams sent without a pause.
@@ -53,6 +65,7 @@ pub(super) struct Train {
     started_at: Time,
     ended_at: Time,
     byte_count: usize,
+    paced_duration: Duration,
     is_calibration: bool,
 }
 
@@ -65,7 +78,7 @@ impl Uplink {
             capacity_kbps: (max_rate_kbps == 0).then_some(0),
             pacer: Pacer::new(),
             train: None,
-            awaited_since: None,
+            is_sample_unanswered: false,
             next_sample_at: Time::MIN,
             next_calibration_at: if max_rate_kbps == 0 {
                 Time::MAX
@@ -74,6 +87,11 @@ impl Uplink {
             },
             calibration_index: 0,
             is_calibrating: false,
+            is_calibration_unanswered: false,
+            last_calibration_kbps: 0,
+            calibrated_kbps: INITIAL_UPLINK_KBPS,
+            media_sent_at: Time::MIN,
+            idle_delay: Duration::ZERO,
         }
     }
 
@@ -99,7 +117,9 @@ impl Uplink {
     }
 
     pub fn record_media(&mut self, now: Time, byte_count: usize) {
+        self.media_sent_at = now;
         self.train.get_or_insert(Train {
+            paced_duration: Duration::ZERO,
             started_at: now,
             ended_at: now,
             byte_count: 0,
@@ -109,23 +129,25 @@ impl Uplink {
     }
 
     pub fn record_signal(&mut self, now: Time, byte_count: usize) {
+        let rate_kbps = if self.is_calibrating {
+            self.max_rate_kbps
+        } else {
+            self.rate_kbps
+        };
         if let Some(train) = &mut self.train {
             train.byte_count += byte_count;
+            train.paced_duration += compute_send_duration(byte_count, rate_kbps);
         }
-        self.pacer.record_send(
-            now,
-            byte_count,
-            if self.is_calibrating {
-                self.max_rate_kbps
-            } else {
-                self.rate_kbps
-            },
-        );
+        self.pacer.record_send(now, byte_count, rate_kbps);
     }
 
     pub fn is_train_long(&self, now: Time) -> bool {
         self.train.is_some_and(|train| {
-            now - train.started_at >= MAX_TRAIN_DURATION && self.is_sample_due(now, &train)
+            if train.is_calibration {
+                train.byte_count >= CALIBRATION_TRAINS[self.calibration_index] * CHUNK_WIRE_SIZE
+            } else {
+                train.paced_duration >= MAX_TRAIN_DURATION && self.is_sample_due(now, &train)
+            }
         })
     }
 
@@ -136,8 +158,8 @@ impl Uplink {
             .train
             .take()
             .filter(|train| self.is_sample_due(now, train))?;
-        if self.awaited_since.replace(now).is_some() && !train.is_calibration {
-            self.reduce_rate();
+        if std::mem::replace(&mut self.is_sample_unanswered, true) && !train.is_calibration {
+            self.set_rate(now, self.rate_kbps - self.rate_kbps / 6);
         }
         self.next_sample_at = now + SAMPLE_TIMEOUT;
         Some(Train {
@@ -148,12 +170,22 @@ impl Uplink {
 
     /// Returns the length of the padding train to send now, or 0.
     pub fn poll_calibration(&mut self, now: Time) -> usize {
-        if now < self.next_calibration_at || self.train.is_some() || now < self.pacer.idle_at() {
+        // A saturated uplink is never idle, and it is the one that most needs a new measurement.
+        let is_idle = self.train.is_none() && now >= self.pacer.idle_at();
+        if now
+            < self.next_calibration_at
+                + if is_idle {
+                    Duration::ZERO
+                } else {
+                    SAMPLE_TIMEOUT
+                }
+        {
             return 0;
         }
         self.next_calibration_at = now + SAMPLE_TIMEOUT;
+        self.train = None;
         self.is_calibrating = true;
-        if self.awaited_since.is_some() {
+        if std::mem::replace(&mut self.is_calibration_unanswered, true) {
             // The last train overflowed a short queue, or its ping was lost.
             self.calibration_index = 0;
             self.next_calibration_at = now + SAMPLE_TIMEOUT * 4;
@@ -164,50 +196,86 @@ impl Uplink {
     /// Handles the `queue_delay` of a ping, and the train that it followed.
     pub fn handle_sample(&mut self, now: Time, queue_delay: Duration, train: Option<Train>) {
         let Some(train) = train else {
-            if queue_delay > CONGESTED_QUEUE_DELAY && self.awaited_since.is_none() {
-                self.reduce_rate();
+            if now - self.media_sent_at >= IDLE_THRESHOLD {
+                self.idle_delay = (self.idle_delay * 3 + queue_delay.min(MAX_IDLE_DELAY)) / 4;
             }
             return;
         };
-        self.awaited_since = None;
+        self.is_sample_unanswered = false;
         self.next_sample_at = train.ended_at + SAMPLE_INTERVAL;
-        self.next_calibration_at = now + RECALIBRATION_INTERVAL;
-        let duration = (train.ended_at - train.started_at) + queue_delay;
-        let measured_kbps = self.compute_rate(train.byte_count, duration);
-        if !train.is_calibration {
-            let target_kbps = self.compute_rate(
-                train.byte_count,
-                duration.saturating_sub(TARGET_QUEUE_DELAY),
-            );
-            self.rate_kbps =
-                target_kbps.clamp(self.rate_kbps / 2, self.rate_kbps + self.rate_kbps / 4);
-            self.capacity_kbps = Some(self.estimate_capacity_kbps().midpoint(measured_kbps));
-        } else if duration < CONCLUSIVE_DURATION
-            && self.calibration_index + 1 < CALIBRATION_TRAINS.len()
-        {
+        // Time in which the process was not scheduled says nothing about the link.
+        let duration = (train.ended_at - train.started_at).min(train.paced_duration)
+            + queue_delay.saturating_sub(self.idle_delay);
+        if train.is_calibration {
+            return self.handle_calibration(now, train.byte_count, duration);
+        }
+        let target_kbps = self.compute_rate(
+            train.byte_count,
+            duration.saturating_sub(TARGET_QUEUE_DELAY),
+        );
+        let measured_kbps = self
+            .compute_rate(train.byte_count, duration)
+            .max(self.get_min_rate());
+        self.capacity_kbps = self
+            .capacity_kbps
+            .map(|capacity_kbps| capacity_kbps.midpoint(measured_kbps));
+        self.set_rate(
+            now,
+            target_kbps.clamp(self.rate_kbps / 3 * 2, self.rate_kbps + self.rate_kbps / 4),
+        );
+    }
+
+    fn handle_calibration(&mut self, now: Time, byte_count: usize, duration: Duration) {
+        self.is_calibration_unanswered = false;
+        if duration < CONCLUSIVE_DURATION && self.calibration_index + 1 < CALIBRATION_TRAINS.len() {
             self.calibration_index += 1;
             self.next_calibration_at = now;
             // The link is at least this fast, whatever becomes of the longer train.
-            let lower_bound_kbps = self.compute_rate(train.byte_count, CONCLUSIVE_DURATION);
-            self.capacity_kbps = self.capacity_kbps.max(Some(lower_bound_kbps));
-        } else {
-            self.calibration_index = 0;
-            self.rate_kbps = measured_kbps;
-            self.capacity_kbps = Some(measured_kbps);
+            let lower_bound_kbps = self.compute_rate(byte_count, CONCLUSIVE_DURATION);
+            if lower_bound_kbps > self.estimate_capacity_kbps() {
+                self.capacity_kbps = Some(lower_bound_kbps);
+                self.rate_kbps = self.rate_kbps.max(lower_bound_kbps);
+            }
+            return;
         }
+        // Noise only ever makes a link look slower, so a low result counts once it has repeated.
+        let measured_kbps = self.compute_rate(byte_count, duration);
+        let previous_kbps = std::mem::replace(&mut self.last_calibration_kbps, measured_kbps);
+        self.calibrated_kbps = measured_kbps.max(previous_kbps);
+        self.rate_kbps = self.calibrated_kbps;
+        self.capacity_kbps = Some(self.calibrated_kbps);
+        let is_longest_train =
+            std::mem::take(&mut self.calibration_index) + 1 == CALIBRATION_TRAINS.len();
+        let is_confirmed = measured_kbps.abs_diff(previous_kbps) < self.calibrated_kbps / 4
+            || (is_longest_train && measured_kbps > previous_kbps);
+        self.next_calibration_at = now
+            + if is_confirmed {
+                RECALIBRATION_INTERVAL
+            } else {
+                CONFIRMATION_DELAY
+            };
     }
 
     fn is_sample_due(&self, now: Time, train: &Train) -> bool {
         train.is_calibration
-            || (now >= self.next_sample_at
-                && compute_send_duration(train.byte_count, self.rate_kbps) >= MIN_TRAIN_DURATION)
+            || (now >= self.next_sample_at && train.paced_duration >= MIN_TRAIN_DURATION)
     }
 
-    fn reduce_rate(&mut self) {
-        self.rate_kbps = (self.rate_kbps - self.rate_kbps / 6)
+    /// A delay that is not the uplink's does not shrink with the rate, so feedback alone would drive
+    /// the rate to zero. Only a new calibration takes it below the minimum.
+    fn set_rate(&mut self, now: Time, rate_kbps: u32) {
+        self.rate_kbps = rate_kbps.max(self.get_min_rate());
+        if self.rate_kbps > rate_kbps {
+            self.next_calibration_at = self.next_calibration_at.min(now + CONFIRMATION_DELAY);
+        } else if self.next_calibration_at - now > RECALIBRATION_INTERVAL / 2 {
+            self.next_calibration_at = now + RECALIBRATION_INTERVAL;
+        }
+    }
+
+    fn get_min_rate(&self) -> u32 {
+        (self.calibrated_kbps / 2)
             .max(MIN_RATE_KBPS)
-            .min(self.max_rate_kbps);
-        self.capacity_kbps = self.capacity_kbps.min(Some(self.rate_kbps));
+            .min(self.max_rate_kbps)
     }
 
     fn compute_rate(&self, byte_count: usize, duration: Duration) -> u32 {
