@@ -6,6 +6,7 @@ use std::time::Duration;
 use proofcast_proto::Time;
 
 use super::{BATCH_SIZE, DatagramSocket, Transmit};
+use crate::Clock;
 
 /// About 2 ms of work in each direction, after which timers and connections get their turn.
 const MAX_BATCHES_PER_CALL: usize = 16;
@@ -33,13 +34,19 @@ impl<S: DatagramSocket> DatagramPump<S> {
     }
 
     /// Passes queued datagrams to `handle_datagram` and returns their count.
+    ///
+    /// Each is timestamped after it is read. Clock offsets are minima, so one timestamp that
+    /// precedes its datagram's arrival would make all later datagrams look delayed.
     pub fn receive_datagrams(
         &mut self,
-        mut handle_datagram: impl FnMut(SocketAddr, &[u8]),
+        clock: Clock,
+        mut handle_datagram: impl FnMut(Time, SocketAddr, &[u8]),
     ) -> usize {
         let mut total_count = 0;
         for _ in 0..MAX_BATCHES_PER_CALL {
-            let count = self.socket.receive_batch(&mut handle_datagram);
+            let count = self
+                .socket
+                .receive_batch(|source, datagram| handle_datagram(clock.now(), source, datagram));
             total_count += count;
             self.has_unread = count >= BATCH_SIZE;
             if !self.has_unread {
@@ -91,5 +98,36 @@ impl<S: DatagramSocket> DatagramPump<S> {
         } else {
             self.next_send_at
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ARRIVAL_DELAY: Duration = Duration::from_millis(5);
+
+    /// Its datagram arrives while the reading thread is preempted.
+    struct PreemptedSocket;
+
+    impl DatagramSocket for PreemptedSocket {
+        fn receive_batch(&mut self, mut handle_datagram: impl FnMut(SocketAddr, &[u8])) -> usize {
+            std::thread::sleep(ARRIVAL_DELAY);
+            handle_datagram(([127, 0, 0, 1], 1).into(), &[]);
+            1
+        }
+
+        fn send_batch(&mut self, transmits: &[Transmit]) -> usize {
+            transmits.len()
+        }
+
+        async fn wait_readable(&mut self) {}
+    }
+
+    #[test]
+    fn timestamp_never_precedes_the_arrival() {
+        let (clock, mut received_at) = (Clock::default(), Time::MIN);
+        DatagramPump::new(PreemptedSocket).receive_datagrams(clock, |now, _, _| received_at = now);
+        assert!(received_at >= Time::ZERO + ARRIVAL_DELAY);
     }
 }

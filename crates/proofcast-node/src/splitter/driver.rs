@@ -194,7 +194,8 @@ impl<N: Network> SplitterDriver<N> {
             if now >= shutdown_at {
                 self.splitter.begin_shutdown(now);
             }
-            self.advance_protocol(now, &mut observe_event);
+            self.advance_protocol(&mut observe_event);
+            let now = self.clock.now();
             if self.splitter.is_shutdown_complete(now) {
                 return Ok(input_result.unwrap_or(Ok(()))?);
             }
@@ -230,11 +231,13 @@ impl<N: Network> SplitterDriver<N> {
         }
     }
 
-    fn advance_protocol(&mut self, now: Time, observe_event: &mut impl FnMut(&SplitterEvent)) {
+    fn advance_protocol(&mut self, observe_event: &mut impl FnMut(&SplitterEvent)) {
         let splitter = &mut self.splitter;
-        self.pump.receive_datagrams(|source, datagram| {
-            splitter.handle_datagram(now, source, datagram);
-        });
+        self.pump
+            .receive_datagrams(self.clock, |now, source, datagram| {
+                splitter.handle_datagram(now, source, datagram);
+            });
+        let now = self.clock.now();
         if now >= splitter.poll_timeout() {
             splitter.handle_timeout(now);
         }

@@ -145,10 +145,13 @@ impl<P: ViewerProtocol, N: Network> ViewerDriver<P, N> {
     }
 
     fn advance_protocol(&mut self) {
-        let (now, protocol) = (self.clock.now(), &mut self.protocol);
-        let datagram_count = self.pump.receive_datagrams(|source, datagram| {
-            protocol.handle_datagram(now, source, datagram);
-        });
+        let protocol = &mut self.protocol;
+        let datagram_count = self
+            .pump
+            .receive_datagrams(self.clock, |now, source, datagram| {
+                protocol.handle_datagram(now, source, datagram);
+            });
+        let now = self.clock.now();
         self.wakeups.record_datagrams(now, datagram_count);
         if now >= protocol.poll_timeout() {
             protocol.handle_timeout(now);
