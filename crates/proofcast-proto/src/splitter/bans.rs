@@ -32,17 +32,33 @@ const ANNOUNCEMENT_REPEAT_DELAY: Duration = millis(200);
 const STRANGER_BANS_PER_SECOND: f64 = 1.0;
 const STRANGER_BAN_BURST: f64 = 1_000.0;
 
+/// A standby takes over within this time of its leader's failure.
+const ANNOUNCEMENT_RETENTION: Duration = millis(3_000);
+
+/// Each costs two datagrams per teammate, at the busiest moment of a takeover.
+const MAX_ANNOUNCEMENT_COUNT: usize = 32;
+
 pub(super) struct Bans {
     pub is_loaded: bool,
     peers: HashSet<PeerId>,
     accounts: HashSet<AccountId>,
     pending: BTreeMap<PeerId, PendingBan>,
     expulsion_deadlines: VecDeque<(Time, BanKey)>,
+    /// Newest first.
+    announcements: VecDeque<Announcement>,
     /// When to announce an expulsion again, with the location and nonce that the member had.
     repeated_announcements: VecDeque<(Time, Location, u32)>,
     /// Members with queued reports, by [`Credibility`].
     reporters: [VecDeque<SessionId>; 3],
     stranger_budget: FairBudget,
+}
+
+/// An expulsion that this process has not told the team of.
+struct Announcement {
+    expires_at: Time,
+    peer_id: PeerId,
+    location: Location,
+    nonce: u32,
 }
 
 struct PendingBan {
@@ -77,6 +93,7 @@ impl Bans {
             accounts: HashSet::new(),
             pending: BTreeMap::new(),
             expulsion_deadlines: VecDeque::new(),
+            announcements: VecDeque::new(),
             repeated_announcements: VecDeque::new(),
             reporters: Default::default(),
             stranger_budget: FairBudget::new(STRANGER_BANS_PER_SECOND, STRANGER_BAN_BURST),
@@ -181,6 +198,7 @@ impl Splitter {
 
     /// Checks queued reports, one per reporter in turn, and expels those whose commit is overdue.
     pub(super) fn check_reports(&mut self, now: Time) {
+        self.announce_expulsions(now);
         let mut check_count = 0;
         while check_count < PROOF_CHECKS_PER_TICK
             && let Some(session) = self.bans.reporters.iter_mut().find_map(VecDeque::pop_front)
@@ -293,29 +311,48 @@ impl Splitter {
             .chain(self.members.find_session(&key.peer_id))
             .collect();
         for session in sessions {
-            self.announce_expulsion(now, session);
+            self.queue_announcement(now, session);
+            self.announce_expulsions(now);
             self.dismiss_member(now, session, Some(Refusal::Banned));
         }
     }
 
-    fn announce_expulsion(&mut self, now: Time, session: SessionId) -> Option<()> {
-        let location = self
-            .members
-            .get_location(session)
-            .filter(|_| self.tenure.is_some())?;
+    fn queue_announcement(&mut self, now: Time, session: SessionId) -> Option<()> {
+        let location = self.members.get_location(session)?;
         let record = &self.members.get_member_at(location)?.record;
-        let nonce = record.nonce;
-        self.output.counters.expulsion_count += 1;
-        self.output.events.push_back(SplitterEvent::Expelled {
+        self.bans.announcements.truncate(MAX_ANNOUNCEMENT_COUNT - 1);
+        self.bans.announcements.push_front(Announcement {
+            expires_at: now + ANNOUNCEMENT_RETENTION,
             peer_id: record.peer_id,
-        });
-        self.bans.repeated_announcements.push_back((
-            now + ANNOUNCEMENT_REPEAT_DELAY,
             location,
-            nonce,
-        ));
-        self.send_expel_signals(location, nonce);
+            nonce: record.nonce,
+        });
+        self.output.counters.expulsion_count += u64::from(self.tenure.is_some());
         Some(())
+    }
+
+    /// A standby announces when it takes over. Its leader may have failed between a ban and the
+    /// expulsion, and roster deltas resume only as the members reconnect.
+    fn announce_expulsions(&mut self, now: Time) {
+        while self.tenure.is_some()
+            && let Some(Announcement {
+                peer_id,
+                location,
+                nonce,
+                ..
+            }) =
+                (self.bans.announcements).pop_front_if(|announcement| now < announcement.expires_at)
+        {
+            self.output
+                .events
+                .push_back(SplitterEvent::Expelled { peer_id });
+            self.bans.repeated_announcements.push_back((
+                now + ANNOUNCEMENT_REPEAT_DELAY,
+                location,
+                nonce,
+            ));
+            self.send_expel_signals(location, nonce);
+        }
     }
 
     /// Tells the team by datagram, ahead of the roster delta that makes it reliable.

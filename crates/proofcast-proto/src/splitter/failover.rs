@@ -13,7 +13,7 @@ use rand::seq::IteratorRandom;
 use super::feed::Anchor;
 use super::members::Location;
 use super::replication::{ActiveState, Heartbeat};
-use super::tenure::{ResumePoint, Tenure};
+use super::tenure::{DELIVERY_TIME, ResumePoint, Tenure};
 use super::{Splitter, SplitterEvent};
 use crate::clock::ClockOffset;
 use crate::time::millis;
@@ -66,6 +66,8 @@ pub(super) struct Leader {
     /// The latest time at which it is known to have served viewers.
     alive_at: Time,
     newest_block: BlockId,
+    /// The newest manifest with media that a viewer has shown.
+    media_manifest: Option<VerifiedManifest>,
     next_probe_at: Time,
     replied_at: Time,
     /// Since when a takeover has been called for.
@@ -92,6 +94,7 @@ impl Leader {
             clock: ClockOffset::default(),
             alive_at: now,
             newest_block: BlockId(0),
+            media_manifest: None,
             next_probe_at: now,
             replied_at: Time::MIN,
             failed_since: None,
@@ -120,6 +123,9 @@ impl Leader {
             self.newest_block = manifest.header().block;
             self.clock.add_sample(manifest.header().sealed_at, now);
             self.record_alive(self.clock.convert_time(manifest.header().sealed_at));
+            if manifest.length() > 0 {
+                self.media_manifest = Some(manifest);
+            }
         }
         self.replied_at = now;
         self.is_silence_confirmed |= probe_sent_at.min(now) - self.alive_at >= SILENCE_TIMEOUT;
@@ -383,7 +389,15 @@ impl Splitter {
                 (heartbeat.feed_idle >= FEED_TIMEOUT / 2, *index) < own_rank
             })
             .count();
-        let Some(leader) = &mut self.leader else {
+        // A standby without the members can neither ask nor serve them, so it defers to one that can.
+        let is_deferring = self.leader.as_ref().is_some_and(|leader| {
+            self.members.count() == 0
+                && leader.next_sequence.is_none()
+                && self
+                    .list_ready_standbys(now)
+                    .any(|(_, heartbeat)| heartbeat.leader_epoch == Some(leader.epoch.number()))
+        });
+        let Some(leader) = self.leader.as_mut().filter(|_| !is_deferring) else {
             return false;
         };
         leader.record_alive(if has_heartbeats && self.members.count() == 0 {
@@ -415,8 +429,17 @@ impl Splitter {
         } else {
             VETO_WINDOW
         };
-        now - *leader.failed_since.get_or_insert(now)
-            >= veto_window + RANK_DELAY * better_count as u32
+        let due_at = *leader.failed_since.get_or_insert(now)
+            + veto_window
+            + RANK_DELAY * better_count as u32;
+        // A standby whose feed lacks the leader's last bytes ranks below every other standby.
+        let last_rank_delay = match self.list_ready_standbys(now).count() {
+            0 => Duration::ZERO,
+            count => RANK_DELAY * count as u32 + RANK_DELAY / 2,
+        };
+        let is_aligned = |leader| self.align_feed(leader).is_some();
+        now >= due_at + last_rank_delay
+            || (now >= due_at && self.leader.as_ref().is_some_and(is_aligned))
     }
 
     /// Asks a sample of viewers for their newest manifest if that is due, and returns how many.
@@ -505,6 +528,9 @@ impl Splitter {
     /// Finds the leader's last delivered byte in the own feed.
     fn align_feed(&self, leader: &Leader) -> Option<ResumePoint> {
         let state = leader.state.as_ref()?;
+        if let Some(point) = self.align_feed_by_manifest(leader, state) {
+            return Some(point);
+        }
         let offset = self.feed.find_offset(leader.anchors.iter())?;
         // A process that started lately lacks the oldest bytes, and the subtraction wraps.
         let feed_position = (state.delivered_position.wrapping_sub(offset) as i64).max(0) as u64;
@@ -512,6 +538,21 @@ impl Splitter {
             timeline: state.timeline,
             feed_position,
             offset,
+        })
+    }
+
+    /// Aligns with a leader that kept serving after its last heartbeat, as it does in a partition.
+    fn align_feed_by_manifest(&self, leader: &Leader, state: &ActiveState) -> Option<ResumePoint> {
+        let manifest = (leader.media_manifest.as_ref())
+            .filter(|manifest| manifest.header().sealed_at - state.sent_at > SUSPICION_TIMEOUT)?;
+        let position = self.feed.find_block(self.config.stream, manifest)?;
+        let arrived_at = self.feed.find_arrival(position)?;
+        Some(ResumePoint {
+            timeline: state.timeline,
+            // The timeline has no bytes before its position 0.
+            feed_position: (self.feed.find_position(arrived_at - DELIVERY_TIME))
+                .max(position.saturating_sub(manifest.header().position)),
+            offset: manifest.header().position.wrapping_sub(position),
         })
     }
 

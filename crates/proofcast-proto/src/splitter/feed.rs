@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::time::millis;
-use crate::{PACKET_SIZE, Time};
+use crate::{CHUNK_SIZE, Content, ContentKind, PACKET_SIZE, StreamId, Time, VerifiedManifest};
 
 /// Covers the detection of a failure plus the skew between two feeds.
 const RETENTION: Duration = millis(4_000);
@@ -19,6 +19,9 @@ const RATE_DECAY_SECONDS: f64 = 1.5;
 
 /// Bounds the hashing when a block ends in padding, which matches at many offsets.
 const MAX_ALIGNMENT_CANDIDATES: usize = 2_000;
+
+/// Bounds the search for a manifest's block, at one hash per offset, to the last 3 s at 8 Mb/s.
+const MAX_BLOCK_SEARCH_OFFSETS: usize = 16_000;
 
 /// Positions count this process's ingested bytes.
 #[derive(Default)]
@@ -146,6 +149,30 @@ impl Feed {
                     .wrapping_sub(first_position + end as u64),
             )
         })
+    }
+
+    /// Returns the latest position at which this feed holds the block of `manifest`, unless that
+    /// block is only padding.
+    pub fn find_block(&self, stream: StreamId, manifest: &VerifiedManifest) -> Option<u64> {
+        let first_position = self.find_position(Time::MIN);
+        let bytes = Bytes::from(self.copy_bytes(first_position, usize::MAX));
+        let get_media = |start: usize| &bytes[start..start + manifest.length()];
+        let is_listed = |(index, chunk)| {
+            let number = manifest.header().block.get_chunk_number(index);
+            let content = Content::new(stream, ContentKind::Chunk, number, bytes.slice_ref(chunk));
+            manifest.lists_digest(number, content.digest())
+        };
+        let start = (0..=bytes.len().checked_sub(manifest.length())?)
+            .rev()
+            .step_by(PACKET_SIZE)
+            .take(MAX_BLOCK_SEARCH_OFFSETS)
+            .find(|start| {
+                get_media(*start)
+                    .chunks(CHUNK_SIZE)
+                    .enumerate()
+                    .all(is_listed)
+            })?;
+        Anchor::new(0, get_media(start)).map(|_| first_position + start as u64)
     }
 
     fn iterate_segments(&self, position: u64) -> impl Iterator<Item = &Segment> {

@@ -31,8 +31,9 @@ const MAX_START_POINT_AGE: Duration = millis(2_500);
 /// How far back a viewer from another group starts, to find the bytes that it played last.
 const MOVE_OVERLAP: Duration = millis(1_200);
 
-/// A block sealed this long ago has left the splitter and spread through the teams.
-const DELIVERY_TIME: Duration = millis(100);
+/// A block sealed this long ago no longer needs its splitter: viewers have noticed what they lack,
+/// and redispatch or repair has answered.
+pub(super) const DELIVERY_TIME: Duration = millis(450);
 
 /// A viewer ignores turns of an epoch whose announcement has not reached it.
 const ANNOUNCEMENT_LEAD: Duration = millis(30);

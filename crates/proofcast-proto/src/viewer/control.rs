@@ -139,7 +139,8 @@ impl Viewer {
 
     fn handle_member_message(&mut self, now: Time, message: SplitterMessage) {
         match message {
-            SplitterMessage::Roster(update) => {
+            SplitterMessage::Roster(mut update) => {
+                self.evidence.remove_forgers(&mut update);
                 if let Some(session) = &mut self.session {
                     session.count_roster_update();
                 }

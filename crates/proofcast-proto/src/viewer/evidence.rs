@@ -9,7 +9,7 @@ use super::receive::Sender;
 use super::{Viewer, ViewerEvent};
 use crate::rate_limit::FairBudget;
 use crate::time::millis;
-use crate::wire::ViewerMessage;
+use crate::wire::{RosterUpdate, ViewerMessage};
 use crate::{DatagramOutcome, PeerId, Proof, RelayStatement, Slot, Time};
 
 /// Signature checks of failed content cost at most about 0.5% of a core.
@@ -24,6 +24,8 @@ pub(super) struct Evidence {
     signature_budget: FairBudget,
     /// Newest first.
     reports: VecDeque<Report>,
+    /// The latest teammates that a splitter expelled, newest first.
+    expelled_peers: VecDeque<PeerId>,
 }
 
 struct Report {
@@ -41,6 +43,7 @@ impl Evidence {
                 SIGNATURE_CHECKS_PER_SECOND,
             ),
             reports: VecDeque::new(),
+            expelled_peers: VecDeque::new(),
         }
     }
 
@@ -50,6 +53,25 @@ impl Evidence {
 
     pub fn remove_report(&mut self, accused: PeerId) {
         self.reports.retain(|report| report.accused != accused);
+    }
+
+    pub fn record_expulsion(&mut self, peer_id: PeerId) {
+        self.expelled_peers.truncate(MAX_REPORT_COUNT - 1);
+        self.expelled_peers.push_front(peer_id);
+    }
+
+    /// Empties the slots of proven forgers. A standby that took over after a partition lists them
+    /// until a report reaches it.
+    pub fn remove_forgers(&self, update: &mut RosterUpdate) {
+        for (_, entry) in &mut update.entries {
+            entry.take_if(|entry| {
+                self.expelled_peers.contains(&entry.peer_id)
+                    || self
+                        .reports
+                        .iter()
+                        .any(|report| report.accused == entry.peer_id)
+            });
+        }
     }
 
     pub fn schedule_resubmission(&mut self, now: Time) {

@@ -53,13 +53,9 @@ impl Playout {
     /// Starts at `block`, in a timeline unrelated to anything played before.
     pub fn start_at(&mut self, now: Time, block: BlockId) {
         self.move_to(block);
-        self.position = 0;
+        self.reset_timeline();
         self.start_block = block;
         self.started_at = now;
-        self.splice = (!self.tail.is_empty()).then(|| Splice {
-            tail: self.tail.make_contiguous().concat(),
-            window: Vec::new(),
-        });
     }
 
     pub fn current_block(&self) -> BlockId {
@@ -145,7 +141,7 @@ impl Playout {
         if is_finished {
             self.move_to(successor.start.first_block);
             if !is_same_timeline {
-                self.position = 0;
+                self.reset_timeline();
             }
         }
         is_finished
@@ -226,6 +222,15 @@ impl Playout {
                 bytes,
             });
         }
+    }
+
+    /// An unrelated timeline may carry bytes that were played already, so their end is searched in it.
+    fn reset_timeline(&mut self) {
+        self.position = 0;
+        self.splice = (!self.tail.is_empty()).then(|| Splice {
+            tail: self.tail.make_contiguous().concat(),
+            window: Vec::new(),
+        });
     }
 
     fn move_to(&mut self, block: BlockId) {

@@ -124,10 +124,8 @@ impl Viewer {
                 DatagramOutcome::Accepted
             }
             Message::Signal(Signal::Expel { slot, nonce }) => {
-                if self
-                    .get_teammate(slot)
-                    .is_some_and(|entry| entry.nonce == nonce)
-                {
+                if let Some(entry) = self.get_teammate(slot).filter(|entry| entry.nonce == nonce) {
+                    self.evidence.record_expulsion(entry.peer_id);
                     self.counters.expelled_peer_count += 1;
                     self.roster.remove_peer(slot, &mut self.events);
                 }
