@@ -116,6 +116,7 @@ impl Builder<'_> {
                 self.start_session(index, time);
             }
         }
+        self.apply_churn(churned_until_s, self.scenario.duration_s);
     }
 
     /// Churn keeps the audience's size, so its rate is constant between two events.

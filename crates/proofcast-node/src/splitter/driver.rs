@@ -7,13 +7,14 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use futures_util::FutureExt;
 use proofcast_proto::{
     ConfigError, ConnectionId, Splitter, SplitterConfig, SplitterEvent, SplitterStatus, Time,
 };
 use proofcast_store::Store;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, unconstrained};
 
 use super::acceptor::Acceptor;
 use super::server_link::ServerLinks;
@@ -29,7 +30,10 @@ use crate::tls::{TlsClient, TlsServer};
 const SOCKET_BUFFER_SIZE: usize = 32 * 1024 * 1024;
 
 /// Viewer messages are handled for this long before the media gets its turn.
-const VIEWER_UPDATE_BUDGET: Duration = Duration::from_millis(1);
+const VIEWER_UPDATE_BUDGET: Duration = Duration::from_millis(2);
+
+/// An input that never waits gets this long before everything else gets its turn.
+const MEDIA_BUDGET: Duration = Duration::from_millis(2);
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -189,7 +193,29 @@ impl<N: Network> SplitterDriver<N> {
         let mut drain_requests = self.drain_switch.subscribe();
         let mut input_result = None;
         let mut shutdown_at = Time::MAX;
+        let mut received = None;
         loop {
+            // Under load an iteration takes milliseconds, so one item each would fall ever further behind.
+            let media_deadline = self.clock.now() + MEDIA_BUDGET;
+            while let Some(result) = received.take().or_else(|| {
+                (input_result.is_none() && self.clock.now() < media_deadline)
+                    .then(|| unconstrained(source.receive_segment()).now_or_never())?
+            }) {
+                let now = self.clock.now();
+                match result {
+                    Ok(Some(MediaSegment {
+                        packets,
+                        is_start_point,
+                    })) => self.splitter.handle_media(now, packets, is_start_point),
+                    Ok(None) => {
+                        tracing::info!("the input has ended");
+                        input_result = Some(Ok(()));
+                        shutdown_at = shutdown_at.min(now + self.play_deadline + DRAIN_MARGIN);
+                    }
+                    Err(error) => (input_result, shutdown_at) = (Some(Err(error)), now),
+                }
+            }
+            self.handle_queued_updates();
             let now = self.clock.now();
             if now >= shutdown_at {
                 self.splitter.begin_shutdown(now);
@@ -199,30 +225,18 @@ impl<N: Network> SplitterDriver<N> {
             if self.splitter.is_shutdown_complete(now) {
                 return Ok(input_result.unwrap_or(Ok(()))?);
             }
+            // The server links share this thread, and this loop may never have to wait.
+            tokio::task::yield_now().await;
             let deadline = self.splitter.poll_timeout().min(self.pump.poll_timeout());
             tokio::select! {
                 () = self.clock.sleep_until(deadline) => {}
                 () = self.pump.socket.wait_readable(), if deadline > now => {}
                 Some(update) = self.server_updates.recv() => self.handle_update(update),
-                Some(update) = self.viewer_updates.recv() => {
-                    self.handle_viewer_updates(update);
-                    // The server links share this thread, and this queue may never be empty.
-                    tokio::task::yield_now().await;
-                }
+                Some(update) = self.viewer_updates.recv() => self.handle_update(update),
                 update = self.store.updates.recv() => {
                     self.handle_store_update(update.ok_or(SplitterError::StoreStopped)?);
                 }
-                result = source.receive_segment(), if input_result.is_none() => match result {
-                    Ok(Some(MediaSegment { packets, is_start_point })) => {
-                        self.splitter.handle_media(self.clock.now(), packets, is_start_point);
-                    }
-                    Ok(None) => {
-                        tracing::info!("the input has ended");
-                        input_result = Some(Ok(()));
-                        shutdown_at = shutdown_at.min(now + self.play_deadline + DRAIN_MARGIN);
-                    }
-                    Err(error) => (input_result, shutdown_at) = (Some(Err(error)), now),
-                },
+                result = source.receive_segment(), if input_result.is_none() => received = Some(result),
                 Ok(()) = drain_requests.changed() => {
                     self.splitter.set_draining(*drain_requests.borrow_and_update());
                 }
@@ -287,9 +301,11 @@ impl<N: Network> SplitterDriver<N> {
         }
     }
 
-    fn handle_viewer_updates(&mut self, first: Update) {
+    fn handle_queued_updates(&mut self) {
+        while let Ok(update) = self.server_updates.try_recv() {
+            self.handle_update(update);
+        }
         let deadline = self.clock.now() + VIEWER_UPDATE_BUDGET;
-        self.handle_update(first);
         while self.clock.now() < deadline
             && let Ok(update) = self.viewer_updates.try_recv()
         {
