@@ -44,8 +44,17 @@ packet came from. 12 viewers, 3 attackers, 2 splitters and 3 etcd members share 
 |---|---|---|---|
 | 150 s, seed 4101, beside compilers and other tests, load average 13 | 1,204,413 of 3,342,353 | 0.7-5.6 s | 1.10 s |
 | 130 s, the same seed and binary, with scheduling priority | 0 of 2,828,231 | 0.33-0.61 s | 0.35 s |
+| 130 s, SQLite, seed 4102, a later binary, load average up to 38 | 1,831,529 of 3,288,761 | 0.4-0.7 s | 12.9 s |
+| 100 s, the same with priority, load average 21 to 39 | 94,577 of 2,381,764 | 0.4-0.9 s | 1.12 s |
+| Soak, seed 8030, the first binary, with priority: its first 724 s | 0 of 14,871,458 | 0.25-0.66 s | 0.37 s |
+| The same soak when it was stopped at 1,237 s, load average up to 39 | 551,033 of 25,291,651 | 0.25-2.15 s | 1.39 s |
 
-Promises 1 to 3 held in both. Findings, as they stood when reported:
+In that soak's overloaded half, viewers' memory rose from 17.5 to about 19.5 MB and their median latency
+from 184 ms to as much as 1.9 s. In no run was a foreign packet played, an honest viewer expelled or a
+banned one admitted. One reported lost ban was this check's own race: it listed the bans 0.2 s before the
+last one was made. It now waits for every forger to exit.
+
+Findings, as they stood when reported:
 
 1. **A rejoin loop.** From a viewer's second connection to one splitter process, it rejoined every 2.5 s
    without end. The viewer resets its count of roster updates at each `Welcome` and the splitter did
@@ -53,19 +62,28 @@ Promises 1 to 3 held in both. Findings, as they stood when reported:
    `check_rejoins` was added afterwards.
 2. **Collapse under CPU starvation.** In the first run all viewers missed packets for 49 s, and some played
    nothing for 22 s. The first guess, that a plan without relays reports no shortfall, is wrong by the
-   source. The cause is not known: that run sampled no counters, and later runs do.
+   source. That run sampled no counters. In the third run the uplink estimate stayed at 200 kb/s and 97%
+   of repair requests failed. In the fourth, all 14 members were demoted within 6 s of a failover.
 3. **A wildcard listener on a host with several addresses.** The first namespace topology had the splitter
    on the central router, and every viewer behind a NAT fell back to TLS. With the splitter on a host of
    one address per family they use UDP. The inferred cause is that replies leave from the route's source
    address instead of the dialled one.
 4. When both splitters restart at once, both can be active for under 0.1 s, and the lower epoch can win.
    The epochs differ, so no number is reused.
+5. **Repeated output.** In the third run 11 viewers played 2,779 packets twice at one takeover. The guess
+   was a standby whose feed lagged and which began a new timeline. Neither a standby paused for 1.5 to 6 s
+   nor a feed delayed by 0.7 to 3 s reproduced it, each with one viewer.
+6. **Alternating takeovers.** In the third run the starved splitters took over from each other about every
+   2 s for 80 s.
 
 ## Home networks
 
 One mixed team of 21 takes 40 s, where a team for each network would take minutes. Matching output alone
 proves little, because the TLS fallback also delivers it (finding 3). So most tests also assert that their
 condition took effect.
+
+The tests use the default play deadline, so they need CPU time. With the dev profile they passed twice at
+load averages of 6 to 11. They failed at 39 and did not finish within 90 s at 45.
 
 - Behind a symmetric NAT among port-restricted ones, a viewer reaches nobody and the splitter feeds it.
   One public IPv4 viewer was added so that it subscribes instead.

@@ -77,7 +77,10 @@ class FaultRun:
         for future in futures:
             if error := future.exception():
                 self.supervisor.record_event("error", message=repr(error))
-        # The last forger has 5 s to be expelled, and the last rejoin needs an answer.
+        # check_expulsion reports a forger that outlives the timeout.
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: not any(map(Process.is_running, self.forgers.values())), "no forger")
+        # The last ban needs to reach the store, and the last banned identity needs an answer.
         time.sleep(6)
         self.broadcast.export_bans()
         self.supervisor.record_event("end")
