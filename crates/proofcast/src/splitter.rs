@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use proofcast_node::admin::{AdminContext, AdminServer};
 use proofcast_node::config::ConfigFile;
 use proofcast_node::input::{InputUrl, open_input};
-use proofcast_node::network::{SystemNetwork, raise_descriptor_limit};
+use proofcast_node::network::{ParallelNetwork, raise_descriptor_limit};
 use proofcast_node::splitter::SplitterDriver;
 use proofcast_proto::SplitterEvent;
 use tokio::runtime::Handle;
@@ -57,7 +57,7 @@ async fn run_splitter(arguments: Arguments, connection_runtime: &Handle) -> anyh
     let config = ConfigFile::load(&arguments.config)?;
     let mut options = config
         .create_options(
-            &SystemNetwork,
+            &ParallelNetwork,
             arguments.listen,
             arguments.advertise.as_deref(),
         )
@@ -71,7 +71,7 @@ async fn run_splitter(arguments: Arguments, connection_runtime: &Handle) -> anyh
         .await??;
     let admin_store = config.open_store()?;
     let input = open_input(&arguments.input)?;
-    let driver = SplitterDriver::new(SystemNetwork, options)?;
+    let driver = SplitterDriver::new(ParallelNetwork, options)?;
 
     info!(
         "listening on {}; dashboard: http://{}/",

@@ -2,6 +2,7 @@
 
 #[cfg(any(target_os = "linux", target_os = "android"))]
 mod batched_calls;
+mod parallel;
 #[cfg(any(test, not(any(target_os = "linux", target_os = "android"))))]
 mod portable_calls;
 mod pump;
@@ -12,6 +13,7 @@ use std::net::SocketAddr;
 
 use tokio::io::{AsyncRead, AsyncWrite};
 
+pub use parallel::{ParallelNetwork, ParallelSocket};
 pub(crate) use pump::DatagramPump;
 pub use system::{SystemNetwork, SystemSocket, raise_descriptor_limit};
 

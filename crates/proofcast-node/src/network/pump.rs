@@ -12,7 +12,7 @@ use crate::Clock;
 const MAX_BATCHES_PER_CALL: usize = 16;
 
 /// How long to wait for room in a full send buffer: the resolution of the runtime's timer.
-const SEND_RETRY_INTERVAL: Duration = Duration::from_millis(1);
+pub(super) const SEND_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 
 pub struct DatagramPump<S> {
     pub socket: S,

@@ -52,13 +52,7 @@ impl Network for SystemNetwork {
             },
         );
         socket.bind(&address.into())?;
-        Ok(SystemSocket {
-            socket: socket.into(),
-            is_ipv6: address.is_ipv6(),
-            registration: None,
-            buffers: vec![[0; _]; BATCH_SIZE],
-            arrivals: Vec::new(),
-        })
+        Ok(SystemSocket::new(socket.into(), address.is_ipv6()))
     }
 
     fn bind_listener(&self, address: SocketAddr) -> io::Result<TcpListener> {
@@ -85,6 +79,20 @@ impl StreamListener for TcpListener {
 }
 
 impl SystemSocket {
+    fn new(socket: UdpSocket, is_ipv6: bool) -> Self {
+        Self {
+            socket,
+            is_ipv6,
+            registration: None,
+            buffers: vec![[0; _]; BATCH_SIZE],
+            arrivals: Vec::new(),
+        }
+    }
+
+    pub(super) fn try_clone(&self) -> io::Result<Self> {
+        Ok(Self::new(self.socket.try_clone()?, self.is_ipv6))
+    }
+
     pub fn local_addr(&self) -> io::Result<SocketAddr> {
         self.socket.local_addr()
     }

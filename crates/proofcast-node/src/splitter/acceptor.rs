@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use proofcast_proto::ConnectionId;
 use proofcast_proto::wire::MAX_VIEWER_MESSAGE_SIZE;
@@ -105,6 +105,7 @@ impl<N: Network> Acceptor<N> {
             peer_id,
             first_message,
             sender,
+            queued_at: Instant::now(),
         });
         tokio::spawn(async move {
             let handle_message = |message| updates.send_update(Update::ViewerMessage(id, message));

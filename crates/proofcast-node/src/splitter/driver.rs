@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures_util::FutureExt;
+use proofcast_proto::wire::{Refusal, SplitterMessage, encode_message};
 use proofcast_proto::{
     ConfigError, ConnectionId, Splitter, SplitterConfig, SplitterEvent, SplitterStatus, Time,
 };
@@ -34,6 +35,10 @@ const VIEWER_UPDATE_BUDGET: Duration = Duration::from_millis(2);
 
 /// An input that never waits gets this long before everything else gets its turn.
 const MEDIA_BUDGET: Duration = Duration::from_millis(2);
+
+/// A join that has queued for longer is refused, so that a surge cannot delay the members' messages
+/// or fill the teams with viewers that have given up.
+const MAX_JOIN_QUEUE_DELAY: Duration = Duration::from_millis(300);
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -317,11 +322,19 @@ impl<N: Network> SplitterDriver<N> {
         let (now, splitter) = (self.clock.now(), &mut self.splitter);
         match update {
             Update::ViewerOpened {
+                sender, queued_at, ..
+            } if queued_at.elapsed() > MAX_JOIN_QUEUE_DELAY => {
+                sender.try_send(encode_message(&SplitterMessage::Refusal(
+                    Refusal::AtCapacity,
+                )));
+            }
+            Update::ViewerOpened {
                 id,
                 address,
                 peer_id,
                 first_message,
                 sender,
+                ..
             } => {
                 self.viewers.insert(id, sender);
                 splitter.handle_control_opened(now, id, address, peer_id);

@@ -11,6 +11,7 @@ mod server_link;
 mod store_worker;
 
 use std::net::SocketAddr;
+use std::time::Instant;
 
 use proofcast_proto::{ConnectionId, PeerId};
 use tokio::sync::mpsc;
@@ -26,6 +27,7 @@ enum Update {
         peer_id: PeerId,
         first_message: Vec<u8>,
         sender: MessageSender,
+        queued_at: Instant,
     },
     ViewerMessage(ConnectionId, InboundMessage),
     ViewerClosed(ConnectionId),

@@ -1,0 +1,87 @@
+//! Sends a splitter's large batches from other threads. Sending is over half of the work at scale,
+//! and would otherwise saturate the state machine's thread (journal/splitter-at-scale.md).
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+
+use tokio::net::{TcpListener, TcpStream};
+
+use super::pump::SEND_RETRY_INTERVAL;
+use super::{DatagramSocket, Network, SystemNetwork, SystemSocket, Transmit};
+
+const THREAD_COUNT: usize = 2;
+
+/// A few milliseconds of work, which bounds the reordering between threads.
+const MAX_QUEUED_BATCH_COUNT: usize = 32;
+
+/// Waking a thread costs more than sending fewer datagrams.
+const MIN_DELEGATED_BATCH_SIZE: usize = 4;
+
+/// [`SystemNetwork`] with sender threads for each UDP socket.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ParallelNetwork;
+
+pub struct ParallelSocket {
+    socket: SystemSocket,
+    /// The next thread to use first. Dropping a queue ends its thread.
+    queues: Vec<SyncSender<Vec<Transmit>>>,
+}
+
+impl Network for ParallelNetwork {
+    type Socket = ParallelSocket;
+    type Stream = TcpStream;
+    type Listener = TcpListener;
+
+    fn bind_socket(&self, address: SocketAddr, buffer_size: usize) -> io::Result<ParallelSocket> {
+        let socket = SystemNetwork.bind_socket(address, buffer_size)?;
+        let mut queues = Vec::new();
+        for _ in 0..THREAD_COUNT {
+            let (queue, batches) = sync_channel(MAX_QUEUED_BATCH_COUNT);
+            let socket = socket.try_clone()?;
+            std::thread::Builder::new()
+                .name("datagrams".into())
+                .spawn(move || send_batches(socket, batches))?;
+            queues.push(queue);
+        }
+        Ok(ParallelSocket { socket, queues })
+    }
+
+    fn bind_listener(&self, address: SocketAddr) -> io::Result<TcpListener> {
+        SystemNetwork.bind_listener(address)
+    }
+
+    async fn connect_stream(&self, address: SocketAddr) -> io::Result<TcpStream> {
+        SystemNetwork.connect_stream(address).await
+    }
+}
+
+impl DatagramSocket for ParallelSocket {
+    fn receive_batch(&mut self, handle_datagram: impl FnMut(SocketAddr, &[u8])) -> usize {
+        self.socket.receive_batch(handle_datagram)
+    }
+
+    fn send_batch(&mut self, transmits: &[Transmit]) -> usize {
+        if transmits.len() < MIN_DELEGATED_BATCH_SIZE {
+            return self.socket.send_batch(transmits);
+        }
+        self.queues.rotate_left(1);
+        self.queues[0]
+            .try_send(transmits.to_vec())
+            .map_or(0, |()| transmits.len())
+    }
+
+    async fn wait_readable(&mut self) {
+        self.socket.wait_readable().await;
+    }
+}
+
+fn send_batches(mut socket: SystemSocket, batches: Receiver<Vec<Transmit>>) {
+    for batch in batches {
+        let mut sent_count = socket.send_batch(&batch);
+        while sent_count < batch.len() {
+            std::thread::sleep(SEND_RETRY_INTERVAL);
+            sent_count += socket.send_batch(&batch[sent_count..]);
+        }
+    }
+}

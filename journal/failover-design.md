@@ -1,0 +1,29 @@
+# Failover
+
+## Who decides that the splitter is dead
+| Option | Verdict |
+|---|---|
+| A lease in the store | An etcd lease takes over 2 s to expire, and takeover would stop while the store is down. |
+| Heartbeats alone | A cut between the servers makes two active splitters and a glitch. |
+| A vote of viewers | A hostile majority could veto every takeover by claiming to hear the splitter. |
+| Viewers show their newest signed manifest | Chosen. The evidence cannot be forged, and one honest viewer suffices. |
+
+For silence to mean failure, the splitter seals an empty block every 170 ms while its feed stalls.
+
+## Where to resume
+Byte counts differ between two copies of a feed, so heartbeats carry a hash of the last block and the standby searches its own
+buffer, once, at takeover. The first version resent only blocks younger than 100 ms, on the guess that older ones had left the
+host. Random fault schedules showed that they may still need the splitter's repair, so it is 450 ms. Viewers drop the overlap by position.
+
+## Reconnecting
+A full roster for each of 500 viewers is 11.5 MB, a second of a 100 Mb/s uplink, just when the backlog needs it. Replicating a
+roster log fails when the viewer has seen entries that the standby has not. So a resuming viewer sends one random revision number
+per slot and gets only the differences.
+
+The splitter counted roster updates per member and the viewer per connection. After a second connection to one process the
+counts disagreed, the viewer took its connection for dead, and it rejoined every 2.5 s for ever. The simulator's metrics hid it,
+because delivery went on. The independent check found it in the logs.
+
+## Not done
+A refused TCP connection shows that a killed process is gone, and would save about 450 ms. A firewall that rejects looks the
+same, and power loss gains nothing, so it is used only at first start.
