@@ -4,7 +4,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 
 use crate::random::create_generator;
-use crate::scenario::{Direction, Fault, FaultKind, Scenario, Selector, Trigger};
+use crate::scenario::{Direction, Fault, FaultKind, Metric, Scenario, Selector, Trigger};
 
 /// A returning host needs this long with a working store to load the bans, reserve an epoch and
 /// copy the rosters.
@@ -18,6 +18,9 @@ const TAIL_S: f64 = 4.5;
 
 /// The checker needs a forgery at least 8 s before the end of the run.
 const MIN_FORGERY_DURATION_S: f64 = 10.5;
+
+/// A feed that returns sooner causes no handover, so the active host sends a stream with a gap.
+const FEED_HANDOVER_S: f64 = 1.1;
 
 /// Returns a small team with forgers, one to three host faults and up to three store and clock faults.
 ///
@@ -58,6 +61,13 @@ pub fn create_scenario(seed: u64) -> Scenario {
     forgery_times.rotate_left(random.random_range(0..2));
     for (group, start_s) in scenario.attacker_groups.iter_mut().zip(forgery_times) {
         group.behaviors[0].start_s = start_s;
+    }
+    let is_feed_gap = |fault: &Fault| {
+        fault.kind == (FaultKind::SplitterFeedLoss {}) && fault.duration_s < Some(FEED_HANDOVER_S)
+    };
+    if faults.iter().any(is_feed_gap) {
+        let required = &mut scenario.criteria.required;
+        required.retain(|criterion| criterion.metric != Metric::FailoverMissedChunkCount);
     }
     scenario.seed = seed;
     scenario.duration_s = (returned_at_s + TAIL_S)

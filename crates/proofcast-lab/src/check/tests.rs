@@ -1,1 +1,277 @@
+//! Each test alters one passing history so that it breaks a promise.
 
+use std::num::NonZeroUsize;
+use std::sync::LazyLock;
+
+use proofcast_proto::{ChunkNumber, PeerId, ViewerEvent};
+
+use super::*;
+use crate::history::{Latency, ViewerRecorder};
+use crate::plan::Node;
+use crate::scenario::Metric::*;
+use crate::scenario::Scenario;
+use crate::sim::simulate_plan;
+use crate::time::SECOND;
+
+const VIEWER_INDEX: usize = 1;
+const VIEWER: Node = Node::Peer(VIEWER_INDEX);
+const STANDBY: Node = Node::Host(1);
+
+/// A forger is expelled at 3 s, and the active host loses power at 10 s.
+static RUN: LazyLock<Run> = LazyLock::new(|| {
+    let text = include_str!("../../../../scenarios/small/team_of_10.toml");
+    let mut scenario = Scenario::parse(text).unwrap();
+    scenario.stream.bitrate_steps[0].bitrate_kbps = 500.0;
+    let lost_bans = toml::from_str("metric = 'lost_ban_count'\nmax = 0").unwrap();
+    scenario.criteria.required.push(lost_bans);
+    let plan = Plan::new(scenario);
+    let source = Source::new(&plan.scenario, plan.end_at);
+    let records = simulate_plan(&plan, &source, NonZeroUsize::MIN, |_| {});
+    Run {
+        plan,
+        source,
+        records,
+    }
+});
+
+struct Run {
+    plan: Plan,
+    source: Source,
+    records: Vec<Record>,
+}
+
+#[test]
+fn passes_unaltered_history() {
+    let report = check_records(RUN.records.clone());
+    assert_eq!(report.verdict, Verdict::Pass, "{report}");
+}
+
+#[test]
+fn promise_1_fails_on_altered_repeated_or_reordered_output() {
+    let [first, second] = [0..7, 7..14].map(|packets| RUN.source.create_bytes(packets));
+    let mut altered = second.clone();
+    altered[100] ^= 1;
+    let record_output = |chunks: [&Vec<u8>; 2]| {
+        let mut recorder = ViewerRecorder::new(&RUN.plan, &RUN.source, VIEWER_INDEX);
+        for (number, chunk) in (0..).map(ChunkNumber).zip(chunks) {
+            let bytes = chunk.clone().into();
+            recorder.handle_event(Time::ZERO, &ViewerEvent::Play { number, bytes });
+        }
+        [RUN.records.clone(), recorder.take_records(Time::ZERO)].concat()
+    };
+    assert_eq!(
+        check_records(record_output([&first, &second])).verdict,
+        Verdict::Pass
+    );
+    for chunks in [[&first, &altered], [&first, &first], [&second, &first]] {
+        assert_eq!(
+            get_failed_value(record_output(chunks), InvalidPlayedChunkCount),
+            1.0
+        );
+    }
+}
+
+#[test]
+fn promise_2_fails_if_one_member_keeps_the_forger() {
+    let removal = Event::RosterChanged {
+        peer_id: get_forger(),
+        is_member: false,
+    };
+    let mut records = RUN.records.clone();
+    for record in &mut records {
+        if record.node == VIEWER && record.event == removal {
+            record.at = record.at + SECOND * 5;
+        }
+    }
+    assert!((5000.0..6000.0).contains(&get_failed_value(records, ExpulsionLatencyMaxMs)));
+}
+
+#[test]
+fn promise_2_fails_without_a_ban() {
+    let mut records = RUN.records.clone();
+    records.retain(|record| {
+        !matches!(
+            record.event,
+            Event::Banned { .. } | Event::BanConfirmed { .. }
+        )
+    });
+    assert_eq!(get_failed_value(records, MissedExpulsionCount), 1.0);
+}
+
+#[test]
+fn promise_2_fails_if_a_standby_admits_the_forger() {
+    let records = append_event(
+        STANDBY,
+        Event::Admitted {
+            peer_id: get_forger(),
+            team_index: 0,
+        },
+    );
+    assert_eq!(get_failed_value(records, BannedAdmissionCount), 1.0);
+}
+
+#[test]
+fn promise_2_fails_if_the_store_loses_a_confirmed_ban() {
+    let records = append_event(
+        STANDBY,
+        Event::StoreListed {
+            banned_peers: Vec::new(),
+        },
+    );
+    assert_eq!(get_failed_value(records, LostBanCount), 1.0);
+}
+
+#[test]
+fn promise_3_fails_on_an_expulsion_without_a_proof() {
+    let peer_id = RUN.plan.create_identity(VIEWER_INDEX, 0).public_key();
+    for event in [Event::Expelled { peer_id }, Event::BanConfirmed { peer_id }] {
+        assert_eq!(
+            get_failed_value(append_event(STANDBY, event), WrongfulExpulsionCount),
+            1.0
+        );
+    }
+}
+
+#[test]
+fn promise_3_fails_on_a_proof_that_does_not_verify() {
+    let mut records = RUN.records.clone();
+    for record in &mut records {
+        if let Event::Banned { proof, .. } = &mut record.event {
+            let mut bytes = proof.to_vec();
+            bytes[proof.len() - 10] ^= 1;
+            *proof = bytes.into();
+        }
+    }
+    assert_eq!(get_failed_value(records, WrongfulExpulsionCount), 1.0);
+}
+
+#[test]
+fn promise_4_fails_one_millisecond_after_the_deadline() {
+    let delay_chunks = |verified_ms| {
+        replace_latencies(
+            5.0..6.0,
+            Latency {
+                verified_ms,
+                played_ms: verified_ms,
+            },
+        )
+    };
+    assert_eq!(check_records(delay_chunks(2000)).verdict, Verdict::Pass);
+    assert!(check_records(delay_chunks(2001)).metrics[&OnTimeRatio] < 0.9);
+    assert!(get_failed_value(delay_chunks(2001), ErrorFreeSecondRatio) < 0.9);
+}
+
+#[test]
+fn promise_4_fails_if_one_viewer_plays_nothing() {
+    let mut records = RUN.records.clone();
+    records.retain(|record| record.node != VIEWER);
+    assert_eq!(
+        check_records(records.clone()).metrics[&ViewerOnTimeRatioMin],
+        0.0
+    );
+    assert!(get_failed_value(records, ErrorFreeSecondRatio) < 0.95);
+}
+
+#[test]
+fn promise_4_fails_if_a_viewer_crashes() {
+    let records = append_event(
+        VIEWER,
+        Event::UnscheduledExit {
+            reason: "panic".into(),
+        },
+    );
+    assert_eq!(get_failed_value(records, UnscheduledExitCount), 1.0);
+}
+
+#[test]
+fn promise_5_fails_on_a_slow_takeover() {
+    let records = replace_latencies(10.0..13.1, Latency::MISSING);
+    assert!(get_failed_value(records.clone(), FailoverMissedChunkCount) > 0.0);
+    assert!((3100.0..3600.0).contains(&get_failed_value(records, FailoverLatencyMaxMs)));
+}
+
+#[test]
+fn promise_5_fails_on_a_second_manifest_for_one_block() {
+    let sealed = RUN.records.iter().find_map(|record| match record.event {
+        Event::BlockSealed { block, .. } => Some(block),
+        _ => None,
+    });
+    let event = Event::BlockSealed {
+        block: sealed.unwrap(),
+        chunk_count: 1,
+        manifest_hash: [0; 32],
+    };
+    assert_eq!(
+        get_failed_value(append_event(STANDBY, event), ReusedChunkNumberCount),
+        1.0
+    );
+}
+
+#[test]
+fn run_without_the_expected_forgery_is_partial() {
+    let mut records = RUN.records.clone();
+    records.retain(|record| {
+        !matches!(
+            record.event,
+            Event::ForgeryReceived { .. } | Event::ForgeryRejected { .. }
+        )
+    });
+    assert_eq!(check_records(records).verdict, Verdict::Partial);
+}
+
+#[test]
+fn html_report_keeps_the_scenario_name_as_text() {
+    let mut report = check_records(RUN.records.clone());
+    report.scenario = "</script><h6>".into();
+    let html = report.render_html().unwrap();
+    assert!(html.contains(r"\u003c/script>\u003ch6>") && !html.contains("<h6>"));
+}
+
+fn check_records(records: Vec<Record>) -> Report {
+    check_history(&RUN.plan, &RUN.source, records, Mode::Sim)
+}
+
+/// Asserts that the criterion on `metric` fails the run, and returns the metric's value.
+fn get_failed_value(records: Vec<Record>, metric: Metric) -> f64 {
+    let report = check_records(records);
+    let has_failed = |result: &CriterionResult| result.criterion.metric == metric && !result.passed;
+    assert!(report.criteria.iter().any(has_failed), "{report}");
+    assert_eq!(report.verdict, Verdict::Fail);
+    report.metrics[&metric]
+}
+
+fn get_forger() -> PeerId {
+    let peer_index = RUN
+        .plan
+        .peers
+        .iter()
+        .position(|peer| peer.attacker_group == Some(0));
+    RUN.plan
+        .create_identity(peer_index.unwrap(), 0)
+        .public_key()
+}
+
+fn append_event(node: Node, event: Event) -> Vec<Record> {
+    let at = RUN.plan.end_at;
+    [RUN.records.clone(), vec![Record { at, node, event }]].concat()
+}
+
+/// Gives every viewer `replacement` for the chunks that are produced during `interval_s`.
+fn replace_latencies(interval_s: Range<f64>, replacement: Latency) -> Vec<Record> {
+    let interval = convert_to_time(interval_s.start)..convert_to_time(interval_s.end);
+    let chunks = RUN.source.find_chunks(&interval);
+    let mut records = RUN.records.clone();
+    for record in &mut records {
+        if let Event::Played {
+            first_chunk,
+            latencies,
+        } = &mut record.event
+        {
+            (*first_chunk as usize..)
+                .zip(latencies)
+                .filter(|(chunk, _)| chunks.contains(chunk))
+                .for_each(|(_, latency)| *latency = replacement);
+        }
+    }
+    records
+}

@@ -14,6 +14,8 @@ mod servers;
 mod splitter_process;
 mod store_client;
 mod tcp;
+#[cfg(test)]
+mod tests;
 mod viewer_process;
 
 use std::num::NonZeroUsize;

@@ -1,0 +1,137 @@
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use super::*;
+use crate::campaign::{create_scenario, run_campaign};
+use crate::report::Verdict;
+use crate::scenario::{Metric, Scenario};
+use crate::time::convert_to_time;
+
+#[test]
+fn seed_gives_one_history_for_any_thread_count() {
+    let overrides = [
+        "duration_s=4".into(),
+        "faults.0.at_s=2.5".into(),
+        "stream.bitrate_steps.0.bitrate_kbps=300".into(),
+        format!(
+            "population.initial_honest_count={}",
+            3 * MIN_PEERS_PER_THREAD
+        ),
+    ];
+    let plan = load_plan("home_networks", &overrides);
+    let source = Source::new(&plan.scenario, plan.end_at);
+    let histories = [1, 2, 3]
+        .map(|count| simulate_plan(&plan, &source, NonZeroUsize::new(count).unwrap(), |_| {}));
+    assert!(
+        histories[0]
+            .iter()
+            .any(|record| matches!(record.event, Event::Played { .. }))
+    );
+    assert!(histories[0] == histories[1] && histories[0] == histories[2]);
+}
+
+#[test]
+fn team_of_1_passes() {
+    run_passing_scenario("team_of_1");
+}
+
+#[test]
+fn team_of_10_passes() {
+    run_passing_scenario("team_of_10");
+}
+
+#[test]
+fn high_bitrate_passes() {
+    run_passing_scenario("high_bitrate");
+}
+
+#[test]
+fn home_networks_pass() {
+    run_passing_scenario("home_networks");
+}
+
+#[test]
+fn teams_split_and_merge_without_a_missed_chunk() {
+    let records = run_passing_scenario("team_split_and_merge");
+    let list_destinations = |is_merge: bool| -> BTreeSet<_> {
+        (records.iter())
+            .filter(|record| (record.at > convert_to_time(14.0)) == is_merge)
+            .filter_map(|record| match record.event {
+                Event::Moved { team_index, .. } => Some(team_index),
+                _ => None,
+            })
+            .collect()
+    };
+    assert!(list_destinations(false).is_superset(&[1, 2].into()));
+    assert!(list_destinations(true).contains(&0));
+}
+
+#[test]
+fn group_drains_without_a_missed_chunk() {
+    let plan = load_plan("group_drain", &[]);
+    let mut admitted = [BTreeSet::new(), BTreeSet::new()];
+    for record in run_passing_scenario("group_drain") {
+        if let Event::Admitted {
+            peer_id,
+            team_index,
+        } = record.event
+            && plan.is_honest(&peer_id)
+        {
+            admitted[team_index].insert(peer_id);
+        }
+    }
+    assert!(!admitted[1].is_empty() && admitted[1].is_subset(&admitted[0]));
+}
+
+#[test]
+fn random_fault_schedules_pass() {
+    let summary = run_campaign(1..41, std::thread::available_parallelism().unwrap(), |_| {});
+    assert!(
+        summary.schedule_count == 40 && summary.failures.is_empty(),
+        "{summary}"
+    );
+}
+
+/// journal/random-fault-schedules.md describes what each of these seeds exposed.
+#[test]
+fn regression_schedules_pass_with_fast_expulsions() {
+    for seed in [15, 18, 67, 162] {
+        let report = run_scenario(&Plan::new(create_scenario(seed)), NonZeroUsize::MIN, |_| {});
+        assert_eq!(report.verdict, Verdict::Pass, "{report}");
+        assert!(
+            report.metrics[&Metric::ExpulsionLatencyMaxMs] <= 1000.0,
+            "{report}"
+        );
+    }
+}
+
+#[test]
+fn fault_schedules_are_valid_files_and_cover_every_server_fault() {
+    let (mut kinds, mut crash_triggers) = (BTreeSet::new(), BTreeSet::new());
+    for scenario in (1..=200).map(create_scenario) {
+        let text = scenario.to_toml().unwrap();
+        assert_eq!(Scenario::parse(&text).unwrap().to_toml().unwrap(), text);
+        for fault in &scenario.faults {
+            kinds.insert(fault.kind.get_name());
+            let trigger = fault.trigger.filter(|_| fault.kind.ends_process());
+            crash_triggers.extend(trigger.map(|trigger| trigger as u8));
+        }
+    }
+    assert_eq!((kinds.len(), crash_triggers.len()), (12, 4), "{kinds:?}");
+}
+
+/// Asserts that the scenario passes, and returns its history.
+fn run_passing_scenario(name: &str) -> Vec<Record> {
+    let plan = load_plan(name, &[]);
+    let source = Source::new(&plan.scenario, plan.end_at);
+    let records = simulate_plan(&plan, &source, NonZeroUsize::MIN, |_| {});
+    let report = check_history(&plan, &source, records.clone(), Mode::Sim);
+    assert_eq!(report.verdict, Verdict::Pass, "{report:#}");
+    records
+}
+
+fn load_plan(name: &str, overrides: &[String]) -> Plan {
+    let path =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/small/{name}.toml"));
+    Plan::new(Scenario::load_with_overrides(&path, overrides).unwrap())
+}
