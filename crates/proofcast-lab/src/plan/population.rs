@@ -116,7 +116,9 @@ impl Builder<'_> {
                 self.start_session(index, time);
             }
         }
-        self.apply_churn(churned_until_s, self.scenario.duration_s);
+        if population.churn_ratio_per_minute > 0.0 {
+            self.apply_churn(churned_until_s, self.scenario.duration_s);
+        }
     }
 
     /// Churn keeps the audience's size, so its rate is constant between two events.

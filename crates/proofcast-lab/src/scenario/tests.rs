@@ -57,7 +57,7 @@ fn errors_name_the_cause() {
         (
             "viewers = \"victims\"",
             "viewers = \"some\"",
-            "unknown selector `some`",
+            "unknown selector \"some\"",
         ),
         (
             "\"offload_ratio\", min = 0.99",

@@ -96,7 +96,10 @@ fn random_fault_schedules_pass() {
 #[test]
 fn regression_schedules_pass_with_fast_expulsions() {
     for seed in [15, 18, 67, 162] {
-        let report = run_scenario(&Plan::new(create_scenario(seed)), NonZeroUsize::MIN, |_| {});
+        let mut scenario = create_scenario(seed);
+        // The seeds exposed their faults without churn.
+        scenario.population.churn_ratio_per_minute = 0.0;
+        let report = run_scenario(&Plan::new(scenario), NonZeroUsize::MIN, |_| {});
         assert_eq!(report.verdict, Verdict::Pass, "{report}");
         assert!(
             report.metrics[&Metric::ExpulsionLatencyMaxMs] <= 1000.0,
