@@ -1,0 +1,48 @@
+# Random fault schedules
+
+## Problem
+The hand-written scenarios fail one thing at a time, and they passed. Faults that overlap each
+other, or a step of an expulsion, were untested.
+
+## Design
+`lab faults` draws an ordinary scenario from each seed, so a failure replays with `lab run`. The
+team has 16 members at 500 kb/s: the first 60 schedules took 32 CPU-seconds. The generator tracks
+when each host can take over again, and never fails the last one.
+
+## What the schedules found
+These runs had no churn; [simulator.md](simulator.md) says why.
+
+The first 60 schedules all passed the five promises, and were still wrong: the worst missed 455
+(viewer, chunk) pairs, and one expulsion took 4.4 s. Reading the worst passing seeds found more than
+the verdicts did. So the summary prints the five worst seeds per metric, and no missed chunk is now
+a required criterion.
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 162 | 548 chunks played twice | A standby that could not align began a new timeline. Viewers reached it more than 2 s later and played it from its first block | On a new timeline a viewer searches for the bytes it played last, as it already did between groups. This alone made the seed pass |
+| 162 | A needless takeover | That standby had heard its leader for 10 ms before a partition, so it had no members to ask, and it outranked a standby that had them | A standby without members defers to a synchronized one |
+| 67, 117 | Expulsion took 3,454 and 3,395 ms | The leader paused between commit and expulsion. The standby had dropped the member silently, and viewers learned of it only as they reconnected. At 50,000 viewers the reconnect window is 6.25 s, which breaks promise 2 | A standby announces the last 3 s of expulsions when it takes over: 572 and 603 ms |
+| 15, 18 | Expulsion took 4,428 and 3,073 ms | After a partition with the store down, the new leader's stale roster put an expelled forger back until a report arrived | A viewer refuses entries that it holds a proof against or saw expelled. Seed 15 now takes 272 ms |
+| 15 | 299 pairs missed | After a 3.5 s partition the standby's anchors were about as old as its 4 s feed buffer, so it resumed at the live edge | It finds in its feed the block of the newest manifest that viewers show: 0 |
+| 3 | 195 pairs missed | A block counted as delivered after 100 ms, before redispatch or repair could complete it. A team of one lost a whole block the same way | 450 ms: 0. With the three neighbouring fixes, the median failover went from 607 ms (60 seeds) to 627 ms (100 seeds) |
+| 38 | 455 pairs missed | The best-ranked standby had a gap in its own feed | A standby that cannot align waits for the others: 0 |
+
+A wrong guess: 3.4 s in seed 67 looked like an artefact, because the checker waited for the paused
+host's own expulsion event. Part of it was. The members' rosters showed the real fault behind it.
+
+## Not fixed
+- **A short gap in the active host's feed** (seeds 52, 59, 63, 198: 0.28 to 0.50 s) reaches viewers,
+  although the standby has the bytes. The feed returns before the 500 ms timeout. A shorter timeout
+  would hand over, and reconnect every viewer, on ordinary SRT or HTTP jitter. Filling the gap from
+  the standby would be right, and is not built. These schedules are exempt from the missed-chunk
+  criterion only.
+- **A ban that reached neither the store nor a standby** binds the successor only once a viewer
+  reports again, which took 160 ms after the takeover in seed 18.
+
+## Small scenarios
+Splitting into three teams, merging, and draining a group missed no chunk on the first run. The
+8 Mb/s scenario failed, with 70% error-free seconds. The first guesses, lost manifests and the
+splitter's message budget, were wrong. A trace of the reported uplinks showed 50 Mb/s links at 5 to
+7 Mb/s for 8 s: a member that relays from its join on never had the idle time to calibrate, and a
+250 ms train raised its rate by 6% at most. Doubling the rate until a train queues passed three
+seeds. Calibrating while saturated was built at the same time, and is the version that was kept.
