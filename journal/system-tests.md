@@ -45,3 +45,6 @@ Each datagram is now timestamped after it is read. We expected that to end the c
 The load average was 27 to 39 and the runs differed in length, so this is a poor comparison, but the
 new build was worse in all three pairs. It stays because the old timestamps were wrong. With it the
 30-viewer test passed once, and the 24-viewer forgery test failed with an estimate of 315 kb/s.
+
+**The estimator.** Commit ebea126 changed the estimator itself. With both changes (1c229e9) the two
+tests passed at a load average of 21 to 27. That is one run, so their failure rate is not known.
