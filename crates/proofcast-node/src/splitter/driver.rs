@@ -324,7 +324,7 @@ impl<N: Network> SplitterDriver<N> {
             Update::ViewerOpened {
                 sender, queued_at, ..
             } if queued_at.elapsed() > MAX_JOIN_QUEUE_DELAY => {
-                sender.try_send(encode_message(&SplitterMessage::Refusal(
+                let _ = sender.try_send(encode_message(&SplitterMessage::Refusal(
                     Refusal::AtCapacity,
                 )));
             }

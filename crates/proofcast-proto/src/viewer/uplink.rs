@@ -89,7 +89,7 @@ impl Uplink {
             is_calibrating: false,
             is_calibration_unanswered: false,
             last_calibration_kbps: 0,
-            calibrated_kbps: INITIAL_UPLINK_KBPS,
+            calibrated_kbps: 0,
             media_sent_at: Time::MIN,
             idle_delay: Duration::ZERO,
         }
@@ -186,9 +186,10 @@ impl Uplink {
         self.train = None;
         self.is_calibrating = true;
         if std::mem::replace(&mut self.is_calibration_unanswered, true) {
-            // The last train overflowed a short queue, or its ping was lost.
+            // The last ping was lost. If the queue is always full, the minimum rate is too high.
+            self.calibrated_kbps /= 2;
             self.calibration_index = 0;
-            self.next_calibration_at = now + SAMPLE_TIMEOUT * 4;
+            self.next_calibration_at = now + SAMPLE_TIMEOUT * 2;
         }
         CALIBRATION_TRAINS[self.calibration_index]
     }
