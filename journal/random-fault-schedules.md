@@ -38,6 +38,11 @@ host's own expulsion event. Part of it was. The members' rosters showed the real
   criterion only.
 - **A ban that reached neither the store nor a standby** binds the successor only once a viewer
   reports again, which took 160 ms after the takeover in seed 18.
+- **A handover in `every_fault.toml`** costs three viewers the first 0.6 s of the new epoch. The
+  cause is not known. The random schedules have no symmetric NAT, blocked UDP or viewer faults.
+
+With churn, seeds 1 to 200 broke no criterion. Seed 55 was `partial`, because no forgery came 8 s
+before its end, so the shortest runs now last 3.5 s longer.
 
 ## Small scenarios
 Splitting into three teams, merging, and draining a group missed no chunk on the first run. The

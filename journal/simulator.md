@@ -33,6 +33,6 @@ tests honest about what real histories contain.
 ## A fault in the lab itself
 The first test of the churn rate counted 0 departures in ten plans of `match_night.toml`. The
 planner applied churn only up to the last population event, so a scenario without events had none,
-in both modes, and every figure measured before that test was measured without churn. No run looked
+in both modes, and every figure taken before the fix was measured without churn. No run looked
 wrong, because a missing stress only makes results better. Test the inputs of an experiment, not
 only its checker.

@@ -16,8 +16,9 @@ const TRIGGER_TIMEOUT_S: f64 = 1.5;
 /// The run continues this long after the last host returns, so that the checker sees the result.
 const TAIL_S: f64 = 4.5;
 
-/// The checker needs a forgery at least 8 s before the end of the run.
-const MIN_FORGERY_DURATION_S: f64 = 10.5;
+/// The checker needs a forgery at least 8 s before the end of the run, and a forger may wait several
+/// seconds for its first relay turn.
+const MIN_FORGERY_DURATION_S: f64 = 14.0;
 
 /// A feed that returns sooner causes no handover, so the active host sends a stream with a gap.
 const FEED_HANDOVER_S: f64 = 1.1;
