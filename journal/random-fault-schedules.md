@@ -24,14 +24,14 @@ a required criterion.
 | 67, 117 | Expulsion took 3,454 and 3,395 ms | The leader paused between commit and expulsion. The standby had dropped the member silently, and viewers learned of it only as they reconnected. At 50,000 viewers the reconnect window is 6.25 s, which breaks promise 2 | A standby announces the last 3 s of expulsions when it takes over: 572 and 603 ms |
 | 15, 18 | Expulsion took 4,428 and 3,073 ms | After a partition with the store down, the new leader's stale roster put an expelled forger back until a report arrived | A viewer refuses entries that it holds a proof against or saw expelled. Seed 15 now takes 272 ms |
 | 15 | 299 pairs missed | After a 3.5 s partition the standby's anchors were about as old as its 4 s feed buffer, so it resumed at the live edge | It finds in its feed the block of the newest manifest that viewers show: 0 |
-| 3 | 195 pairs missed | A block counted as delivered after 100 ms, before redispatch or repair could complete it. A team of one lost a whole block the same way | 450 ms: 0. With the three neighbouring fixes, the median failover went from 607 ms (60 seeds) to 627 ms (100 seeds) |
+| 3 | 2 chunks missed between two failovers | A block counted as delivered after 100 ms, before redispatch or repair could complete it. A team of one lost a whole block the same way | 450 ms closed both gaps. With the three neighbouring fixes, the median failover went from 607 ms (60 seeds) to 627 ms (100 seeds) |
 | 38 | 455 pairs missed | The best-ranked standby had a gap in its own feed | A standby that cannot align waits for the others: 0 |
 
 A wrong guess: 3.4 s in seed 67 looked like an artefact, because the checker waited for the paused
 host's own expulsion event. Part of it was. The members' rosters showed the real fault behind it.
 
 ## Not fixed
-- **A short gap in the active host's feed** (seeds 52, 59, 63, 198: 0.28 to 0.50 s) reaches viewers,
+- **A short gap in the active host's feed** (seeds 3, 52, 59, 63, 198: 0.26 to 0.50 s) reaches viewers,
   although the standby has the bytes. The feed returns before the 500 ms timeout. A shorter timeout
   would hand over, and reconnect every viewer, on ordinary SRT or HTTP jitter. Filling the gap from
   the standby would be right, and is not built. These schedules are exempt from the missed-chunk
