@@ -17,6 +17,10 @@ use crate::{AccountId, ConnectionId, PROTOCOL_VERSION, PeerId, Role, SessionId, 
 
 const JOIN_TIMEOUT: Duration = millis(5_000);
 
+/// A ban that reached neither the store nor a standby survives only in its reporters. After a
+/// takeover they get this long to resubmit it before any new session is admitted.
+const REPORT_WINDOW: Duration = millis(600);
+
 /// A household's devices. More would let one account crowd a team.
 const MAX_SESSIONS_PER_ACCOUNT: usize = 4;
 
@@ -242,6 +246,11 @@ impl Splitter {
         {
             return Ok(resume.session);
         }
+        let awaits_reports = self.tenure.as_ref().is_some_and(|tenure| {
+            tenure.epoch.number() != tenure.epoch.certificate().lineage
+                && now - tenure.started_at < REPORT_WINDOW
+        });
+        require(!awaits_reports, Refusal::NotActive)?;
         let is_monitor = join.monitor_credential.is_some();
         let account = self.check_credentials(peer_id, join)?;
         let placement_hash = self.compute_placement_hash(peer_id, account);
