@@ -136,7 +136,7 @@ impl Default for Limits {
         Self {
             team_capacity: 500,
             min_team_count: 1,
-            max_team_count: 120,
+            max_team_count: 40,
             uplink_kbps: 10_000_000,
             fallback_kbps: 200_000,
             prefix_joins_per_second: 20,

@@ -122,7 +122,11 @@ impl Leader {
         }) {
             self.newest_block = manifest.header().block;
             self.clock.add_sample(manifest.header().sealed_at, now);
-            self.record_alive(self.clock.convert_time(manifest.header().sealed_at));
+            let sealed_at = self.clock.convert_time(manifest.header().sealed_at);
+            self.record_alive(sealed_at);
+            if self.fed_at == Time::MAX || (manifest.length() > 0 && sealed_at > self.fed_at) {
+                self.fed_at = sealed_at;
+            }
             if manifest.length() > 0 {
                 self.media_manifest = Some(manifest);
             }
@@ -412,7 +416,9 @@ impl Splitter {
         let fed_alone_since = self
             .feed
             .find_arrival(self.feed.find_position(leader.fed_at + FEED_TIMEOUT / 4));
-        let is_feed_dead = has_heartbeats
+        // Across a partition, the empty blocks that viewers show reveal a dead feed.
+        let is_feed_known = has_heartbeats || leader.alive_at - leader.fed_at >= FEED_TIMEOUT / 2;
+        let is_feed_dead = is_feed_known
             && has_feed
             && fed_alone_since.is_some_and(|since| now - since >= FEED_TIMEOUT);
         let is_resigning = leader
