@@ -102,7 +102,7 @@ fn scale_test_checks_a_real_team_beside_load_viewers() {
     );
     let run_directory = directory.path().join("run");
     assert_promises(&read_json(&run_directory.join("team.json")));
-    let load = read_json(&run_directory.join("load.json"));
+    let load = read_json(&run_directory.join("load1.json"));
     assert_eq!(load["peak_viewer_count"], 60);
     assert_eq!(load["served_team_count"], 2);
     assert_eq!(

@@ -15,6 +15,10 @@ fn ban_survives_a_crash_before_the_report_is_read() -> Result<()> {
         let forger = harness.start_attacker("forge")?;
         forger.process.wait_for_log("joined")?;
         let splitter = &harness.splitters[0];
+        // Its relays are paused, so the forger gets chunks only once the splitter feeds it.
+        splitter.wait_for_status("the forger is fed directly", |status| {
+            status.teams[0].direct_count == 1
+        })?;
         let block_count = splitter.get_status()?.group.counters.sealed_block_count;
         splitter.wait_for_status("the forger has blocks to forge", |status| {
             status.group.counters.sealed_block_count >= block_count + 5
