@@ -51,3 +51,12 @@ splitter's message budget, were wrong. A trace of the reported uplinks showed 50
 7 Mb/s for 8 s: a member that relays from its join on never had the idle time to calibrate, and a
 250 ms train raised its rate by 6% at most. Doubling the rate until a train queues passed three
 seeds. Calibrating while saturated was built at the same time, and is the version that was kept.
+
+## 1,000 schedules
+Before the fixes above, 6 of 1,000 failed, three with a banned admission and one with replayed chunks. Two more fixes followed.
+- Seed 783: a partitioned splitter expelled a forger and lost power, and the forger rejoined the successor before any reporter had
+  resubmitted. A successor now admits no new session for 600 ms. That orders the race; it cannot rule it out.
+- Seeds 381 and 572: the active splitter's feed died during a partition. Its empty blocks proved it alive, so the stream was dead until
+  the feed or the link returned (2.2 s). Standbys now read the feed's state from the manifests that viewers show: 0.9 s and no missed chunk.
+
+999 pass now. Seed 859 misses chunks: two standbys take over in the same tick, and the one whose feed has a gap holds the higher epoch.
