@@ -10,21 +10,29 @@ use crate::harness::{Harness, send_signal};
 #[test]
 fn ban_survives_a_crash_before_the_report_is_read() -> Result<()> {
     assert_ban_survives_crash(|harness| {
-        // Paused viewers cannot report the forger before the splitter is paused.
-        signal_viewers(harness, Signal::SIGSTOP)?;
-        let forger = harness.start_attacker("forge")?;
-        forger.process.wait_for_log("joined")?;
-        let splitter = &harness.splitters[0];
-        // Its relays are paused, so the forger gets chunks only once the splitter feeds it.
-        splitter.wait_for_status("the forger is fed directly", |status| {
-            status.teams[0].direct_count == 1
+        // The forger joins during a stall, so its teammates know it before it has a chunk to forge.
+        send_signal(&harness.encoder, Signal::SIGSTOP)?;
+        harness.splitters[0].wait_for_status("no start point is left", |status| {
+            status.feed_idle_ms > Some(3_000)
         })?;
+        let forger = harness.start_attacker("forge")?;
+        wait_until("every viewer reaches the forger", || {
+            harness.viewers.iter().all(|viewer| {
+                viewer
+                    .get_status()
+                    .is_ok_and(|status| status.reachable_peer_count == harness.viewers.len())
+            })
+        })?;
+        send_signal(&forger.process, Signal::SIGSTOP)?;
+        send_signal(&harness.encoder, Signal::SIGCONT)?;
+        let splitter = &harness.splitters[0];
+        splitter.wait_for_status("the feed runs", |status| status.feed_idle_ms < Some(1_000))?;
         let block_count = splitter.get_status()?.group.counters.sealed_block_count;
         splitter.wait_for_status("the forger has blocks to forge", |status| {
             status.group.counters.sealed_block_count >= block_count + 5
         })?;
         harness.signal_splitter(0, Signal::SIGSTOP)?;
-        signal_viewers(harness, Signal::SIGCONT)?;
+        send_signal(&forger.process, Signal::SIGCONT)?;
         wait_until("a viewer has rejected a forgery", || {
             harness.viewers.iter().any(|viewer| {
                 viewer
@@ -73,11 +81,4 @@ fn assert_ban_survives_crash(
     harness.start_splitter(0)?;
     harness.assert_banned(&[forger])?;
     harness.wait_for_playback(0)
-}
-
-fn signal_viewers(harness: &Harness, signal: Signal) -> Result<()> {
-    harness
-        .viewers
-        .iter()
-        .try_for_each(|viewer| send_signal(&viewer.process, signal))
 }
