@@ -92,3 +92,13 @@ load averages of 6 to 11. They failed at 39 and did not finish within 90 s at 45
 - Wrong guess: `--max-peers 8` would never fill a table of 12 entries. One of two runs had 6 drops with
   intact output. The splitter takes two entries, and a teammate that rebinds leaves its old one. The
   assertion of no drops was replaced by a weaker one, on the reachable peer count.
+
+## After the fixes
+On 32 cores with 30 viewers and etcd, seeds 9127 (170 s) and 5519 (100 s, the final protocol code) passed every check, with 0 of
+14.3 million packets missed.
+
+The 30-minute soak (seed 8030, 12 viewers, commit ebea126) ran on 2 cores beside compilers and tests, through 65 activations and
+298 expulsions. Promises 1, 2, 3 and 5 held. Two checks failed, and neither is explained:
+- One short-lived viewer missed 546 of its 27,790 packets within one second: 1 of 18,535 viewer-seconds.
+- Viewer memory by quarter was about 20, 22, 24 and 24 MiB. Descriptors and latency were flat. Allocator high-water marks after
+  outages would give such steps, but a leak is not ruled out.

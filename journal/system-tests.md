@@ -48,3 +48,8 @@ new build was worse in all three pairs. It stays because the old timestamps were
 
 **The estimator.** Commit ebea126 changed the estimator itself. With both changes (1c229e9) the two
 tests passed at a load average of 21 to 27. That is one run, so their failure rate is not known.
+
+## The crash before a report is read
+The test paused the viewers while the forger joined, and later failed in its set-up: no viewer rejected a forgery. The first guess,
+that the forger had no chunks yet, did not fix it. The likely cause is that a waking viewer reads the forgeries before the roster
+entry that authenticates them. The forger now joins during a feed stall and is itself paused. The assertions are unchanged.
