@@ -43,10 +43,11 @@ pub(super) struct Span {
     is_new_viewer: bool,
 }
 
+/// Moves the latencies out of `records`, because they are most of a long history.
 pub(super) fn collect_viewers(
     plan: &Plan,
     source: &Source,
-    records: &[Record],
+    records: &mut [Record],
     server_faults: &[ServerFault],
 ) -> Vec<ViewerHistory> {
     let mut viewers: Vec<_> = (plan.peers.iter().enumerate())
@@ -60,7 +61,7 @@ pub(super) fn collect_viewers(
         .collect();
     let mut peer_indices = HashMap::new();
     for record in records {
-        match (record.node, &record.event) {
+        match (record.node, &mut record.event) {
             (Node::Peer(index), Event::Started { peer_id }) => {
                 peer_indices.extend([(*peer_id, index)])
             }
@@ -70,7 +71,7 @@ pub(super) fn collect_viewers(
                     first_chunk,
                     latencies,
                 },
-            ) => viewers[index].insert_latencies(*first_chunk as usize, latencies),
+            ) => viewers[index].insert_latencies(*first_chunk as usize, &std::mem::take(latencies)),
             (
                 _,
                 Event::Admitted {

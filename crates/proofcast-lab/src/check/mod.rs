@@ -27,7 +27,7 @@ use crate::time::convert_to_time;
 /// Computes every metric from `records`, which may be in any order, and applies the scenario's criteria.
 pub fn check_history(plan: &Plan, source: &Source, mut records: Vec<Record>, mode: Mode) -> Report {
     records.sort_by_key(|record| (record.at, record.node));
-    let checker = Checker::new(plan, source, &records);
+    let checker = Checker::new(plan, source, &mut records);
     let scenario = &plan.scenario;
     let default_scope = checker.create_scope();
     let metrics = checker.measure_scope(&default_scope);
@@ -80,7 +80,8 @@ pub fn check_history(plan: &Plan, source: &Source, mut records: Vec<Record>, mod
         .enumerate()
         .filter(|(_, fault)| fault.kind.is_failover_fault())
     {
-        if !records
+        if !checker
+            .records
             .iter()
             .any(|record| record.event == Event::FaultStarted { fault_index: index })
         {
@@ -119,14 +120,15 @@ struct Scope {
 }
 
 impl<'a> Checker<'a> {
-    fn new(plan: &'a Plan, source: &'a Source, records: &'a [Record]) -> Self {
+    fn new(plan: &'a Plan, source: &'a Source, records: &'a mut [Record]) -> Self {
         let server_faults = failover::list_server_faults(plan, records);
+        let viewers = audience::collect_viewers(plan, source, records, &server_faults);
         Self {
             plan,
             source,
             records,
             deadline_ms: plan.scenario.stream.play_deadline_ms as u16,
-            viewers: audience::collect_viewers(plan, source, records, &server_faults),
+            viewers,
             server_faults,
             expulsions: expulsion::Expulsions::new(plan, records),
             traffic: traffic::TrafficLog::new(plan, records),

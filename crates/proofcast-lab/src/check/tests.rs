@@ -26,7 +26,7 @@ static RUN: LazyLock<Run> = LazyLock::new(|| {
     scenario.criteria.required.push(lost_bans);
     let plan = Plan::new(scenario);
     let source = Source::new(&plan.scenario, plan.end_at);
-    let records = simulate_plan(&plan, &source, NonZeroUsize::MIN, |_| {});
+    let records = simulate_plan(&plan, &source, NonZeroUsize::MIN, None, |_| {});
     Run {
         plan,
         source,

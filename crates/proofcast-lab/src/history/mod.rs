@@ -100,6 +100,11 @@ pub enum Event {
         cpu_cores: f64,
         memory_mib: f64,
     },
+    /// The heap of a simulated state machine: now, and at its highest since the previous record.
+    HeapUsage {
+        live_bytes: i64,
+        peak_bytes: i64,
+    },
     /// A process's own counters when it ended. They feed diagnostics, never a metric.
     Counters(BTreeMap<String, u64>),
     UnscheduledExit {

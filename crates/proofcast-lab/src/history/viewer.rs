@@ -189,7 +189,7 @@ impl<'a> ViewerRecorder<'a> {
         if !self.latencies.is_empty() {
             let first_chunk = self.first_chunk;
             self.first_chunk += self.latencies.len() as u32;
-            let latencies = self.latencies.drain(..).collect();
+            let latencies = std::mem::take(&mut self.latencies);
             self.push_record(
                 now,
                 Event::Played {

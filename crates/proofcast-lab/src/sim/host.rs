@@ -96,15 +96,19 @@ impl<'a> Host<'a> {
         {
             self.next_write_index += 1;
             if write.at >= self.feed_lost_until {
-                process.splitter.handle_media(
-                    local_now,
-                    source.create_bytes(write.packets.clone()).into(),
-                    write.is_start_point,
-                );
+                process.splitter.call(|splitter| {
+                    splitter.handle_media(
+                        local_now,
+                        source.create_bytes(write.packets.clone()).into(),
+                        write.is_start_point,
+                    )
+                });
             }
         }
         if let Some(output) = process.store.handle_timeout(now, store, sync_latency) {
-            deliver_output(&mut process.splitter, local_now, &output);
+            process
+                .splitter
+                .call(|splitter| deliver_output(splitter, local_now, &output));
             for peer_id in list_new_bans(&output.durable_bans) {
                 outbox.push_record(now, self.endpoint.node, Event::BanConfirmed { peer_id });
                 triggers.extend(
@@ -166,9 +170,10 @@ impl<'a> Host<'a> {
             FaultKind::SplitterTerminate {} => {
                 self.start_at = interval.end;
                 if let Some(process) = &mut self.process {
+                    let local_now = process.clock.to_local(now.max(self.paused_until));
                     process
                         .splitter
-                        .begin_shutdown(process.clock.to_local(now.max(self.paused_until)));
+                        .call(|splitter| splitter.begin_shutdown(local_now));
                 }
             }
             FaultKind::SplitterPause {} => self.paused_until = self.paused_until.max(interval.end),
@@ -198,6 +203,9 @@ impl<'a> Host<'a> {
             self.endpoint.node,
             Event::from_counters("splitter", &counters),
         );
+        for event in process.splitter.finish_measurement() {
+            outbox.push_record(now, self.endpoint.node, event);
+        }
         self.endpoint.tcp.reset_connections();
         self.endpoint.send_segments(now, outbox);
     }
@@ -212,6 +220,6 @@ impl<'a> Host<'a> {
         self.endpoint.is_powered = true;
         self.endpoint.tcp.is_listening = true;
         self.endpoint.clear_socket();
-        self.process = Some(SplitterProcess::new(now, self.context.plan, self.index));
+        self.process = Some(SplitterProcess::new(now, self.context, self.index));
     }
 }

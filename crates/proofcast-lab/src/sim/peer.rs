@@ -8,7 +8,7 @@ use super::endpoint::Endpoint;
 use super::network::{Notice, Outbox, Packet};
 use super::viewer_process::ViewerProcess;
 use super::{Context, catch_exit};
-use crate::history::Event;
+use crate::history::{Event, Record};
 use crate::plan::{Exit, Lifecycle, Node, PeerFault, Transition};
 use crate::scenario::{FaultKind, Trigger};
 
@@ -25,6 +25,7 @@ pub(super) struct Peer<'a> {
     /// An attacker between two sessions.
     stopped_attacker: Option<ViewerProcess<'a>>,
     events: Vec<ViewerEvent>,
+    pub records: Vec<Record>,
     /// The time of the last step.
     now: Time,
 }
@@ -40,6 +41,7 @@ impl<'a> Peer<'a> {
             process: None,
             stopped_attacker: None,
             events: Vec::new(),
+            records: Vec::new(),
             now: Time::MIN,
         }
     }
@@ -64,7 +66,7 @@ impl<'a> Peer<'a> {
         self.endpoint.finish_run(outbox);
     }
 
-    fn poll_timeout(&self) -> Time {
+    pub fn poll_timeout(&self) -> Time {
         let process_at = match &self.process {
             Some(process) if !self.is_paused() => process.poll_timeout(&self.endpoint),
             _ => self.endpoint.poll_arrival(),
@@ -169,6 +171,9 @@ impl<'a> Peer<'a> {
             return;
         };
         outbox.records.extend(recorder.take_records(self.now));
+        for event in process.finish_measurement() {
+            outbox.push_record(self.now, self.endpoint.node, event);
+        }
         outbox.push_record(
             self.now,
             self.endpoint.node,

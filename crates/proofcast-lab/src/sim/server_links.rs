@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use proofcast_proto::{PublicKey, Splitter, Time};
 
+use super::heap::Metered;
 use super::tcp::{ConnectionKey, TcpEvent, TcpStack};
 use crate::plan::{Node, Plan};
 
@@ -64,7 +65,7 @@ impl ServerLinks {
         now: Time,
         local_now: Time,
         (key, event): (ConnectionKey, TcpEvent),
-        splitter: &mut Splitter,
+        splitter: &mut Metered<Splitter>,
         tcp: &mut TcpStack,
     ) {
         let Some(link) = self
@@ -78,16 +79,16 @@ impl ServerLinks {
             (TcpEvent::Closed { is_refused }, true) => {
                 (link.key, link.due_at) = (None, now + REDIAL_INTERVAL);
                 if is_refused {
-                    splitter.handle_server_refused(link.server_index);
+                    splitter.call(|splitter| splitter.handle_server_refused(link.server_index));
                 }
             }
             (_, true) => link.heard_at = now,
             (TcpEvent::Message(message), false) if message.is_empty() => {
                 tcp.send_message(key, message)
             }
-            (TcpEvent::Message(message), false) => {
+            (TcpEvent::Message(message), false) => splitter.call(|splitter| {
                 splitter.handle_server_message(local_now, link.server_index, &message)
-            }
+            }),
             (_, false) => {}
         }
     }

@@ -175,7 +175,9 @@ impl<'a> Servers<'a> {
                 .list_group_hosts(self.plan.get_team_group(fault.team_index))
             {
                 if let Some(process) = &mut self.hosts[index].process {
-                    process.splitter.set_draining(action == Action::Start);
+                    process
+                        .splitter
+                        .call(|splitter| splitter.set_draining(action == Action::Start));
                 }
             }
         }

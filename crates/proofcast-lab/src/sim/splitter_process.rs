@@ -5,11 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use proofcast_proto::{ConnectionId, Epoch, PeerId, Splitter, SplitterEvent, Time};
 
 use super::endpoint::Endpoint;
+use super::heap::Metered;
 use super::network::{Notice, Outbox};
 use super::server_links::ServerLinks;
 use super::store_client::StoreClient;
 use super::tcp::{ConnectionKey, TcpEvent};
-use super::{ProcessClock, round_deadline};
+use super::{Context, ProcessClock, round_deadline};
 use crate::history::Event;
 use crate::plan::{Node, Plan};
 use crate::random::derive_seed;
@@ -17,7 +18,7 @@ use crate::random::derive_seed;
 pub(super) struct SplitterProcess<'a> {
     plan: &'a Plan,
     host_index: usize,
-    pub splitter: Splitter,
+    pub splitter: Metered<Splitter>,
     pub clock: ProcessClock,
     pub store: StoreClient,
     /// Set while the process considers itself active.
@@ -34,8 +35,9 @@ pub(super) struct SplitterProcess<'a> {
 }
 
 impl<'a> SplitterProcess<'a> {
-    pub fn new(now: Time, plan: &'a Plan, host_index: usize) -> Self {
-        let config = plan.create_splitter_config(host_index);
+    pub fn new(now: Time, context: &Context<'a>, host_index: usize) -> Self {
+        let plan = context.plan;
+        let create_config = || plan.create_splitter_config(host_index);
         let seed = derive_seed(
             plan.scenario.seed,
             &format!("splitter {host_index}"),
@@ -44,9 +46,13 @@ impl<'a> SplitterProcess<'a> {
         Self {
             plan,
             host_index,
-            server_links: ServerLinks::new(plan, host_index, config.key.public_key()),
-            splitter: Splitter::new(Time::ZERO, config, seed)
-                .expect("a valid scenario gives a valid configuration"),
+            server_links: ServerLinks::new(plan, host_index, create_config().key.public_key()),
+            splitter: Metered::new(context.heap_probe, || {
+                Box::new(
+                    Splitter::new(Time::ZERO, create_config(), seed)
+                        .expect("a valid scenario gives a valid configuration"),
+                )
+            }),
             clock: ProcessClock { origin: now },
             store: StoreClient::new(now),
             active_epoch: None,
@@ -79,16 +85,17 @@ impl<'a> SplitterProcess<'a> {
             }
         }
         while let Some(datagram) = endpoint.poll_datagram() {
-            self.splitter
-                .handle_datagram(local_now, datagram.source, &datagram.bytes);
+            self.splitter.call(|splitter| {
+                splitter.handle_datagram(local_now, datagram.source, &datagram.bytes)
+            });
             outbox.recycle_datagram(datagram);
         }
         if local_now >= self.splitter.poll_timeout() {
-            self.splitter.handle_timeout(local_now);
+            self.splitter
+                .call(|splitter| splitter.handle_timeout(local_now));
             self.server_links.handle_timeout(now, &mut endpoint.tcp);
         }
-        self.events
-            .extend(std::iter::from_fn(|| self.splitter.poll_event()));
+        self.poll_events();
     }
 
     /// `unix_seconds` is the host's wall clock.
@@ -102,15 +109,16 @@ impl<'a> SplitterProcess<'a> {
         let mut datagram = outbox.allocate_datagram();
         while let Some(destination) = self
             .splitter
-            .poll_transmit(self.clock.to_local(now), &mut datagram.bytes)
+            .poll_transmit(&mut datagram.bytes, |splitter, bytes| {
+                splitter.poll_transmit(self.clock.to_local(now), bytes)
+            })
         {
             datagram.destination = destination;
             endpoint.send_datagram(now, datagram, None, outbox);
             datagram = outbox.allocate_datagram();
         }
         outbox.recycle_datagram(datagram);
-        self.events
-            .extend(std::iter::from_fn(|| self.splitter.poll_event()));
+        self.poll_events();
         for event in std::mem::take(&mut self.events) {
             self.record_event(now, &event, endpoint, outbox);
             match event {
@@ -142,6 +150,15 @@ impl<'a> SplitterProcess<'a> {
             }
         }
         self.timer_at = round_deadline(now, self.clock.to_global(self.splitter.poll_timeout()));
+        if let Some(sample) = self.splitter.poll_sample(now) {
+            outbox.push_record(now, endpoint.node, sample);
+        }
+    }
+
+    fn poll_events(&mut self) {
+        self.events.extend(std::iter::from_fn(|| {
+            self.splitter.poll_event(Splitter::poll_event)
+        }));
     }
 
     fn handle_control(
@@ -159,19 +176,18 @@ impl<'a> SplitterProcess<'a> {
                 if !self.plan.is_honest(&peer_id) {
                     self.attacker_nodes.insert(peer_id, key.client);
                 }
-                self.splitter.handle_control_opened(
-                    local_now,
-                    id,
-                    endpoint.get_address(key.client),
-                    peer_id,
-                );
+                let address = endpoint.get_address(key.client);
+                self.splitter.call(|splitter| {
+                    splitter.handle_control_opened(local_now, id, address, peer_id)
+                });
             }
             (TcpEvent::Message(message), Some(id)) => self
                 .splitter
-                .handle_control_message(local_now, id, &message),
+                .call(|splitter| splitter.handle_control_message(local_now, id, &message)),
             (TcpEvent::Closed { .. }, Some(id)) => {
                 self.connection_ids.remove(&key);
-                self.splitter.handle_control_closed(local_now, id);
+                self.splitter
+                    .call(|splitter| splitter.handle_control_closed(local_now, id));
             }
             _ => {}
         }

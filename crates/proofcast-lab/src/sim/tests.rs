@@ -20,8 +20,15 @@ fn seed_gives_one_history_for_any_thread_count() {
     ];
     let plan = load_plan("home_networks", &overrides);
     let source = Source::new(&plan.scenario, plan.end_at);
-    let histories = [1, 2, 3]
-        .map(|count| simulate_plan(&plan, &source, NonZeroUsize::new(count).unwrap(), |_| {}));
+    let histories = [1, 2, 3].map(|count| {
+        simulate_plan(
+            &plan,
+            &source,
+            NonZeroUsize::new(count).unwrap(),
+            None,
+            |_| {},
+        )
+    });
     assert!(
         histories[0]
             .iter()
@@ -127,7 +134,7 @@ fn fault_schedules_are_valid_files_and_cover_every_server_fault() {
 fn run_passing_scenario(name: &str) -> Vec<Record> {
     let plan = load_plan(name, &[]);
     let source = Source::new(&plan.scenario, plan.end_at);
-    let records = simulate_plan(&plan, &source, NonZeroUsize::MIN, |_| {});
+    let records = simulate_plan(&plan, &source, NonZeroUsize::MIN, None, |_| {});
     let report = check_history(&plan, &source, records.clone(), Mode::Sim);
     assert_eq!(report.verdict, Verdict::Pass, "{report:#}");
     records

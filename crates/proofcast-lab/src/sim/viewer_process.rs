@@ -10,11 +10,12 @@ use proofcast_proto::{
 };
 
 use super::endpoint::Endpoint;
+use super::heap::Metered;
 use super::network::Outbox;
 use super::tcp::{ConnectionKey, TcpEvent};
 use super::{Context, ProcessClock, round_deadline};
 use crate::attack::Attacker;
-use crate::history::ViewerRecorder;
+use crate::history::{Event, ViewerRecorder};
 use crate::plan::{Node, Plan};
 use crate::random::derive_seed;
 
@@ -25,7 +26,7 @@ const FLOOD_DATAGRAM_COUNT: usize = 90;
 
 pub(super) struct ViewerProcess<'a> {
     plan: &'a Plan,
-    protocol: Protocol,
+    protocol: Metered<Protocol>,
     pub peer_id: PeerId,
     /// Set for an honest viewer.
     pub recorder: Option<ViewerRecorder<'a>>,
@@ -43,7 +44,7 @@ enum Protocol {
 impl<'a> ViewerProcess<'a> {
     pub fn new(now: Time, context: &Context<'a>, peer_index: usize, generation: u32) -> Self {
         let (plan, clock) = (context.plan, ProcessClock { origin: now });
-        let config = plan.create_viewer_config(peer_index, generation);
+
         let seed = derive_seed(
             plan.scenario.seed,
             &format!("viewer {peer_index}"),
@@ -53,16 +54,19 @@ impl<'a> ViewerProcess<'a> {
             plan.create_attacker_config(peer_index, &context.coalition, clock.to_local(Time::ZERO));
         Self {
             plan,
-            peer_id: config.identity.public_key(),
+            peer_id: plan.create_identity(peer_index, generation).public_key(),
             recorder: attack
                 .is_none()
                 .then(|| ViewerRecorder::new(plan, context.source, peer_index)),
-            protocol: match attack {
-                Some(attack) => {
-                    Protocol::Hostile(Box::new(Attacker::new(Time::ZERO, config, attack, seed)))
-                }
-                None => Protocol::Honest(Box::new(Viewer::new(Time::ZERO, config, seed))),
-            },
+            protocol: Metered::new(context.heap_probe.filter(|_| attack.is_none()), || {
+                let config = plan.create_viewer_config(peer_index, generation);
+                Box::new(match attack {
+                    Some(attack) => {
+                        Protocol::Hostile(Box::new(Attacker::new(Time::ZERO, config, attack, seed)))
+                    }
+                    None => Protocol::Honest(Box::new(Viewer::new(Time::ZERO, config, seed))),
+                })
+            }),
             clock,
             connections: BTreeMap::new(),
             timer_at: now,
@@ -72,9 +76,11 @@ impl<'a> ViewerProcess<'a> {
 
     /// Restarts an attacker with its identity and with what it has captured.
     pub fn restart_attacker(&mut self, now: Time) {
-        if let Protocol::Hostile(attacker) = &mut self.protocol {
-            attacker.restart(self.clock.to_local(now));
-        }
+        self.protocol.call(|protocol| {
+            if let Protocol::Hostile(attacker) = protocol {
+                attacker.restart(self.clock.to_local(now));
+            }
+        });
         self.connections.clear();
         self.timer_at = now;
     }
@@ -88,8 +94,12 @@ impl<'a> ViewerProcess<'a> {
         }
     }
 
-    pub fn get_status(&mut self) -> ViewerStatus {
+    pub fn get_status(&self) -> ViewerStatus {
         self.protocol.as_dyn().get_status()
+    }
+
+    pub fn finish_measurement(self) -> impl Iterator<Item = Event> {
+        self.protocol.finish_measurement()
     }
 
     pub fn poll_timeout(&self, endpoint: &Endpoint) -> Time {
@@ -118,12 +128,15 @@ impl<'a> ViewerProcess<'a> {
             return;
         }
         self.read_datagrams(now, endpoint, outbox);
-        let protocol = self.protocol.as_dyn();
-        if local_now >= protocol.poll_timeout() {
-            protocol.handle_timeout(local_now);
+        if local_now >= self.protocol.as_dyn().poll_timeout() {
+            self.protocol
+                .call(|protocol| protocol.as_dyn_mut().handle_timeout(local_now));
         }
         self.send_datagrams(now, endpoint, outbox);
         self.handle_events(now, endpoint, events);
+        if let Some(sample) = self.protocol.poll_sample(now) {
+            outbox.push_record(now, endpoint.node, sample);
+        }
         self.timer_at = round_deadline(
             now,
             self.clock.to_global(self.protocol.as_dyn().poll_timeout()),
@@ -131,7 +144,8 @@ impl<'a> ViewerProcess<'a> {
     }
 
     pub fn leave_team(&mut self, now: Time, endpoint: &mut Endpoint) {
-        self.protocol.as_dyn().leave(self.clock.to_local(now));
+        self.protocol
+            .call(|protocol| protocol.as_dyn_mut().leave(self.clock.to_local(now)));
         self.handle_events(now, endpoint, &mut Vec::new());
     }
 
@@ -163,9 +177,11 @@ impl<'a> ViewerProcess<'a> {
                     ControlEvent::Closed
                 }
             };
-            self.protocol
-                .as_dyn()
-                .handle_control(self.clock.to_local(now), id, event);
+            self.protocol.call(|protocol| {
+                protocol
+                    .as_dyn_mut()
+                    .handle_control(self.clock.to_local(now), id, event)
+            });
         }
     }
 
@@ -176,11 +192,13 @@ impl<'a> ViewerProcess<'a> {
             {
                 recorder.handle_forgery(now, forger, number);
             }
-            self.protocol.as_dyn().handle_datagram(
-                self.clock.to_local(now),
-                datagram.source,
-                &datagram.bytes,
-            );
+            self.protocol.call(|protocol| {
+                protocol.as_dyn_mut().handle_datagram(
+                    self.clock.to_local(now),
+                    datagram.source,
+                    &datagram.bytes,
+                )
+            });
             outbox.recycle_datagram(datagram);
             datagram_count += 1;
         }
@@ -192,16 +210,19 @@ impl<'a> ViewerProcess<'a> {
     fn send_datagrams(&mut self, now: Time, endpoint: &mut Endpoint, outbox: &mut Outbox) {
         loop {
             let mut datagram = outbox.allocate_datagram();
-            let Some(destination) = self
-                .protocol
-                .as_dyn()
-                .poll_transmit(self.clock.to_local(now), &mut datagram.bytes)
+            let Some(destination) =
+                self.protocol
+                    .poll_transmit(&mut datagram.bytes, |protocol, bytes| {
+                        protocol
+                            .as_dyn_mut()
+                            .poll_transmit(self.clock.to_local(now), bytes)
+                    })
             else {
                 return outbox.recycle_datagram(datagram);
             };
             datagram.destination = destination;
             let mut spoofed_source = None;
-            if let Protocol::Hostile(attacker) = &self.protocol {
+            if let Protocol::Hostile(attacker) = &*self.protocol {
                 datagram.forgery = attacker
                     .forged_number()
                     .map(|number| (self.peer_id, number));
@@ -212,7 +233,10 @@ impl<'a> ViewerProcess<'a> {
     }
 
     fn handle_events(&mut self, now: Time, endpoint: &mut Endpoint, events: &mut Vec<ViewerEvent>) {
-        while let Some(event) = self.protocol.as_dyn().poll_event() {
+        while let Some(event) = self
+            .protocol
+            .poll_event(|protocol| protocol.as_dyn_mut().poll_event())
+        {
             if let Some(recorder) = &mut self.recorder {
                 recorder.handle_event(now, &event);
             }
@@ -249,7 +273,14 @@ impl<'a> ViewerProcess<'a> {
 }
 
 impl Protocol {
-    fn as_dyn(&mut self) -> &mut dyn ViewerProtocol {
+    fn as_dyn(&self) -> &dyn ViewerProtocol {
+        match self {
+            Self::Honest(viewer) => &**viewer,
+            Self::Hostile(attacker) => &**attacker,
+        }
+    }
+
+    fn as_dyn_mut(&mut self) -> &mut dyn ViewerProtocol {
         match self {
             Self::Honest(viewer) => &mut **viewer,
             Self::Hostile(attacker) => &mut **attacker,
