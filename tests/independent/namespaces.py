@@ -10,7 +10,8 @@ from collections.abc import Iterator
 CLONE_NEWNET = 0x40000000
 LIBC = ctypes.CDLL(None, use_errno=True)
 # The first host's, in the ranges for benchmarks and documentation. No link leaves the namespaces.
-SERVER_ADDRESSES = ("198.18.1.2", "2001:db8:1::2")
+# They are secondary addresses, which no route selects as a source.
+SERVER_ADDRESSES = ("198.18.1.3", "2001:db8:1::3")
 # The input policy keeps unsolicited datagrams out of conntrack, where they would occupy ports.
 # No rule translates LAN traffic to the public address, so there is no hairpinning.
 ROUTER_RULES = """
@@ -59,6 +60,10 @@ class Internet(Namespace):
         self._stack = stack
         self._subnet_numbers = itertools.count(1)
         self.server = self.add_public_host((4, 6))
+        self.server.run_script(f"""
+            ip address add {SERVER_ADDRESSES[0]}/24 dev uplink
+            ip address add {SERVER_ADDRESSES[1]}/64 dev uplink preferred_lft 0
+        """)
 
     def add_public_host(self, ip_versions: tuple[int, ...]) -> Namespace:
         subnets = {4: ("198.18.{}.", 24), 6: ("2001:db8:{}::", 64)}

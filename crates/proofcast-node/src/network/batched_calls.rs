@@ -1,20 +1,35 @@
 //! Moves a batch of datagrams with one system call.
 
 use std::io::{self, IoSlice, IoSliceMut};
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 
-use nix::sys::socket::{MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg, sendmmsg};
+use nix::cmsg_space;
+use nix::libc::{in_addr, in_pktinfo, in6_addr, in6_pktinfo};
+use nix::sys::socket::{
+    ControlMessage, ControlMessageOwned, MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg,
+    sendmmsg, setsockopt, sockopt,
+};
 
-use super::system::ReceiveBuffer;
+use super::system::{Arrival, ReceiveBuffer};
 
-/// Fills a prefix of `buffers`, and appends the source and length of each datagram to `arrivals`.
+/// Makes [`receive_datagrams`] report the local address of each datagram.
+pub fn enable_local_addresses(socket: &UdpSocket) -> io::Result<()> {
+    Ok(match socket.local_addr()? {
+        SocketAddr::V4(_) => setsockopt(socket, sockopt::Ipv4PacketInfo, &true),
+        // It covers IPv4 datagrams too, with mapped addresses.
+        SocketAddr::V6(_) => setsockopt(socket, sockopt::Ipv6RecvPacketInfo, &true),
+    }?)
+}
+
+/// Fills a prefix of `buffers`, and appends an entry for each datagram to `arrivals`.
 pub fn receive_datagrams(
     socket: &UdpSocket,
     buffers: &mut [ReceiveBuffer],
-    arrivals: &mut Vec<(SocketAddr, usize)>,
+    arrivals: &mut Vec<Arrival>,
 ) -> io::Result<()> {
-    let mut headers = MultiHeaders::<SockaddrStorage>::preallocate(buffers.len(), None);
+    let control_buffer = Some(cmsg_space!(in6_pktinfo));
+    let mut headers = MultiHeaders::<SockaddrStorage>::preallocate(buffers.len(), control_buffer);
     let mut slices: Vec<_> = buffers
         .iter_mut()
         .map(|buffer| [IoSliceMut::new(buffer)])
@@ -34,14 +49,25 @@ pub fn receive_datagrams(
         let ipv6 = source
             .as_sockaddr_in6()
             .map(|source| SocketAddr::from(*source));
-        Some((ipv4.or(ipv6)?, message.bytes))
+        Some(Arrival {
+            source: ipv4.or(ipv6)?,
+            local_ip: message
+                .cmsgs()
+                .into_iter()
+                .flatten()
+                .find_map(parse_local_ip),
+            length: message.bytes,
+        })
     }));
     Ok(())
 }
 
 /// Sends a prefix of `datagrams` and returns its length. An error concerns the first datagram.
+///
+/// `source` and the destinations are in the socket's address family.
 pub fn send_datagrams<'a>(
     socket: &UdpSocket,
+    source: Option<IpAddr>,
     datagrams: impl Iterator<Item = (SocketAddr, &'a [u8])>,
 ) -> io::Result<usize> {
     let (destinations, slices): (Vec<_>, Vec<_>) = datagrams
@@ -52,14 +78,47 @@ pub fn send_datagrams<'a>(
             )
         })
         .unzip();
-    let mut headers = MultiHeaders::preallocate(slices.len(), None);
+    let control = match source {
+        Some(IpAddr::V4(ip)) => Some((
+            ControlMessage::Ipv4PacketInfo(&in_pktinfo {
+                ipi_ifindex: 0,
+                ipi_spec_dst: in_addr {
+                    s_addr: ip.to_bits().to_be(),
+                },
+                ipi_addr: in_addr { s_addr: 0 },
+            }),
+            cmsg_space!(in_pktinfo),
+        )),
+        Some(IpAddr::V6(ip)) => Some((
+            ControlMessage::Ipv6PacketInfo(&in6_pktinfo {
+                ipi6_addr: in6_addr {
+                    s6_addr: ip.octets(),
+                },
+                ipi6_ifindex: 0,
+            }),
+            cmsg_space!(in6_pktinfo),
+        )),
+        None => None,
+    };
+    let (control_message, control_buffer) = control.unzip();
+    let mut headers = MultiHeaders::preallocate(slices.len(), control_buffer);
     Ok(sendmmsg(
         socket.as_raw_fd(),
         &mut headers,
         &slices,
         &destinations,
-        [],
+        control_message.as_slice(),
         MsgFlags::empty(),
     )?
     .count())
+}
+
+fn parse_local_ip(message: ControlMessageOwned) -> Option<IpAddr> {
+    match message {
+        ControlMessageOwned::Ipv4PacketInfo(info) => {
+            Some(info.ipi_addr.s_addr.to_ne_bytes().into())
+        }
+        ControlMessageOwned::Ipv6PacketInfo(info) => Some(info.ipi6_addr.s6_addr.into()),
+        _ => None,
+    }
 }

@@ -6,11 +6,14 @@ mod parallel;
 #[cfg(any(test, not(any(target_os = "linux", target_os = "android"))))]
 mod portable_calls;
 mod pump;
+mod source_addresses;
 mod system;
 
 use std::io;
 use std::net::SocketAddr;
 
+use proofcast_proto::Time;
+use proofcast_proto::wire::Origin;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use parallel::{ParallelNetwork, ParallelSocket};
@@ -53,6 +56,10 @@ pub trait DatagramSocket: Send + 'static {
     /// Passes up to [`BATCH_SIZE`] queued datagrams to `handle_datagram` and returns their count.
     /// A smaller count means that the queue is empty.
     fn receive_batch(&mut self, handle_datagram: impl FnMut(SocketAddr, &[u8])) -> usize;
+
+    /// Notes that the datagram at `batch_index` of the last batch was an authenticated keepalive of
+    /// `origin`. A wildcard socket then sends to its source from the address at which it arrived.
+    fn record_keepalive(&mut self, _now: Time, _batch_index: usize, _origin: Origin) {}
 
     /// Returns how many of `transmits` were sent or lost. The rest did not fit the send buffer.
     fn send_batch(&mut self, transmits: &[Transmit]) -> usize;

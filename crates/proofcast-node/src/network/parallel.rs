@@ -5,6 +5,8 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
+use proofcast_proto::Time;
+use proofcast_proto::wire::Origin;
 use tokio::net::{TcpListener, TcpStream};
 
 use super::pump::SEND_RETRY_INTERVAL;
@@ -59,6 +61,10 @@ impl Network for ParallelNetwork {
 impl DatagramSocket for ParallelSocket {
     fn receive_batch(&mut self, handle_datagram: impl FnMut(SocketAddr, &[u8])) -> usize {
         self.socket.receive_batch(handle_datagram)
+    }
+
+    fn record_keepalive(&mut self, now: Time, batch_index: usize, origin: Origin) {
+        self.socket.record_keepalive(now, batch_index, origin);
     }
 
     fn send_batch(&mut self, transmits: &[Transmit]) -> usize {

@@ -3,7 +3,8 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use proofcast_proto::Time;
+use proofcast_proto::wire::{Datagram, Message, Origin, Signal};
+use proofcast_proto::{DatagramOutcome, PublicKey, StreamId, Time};
 
 use super::{BATCH_SIZE, DatagramSocket, Transmit};
 use crate::Clock;
@@ -13,6 +14,9 @@ const MAX_BATCHES_PER_CALL: usize = 16;
 
 /// How long to wait for room in a full send buffer: the resolution of the runtime's timer.
 pub(super) const SEND_RETRY_INTERVAL: Duration = Duration::from_millis(1);
+
+/// More than an unpadded ping, pong or greeting. It keeps chunks from being parsed twice.
+const MAX_KEEPALIVE_SIZE: usize = 128;
 
 pub struct DatagramPump<S> {
     pub socket: S,
@@ -40,13 +44,23 @@ impl<S: DatagramSocket> DatagramPump<S> {
     pub fn receive_datagrams(
         &mut self,
         clock: Clock,
-        mut handle_datagram: impl FnMut(Time, SocketAddr, &[u8]),
+        mut handle_datagram: impl FnMut(Time, SocketAddr, &[u8]) -> DatagramOutcome,
     ) -> usize {
         let mut total_count = 0;
         for _ in 0..MAX_BATCHES_PER_CALL {
-            let count = self
-                .socket
-                .receive_batch(|source, datagram| handle_datagram(clock.now(), source, datagram));
+            let (mut batch_index, mut keepalives) = (0, Vec::new());
+            let count = self.socket.receive_batch(|source, datagram| {
+                let now = clock.now();
+                if handle_datagram(now, source, datagram) == DatagramOutcome::Accepted
+                    && let Some(origin) = parse_keepalive_origin(datagram)
+                {
+                    keepalives.push((now, batch_index, origin));
+                }
+                batch_index += 1;
+            });
+            for (now, batch_index, origin) in keepalives {
+                self.socket.record_keepalive(now, batch_index, origin);
+            }
             total_count += count;
             self.has_unread = count >= BATCH_SIZE;
             if !self.has_unread {
@@ -101,6 +115,20 @@ impl<S: DatagramSocket> DatagramPump<S> {
     }
 }
 
+/// Returns the sender of `bytes`, if they are one of the signals that keep a path open.
+fn parse_keepalive_origin(bytes: &[u8]) -> Option<Origin> {
+    if bytes.len() > MAX_KEEPALIVE_SIZE {
+        return None;
+    }
+    // Only the digest of a content depends on the stream.
+    let datagram = Datagram::parse(StreamId(PublicKey([0; 32])), bytes).ok()?;
+    matches!(
+        datagram.message,
+        Message::Signal(Signal::Ping(_) | Signal::Pong(_) | Signal::Hello(_))
+    )
+    .then_some(datagram.origin)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -127,7 +155,11 @@ mod tests {
     #[test]
     fn timestamp_never_precedes_the_arrival() {
         let (clock, mut received_at) = (Clock::default(), Time::MIN);
-        DatagramPump::new(PreemptedSocket).receive_datagrams(clock, |now, _, _| received_at = now);
+
+        DatagramPump::new(PreemptedSocket).receive_datagrams(clock, |now, _, _| {
+            received_at = now;
+            DatagramOutcome::Malformed
+        });
         assert!(received_at >= Time::ZERO + ARRIVAL_DELAY);
     }
 }

@@ -1,17 +1,20 @@
 //! The operating system's sockets.
 
 use std::io::{self, ErrorKind};
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::sync::{Arc, RwLock};
 
-use proofcast_proto::wire::MAX_DATAGRAM_SIZE;
+use proofcast_proto::Time;
+use proofcast_proto::wire::{MAX_DATAGRAM_SIZE, Origin};
 use socket2::{Domain, Socket, Type};
 use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpStream};
 
 #[cfg(any(target_os = "linux", target_os = "android"))]
-use super::batched_calls::{receive_datagrams, send_datagrams};
+use super::batched_calls::{enable_local_addresses, receive_datagrams, send_datagrams};
 #[cfg(not(any(target_os = "linux", target_os = "android")))]
-use super::portable_calls::{receive_datagrams, send_datagrams};
+use super::portable_calls::{enable_local_addresses, receive_datagrams, send_datagrams};
+use super::source_addresses::{Path, SourceAddresses};
 use super::{BATCH_SIZE, DatagramSocket, Network, StreamListener, Transmit, canonicalize_address};
 
 /// Holds every viewer of a failed splitter at once. The kernel caps it at `somaxconn`.
@@ -32,7 +35,16 @@ pub struct SystemSocket {
     /// wakes the thread, even if no task waits for it.
     registration: Option<tokio::net::UdpSocket>,
     buffers: Vec<ReceiveBuffer>,
-    arrivals: Vec<(SocketAddr, usize)>,
+    arrivals: Vec<Arrival>,
+    /// Shared with the clones in sender threads, and never locked during a system call.
+    source_addresses: Arc<RwLock<SourceAddresses>>,
+}
+
+pub(super) struct Arrival {
+    pub source: SocketAddr,
+    /// Known only on a wildcard socket.
+    pub local_ip: Option<IpAddr>,
+    pub length: usize,
 }
 
 impl Network for SystemNetwork {
@@ -52,7 +64,11 @@ impl Network for SystemNetwork {
             },
         );
         socket.bind(&address.into())?;
-        Ok(SystemSocket::new(socket.into(), address.is_ipv6()))
+        let socket = socket.into();
+        if address.ip().is_unspecified() {
+            enable_local_addresses(&socket)?;
+        }
+        Ok(SystemSocket::new(socket, address.is_ipv6()))
     }
 
     fn bind_listener(&self, address: SocketAddr) -> io::Result<TcpListener> {
@@ -86,24 +102,38 @@ impl SystemSocket {
             registration: None,
             buffers: vec![[0; _]; BATCH_SIZE],
             arrivals: Vec::new(),
+            source_addresses: Arc::default(),
         }
     }
 
     pub(super) fn try_clone(&self) -> io::Result<Self> {
-        Ok(Self::new(self.socket.try_clone()?, self.is_ipv6))
+        Ok(Self {
+            source_addresses: Arc::clone(&self.source_addresses),
+            ..Self::new(self.socket.try_clone()?, self.is_ipv6)
+        })
     }
 
     pub fn local_addr(&self) -> io::Result<SocketAddr> {
         self.socket.local_addr()
     }
 
-    fn map_destination(&self, destination: SocketAddr) -> SocketAddr {
-        match destination {
-            SocketAddr::V4(ipv4) if self.is_ipv6 => {
-                (ipv4.ip().to_ipv6_mapped(), ipv4.port()).into()
-            }
-            _ => destination,
+    /// Converts `ip` to the socket's address family.
+    fn map_ip(&self, ip: IpAddr) -> IpAddr {
+        match ip {
+            IpAddr::V4(ipv4) if self.is_ipv6 => ipv4.to_ipv6_mapped().into(),
+            _ => ip,
         }
+    }
+
+    /// Returns the source address and the index in `transmits` of each datagram to send.
+    fn select_sources(&self, transmits: &[Transmit]) -> Vec<(Option<IpAddr>, usize)> {
+        let table = self.source_addresses.read().expect("no writer panics");
+        let mut datagrams = Vec::with_capacity(transmits.len());
+        for (index, transmit) in transmits.iter().enumerate() {
+            let sources = table.list_sources(transmit.destination);
+            datagrams.extend(sources.map(|source| (source.map(|ip| self.map_ip(ip)), index)));
+        }
+        datagrams
     }
 }
 
@@ -117,29 +147,46 @@ impl DatagramSocket for SystemSocket {
                 &mut self.arrivals,
             )
         });
-        for ((source, length), buffer) in self.arrivals.iter().zip(&self.buffers) {
-            handle_datagram(canonicalize_address(*source), &buffer[..*length]);
+        for (arrival, buffer) in self.arrivals.iter().zip(&self.buffers) {
+            handle_datagram(
+                canonicalize_address(arrival.source),
+                &buffer[..arrival.length],
+            );
         }
         self.arrivals.len()
     }
 
-    fn send_batch(&mut self, transmits: &[Transmit]) -> usize {
-        let mut consumed_count = 0;
-        while consumed_count < transmits.len() {
-            let datagrams = transmits[consumed_count..].iter().map(|transmit| {
-                (
-                    self.map_destination(transmit.destination),
-                    &transmit.payload[..],
-                )
-            });
-            consumed_count += match send_datagrams(&self.socket, datagrams) {
-                Ok(sent_count) => sent_count,
-                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
-                // An unreachable destination must not hold up the others.
-                Err(_) => 1,
+    fn record_keepalive(&mut self, now: Time, batch_index: usize, origin: Origin) {
+        let arrival = &self.arrivals[batch_index];
+        if let Some(local_ip) = arrival.local_ip {
+            let path = Path {
+                remote_address: canonicalize_address(arrival.source),
+                local_ip: local_ip.to_canonical(),
             };
+            let mut table = self.source_addresses.write().expect("no writer panics");
+            table.record_path(now, origin, path);
         }
-        consumed_count
+    }
+
+    fn send_batch(&mut self, transmits: &[Transmit]) -> usize {
+        let datagrams = self.select_sources(transmits);
+        for mut run in datagrams.chunk_by(|left, right| left.0 == right.0) {
+            while let Some(&(source, first_index)) = run.first() {
+                let datagrams = run.iter().map(|(_, index)| {
+                    let mut destination = transmits[*index].destination;
+                    destination.set_ip(self.map_ip(destination.ip()));
+                    (destination, &transmits[*index].payload[..])
+                });
+                let consumed_count = match send_datagrams(&self.socket, source, datagrams) {
+                    Ok(sent_count) => sent_count,
+                    Err(error) if error.kind() == ErrorKind::WouldBlock => return first_index,
+                    // An unreachable destination must not hold up the others.
+                    Err(_) => 1,
+                };
+                run = &run[consumed_count..];
+            }
+        }
+        transmits.len()
     }
 
     async fn wait_readable(&mut self) {
@@ -232,11 +279,6 @@ mod tests {
 
     #[tokio::test]
     async fn failed_send_does_not_block_the_batch_and_sources_are_canonical() {
-        let bind_socket = |address: &str| {
-            SystemNetwork
-                .bind_socket(address.parse().unwrap(), 1 << 20)
-                .unwrap()
-        };
         let (mut sender, mut receiver) = (bind_socket("127.0.0.1:0"), bind_socket("[::]:0"));
         let destination = (Ipv4Addr::LOCALHOST, receiver.local_addr().unwrap().port()).into();
         let transmits = [1, 70_000, 3].map(|length| Transmit {
@@ -251,5 +293,50 @@ mod tests {
         }
         let source = sender.local_addr().unwrap();
         assert_eq!(arrivals, [(source, 1), (source, 3)]);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn wildcard_socket_and_its_clones_send_from_the_dialled_address() {
+        for wildcard in ["0.0.0.0:0", "[::]:0"] {
+            let (mut client, mut server) = (bind_socket("127.0.0.1:0"), bind_socket(wildcard));
+            let mut sender = server.try_clone().unwrap();
+            let port = server.local_addr().unwrap().port();
+            let [routed, dialled] = [1, 2].map(|host| SocketAddr::from(([127, 0, 0, host], port)));
+            let remote = transfer_datagram(&mut client, dialled, &mut server).await;
+            assert_eq!(
+                transfer_datagram(&mut sender, remote, &mut client).await,
+                routed
+            );
+            server.record_keepalive(Time::ZERO, 0, Origin::Peer(proofcast_proto::Slot(0)));
+            assert_eq!(
+                transfer_datagram(&mut sender, remote, &mut client).await,
+                dialled
+            );
+        }
+    }
+
+    fn bind_socket(address: &str) -> SystemSocket {
+        SystemNetwork
+            .bind_socket(address.parse().unwrap(), 1 << 20)
+            .unwrap()
+    }
+
+    /// Returns the source address that `receiver` sees.
+    #[cfg(target_os = "linux")]
+    async fn transfer_datagram(
+        sender: &mut SystemSocket,
+        destination: SocketAddr,
+        receiver: &mut SystemSocket,
+    ) -> SocketAddr {
+        sender.send_batch(&[Transmit {
+            destination,
+            payload: vec![7],
+        }]);
+        let mut sources = Vec::new();
+        while receiver.receive_batch(|source, _| sources.push(source)) == 0 {
+            receiver.wait_readable().await;
+        }
+        sources[0]
     }
 }

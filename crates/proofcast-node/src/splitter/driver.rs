@@ -254,7 +254,7 @@ impl<N: Network> SplitterDriver<N> {
         let splitter = &mut self.splitter;
         self.pump
             .receive_datagrams(self.clock, |now, source, datagram| {
-                splitter.handle_datagram(now, source, datagram);
+                splitter.handle_datagram(now, source, datagram)
             });
         let now = self.clock.now();
         if now >= splitter.poll_timeout() {

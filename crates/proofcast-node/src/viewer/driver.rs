@@ -149,7 +149,7 @@ impl<P: ViewerProtocol, N: Network> ViewerDriver<P, N> {
         let datagram_count = self
             .pump
             .receive_datagrams(self.clock, |now, source, datagram| {
-                protocol.handle_datagram(now, source, datagram);
+                protocol.handle_datagram(now, source, datagram)
             });
         let now = self.clock.now();
         self.wakeups.record_datagrams(now, datagram_count);
