@@ -28,9 +28,15 @@ NAT_RULES = {
     **dict.fromkeys(["small_mtu", "mtu_black_hole"], ""),
     "symmetric": "insert rule inet router translation oifname uplink masquerade fully-random",
     "udp_blocked": "add rule inet router forward meta l4proto udp counter drop",
-    "small_table": "add rule inet router forward ct state new ct count over 12 drop",
+    # 8 teammates, TCP and UDP to the splitter, and the old addresses of the 2 that rebind.
+    "small_table": "add rule inet router forward ct state new ct count over 12 counter drop",
 }
 VIEWER_OPTIONS = {"small_table": ["--max-peers=8"]}
+FIREWALL_RULES = """
+add table inet firewall
+add chain inet firewall input { type filter hook input priority 0; }
+add rule inet firewall input meta l4proto udp ct state new drop
+"""
 # The priority is ahead of conntrack's reassembly at -400.
 FRAGMENT_RULES = """
 add table inet mtu
@@ -54,6 +60,7 @@ class Team:
         self.hosts = {name: internet.add_private_host(item) for name, item in self.routers.items()}
         self.hosts["ipv4"] = internet.add_public_host((4,))
         self.hosts["ipv6"] = internet.add_public_host((6,))
+        self.hosts["ipv6"].apply_rules(FIREWALL_RULES)
         self.hosts["ipv6_small_mtu"] = internet.add_public_host((6,))
         self.hosts["dual_stack"] = internet.add_public_host((4, 6))
         self.directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
@@ -180,6 +187,10 @@ class HomeNetworksTest(unittest.TestCase):
             self.assertGreaterEqual(status["reachable_peer_count"], len(CONE_NAMES) - 1, status)
             self.assertGreater(status["relay_turn_count"], 0, status)
 
+    def test_splitter_sends_from_the_dialled_address(self) -> None:
+        for name in (*CONE_NAMES, "ipv6"):
+            self.assertNotEqual(self.team.get_status(name)["path"], "tls", name)
+
     def test_symmetric_nat(self) -> None:
         self.assert_output_matches_source("symmetric")
         self.assertGreater(len(self.get_public_ports("symmetric")), 1)
@@ -200,6 +211,7 @@ class HomeNetworksTest(unittest.TestCase):
 
     def test_max_peers_with_a_small_nat_table(self) -> None:
         self.assert_output_matches_source("small_table")
+        self.assertEqual(self.get_drop_count("small_table"), 0)
         self.assertIn(self.team.get_status("small_table")["reachable_peer_count"], range(1, 9))
 
     def test_rate_limits(self) -> None:

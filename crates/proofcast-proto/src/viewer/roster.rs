@@ -22,6 +22,9 @@ const KEEPALIVE_INTERVAL: Duration = millis(14_000);
 const REACHABILITY_TIMEOUT: Duration = millis(32_000);
 const FIRST_GREETING_RETRY: Duration = millis(400);
 
+/// With a peer limit, a member that ignores this many greetings is left until its NAT entry expires.
+const MAX_LIMITED_GREETING_COUNT: u32 = 3;
+
 /// Greets a full team in half a second with half of a 1 Mb/s uplink.
 const MAX_GREETINGS_PER_TICK: usize = 20;
 
@@ -67,6 +70,7 @@ pub(super) struct Peer {
     delivered_at: Time,
     penalized_until: Time,
     failure_count: u32,
+    greeted_at: Option<Time>,
     next_greeting_at: Time,
     /// The number of the next greeting that needs a reply, or 0 once the member has answered.
     greeting_attempt: u32,
@@ -238,27 +242,28 @@ impl Roster {
         if now < self.next_greeting_at || self.peers.is_empty() {
             return;
         }
-        let contacted_count = self
+        let entry_count = self
             .peers
             .iter()
             .flatten()
-            .filter(|peer| peer.is_contacted())
+            .filter(|peer| peer.holds_nat_entry(now))
             .count();
-        let mut vacancy_count = self.max_peer_count.saturating_sub(contacted_count);
+        let mut vacancy_count = self.max_peer_count.saturating_sub(entry_count);
+        let is_limited = self.is_limited();
         let mut budget = MAX_GREETINGS_PER_TICK;
         self.next_greeting_at = now + KEEPALIVE_INTERVAL;
         let first_index = random.random_range(0..self.peers.len());
         for index in (first_index..self.peers.len()).chain(0..first_index) {
             let Some(peer) = self.peers[index]
                 .as_mut()
-                .filter(|peer| peer.is_contacted() || vacancy_count > 0)
+                .filter(|peer| !is_limited || peer.can_greet(now, vacancy_count > 0))
             else {
                 continue;
             };
             if now >= peer.next_greeting_at && budget > 0 {
                 let slot = Slot(index as u16);
                 budget -= 1;
-                vacancy_count -= usize::from(!peer.is_contacted());
+                vacancy_count -= usize::from(!peer.holds_nat_entry(now));
                 if peer
                     .heard_at
                     .take_if(|heard_at| now - *heard_at > REACHABILITY_TIMEOUT)
@@ -285,10 +290,10 @@ impl Roster {
 
     /// Notes an authenticated datagram, and returns whether it came from the member's address.
     pub fn record_contact(&mut self, now: Time, slot: Slot, source: SocketAddr) -> bool {
-        let is_full = self.reachable_slots.len() >= self.max_peer_count;
+        let is_limited = self.is_limited();
         let Some(peer) = self
             .get_peer_mut(slot)
-            .filter(|peer| peer.address == source && (peer.is_contacted() || !is_full))
+            .filter(|peer| peer.address == source && (!is_limited || peer.holds_nat_entry(now)))
         else {
             return false;
         };
@@ -307,10 +312,10 @@ impl Roster {
         hello: Hello,
         serves_repair: bool,
     ) -> Option<Signal> {
-        let has_vacancy = self.reachable_slots.len() < self.max_peer_count;
+        let is_limited = self.is_limited();
         let peer = self
             .get_peer_mut(slot)
-            .filter(|peer| peer.is_contacted() || has_vacancy)?;
+            .filter(|peer| !is_limited || peer.holds_nat_entry(now))?;
         peer.accepts_bursts = hello.accepts_bursts;
         peer.serves_repair = hello.serves_repair;
         if source != peer.entry.address && source != peer.address {
@@ -395,9 +400,14 @@ impl Roster {
         ))
     }
 
+    /// Returns whether the viewer may contact only a part of its team.
+    fn is_limited(&self) -> bool {
+        self.max_peer_count < self.peer_count
+    }
+
     /// Switches to subscriptions while bursts would bring only a small part of each block.
     fn update_mode(&mut self, now: Time) {
-        let is_subscriber = self.max_peer_count < self.peer_count
+        let is_subscriber = self.is_limited()
             || (now >= self.settled_at && self.reachable_slots.len() * 3 < self.peer_count);
         if std::mem::replace(&mut self.is_subscriber, is_subscriber) != is_subscriber {
             self.peers
@@ -425,6 +435,7 @@ impl Peer {
             delivered_at: Time::MIN,
             penalized_until: Time::MIN,
             failure_count: 0,
+            greeted_at: None,
             next_greeting_at: now,
             greeting_attempt: 1,
             accepts_bursts: true,
@@ -451,9 +462,21 @@ impl Peer {
         self.failure_count = (self.failure_count + 1).min(MAX_PENALTY_EXPONENT);
     }
 
-    /// Returns whether the member holds a NAT entry: it is reachable, or a greeting may yet be answered.
-    fn is_contacted(&self) -> bool {
-        self.heard_at.is_some() || (2..=3).contains(&self.greeting_attempt)
+    /// An unanswered greeting occupies an entry too, until the router's timeout.
+    fn holds_nat_entry(&self, now: Time) -> bool {
+        self.heard_at.is_some()
+            || self
+                .greeted_at
+                .is_some_and(|greeted_at| now - greeted_at < REACHABILITY_TIMEOUT)
+    }
+
+    /// Returns whether a viewer with a peer limit may greet the member.
+    fn can_greet(&self, now: Time, has_vacancy: bool) -> bool {
+        if self.holds_nat_entry(now) {
+            self.heard_at.is_some() || self.greeting_attempt <= MAX_LIMITED_GREETING_COUNT
+        } else {
+            has_vacancy
+        }
     }
 
     fn restart_greeting(&mut self, now: Time) {
@@ -472,6 +495,7 @@ impl Peer {
             interval = interval.min(FIRST_GREETING_RETRY * (1 << self.greeting_attempt.min(8)) / 2);
             self.greeting_attempt += 1;
         }
+        self.greeted_at = Some(now);
         self.next_greeting_at = now + interval;
         needs_reply
     }
