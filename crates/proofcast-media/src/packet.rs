@@ -6,6 +6,8 @@ pub const PACKET_SIZE: usize = 188;
 /// The first byte of every packet.
 pub(crate) const SYNC_BYTE: u8 = 0x47;
 
+const NULL_PID: u16 = 0x1fff;
+
 /// A view of one packet. A malformed field reads as absent.
 #[derive(Clone, Copy, Debug)]
 pub struct Packet<'a>(&'a [u8; PACKET_SIZE]);
@@ -27,6 +29,22 @@ impl<'a> Packet<'a> {
     /// Whether a PES packet or a table section begins in the payload.
     pub fn is_unit_start(self) -> bool {
         self.0[1] & 0x40 != 0
+    }
+
+    /// Whether the packet is padding.
+    pub fn is_null(self) -> bool {
+        self.pid() == NULL_PID
+    }
+
+    /// Whether the packet is unlikely to occur twice. Padding repeats, and so do the tables, which
+    /// start a unit.
+    pub fn is_distinctive(self) -> bool {
+        !self.is_null() && !self.is_unit_start()
+    }
+
+    /// `None` for a packet that does not advance the counter: padding, or one without a payload.
+    pub fn continuity_counter(self) -> Option<u8> {
+        (!self.is_null() && self.0[3] & 0x10 != 0).then_some(self.0[3] & 0x0f)
     }
 
     /// The `discontinuity_indicator`.
@@ -72,7 +90,9 @@ impl<'a> Packet<'a> {
 }
 
 /// Iterates over the packets of aligned `bytes`, ignoring a trailing partial packet.
-pub fn split_packets(bytes: &[u8]) -> impl Iterator<Item = Packet<'_>> {
+pub fn split_packets(
+    bytes: &[u8],
+) -> impl DoubleEndedIterator<Item = Packet<'_>> + ExactSizeIterator {
     bytes.as_chunks().0.iter().map(Packet)
 }
 

@@ -7,8 +7,12 @@ use data_encoding::{HEXLOWER, HEXLOWER_PERMISSIVE};
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
+use crate::Epoch;
 use crate::wire::{Malformed, Reader};
-use crate::{Epoch, PROTOCOL_VERSION};
+
+/// Part of every signed statement. It is independent of the wire protocol's version, because stored
+/// certificates and proofs must stay valid when that changes.
+const STATEMENT_VERSION: u8 = 1;
 
 /// An Ed25519 secret key.
 #[derive(Clone, Debug)]
@@ -309,7 +313,7 @@ impl Domain {
     /// Returns the 11 bytes that start every signed or hashed statement.
     pub fn get_prefix(self) -> [u8; 11] {
         let mut prefix = *b"proofcast\0\0";
-        prefix[9..].copy_from_slice(&[self as u8, PROTOCOL_VERSION]);
+        prefix[9..].copy_from_slice(&[self as u8, STATEMENT_VERSION]);
         prefix
     }
 

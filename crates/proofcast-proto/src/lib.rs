@@ -17,6 +17,7 @@ pub mod erasure;
 mod id;
 mod keys;
 mod manifest;
+
 mod proof;
 mod rate_limit;
 pub mod splitter;
@@ -35,17 +36,15 @@ pub use manifest::{
     BlockHeader, Content, ContentKind, Manifest, SealedBlock, VerifiedChunk, VerifiedManifest,
 };
 pub use proof::{Proof, ProofError, RelayStatement, Verdict};
+pub use proofcast_media::PACKET_SIZE;
 pub use splitter::{Splitter, SplitterConfig, SplitterEvent, SplitterStatus};
 pub use stream_link::{StreamLink, StreamLinkError};
 pub use time::Time;
 pub use viewer::{Viewer, ViewerConfig, ViewerEvent, ViewerProtocol, ViewerStatus};
 pub use wire::DatagramOutcome;
 
-/// The version of the wire protocol. It is part of every signed statement and derived key.
+/// The version of the wire protocol. A splitter refuses a viewer with another one.
 pub const PROTOCOL_VERSION: u8 = 1;
-
-/// The size of one MPEG-TS packet. Chunks hold whole packets.
-pub const PACKET_SIZE: usize = 188;
 
 /// The largest chunk payload: seven packets, which leaves room for headers on PPPoE with IPv6.
 pub const CHUNK_SIZE: usize = 7 * PACKET_SIZE;

@@ -332,6 +332,7 @@ impl Harness {
             (Slot(index), Some(entry))
         });
         let roster = RosterUpdate {
+            version: 0,
             own_entry: Some((Slot(0), 0)),
             is_snapshot: true,
             entries: entries.collect(),

@@ -20,10 +20,11 @@ const TAIL_S: f64 = 4.5;
 /// seconds for its first relay turn.
 const MIN_FORGERY_DURATION_S: f64 = 14.0;
 
-/// A feed that returns sooner causes no handover, so the active host sends a stream with a gap.
+/// A feed that returns sooner causes no handover. The active host then needs a standby's bytes.
 const FEED_HANDOVER_S: f64 = 1.1;
 
-/// Returns a small team with forgers, one to three host faults and up to three store and clock faults.
+/// Returns a small team with forgers, one to three host faults, up to three store and clock faults,
+/// and at most one viewer fault.
 ///
 /// Every host fault leaves one host able to serve: without a standby, promise 5 does not apply.
 pub fn create_scenario(seed: u64) -> Scenario {
@@ -55,7 +56,6 @@ pub fn create_scenario(seed: u64) -> Scenario {
         ));
     }
     faults.extend(host_faults);
-    faults.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
 
     // One ban precedes the first host fault, and the other is in progress during it.
     let mut forgery_times = [first_fault_s - 2.0, first_fault_s];
@@ -63,13 +63,15 @@ pub fn create_scenario(seed: u64) -> Scenario {
     for (group, start_s) in scenario.attacker_groups.iter_mut().zip(forgery_times) {
         group.behaviors[0].start_s = start_s;
     }
-    let is_feed_gap = |fault: &Fault| {
-        fault.kind == (FaultKind::SplitterFeedLoss {}) && fault.duration_s < Some(FEED_HANDOVER_S)
-    };
-    if faults.iter().any(is_feed_gap) {
+    if faults
+        .iter()
+        .any(|fault| is_unrepairable_gap(fault, &faults))
+    {
         let required = &mut scenario.criteria.required;
         required.retain(|criterion| criterion.metric != Metric::FailoverMissedChunkCount);
     }
+    faults.extend(draw_viewer_fault(random, first_fault_s));
+    faults.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
     scenario.seed = seed;
     scenario.duration_s = (returned_at_s + TAIL_S)
         .max(first_fault_s + MIN_FORGERY_DURATION_S)
@@ -77,6 +79,37 @@ pub fn create_scenario(seed: u64) -> Scenario {
     scenario.deployment.standby_host_count = host_count - 1;
     scenario.faults = faults;
     scenario
+}
+
+/// Returns whether `fault` is a short feed loss that may end while its host reaches no standby.
+fn is_unrepairable_gap(fault: &Fault, faults: &[Fault]) -> bool {
+    let get_latest_end = |fault: &Fault| {
+        fault.at_s + fault.trigger_timeout_s.unwrap_or(0.0) + fault.duration_s.unwrap_or(0.0)
+    };
+    fault.kind == (FaultKind::SplitterFeedLoss {})
+        && fault.duration_s < Some(FEED_HANDOVER_S)
+        && faults.iter().any(|other| {
+            matches!(other.kind, FaultKind::SplitterPartition { .. })
+                && other.at_s <= get_latest_end(fault)
+                && fault.at_s <= get_latest_end(other)
+        })
+}
+
+/// Returns a fault of some viewers within a second of the first host fault, for a third of the seeds.
+fn draw_viewer_fault(random: &mut SmallRng, first_fault_s: f64) -> Option<Fault> {
+    let duration_s = Some(random.random_range(0.2..3.0));
+    let direction = choose_item(random, &[Direction::Both, Direction::Uplink]);
+    let (kind, duration_s) = match random.random_range(0..9) {
+        0 => (FaultKind::NatRebinding {}, None),
+        1 => (FaultKind::ViewerPause {}, duration_s),
+        2 => (FaultKind::LinkOutage { direction }, duration_s),
+        _ => return None,
+    };
+    let at_s = first_fault_s + random.random_range(-1.0..1.0);
+    Some(Fault {
+        fraction: 0.2,
+        ..create_fault(at_s, duration_s, kind)
+    })
 }
 
 /// Returns at most one fault of the store. A third of them start together with the first host fault.

@@ -62,8 +62,9 @@ impl Checker<'_> {
         })
     }
 
+    /// Includes the excluded windows of splitter faults.
     fn list_worst_viewers(&self, scope: &Scope) -> Vec<WorstViewer> {
-        let mut viewers = self.measure_delivery(scope).viewers;
+        let mut viewers = self.measure_spans(scope, |_| true).viewers;
         viewers.retain(|viewer| viewer.missed_count > 0);
         viewers.sort_by(|a, b| a.get_on_time_ratio().total_cmp(&b.get_on_time_ratio()));
         (viewers.iter().take(WORST_VIEWER_COUNT))

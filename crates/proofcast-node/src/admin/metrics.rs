@@ -83,6 +83,7 @@ fn list_counters(counters: &SplitterCounters) -> Vec<Metric> {
         ("fallback_chunks_total", counters.fallback_chunk_count as f64, "Chunks sent in place of relays."),
         ("dropped_fallback_chunks_total", counters.dropped_fallback_chunk_count as f64, "Chunks that the fallback budget did not cover."),
         ("ingested_bytes_total", counters.ingested_byte_count as f64, "Bytes read from the feed."),
+        ("repaired_feed_bytes_total", counters.repaired_feed_byte_count as f64, "Bytes that the feed lost and another splitter supplied."),
         ("sent_datagram_bytes_total", counters.sent_datagram_byte_count as f64, "Bytes sent in datagrams."),
         ("sent_control_bytes_total", counters.sent_control_byte_count as f64, "Bytes sent on control connections."),
         ("viewer_seconds_total", counters.viewer_millisecond_count as f64 / 1e3, "Time watched, summed over viewers."),

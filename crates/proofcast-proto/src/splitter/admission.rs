@@ -1,4 +1,4 @@
-//! Control connections: who is admitted, redirected or refused.
+//! Who is admitted, redirected or refused, and who was a member lately.
 
 use std::collections::{HashMap, VecDeque};
 use std::net::{IpAddr, SocketAddr};
@@ -8,14 +8,12 @@ use rand::Rng;
 
 use super::member::{Member, MemberRecord, Standing};
 use super::members::Location;
-use super::signals::Source;
+
 use super::{BanKey, Splitter, SplitterEvent};
 use crate::rate_limit::TokenBucket;
 use crate::time::millis;
-use crate::wire::{Join, Refusal, SplitterMessage, ViewerMessage, Welcome, decode_message};
-use crate::{AccountId, ConnectionId, PROTOCOL_VERSION, PeerId, Role, SessionId, Time};
-
-const JOIN_TIMEOUT: Duration = millis(5_000);
+use crate::wire::{Join, Refusal, SplitterMessage};
+use crate::{AccountId, PeerId, Role, SessionId, Time};
 
 /// A ban that reached neither the store nor a standby survives only in its reporters. After a
 /// takeover they get this long to resubmit it before any new session is admitted.
@@ -35,8 +33,6 @@ const PREFIX_PRUNE_INTERVAL: Duration = millis(10_000);
 
 #[derive(Default)]
 pub(super) struct Admission {
-    connections: HashMap<ConnectionId, Connection>,
-    join_deadlines: VecDeque<(Time, ConnectionId)>,
     prefix_budgets: HashMap<IpAddr, TokenBucket>,
     /// By placement hash, which stands for the account or else the identity.
     rejoin_budgets: HashMap<u64, TokenBucket>,
@@ -46,85 +42,7 @@ pub(super) struct Admission {
     departures: VecDeque<(Time, PeerId)>,
 }
 
-#[derive(Clone, Copy)]
-struct Connection {
-    address: SocketAddr,
-    peer_id: PeerId,
-    session: Option<SessionId>,
-}
-
 impl Splitter {
-    /// Registers a connection whose remote end has proven that it holds the key `peer_id`.
-    pub fn handle_control_opened(
-        &mut self,
-        now: Time,
-        connection: ConnectionId,
-        address: SocketAddr,
-        peer_id: PeerId,
-    ) {
-        self.admission.connections.insert(
-            connection,
-            Connection {
-                address,
-                peer_id,
-                session: None,
-            },
-        );
-        self.admission
-            .join_deadlines
-            .push_back((now + JOIN_TIMEOUT, connection));
-    }
-
-    pub fn handle_control_message(&mut self, now: Time, id: ConnectionId, message: &[u8]) {
-        let Some(&connection) = self.admission.connections.get(&id) else {
-            return;
-        };
-        match (decode_message(message), connection.session) {
-            (Ok(ViewerMessage::Join(join)), None) => {
-                match self.admit_viewer(now, connection, &join) {
-                    Ok(session) => {
-                        self.send_welcome(now, id, session, &join);
-                    }
-                    Err(reply) => {
-                        self.output.counters.refusal_count +=
-                            u64::from(matches!(reply, SplitterMessage::Refusal(_)));
-                        self.output.send_control(now, id, &reply);
-                        self.close_connection(now, id);
-                    }
-                }
-            }
-            (Ok(ViewerMessage::Report(proof)), Some(session)) => {
-                self.queue_report(now, session, &proof)
-            }
-            (Ok(ViewerMessage::Tunnel(datagram)), Some(session)) => {
-                self.process_datagram(now, Source::Tunnel(session), &datagram);
-            }
-            (Ok(ViewerMessage::Leave), Some(session)) => self.dismiss_member(now, session, None),
-            _ => self.close_connection(now, id),
-        }
-    }
-
-    /// The member stays on the roster for a while, because it may resume on a new connection.
-    pub fn handle_control_closed(&mut self, now: Time, id: ConnectionId) {
-        let session = self
-            .admission
-            .connections
-            .remove(&id)
-            .and_then(|connection| connection.session);
-        if let Some(member) = session.and_then(|session| self.members.get_member_mut(session)) {
-            member.connection = None;
-            member.connection_changed_at = now;
-            member.mark_silent(now);
-        }
-    }
-
-    pub(super) fn close_connection(&mut self, now: Time, connection: ConnectionId) {
-        self.handle_control_closed(now, connection);
-        self.output
-            .events
-            .push_back(SplitterEvent::Disconnect { connection });
-    }
-
     /// Takes a member off the roster, and tells it why if `refusal` is set.
     pub(super) fn dismiss_member(
         &mut self,
@@ -170,20 +88,6 @@ impl Splitter {
     }
 
     pub(super) fn expire_admissions(&mut self, now: Time) {
-        while let Some((_, id)) = self
-            .admission
-            .join_deadlines
-            .pop_front_if(|(deadline, _)| now >= *deadline)
-        {
-            if self
-                .admission
-                .connections
-                .get(&id)
-                .is_some_and(|connection| connection.session.is_none())
-            {
-                self.close_connection(now, id);
-            }
-        }
         let admission = &mut self.admission;
         while let Some(&(departed_at, peer_id)) = admission.departures.front()
             && (now - departed_at > DEPARTURE_RETENTION
@@ -210,17 +114,13 @@ impl Splitter {
     }
 
     /// Returns the viewer's new or resumed session, or the reply that turns it away.
-    fn admit_viewer(
+    pub(super) fn admit_viewer(
         &mut self,
         now: Time,
-        connection: Connection,
+        peer_id: PeerId,
+        address: SocketAddr,
         join: &Join,
     ) -> Result<SessionId, SplitterMessage> {
-        let peer_id = connection.peer_id;
-        require(
-            join.version == PROTOCOL_VERSION,
-            Refusal::IncompatibleVersion(PROTOCOL_VERSION),
-        )?;
         require(
             !self.bans.is_banned(BanKey {
                 peer_id,
@@ -231,7 +131,7 @@ impl Splitter {
         if self.tenure.is_none() {
             let address = self
                 .find_active_server(now)
-                .and_then(|index| self.config.select_address(index, connection.address));
+                .and_then(|index| self.config.select_address(index, address));
             return Err(
                 address.map_or(SplitterMessage::Refusal(Refusal::NotActive), |address| {
                     SplitterMessage::Redirect(vec![address])
@@ -262,7 +162,7 @@ impl Splitter {
         }
         let is_exempt = is_monitor || account.is_some() || self.find_ban_key(peer_id).is_some();
         require(
-            is_exempt || self.take_prefix_token(now, connection.address.ip()),
+            is_exempt || self.take_prefix_token(now, address.ip()),
             Refusal::RateLimited,
         )?;
         if let Some(session) = previous_session {
@@ -311,7 +211,7 @@ impl Splitter {
     }
 
     /// Returns the account of the viewer's ticket, where tickets are required.
-    fn check_credentials(
+    pub(super) fn check_credentials(
         &self,
         peer_id: PeerId,
         join: &Join,
@@ -354,69 +254,6 @@ impl Splitter {
             .entry(prefix)
             .or_insert_with(create_budget)
             .try_take(now, 1.0)
-    }
-
-    fn send_welcome(
-        &mut self,
-        now: Time,
-        id: ConnectionId,
-        session: SessionId,
-        join: &Join,
-    ) -> Option<()> {
-        if let Some(previous) = self.members.get_member_mut(session)?.connection {
-            self.close_connection(now, previous);
-        }
-        let connection = self.admission.connections.get_mut(&id)?;
-        connection.session = Some(session);
-        let tenure = self.tenure.as_ref()?;
-        let epoch = tenure.create_start(
-            now,
-            self.config
-                .select_address(self.config.server_index, connection.address)?,
-            self.members.count(),
-        );
-        let location = self.members.get_location(session)?;
-        let team = &self.members.teams[location.team_index];
-        let start_position = self
-            .feed
-            .start_position()
-            .filter(|_| join.resume.is_none() && team.can_serve_start_point(now));
-        let member = self.members.get_member_at(location)?;
-        member.connection = Some(id);
-        member.connection_changed_at = now;
-        member.heard_at = now;
-        member.epoch = tenure.epoch.number();
-        member.is_redirected = false;
-        member.roster_update_count = 0;
-        let (start_block, start_block_sealed_at) =
-            tenure.select_start_block(now, start_position, join.resume.is_some());
-        let welcome = Welcome {
-            session,
-            session_key: member.record.session_key,
-            epoch,
-            standbys: self
-                .config
-                .list_other_servers()
-                .filter_map(|index| self.config.select_address(index, connection.address))
-                .collect(),
-            delivery: self.config.delivery.clone(),
-            start_block,
-            start_block_sealed_at,
-            next_block: tenure.next_block,
-        };
-        self.output
-            .send_control(now, id, &SplitterMessage::Welcome(Box::new(welcome)));
-        let own_entry = Some((location.slot, member.record.nonce));
-        let revisions = join
-            .resume
-            .as_ref()
-            .filter(|resume| resume.own_entry == own_entry)
-            .map(|resume| &resume.revisions[..]);
-        let roster =
-            self.members.teams[location.team_index].create_roster(location.slot, revisions)?;
-        self.output
-            .send_control(now, id, &SplitterMessage::Roster(roster));
-        Some(())
     }
 }
 

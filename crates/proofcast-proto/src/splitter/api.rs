@@ -24,7 +24,8 @@ pub struct SplitterConfig {
     pub stream: StreamId,
     pub key: SecretKey,
     pub certificate: Certificate,
-    /// Keys the placement hash. All processes of a stream share it, and no viewer may learn it.
+    /// Keys the placement hash and the address cookies. All processes of a stream share it, and no
+    /// viewer may learn it.
     pub placement_secret: [u8; 32],
     pub group_name: String,
     /// For each process of the group, the addresses at which viewers reach it.

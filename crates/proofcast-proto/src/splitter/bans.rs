@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::time::Duration;
 
-use super::members::Location;
 use super::replication::ServerMessage;
 use super::team::Team;
 use super::{Ban, BanKey, Splitter, SplitterEvent};
@@ -46,8 +45,8 @@ pub(super) struct Bans {
     expulsion_deadlines: VecDeque<(Time, BanKey)>,
     /// Newest first.
     announcements: VecDeque<Announcement>,
-    /// When to announce an expulsion again, with the location and nonce that the member had.
-    repeated_announcements: VecDeque<(Time, Location, u32)>,
+    /// When to announce an expulsion again, and to which team.
+    repeated_announcements: VecDeque<(Time, usize, PeerId)>,
     /// Members with queued reports, by [`Credibility`].
     reporters: [VecDeque<SessionId>; 3],
     stranger_budget: FairBudget,
@@ -57,8 +56,7 @@ pub(super) struct Bans {
 struct Announcement {
     expires_at: Time,
     peer_id: PeerId,
-    location: Location,
-    nonce: u32,
+    team_index: usize,
 }
 
 struct PendingBan {
@@ -125,7 +123,14 @@ impl Bans {
 impl Splitter {
     /// Takes bans that are durable in the store, whichever process put them there.
     pub fn handle_bans_stored(&mut self, now: Time, keys: impl IntoIterator<Item = BanKey>) {
+        // At start there is nobody to expel, and the lookups would double the time to load.
+        let is_loading =
+            !self.bans.is_loaded && self.members.count() == 0 && self.bans.pending.is_empty();
         for key in keys {
+            if is_loading {
+                self.bans.insert_key(key);
+                continue;
+            }
             // The ban may come from a group that never saw the forger's ticket.
             let key = self
                 .find_ban_key(key.peer_id)
@@ -241,12 +246,12 @@ impl Splitter {
         {
             self.expel_members(now, key);
         }
-        while let Some((_, location, nonce)) = self
+        while let Some((_, team_index, peer_id)) = self
             .bans
             .repeated_announcements
             .pop_front_if(|(due_at, ..)| now >= *due_at)
         {
-            self.send_expel_signals(location, nonce);
+            self.send_expel_signals(team_index, peer_id);
         }
     }
 
@@ -311,23 +316,25 @@ impl Splitter {
             .chain(self.members.find_session(&key.peer_id))
             .collect();
         for session in sessions {
-            self.queue_announcement(now, session);
-            self.announce_expulsions(now);
-            self.dismiss_member(now, session, Some(Refusal::Banned));
+            self.expel_member(now, session);
         }
     }
 
-    fn queue_announcement(&mut self, now: Time, session: SessionId) -> Option<()> {
+    fn expel_member(&mut self, now: Time, session: SessionId) -> Option<()> {
         let location = self.members.get_location(session)?;
         let record = &self.members.get_member_at(location)?.record;
         self.bans.announcements.truncate(MAX_ANNOUNCEMENT_COUNT - 1);
         self.bans.announcements.push_front(Announcement {
             expires_at: now + ANNOUNCEMENT_RETENTION,
             peer_id: record.peer_id,
-            location,
-            nonce: record.nonce,
+            team_index: location.team_index,
         });
         self.output.counters.expulsion_count += u64::from(self.tenure.is_some());
+        self.announce_expulsions(now);
+        self.dismiss_member(now, session, Some(Refusal::Banned));
+        self.members.teams[location.team_index]
+            .roster
+            .mark_expulsion();
         Some(())
     }
 
@@ -337,8 +344,7 @@ impl Splitter {
         while self.tenure.is_some()
             && let Some(Announcement {
                 peer_id,
-                location,
-                nonce,
+                team_index,
                 ..
             }) =
                 (self.bans.announcements).pop_front_if(|announcement| now < announcement.expires_at)
@@ -348,15 +354,15 @@ impl Splitter {
                 .push_back(SplitterEvent::Expelled { peer_id });
             self.bans.repeated_announcements.push_back((
                 now + ANNOUNCEMENT_REPEAT_DELAY,
-                location,
-                nonce,
+                team_index,
+                peer_id,
             ));
-            self.send_expel_signals(location, nonce);
+            self.send_expel_signals(team_index, peer_id);
         }
     }
 
     /// Tells the team by datagram, ahead of the roster delta that makes it reliable.
-    fn send_expel_signals(&mut self, Location { team_index, slot }: Location, nonce: u32) {
+    fn send_expel_signals(&mut self, team_index: usize, peer_id: PeerId) {
         for (_, teammate) in self
             .members
             .teams
@@ -365,7 +371,7 @@ impl Splitter {
             .flat_map(Team::iterate_members)
         {
             self.output
-                .send_signal(teammate.record.session, Signal::Expel { slot, nonce });
+                .send_signal(teammate.record.session, Signal::Expel { peer_id });
         }
     }
 }

@@ -38,11 +38,11 @@ pub(super) struct Dispatcher<'a> {
 
 impl Splitter {
     pub(super) fn seal_block(&mut self, now: Time) {
-        let delivery = &self.config.delivery;
+        let (delivery, end_position) = (&self.config.delivery, self.get_sealable_position());
         let Some(tenure) = self
             .tenure
             .as_mut()
-            .filter(|tenure| now >= tenure.get_seal_time(&self.feed, delivery))
+            .filter(|tenure| now >= tenure.get_seal_time(end_position, delivery))
         else {
             return;
         };
@@ -52,7 +52,7 @@ impl Splitter {
             .iter_mut()
             .map(|team| Plan::new(now, team, delivery, self.feed.rate_kbps(), &mut self.random))
             .collect();
-        let block = tenure.seal_block(now, &self.feed, delivery, |data_count| {
+        let block = tenure.seal_block(now, &self.feed, end_position, delivery, |data_count| {
             plans
                 .iter()
                 .map(|plan| {

@@ -1,13 +1,13 @@
 //! The last seconds of this process's own copy of the source.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 use crate::time::millis;
-use crate::{CHUNK_SIZE, Content, ContentKind, PACKET_SIZE, StreamId, Time, VerifiedManifest};
+use crate::{CHUNK_SIZE, Time};
 
 /// Covers the detection of a failure plus the skew between two feeds.
 const RETENTION: Duration = millis(4_000);
@@ -16,12 +16,6 @@ const RETENTION: Duration = millis(4_000);
 const MAX_BUFFERED_BYTES: u64 = 32 << 20;
 
 const RATE_DECAY_SECONDS: f64 = 1.5;
-
-/// Bounds the hashing when a block ends in padding, which matches at many offsets.
-const MAX_ALIGNMENT_CANDIDATES: usize = 2_000;
-
-/// Bounds the search for a manifest's block, at one hash per offset, to the last 3 s at 8 Mb/s.
-const MAX_BLOCK_SEARCH_OFFSETS: usize = 16_000;
 
 /// Positions count this process's ingested bytes.
 #[derive(Default)]
@@ -37,17 +31,6 @@ struct Segment {
     position: u64,
     arrived_at: Time,
     packets: Bytes,
-}
-
-/// Identifies one block's bytes, so that a standby can find them in its own feed.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Anchor {
-    /// In the active splitter's timeline.
-    end_position: u64,
-    length: usize,
-    /// The first bytes of the last packet, which rule out nearly every offset without hashing.
-    probe: [u8; 32],
-    hash: [u8; 32],
 }
 
 impl Feed {
@@ -124,79 +107,62 @@ impl Feed {
         bytes
     }
 
-    /// Returns what to add (wrapping) to a local position to get the timeline's position, from the
-    /// first of `anchors` whose bytes this feed holds exactly once.
-    pub fn find_offset<'a>(&self, mut anchors: impl Iterator<Item = &'a Anchor>) -> Option<u64> {
-        let first_position = self.find_position(Time::MIN);
-        let bytes = self.copy_bytes(first_position, usize::MAX);
-        let mut candidate_budget = 0..MAX_ALIGNMENT_CANDIDATES;
-        anchors.find_map(|anchor| {
-            let ends = (anchor.length.max(PACKET_SIZE)..=bytes.len()).step_by(PACKET_SIZE);
-            let candidates: Vec<usize> = ends
-                .filter(|end| bytes[end - PACKET_SIZE..].starts_with(&anchor.probe))
-                .collect();
-            if candidates.len() > candidate_budget.len() / 2 {
-                return None;
-            }
-            candidate_budget.start += candidates.len();
-            let mut matches = candidates
-                .into_iter()
-                .filter(|end| blake3::hash(&bytes[end - anchor.length..*end]) == anchor.hash);
-            let end = matches.next().filter(|_| matches.next().is_none())?;
-            Some(
-                anchor
-                    .end_position
-                    .wrapping_sub(first_position + end as u64),
-            )
-        })
+    /// Puts the longer `packets` in place of `range`, which must be buffered and precede the end.
+    /// Their arrival times are spread between those of their neighbours.
+    pub fn replace_bytes(&mut self, range: Range<u64>, packets: Bytes) {
+        let added_size = packets.len() as u64 - (range.end - range.start);
+        let [index, end_index] =
+            [range.start, range.end].map(|position| self.split_segment(position));
+        let started_at = self.segments[index.saturating_sub(1)].arrived_at;
+        let duration = self.segments[end_index].arrived_at - started_at;
+        let mut tail = self.segments.split_off(end_index);
+        self.segments.truncate(index);
+        self.segments.extend(
+            (0..packets.len())
+                .step_by(CHUNK_SIZE)
+                .map(|offset| Segment {
+                    position: range.start + offset as u64,
+                    arrived_at: started_at + duration.mul_f64(offset as f64 / packets.len() as f64),
+                    packets: packets.slice(offset..packets.len().min(offset + CHUNK_SIZE)),
+                }),
+        );
+        tail.iter_mut()
+            .for_each(|segment| segment.position += added_size);
+        self.segments.append(&mut tail);
+        self.end_position += added_size;
+        if let Some(position) = self
+            .start_position
+            .as_mut()
+            .filter(|position| **position >= range.end)
+        {
+            *position += added_size;
+        }
     }
 
-    /// Returns the latest position at which this feed holds the block of `manifest`, unless that
-    /// block is only padding.
-    pub fn find_block(&self, stream: StreamId, manifest: &VerifiedManifest) -> Option<u64> {
-        let first_position = self.find_position(Time::MIN);
-        let bytes = Bytes::from(self.copy_bytes(first_position, usize::MAX));
-        let get_media = |start: usize| &bytes[start..start + manifest.length()];
-        let is_listed = |(index, chunk)| {
-            let number = manifest.header().block.get_chunk_number(index);
-            let content = Content::new(stream, ContentKind::Chunk, number, bytes.slice_ref(chunk));
-            manifest.lists_digest(number, content.digest())
+    /// Makes a segment start at the buffered `position`, and returns its index.
+    fn split_segment(&mut self, position: u64) -> usize {
+        let index = self.find_segment_index(position);
+        let segment = &mut self.segments[index];
+        if segment.position == position {
+            return index;
+        }
+        let tail = Segment {
+            position,
+            arrived_at: segment.arrived_at,
+            packets: segment
+                .packets
+                .split_off((position - segment.position) as usize),
         };
-        let start = (0..=bytes.len().checked_sub(manifest.length())?)
-            .rev()
-            .step_by(PACKET_SIZE)
-            .take(MAX_BLOCK_SEARCH_OFFSETS)
-            .find(|start| {
-                get_media(*start)
-                    .chunks(CHUNK_SIZE)
-                    .enumerate()
-                    .all(is_listed)
-            })?;
-        Anchor::new(0, get_media(start)).map(|_| first_position + start as u64)
+        self.segments.insert(index + 1, tail);
+        index + 1
+    }
+
+    fn find_segment_index(&self, position: u64) -> usize {
+        self.segments
+            .partition_point(|segment| segment.position + segment.packets.len() as u64 <= position)
     }
 
     fn iterate_segments(&self, position: u64) -> impl Iterator<Item = &Segment> {
-        let index = self
-            .segments
-            .partition_point(|segment| segment.position + segment.packets.len() as u64 <= position);
-        self.segments.range(index..)
-    }
-}
-
-impl Anchor {
-    /// Anchors `media` at `position`, without its trailing null packets. Returns `None` if nothing is left.
-    pub fn new(position: u64, media: &[u8]) -> Option<Self> {
-        let is_null = |packet: &[u8]| packet[1] & 0x1f == 0x1f && packet[2] == 0xff;
-        let last_offset = media
-            .chunks_exact(PACKET_SIZE)
-            .rposition(|packet| !is_null(packet))?
-            * PACKET_SIZE;
-        let length = last_offset + PACKET_SIZE;
-        Some(Self {
-            end_position: position + length as u64,
-            length,
-            probe: *media[last_offset..].first_chunk()?,
-            hash: blake3::hash(&media[..length]).into(),
-        })
+        self.segments.range(self.find_segment_index(position)..)
     }
 }

@@ -7,14 +7,15 @@ use serde::{Deserialize, Serialize};
 
 use super::bans::ReportQueue;
 use super::placement::SETTLING_TIME;
+use super::roster::RosterCursor;
 use crate::rate_limit::{INITIAL_UPLINK_KBPS, TokenBucket, Usage};
 use crate::time::millis;
-use crate::wire::{Link, RosterEntry};
+use crate::wire::{Link, MIN_PING_INTERVAL, RosterEntry};
 use crate::{AccountId, ConnectionId, Epoch, PeerId, SessionId, Time};
 
-/// A viewer pings every 800 ms and retries after 200 ms. One that is silent for longer gets no
+/// A viewer repeats an unanswered ping after 200 ms. One whose ping is later than this gets no
 /// turns and does not count toward the team's capacity.
-const SILENCE_THRESHOLD: Duration = millis(1_400);
+const PING_GRACE: Duration = millis(600);
 
 /// Several times what an honest viewer sends.
 const MESSAGES_PER_SECOND: f64 = 100.0;
@@ -39,12 +40,14 @@ pub(super) struct Member {
     /// The address that this process has proven. Behind a symmetric NAT it differs per process.
     pub own_path: Option<SocketAddr>,
     pub heard_at: Time,
+    /// As the last pong stated it.
+    pub ping_interval: Duration,
+    /// When a liveness check asked for the ping that has not come, or `Time::MAX`.
+    pub ping_requested_at: Time,
     /// The epoch of the member's last ping.
     pub epoch: Epoch,
     pub entered_team_at: Time,
-    /// The team's roster version that the member has been sent.
-    pub roster_version: u64,
-    pub roster_update_count: u8,
+    pub roster_cursor: RosterCursor,
     pub is_redirected: bool,
     pub is_sampled: bool,
     pub next_sample_draw_at: Time,
@@ -99,10 +102,11 @@ impl Member {
             connection_changed_at: now,
             own_path: None,
             heard_at: now,
+            ping_interval: MIN_PING_INTERVAL,
+            ping_requested_at: Time::MAX,
             epoch: Epoch(0),
             entered_team_at: now,
-            roster_version: 0,
-            roster_update_count: 0,
+            roster_cursor: RosterCursor::default(),
             is_redirected: false,
             is_sampled: false,
             next_sample_draw_at: now,
@@ -136,12 +140,12 @@ impl Member {
     }
 
     pub fn is_silent(&self, now: Time) -> bool {
-        now - self.heard_at > SILENCE_THRESHOLD
+        now - self.heard_at > self.ping_interval + PING_GRACE
     }
 
     /// Treats the member as silent until it is heard again.
     pub fn mark_silent(&mut self, now: Time) {
-        self.heard_at = self.heard_at.min(now - SILENCE_THRESHOLD);
+        self.heard_at = self.heard_at.min(now - self.ping_interval - PING_GRACE);
     }
 
     pub fn estimate_uplink_kbps(&self) -> u32 {

@@ -1,18 +1,25 @@
 //! The splitter state machine: one process that hosts many teams, as the active splitter or a standby.
 
 mod admission;
+mod alignment;
+mod announcement;
 mod api;
 mod bans;
+mod connections;
 mod directory;
 mod dispatch;
 mod failover;
 mod feed;
+mod feed_repair;
+mod leader;
+mod liveness;
 mod member;
 mod members;
 mod output;
 mod placement;
 mod receipts;
 mod replication;
+mod roster;
 mod schedule;
 mod signals;
 mod status;
@@ -24,8 +31,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
+use rand::SeedableRng;
 use rand::rngs::StdRng;
-use rand::{Rng, SeedableRng};
 
 pub use admission::get_address_prefix;
 pub use api::{Ban, BanKey, Limits, SplitterConfig, SplitterEvent, TicketVerifier};
@@ -48,14 +55,17 @@ pub struct Splitter {
     random: StdRng,
     cookie_secret: [u8; 32],
     feed: feed::Feed,
+    feed_repair: feed_repair::FeedRepair,
     /// Set while this process is active.
     tenure: Option<tenure::Tenure>,
     /// Set while this process is a standby.
-    leader: Option<failover::Leader>,
+    leader: Option<leader::Leader>,
     reservation: failover::Reservation,
     servers: Vec<replication::Server>,
     members: members::Members,
+    connections: connections::Connections,
     admission: admission::Admission,
+    liveness_check: liveness::LivenessCheck,
     bans: bans::Bans,
     directory: directory::Directory,
     output: output::Output,
@@ -72,10 +82,12 @@ impl Splitter {
     /// `seed` must be unpredictable outside a simulation.
     pub fn new(now: Time, config: SplitterConfig, seed: [u8; 32]) -> Result<Self, ConfigError> {
         config.validate()?;
-        let mut random = StdRng::from_seed(seed);
+
         Ok(Self {
-            cookie_secret: random.random(),
+            // A viewer reads a changed cookie as a NAT rebinding, so no restart may change it.
+            cookie_secret: blake3::derive_key("proofcast 1 cookie", &config.placement_secret),
             feed: feed::Feed::default(),
+            feed_repair: feed_repair::FeedRepair::default(),
             tenure: None,
             leader: None,
             reservation: failover::Reservation::default(),
@@ -85,7 +97,9 @@ impl Splitter {
                 .map(|_| replication::Server::default())
                 .collect(),
             members: members::Members::default(),
+            connections: connections::Connections::default(),
             admission: admission::Admission::default(),
+            liveness_check: liveness::LivenessCheck::default(),
             bans: bans::Bans::new(),
             directory: directory::Directory::default(),
             output: output::Output::new(&config.limits),
@@ -96,7 +110,7 @@ impl Splitter {
             shutdown_started_at: None,
             is_draining: false,
             config,
-            random,
+            random: StdRng::from_seed(seed),
         })
     }
 
@@ -110,6 +124,7 @@ impl Splitter {
             "packets must be whole MPEG-TS packets"
         );
         self.output.counters.ingested_byte_count += packets.len() as u64;
+        self.feed_repair.detect_gaps(now, &self.feed, &packets);
         self.feed.push_segment(now, packets, is_start_point);
     }
 
@@ -120,9 +135,13 @@ impl Splitter {
             }
             self.next_tick_at = now + TICK_INTERVAL;
             self.update_role(now);
+            self.request_gap(now);
             self.check_reports(now);
+            self.answer_deferred_joins(now);
+            self.expire_connections(now);
             self.expire_admissions(now);
             if self.tenure.is_some() {
+                self.advance_liveness_check(now);
                 self.judge_blocks(now);
                 self.maintain_teams(now);
                 self.publish_group(now);
@@ -135,7 +154,7 @@ impl Splitter {
     /// Returns when to call `handle_timeout` and `poll_transmit` again.
     pub fn poll_timeout(&self) -> Time {
         let seal_at = self.tenure.as_ref().map_or(Time::MAX, |tenure| {
-            tenure.get_seal_time(&self.feed, &self.config.delivery)
+            tenure.get_seal_time(self.get_sealable_position(), &self.config.delivery)
         });
         self.next_tick_at
             .min(seal_at)

@@ -8,7 +8,9 @@ use bytes::Bytes;
 use super::members::Members;
 use super::{Limits, SplitterCounters, SplitterEvent};
 use crate::rate_limit::{Pacer, TokenBucket};
-use crate::wire::{CHUNK_WIRE_SIZE, Message, Origin, Signal, SplitterMessage, encode_message};
+use crate::wire::{
+    CHUNK_WIRE_SIZE, Message, Origin, PendingFragment, Signal, SplitterMessage, encode_message,
+};
 use crate::{ConnectionId, Content, SessionId, Time};
 
 /// The fallback budget may be spent two blocks at a time.
@@ -27,7 +29,7 @@ pub(super) struct Output {
     urgent_queue: VecDeque<Transmit>,
     /// Media for single viewers.
     direct_queue: VecDeque<Transmit>,
-    second_fragment: Option<(SocketAddr, Vec<u8>)>,
+    second_fragment: PendingFragment,
     pacer: Pacer,
     rate_kbps: u32,
     max_queue_length: usize,
@@ -52,7 +54,7 @@ impl Output {
             counters: SplitterCounters::default(),
             urgent_queue: VecDeque::new(),
             direct_queue: VecDeque::new(),
-            second_fragment: None,
+            second_fragment: PendingFragment::default(),
             pacer: Pacer::new(),
             rate_kbps: limits.uplink_kbps / 20 * 19,
             max_queue_length: (count_chunks_per_second(limits.uplink_kbps) as usize)
@@ -140,8 +142,7 @@ impl Output {
         members: &mut Members,
         datagram: &mut Vec<u8>,
     ) -> Option<SocketAddr> {
-        if let Some((address, fragment)) = self.second_fragment.take() {
-            fragment.clone_into(datagram);
+        if let Some(address) = self.second_fragment.poll_transmit(datagram) {
             return Some(address);
         }
         while self.pacer.can_send(now) {
@@ -162,10 +163,10 @@ impl Output {
                 self.pacer
                     .record_send(now, message.estimate_wire_size(), self.rate_kbps);
                 if member.record.needs_small_datagrams && message.content().is_some() {
-                    self.second_fragment = member
+                    self.second_fragment.0 = member
                         .link
                         .split_datagram(Origin::Splitter, datagram)
-                        .map(|fragment| (address, fragment));
+                        .zip(Some(address));
                 }
                 return Some(address);
             }

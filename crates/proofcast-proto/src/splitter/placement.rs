@@ -63,20 +63,27 @@ impl Splitter {
         ));
     }
 
-    /// Returns the first open team with room, starting at the one that the hash selects.
-    /// A monitor goes where monitors are fewest.
+    /// Yields the open teams, starting at the one that the hash selects.
+    pub(super) fn list_team_choices(
+        &self,
+        placement_hash: u64,
+    ) -> impl Iterator<Item = usize> + use<> {
+        let count = self.members.open_team_count;
+        let first_index = select_bucket(placement_hash, count);
+        (first_index..count).chain(0..first_index)
+    }
+
+    /// Returns the first choice with room. A monitor goes where monitors are fewest.
     pub(super) fn select_team(
         &self,
         now: Time,
         placement_hash: u64,
         is_monitor: bool,
     ) -> Option<usize> {
-        let count = self.members.open_team_count;
-        let first_index = select_bucket(placement_hash, count);
         let has_room = |index: &usize| {
             self.members.teams[*index].has_room(now, self.config.limits.team_capacity as usize)
         };
-        let mut indices = (first_index..count).chain(0..first_index).filter(has_room);
+        let mut indices = self.list_team_choices(placement_hash).filter(has_room);
         if is_monitor {
             indices.min_by_key(|index| self.members.teams[*index].monitor_count())
         } else {
@@ -115,7 +122,7 @@ impl Splitter {
         self.output.send_control(
             now,
             connection,
-            &SplitterMessage::Roster(team.create_roster(slot, None)?),
+            &SplitterMessage::Roster(team.create_roster(slot, self.random.random(), None)?),
         );
         Some(())
     }

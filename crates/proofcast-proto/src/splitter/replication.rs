@@ -1,11 +1,13 @@
-//! What the processes of a group tell each other: heartbeats, members and bans.
+//! What the processes of a group tell each other: heartbeats, members, bans and lost feed bytes.
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::alignment::Anchor;
 use super::api::MAX_TEAM_COUNT;
-use super::feed::Anchor;
+use super::feed_repair::GapRequest;
 use super::member::{Member, MemberRecord};
 use super::members::Location;
 use super::{Ban, BanKey, Splitter, SplitterEvent};
@@ -13,8 +15,8 @@ use crate::time::millis;
 use crate::wire::{decode_message, encode_message};
 use crate::{Epoch, EpochCertificate, Slot, Time};
 
-/// Fits the records of the largest team.
-pub const MAX_SERVER_MESSAGE_SIZE: usize = 512 * 1024;
+/// Fits the records of the largest team, and at 10 Mb/s the longest feed gap that causes no takeover.
+pub const MAX_SERVER_MESSAGE_SIZE: usize = 1024 * 1024;
 
 const HEARTBEAT_INTERVAL: Duration = millis(40);
 
@@ -43,6 +45,11 @@ pub(super) enum ServerMessage {
         epoch: Epoch,
         sequence: u64,
         update: MemberUpdate,
+    },
+    GapRequest(Box<GapRequest>),
+    GapReply {
+        request: Box<GapRequest>,
+        packets: Bytes,
     },
 }
 
@@ -106,6 +113,12 @@ impl Splitter {
                 self.servers[server_index].heartbeat = Some((*heartbeat, now));
             }
             Ok(ServerMessage::Ban(ban)) => self.add_ban(now, ban),
+            Ok(ServerMessage::GapRequest(request)) => {
+                self.handle_gap_request(server_index, request);
+            }
+            Ok(ServerMessage::GapReply { request, packets }) => {
+                self.handle_gap_reply(now, &request, packets);
+            }
             Ok(ServerMessage::Members {
                 epoch,
                 sequence,
@@ -131,6 +144,22 @@ impl Splitter {
         if let Some(server) = self.servers.get_mut(server_index) {
             server.is_absent = true;
         }
+    }
+
+    pub(super) fn list_heartbeats(&self, now: Time) -> impl Iterator<Item = (usize, &Heartbeat)> {
+        self.servers
+            .iter()
+            .enumerate()
+            .filter_map(move |(index, server)| Some((index, server.get_heartbeat(now)?)))
+    }
+
+    pub(super) fn list_ready_standbys(
+        &self,
+        now: Time,
+    ) -> impl Iterator<Item = (usize, &Heartbeat)> {
+        self.list_heartbeats(now).filter(|(_, heartbeat)| {
+            heartbeat.is_synchronized && heartbeat.reserved_epoch.is_some()
+        })
     }
 
     pub(super) fn send_to_servers(

@@ -17,9 +17,6 @@ use crate::{DatagramOutcome, SessionId, Time};
 const RECEIPT_SAMPLE_SIZE: f64 = 48.0;
 const SAMPLE_PERIOD: Duration = millis(3_000);
 
-/// A standby is told of a member's uplink when it has changed by this fraction.
-const UPLINK_CHANGE_DIVISOR: u32 = 8;
-
 /// A padded ping draws a padded pong, so it takes more of the member's message budget.
 const PADDED_SIGNAL_COST: f64 = 10.0;
 
@@ -141,8 +138,9 @@ impl Splitter {
                 self.announce_epoch(now, location);
             }
         }
-        let team = &self.members.teams[location.team_index];
+        let team = &mut self.members.teams[location.team_index];
         let member = team.get_member(location.slot)?;
+        let ping_interval = team.get_ping_interval(member.is_sampled);
         let is_fed_directly = team.is_fed_directly || member.record.needs_direct_feed;
         let pong = Pong {
             ping_id: ping.id,
@@ -150,12 +148,15 @@ impl Splitter {
             received_at: now,
             next_block: self.tenure.as_ref().map(|tenure| tenure.next_block),
             receipt_delay_ms: team.receipt_delay_ms,
+            ping_interval_ms: ping_interval.as_millis() as u16,
+
             is_sampled: member.is_sampled && !is_fed_directly,
-            roster_update_count: member.connection.map(|_| member.roster_update_count),
+            roster_update_count: member.connection.map(|_| member.roster_cursor.update_count),
             is_fed_directly,
             // Only a proven address gets a large reply, so a spoofed ping amplifies nothing.
             is_padded: ping.needs_padded_reply && ping.is_padded && is_path_proven,
         };
+        team.get_member_mut(location.slot)?.ping_interval = ping_interval;
         self.output
             .send_urgent(session, Message::Signal(Signal::Pong(pong)), address);
         Some(())
@@ -174,6 +175,10 @@ impl Splitter {
         let sample_probability = (RECEIPT_SAMPLE_SIZE / team.member_count() as f64).min(1.0);
         let member = team.get_member_mut(location.slot)?;
 
+        member.ping_requested_at = Time::MAX;
+        member
+            .roster_cursor
+            .acknowledge_version(ping.roster_version);
         let elapsed = now - std::mem::replace(&mut member.heard_at, now);
         if let Some(previous_count) = member
             .errored_second_count
@@ -196,13 +201,8 @@ impl Splitter {
 
         let record = &mut member.record;
         let previous = record.clone();
-        let is_similar =
-            |(known, claimed): (u32, u32)| known.abs_diff(claimed) < known / UPLINK_CHANGE_DIVISOR;
-        if !record
-            .uplink_kbps
-            .zip(ping.uplink_kbps)
-            .is_some_and(is_similar)
-        {
+        // Each change goes to the standbys.
+        if !ping.has_similar_uplink(record.uplink_kbps) {
             record.uplink_kbps = ping.uplink_kbps;
         }
         record.needs_direct_feed = ping.needs_direct_feed || address.is_none();
@@ -211,7 +211,8 @@ impl Splitter {
         let is_record_changed = *record != previous;
         if record.create_roster_entry() != previous.create_roster_entry() {
             record.revision = revision;
-            team.mark_entry_changed(location.slot);
+            let entry = record.create_roster_entry();
+            team.roster.set_entry(location.slot, entry);
         }
         team.unreplicated_slots
             .extend(is_record_changed.then_some(location.slot));

@@ -79,6 +79,8 @@ pub struct SplitterCounters {
     pub fallback_chunk_count: u64,
     pub dropped_fallback_chunk_count: u64,
     pub ingested_byte_count: u64,
+    /// Bytes that the own feed lost and another process supplied.
+    pub repaired_feed_byte_count: u64,
     pub sent_datagram_byte_count: u64,
     pub sent_control_byte_count: u64,
     pub viewer_millisecond_count: u64,
@@ -89,11 +91,7 @@ pub struct SplitterCounters {
 
 impl Splitter {
     pub fn get_status(&self, now: Time) -> SplitterStatus {
-        let epoch = self
-            .tenure
-            .as_ref()
-            .map(|tenure| tenure.epoch.number())
-            .or(self.leader.as_ref().map(|leader| leader.epoch.number()));
+        let epoch = self.get_current_epoch().map(|epoch| epoch.number());
         SplitterStatus {
             role: if self.tenure.is_some() {
                 SplitterRole::Active

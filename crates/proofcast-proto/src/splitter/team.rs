@@ -1,4 +1,4 @@
-//! One team: its members by slot, and what each has been told of the roster.
+//! One team: its members by slot, and the state of its delivery.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -6,9 +6,10 @@ use std::time::Duration;
 use super::TeamStatus;
 use super::member::Member;
 use super::receipts::Dispatch;
+use super::roster::{Delivery, Roster};
 use crate::rate_limit::FairBudget;
 use crate::time::millis;
-use crate::wire::{RosterEntry, RosterUpdate};
+use crate::wire::RosterUpdate;
 use crate::{Slot, Time};
 
 /// The splitter repairs at most one 3 Mb/s stream's worth per team.
@@ -23,6 +24,7 @@ const MIN_CONCURRENT_STARTS: usize = 7;
 
 pub(super) struct Team {
     pub status: TeamStatus,
+    pub roster: Roster,
     /// Whether the operator has been told that the uplinks cannot carry the stream.
     pub is_short: bool,
     /// When the shortfall last agreed with `is_short`.
@@ -44,9 +46,6 @@ pub(super) struct Team {
     /// When each of the latest members was moved here.
     pub move_times: VecDeque<Time>,
     slots: Vec<Option<Member>>,
-    /// The roster version at which each slot last changed.
-    slot_versions: Vec<u64>,
-    version: u64,
     member_count: usize,
     monitor_count: usize,
 }
@@ -68,8 +67,7 @@ impl Team {
             upkeep_cursor: 0,
             move_times: VecDeque::new(),
             slots: Vec::new(),
-            slot_versions: Vec::new(),
-            version: 0,
+            roster: Roster::default(),
             member_count: 0,
             monitor_count: 0,
         }
@@ -106,17 +104,6 @@ impl Team {
         self.slots.iter_mut().flatten()
     }
 
-    /// Silent members keep their slots but do not count, so a crashed viewer blocks no replacement.
-    pub fn has_room(&self, now: Time, capacity: usize) -> bool {
-        self.member_count < capacity
-            || (self.member_count < capacity + capacity / 4 + 2
-                && self
-                    .iterate_members()
-                    .filter(|(_, member)| !member.is_silent(now))
-                    .count()
-                    < capacity)
-    }
-
     /// Returns whether enough members have been here long enough to serve a newcomer's start point.
     pub fn can_serve_start_point(&self, now: Time) -> bool {
         let new_count = self
@@ -140,7 +127,7 @@ impl Team {
         let index = usize::from(slot.0);
         self.slots
             .resize_with(self.slots.len().max(index + 1), || None);
-        self.slot_versions.resize(self.slots.len(), 0);
+
         let count_monitors = |member: &Option<Member>| {
             member
                 .iter()
@@ -154,73 +141,33 @@ impl Team {
         self.monitor_count =
             self.monitor_count + count_monitors(current) - count_monitors(&previous);
         self.unreplicated_slots.insert(slot);
-        if previous
-            .iter()
-            .chain(current)
-            .any(|member| member.record.address.is_some())
-        {
-            self.mark_entry_changed(slot);
-        }
+        let entry = current
+            .as_ref()
+            .and_then(|member| member.record.create_roster_entry());
+        self.roster.set_entry(slot, entry);
         previous
     }
 
-    pub fn mark_entry_changed(&mut self, slot: Slot) {
-        self.version += 1;
-        self.slot_versions[usize::from(slot.0)] = self.version;
+    /// Returns the roster changes that the member in `slot` has not been sent.
+    pub fn create_delta(&mut self, slot: Slot) -> Option<Delivery> {
+        let member = self.slots.get_mut(usize::from(slot.0))?.as_mut()?;
+        self.roster
+            .create_delta(&mut member.roster_cursor, member.record.address.is_some())
     }
 
-    /// Returns the changes that the member in `slot` has not been sent. However often a slot has
-    /// changed, it appears once.
-    pub fn create_delta(&mut self, slot: Slot) -> Option<RosterUpdate> {
-        let known_version =
-            Some(self.get_member(slot)?.roster_version).filter(|known| *known < self.version)?;
-        let entries = self.collect_entries(|index| self.slot_versions[index] > known_version);
-        self.record_update(slot)?;
-        Some(RosterUpdate {
-            own_entry: None,
-            is_snapshot: false,
-            entries,
-        })
-    }
-
-    /// Returns the whole roster, or only its differences from `known_revisions`.
+    /// Returns the first roster update after a join or a move. See [`Roster::create_snapshot`].
     pub fn create_roster(
         &mut self,
         slot: Slot,
+        offset: u32,
         known_revisions: Option<&[u32]>,
     ) -> Option<RosterUpdate> {
-        let entries = self.collect_entries(|index| {
-            let known_revision = known_revisions
-                .and_then(|revisions| revisions.get(index))
-                .copied();
-            self.get_entry(index).map_or(0, |entry| entry.revision) != known_revision.unwrap_or(0)
-        });
+        let member = self.slots.get_mut(usize::from(slot.0))?.as_mut()?;
         Some(RosterUpdate {
-            own_entry: Some((slot, self.record_update(slot)?.record.nonce)),
-            is_snapshot: known_revisions.is_none(),
-            entries,
+            own_entry: Some((slot, member.record.nonce)),
+            ..self
+                .roster
+                .create_snapshot(&mut member.roster_cursor, offset, known_revisions)
         })
-    }
-
-    fn record_update(&mut self, slot: Slot) -> Option<&Member> {
-        let version = self.version;
-        let member = self.get_member_mut(slot)?;
-        member.roster_version = version;
-        member.roster_update_count = member.roster_update_count.wrapping_add(1);
-        Some(member)
-    }
-
-    fn collect_entries(
-        &self,
-        is_selected: impl Fn(usize) -> bool,
-    ) -> Vec<(Slot, Option<RosterEntry>)> {
-        (0..self.slots.len())
-            .filter(|index| is_selected(*index))
-            .map(|index| (Slot(index as u16), self.get_entry(index)))
-            .collect()
-    }
-
-    fn get_entry(&self, index: usize) -> Option<RosterEntry> {
-        self.slots[index].as_ref()?.record.create_roster_entry()
     }
 }

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::SplitterConfig;
-use super::feed::{Anchor, Feed};
+use super::alignment::Anchor;
+use super::feed::Feed;
 use crate::rate_limit::compute_send_duration;
 use crate::time::millis;
 use crate::wire::EpochStart;
@@ -58,6 +59,7 @@ pub(super) struct Tenure {
     blocks: VecDeque<Arc<SealedBlock>>,
     sealed_at: Time,
     earliest_seal_at: Time,
+    has_backlog: bool,
 }
 
 /// Where in the feed and the timeline the next block starts.
@@ -115,6 +117,7 @@ impl Tenure {
             first_position: resume_point.get_timeline_position(),
             blocks: VecDeque::new(),
             sealed_at: Time::MIN,
+            has_backlog: false,
             earliest_seal_at: now + ANNOUNCEMENT_LEAD,
         }
     }
@@ -139,13 +142,13 @@ impl Tenure {
     }
 
     /// A block is sealed at every interval even if it is empty, so silence always means failure.
-    pub fn get_seal_time(&self, feed: &Feed, delivery: &DeliveryConfig) -> Time {
-        let pending_size = feed
-            .end_position()
-            .saturating_sub(self.resume_point.feed_position);
+    pub fn get_seal_time(&self, end_position: u64, delivery: &DeliveryConfig) -> Time {
+        let pending_size = end_position.saturating_sub(self.resume_point.feed_position);
         if self.is_exhausted() {
             Time::MAX
-        } else if pending_size >= u64::from(delivery.block_chunk_count) * CHUNK_SIZE as u64 {
+        } else if self.has_backlog
+            || pending_size >= u64::from(delivery.block_chunk_count) * CHUNK_SIZE as u64
+        {
             self.earliest_seal_at
         } else {
             self.earliest_seal_at
@@ -153,11 +156,13 @@ impl Tenure {
         }
     }
 
-    /// Seals the next block. `count_parity` maps its data chunk count to its parity chunk count.
+    /// Seals the next block, from the bytes of `feed` before `end_position`.
+    /// `count_parity` maps its data chunk count to its parity chunk count.
     pub fn seal_block(
         &mut self,
         now: Time,
         feed: &Feed,
+        end_position: u64,
         delivery: &DeliveryConfig,
         count_parity: impl FnOnce(usize) -> usize,
     ) -> Arc<SealedBlock> {
@@ -166,11 +171,17 @@ impl Tenure {
             .feed_position
             .max(feed.find_position(now - millis(delivery.play_deadline_ms.into())));
         // After a takeover, a feed that lags may not have reached the resume point yet.
-        let media = feed.copy_bytes(
-            point.feed_position.min(feed.end_position()),
-            delivery.block_chunk_count as usize * CHUNK_SIZE,
-        );
-        let age = now - feed.find_arrival(point.feed_position).unwrap_or(now);
+        let start = point.feed_position.min(end_position);
+        let first_arrival = feed.find_arrival(point.feed_position).unwrap_or(now);
+        // A block is skipped at the deadline of its first byte, so a backlog is cut into short ones.
+        let max_span = millis(delivery.block_interval_ms.into()) * 3 / 2;
+        let cut_position = feed
+            .find_position(first_arrival + max_span)
+            .clamp(start, end_position);
+        self.has_backlog = cut_position < end_position;
+        let max_length = delivery.block_chunk_count as usize * CHUNK_SIZE;
+        let media = feed.copy_bytes(start, max_length.min((cut_position - start) as usize));
+        let age = now - first_arrival;
         let header = BlockHeader {
             block: self.next_block,
             position: point.get_timeline_position(),

@@ -7,11 +7,16 @@ use std::time::Duration;
 
 use super::Splitter;
 use super::members::Location;
+use super::roster::Delivery;
 use crate::time::millis;
-use crate::wire::SplitterMessage;
+use crate::wire::{Signal, SplitterMessage};
 use crate::{Slot, Time};
 
 const VISITS_PER_TEAM_AND_TICK: usize = 10;
+
+/// At kickoff every visit has changes to send. Beyond this count the visits slow down and the deltas
+/// grow, so that the media keeps its share of the thread.
+const MAX_DELTAS_PER_TICK: usize = 200;
 
 /// Rides out a Wi-Fi roam or a short outage without a rejoin.
 const MEMBER_TIMEOUT: Duration = millis(8_000);
@@ -32,41 +37,54 @@ impl Splitter {
         } else {
             0
         };
-        for team_index in 0..self.members.teams.len() {
-            for _ in 0..self.members.teams[team_index]
-                .slot_count()
-                .min(VISITS_PER_TEAM_AND_TICK)
-            {
+        let mut delta_count = 0;
+        for round in 0..VISITS_PER_TEAM_AND_TICK {
+            for team_index in 0..self.members.teams.len() {
                 let team = &mut self.members.teams[team_index];
+                if round >= team.slot_count() {
+                    continue;
+                }
                 team.upkeep_cursor = (team.upkeep_cursor + 1) % team.slot_count();
                 let location = Location {
                     team_index,
                     slot: Slot(team.upkeep_cursor as u16),
                 };
-                self.visit_member(now, location);
+                delta_count += usize::from(self.visit_member(now, location).is_some());
                 if redirect_budget > 0 && self.redirect_member(now, location).is_some() {
                     redirect_budget -= 1;
                 }
             }
+            if delta_count >= MAX_DELTAS_PER_TICK {
+                break;
+            }
         }
     }
 
+    /// Returns `Some` if the member was sent roster changes.
     fn visit_member(&mut self, now: Time, location: Location) -> Option<()> {
         let member = self.members.get_member_at(location)?;
+        let session = member.record.session;
         let is_expired = |since: Time, timeout| now - since.max(self.resumed_at) > timeout;
         if is_expired(member.heard_at, MEMBER_TIMEOUT)
             || (member.connection.is_none()
                 && is_expired(member.connection_changed_at, CONNECTION_TIMEOUT))
         {
-            let session = member.record.session;
             self.dismiss_member(now, session, None);
             return None;
         }
         let connection = member.connection?;
         if self.rebalance_member(now, location).is_none() {
-            let delta = self.members.teams[location.team_index].create_delta(location.slot)?;
-            self.output
-                .send_control(now, connection, &SplitterMessage::Roster(delta));
+            match self.members.teams[location.team_index].create_delta(location.slot)? {
+                Delivery::Datagrams(deltas) => {
+                    for delta in deltas {
+                        self.output.send_signal(session, Signal::Roster(delta));
+                    }
+                }
+                Delivery::Connection(update) => {
+                    self.output
+                        .send_control(now, connection, &SplitterMessage::Roster(update))
+                }
+            }
         }
         Some(())
     }

@@ -8,8 +8,8 @@ use super::session::Session;
 use super::{ControlEvent, Viewer, ViewerEvent};
 use crate::time::millis;
 use crate::wire::{
-    EpochStart, Join, Refusal, SplitterMessage, ViewerMessage, Welcome, decode_message,
-    encode_message,
+    EpochStart, Join, Refusal, RosterDelta, RosterUpdate, SplitterMessage, ViewerMessage, Welcome,
+    decode_message, encode_message,
 };
 use crate::{ConnectionId, DatagramOutcome, PROTOCOL_VERSION, Time, VerifiedEpoch};
 
@@ -104,6 +104,42 @@ impl Viewer {
         DatagramOutcome::Accepted
     }
 
+    pub(super) fn handle_roster_delta(&mut self, now: Time, delta: RosterDelta) -> DatagramOutcome {
+        let Some(session) = &mut self.session else {
+            return DatagramOutcome::Ignored;
+        };
+        if delta.base_version != session.report.roster_version {
+            session.is_roster_behind = true;
+            return DatagramOutcome::Ignored;
+        }
+        let RosterDelta {
+            version, entries, ..
+        } = delta;
+        self.apply_roster_update(
+            now,
+            RosterUpdate {
+                own_entry: None,
+                is_snapshot: false,
+                version,
+                entries,
+            },
+        );
+        DatagramOutcome::Accepted
+    }
+
+    fn apply_roster_update(&mut self, now: Time, mut update: RosterUpdate) {
+        let Some(session) = &mut self.session else {
+            return;
+        };
+        // Datagrams can overtake the connection's copy of an earlier delta.
+        let is_newer = update.version.wrapping_sub(session.report.roster_version) as i32 > 0;
+        if is_newer || update.own_entry.is_some() {
+            session.report.roster_version = update.version;
+            self.evidence.remove_forgers(&mut update);
+            self.roster.apply_update(now, update, &mut self.events);
+        }
+    }
+
     fn send_join(&mut self, connection: ConnectionId) {
         let join = Join {
             version: PROTOCOL_VERSION,
@@ -139,12 +175,11 @@ impl Viewer {
 
     fn handle_member_message(&mut self, now: Time, message: SplitterMessage) {
         match message {
-            SplitterMessage::Roster(mut update) => {
-                self.evidence.remove_forgers(&mut update);
+            SplitterMessage::Roster(update) => {
                 if let Some(session) = &mut self.session {
                     session.count_roster_update();
                 }
-                self.roster.apply_update(now, update, &mut self.events);
+                self.apply_roster_update(now, update);
             }
             SplitterMessage::BanConfirmed(peer_id) => {
                 self.evidence.remove_report(peer_id);

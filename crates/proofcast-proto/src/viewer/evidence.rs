@@ -55,11 +55,6 @@ impl Evidence {
         self.reports.retain(|report| report.accused != accused);
     }
 
-    pub fn record_expulsion(&mut self, peer_id: PeerId) {
-        self.expelled_peers.truncate(MAX_REPORT_COUNT - 1);
-        self.expelled_peers.push_front(peer_id);
-    }
-
     /// Empties the slots of proven forgers. A standby that took over after a partition lists them
     /// until a report reaches it.
     pub fn remove_forgers(&self, update: &mut RosterUpdate) {
@@ -128,6 +123,23 @@ impl Viewer {
             self.submit_reports(now);
         }
         DatagramOutcome::Forged
+    }
+
+    pub(super) fn handle_expulsion(&mut self, peer_id: PeerId) -> DatagramOutcome {
+        let expelled_peers = &mut self.evidence.expelled_peers;
+        if expelled_peers.contains(&peer_id) {
+            return DatagramOutcome::Duplicate;
+        }
+        expelled_peers.truncate(MAX_REPORT_COUNT - 1);
+        expelled_peers.push_front(peer_id);
+        let teammate = self
+            .list_teammates()
+            .find(|(_, entry)| entry.peer_id == peer_id);
+        if let Some((slot, _)) = teammate {
+            self.counters.expelled_peer_count += 1;
+            self.roster.remove_peer(slot, &mut self.events);
+        }
+        DatagramOutcome::Accepted
     }
 
     /// Submits the newest report that is due. One a tick keeps a backlog from filling the uplink.

@@ -14,6 +14,7 @@ mod roster;
 mod serve;
 mod session;
 mod signals;
+mod splice;
 mod subscription;
 mod uplink;
 
@@ -31,7 +32,9 @@ pub use api::{
 };
 
 use crate::time::millis;
-use crate::wire::{Datagram, Message, Origin, Ping, RosterEntry, Signal, ViewerMessage};
+use crate::wire::{
+    Datagram, Message, Origin, PendingFragment, Ping, RosterEntry, Signal, ViewerMessage,
+};
 use crate::{ConnectionId, DatagramOutcome, DeliveryConfig, Slot, Time, VerifiedEpoch};
 
 /// Repair, playout and keepalive timers share one tick, so that they cost one wakeup.
@@ -58,7 +61,7 @@ pub struct Viewer {
     evidence: evidence::Evidence,
     outbox: outbox::Outbox,
     uplink: uplink::Uplink,
-    second_fragment: Option<(SocketAddr, Vec<u8>)>,
+    second_fragment: PendingFragment,
     events: Events,
     counters: ViewerCounters,
     next_tick_at: Time,
@@ -88,7 +91,7 @@ impl Viewer {
             evidence: evidence::Evidence::new(),
             outbox: outbox::Outbox::default(),
             uplink: uplink::Uplink::new(max_upload_kbps),
-            second_fragment: None,
+            second_fragment: PendingFragment::default(),
             events: Events::new(),
             counters: ViewerCounters::default(),
             next_tick_at: now,
@@ -168,18 +171,14 @@ impl Viewer {
             }
         };
         if needs_split {
-            self.second_fragment = link
-                .split_datagram(origin, datagram)
-                .map(|fragment| (address, fragment));
+            self.second_fragment.0 = link.split_datagram(origin, datagram).zip(Some(address));
         }
         Some(address)
     }
 
     /// Replaces `datagram` with the second half of the last sealed message, if that was split.
     pub fn poll_fragment(&mut self, datagram: &mut Vec<u8>) -> Option<SocketAddr> {
-        let (address, fragment) = self.second_fragment.take()?;
-        fragment.clone_into(datagram);
-        Some(address)
+        self.second_fragment.poll_transmit(datagram)
     }
 
     /// Every teammate's slot is below this count.

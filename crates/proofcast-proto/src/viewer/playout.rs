@@ -1,15 +1,13 @@
 //! Turns verified chunks into one ordered stream without repeats, across epochs and splitter groups.
 
-use std::collections::VecDeque;
 use std::time::Duration;
-
-use bytes::Bytes;
 
 use super::blocks::{Block, Blocks};
 use super::epochs::Epochs;
+use super::splice::Splicer;
 use super::{Events, ViewerEvent};
 use crate::time::millis;
-use crate::{BlockId, CHUNK_SIZE, PACKET_SIZE, Time, VerifiedChunk};
+use crate::{BlockId, CHUNK_SIZE, Time, VerifiedChunk};
 
 /// Blocks from before a join get this long, although their own deadline may have passed.
 const STARTUP_GRACE: Duration = millis(3_000);
@@ -20,12 +18,6 @@ const BURST_LEAD_TIME: Duration = millis(100);
 /// A keyframe spans at most this many blocks at ordinary bitrates.
 const KEYFRAME_BLOCK_COUNT: u64 = 2;
 
-/// The chunks whose bytes identify the splice point. Padding rarely fills this many in a row.
-const TAIL_CHUNK_COUNT: usize = 16;
-
-/// How much later than the previous group's feed the same bytes may reach a new group's.
-const MAX_FEED_SKEW: Duration = millis(700);
-
 #[derive(Default)]
 pub(super) struct Playout {
     block: BlockId,
@@ -34,19 +26,9 @@ pub(super) struct Playout {
     position: u64,
     start_block: BlockId,
     started_at: Time,
-    /// The last chunks played, and when their block was sealed.
-    tail: VecDeque<Bytes>,
-    tail_sealed_at: Time,
-    splice: Option<Splice>,
+    splicer: Splicer,
     errored_until: Time,
     errored_second_count: u8,
-}
-
-/// The search for the last played bytes in the stream of a group with unrelated positions.
-struct Splice {
-    tail: Vec<u8>,
-    /// The end of the bytes discarded so far.
-    window: Vec<u8>,
 }
 
 impl Playout {
@@ -64,7 +46,7 @@ impl Playout {
 
     /// Returns whether playout waits for a chunk of `block` that is in `chunk_mask`.
     pub fn is_waiting_for(&self, block: BlockId, chunk_mask: u64) -> bool {
-        block == self.block && (self.tail.is_empty() || chunk_mask >> self.index & 1 == 1)
+        block == self.block && (self.needs_whole_block() || chunk_mask >> self.index & 1 == 1)
     }
 
     pub fn errored_second_count(&self) -> u8 {
@@ -158,8 +140,8 @@ impl Playout {
         let Some(manifest) = &block.manifest else {
             return is_overdue;
         };
-        // Playback starts with a whole block, so a bad start is a later start and not a glitch.
-        if self.tail.is_empty() && !block.is_complete() {
+
+        if self.needs_whole_block() && !block.is_complete() {
             return is_overdue;
         }
         while self.index < manifest.data_count() {
@@ -171,7 +153,7 @@ impl Playout {
             match block.get_chunk(self.index) {
                 _ if end <= self.position => {}
                 Some(chunk) => {
-                    if self.position > 0 && self.splice.is_none() {
+                    if self.position > 0 && !self.splicer.is_searching() {
                         *skipped_count += start
                             .saturating_sub(self.position)
                             .div_ceil(CHUNK_SIZE as u64);
@@ -199,24 +181,8 @@ impl Playout {
         block: &Block,
         events: &mut Events,
     ) {
-        let mut bytes = chunk.content().payload().slice(offset..);
-        if let Some(mut splice) = self
-            .splice
-            .take()
-            .filter(|_| block.get_produced_at() <= self.tail_sealed_at + MAX_FEED_SKEW)
-        {
-            let Some(offset) = splice.find_continuation(&bytes) else {
-                self.splice = Some(splice);
-                return;
-            };
-            bytes = bytes.slice(offset..);
-        }
-        if !bytes.is_empty() {
-            if self.tail.len() == TAIL_CHUNK_COUNT {
-                self.tail.pop_front();
-            }
-            self.tail.push_back(bytes.clone());
-            self.tail_sealed_at = block.sealed_at;
+        let payload = chunk.content().payload().slice(offset..);
+        if let Some(bytes) = self.splicer.take_unplayed(&payload, block) {
             events.push_back(ViewerEvent::Play {
                 number: chunk.content().number(),
                 bytes,
@@ -227,27 +193,17 @@ impl Playout {
     /// An unrelated timeline may carry bytes that were played already, so their end is searched in it.
     fn reset_timeline(&mut self) {
         self.position = 0;
-        self.splice = (!self.tail.is_empty()).then(|| Splice {
-            tail: self.tail.make_contiguous().concat(),
-            window: Vec::new(),
-        });
+        self.splicer.start_search();
+    }
+
+    /// Playback starts with a whole block, so a bad start is a later start and not a glitch. The
+    /// splicer too judges whole blocks.
+    fn needs_whole_block(&self) -> bool {
+        !self.splicer.has_played() || self.splicer.is_searching()
     }
 
     fn move_to(&mut self, block: BlockId) {
         self.block = block;
         self.index = 0;
-    }
-}
-
-impl Splice {
-    /// Returns the offset in `bytes` at which the tail ends, if it does.
-    fn find_continuation(&mut self, bytes: &[u8]) -> Option<usize> {
-        self.window
-            .drain(..self.window.len().saturating_sub(self.tail.len()));
-        let packet_index = bytes.chunks(PACKET_SIZE).position(|packet| {
-            self.window.extend_from_slice(packet);
-            self.window.ends_with(&self.tail)
-        })?;
-        Some((packet_index + 1) * PACKET_SIZE)
     }
 }

@@ -126,6 +126,9 @@ impl Viewer {
             block.set_manifest(manifest, sealed_at);
         }
         self.record_delivery(now, statement, arrival.sender, now, true);
+        if let Some(session) = &mut self.session {
+            session.manifest_received_at = now;
+        }
         self.serve_subscribers(now, id, None);
         for arrival in self.take_pending_chunks(|arrival| arrival.content.number().block() == id) {
             self.handle_chunk(now, arrival);

@@ -9,12 +9,16 @@ use super::outbox::Outbox;
 use super::uplink::Train;
 use crate::clock::ClockOffset;
 use crate::time::millis;
-use crate::wire::{Link, Ping, Pong, Signal, Welcome};
+use crate::wire::{Link, MIN_PING_INTERVAL, Ping, Pong, Signal, Welcome};
 use crate::{Epoch, SessionId, Time};
 
-/// Detects a NAT rebinding in time to recover within the play deadline.
-const PING_INTERVAL: Duration = millis(800);
 const PING_RETRY_INTERVAL: Duration = millis(200);
+
+/// Without a new manifest for this long, the splitter or the path to it may have failed.
+const STALL_THRESHOLD: Duration = millis(300);
+
+/// A standby takes over within this time. Until then, one that needs an address proof gets pings.
+const MAX_TAKEOVER_DELAY: Duration = millis(3_000);
 
 /// Well inside the 30 s after which a NAT drops an idle mapping.
 const STANDBY_PING_INTERVAL: Duration = millis(8_000);
@@ -26,10 +30,11 @@ const MAX_QUICK_RETRY_COUNT: u32 = 4;
 const UDP_TIMEOUT: Duration = millis(700);
 
 /// Covers several lost pings. After it the viewer looks for a splitter by itself.
-const SILENCE_TIMEOUT: Duration = millis(2_000);
+const PONG_TIMEOUT: Duration = millis(1_200);
 
 /// A tunneled viewer gets a block several times a second and cannot hear a takeover.
-const TUNNEL_SILENCE_TIMEOUT: Duration = millis(600);
+const TUNNEL_SILENCE_TIMEOUT: Duration = millis(400);
+const TUNNEL_PING_INTERVAL: Duration = millis(300);
 
 /// A roster update that is this late means that the control connection is dead.
 const CONTROL_TIMEOUT: Duration = millis(2_500);
@@ -47,11 +52,21 @@ pub(super) struct Session {
     pub is_fed_directly: bool,
     pub is_sampled: bool,
     pub receipt_delay: Duration,
+    pub ping_interval: Duration,
+    /// When the newest manifest arrived.
+    pub manifest_received_at: Time,
+    /// Set when a roster delta has shown that an earlier one was lost.
+    pub is_roster_behind: bool,
     /// The active splitter first.
     paths: Vec<Path>,
     pending_pings: VecDeque<PendingPing>,
     uplink_clock: ClockOffset,
+    /// When the tunnel last delivered.
     heard_at: Time,
+    /// When the oldest ping that the active splitter has not answered was sent, or `Time::MAX`.
+    pong_awaited_since: Time,
+    /// The report as the active splitter was last sent it.
+    last_report: Ping,
     /// Set until a pong shows that UDP works.
     udp_deadline: Option<Time>,
     next_tunnel_ping_at: Option<Time>,
@@ -74,6 +89,7 @@ struct Path {
     address: SocketAddr,
     cookie: Option<[u8; 8]>,
     next_ping_at: Time,
+    pinged_at: Time,
     unanswered_count: u32,
 }
 
@@ -105,6 +121,11 @@ impl Session {
             pending_pings: VecDeque::new(),
             uplink_clock: ClockOffset::default(),
             heard_at: now,
+            pong_awaited_since: Time::MAX,
+            last_report: Ping::default(),
+            ping_interval: MIN_PING_INTERVAL,
+            manifest_received_at: now,
+            is_roster_behind: false,
             udp_deadline: None,
             next_tunnel_ping_at: None,
             mtu: MtuProbe {
@@ -136,6 +157,7 @@ impl Session {
         self.paths[0].next_ping_at = now;
         self.report.epoch = epoch;
         self.heard_at = now;
+        self.pong_awaited_since = Time::MAX;
         self.control_lag = None;
     }
 
@@ -161,12 +183,12 @@ impl Session {
 
     /// Returns whether the active splitter answers and the control connection delivers.
     pub fn is_healthy(&self, now: Time) -> bool {
-        let silence_timeout = if self.is_tunneled() {
-            TUNNEL_SILENCE_TIMEOUT
+        let is_answering = if self.is_tunneled() {
+            now - self.heard_at < TUNNEL_SILENCE_TIMEOUT
         } else {
-            SILENCE_TIMEOUT
+            now - self.pong_awaited_since < PONG_TIMEOUT
         };
-        now - self.heard_at < silence_timeout
+        is_answering
             && self
                 .control_lag
                 .is_none_or(|(_, since)| now - since < CONTROL_TIMEOUT)
@@ -182,7 +204,12 @@ impl Session {
             .take_if(|(expected, _)| *expected == Some(self.roster_update_count));
     }
 
+    pub fn request_ping(&mut self) {
+        self.paths[0].advance_ping(PING_RETRY_INTERVAL / 4);
+    }
+
     pub fn send_pings(&mut self, now: Time, outbox: &mut Outbox) {
+        self.advance_pings(now);
         if self
             .udp_deadline
             .take_if(|deadline| now >= *deadline)
@@ -192,7 +219,7 @@ impl Session {
             self.heard_at = now;
         }
         if self.next_tunnel_ping_at.is_some_and(|due_at| now >= due_at) {
-            self.next_tunnel_ping_at = Some(now + TUNNEL_SILENCE_TIMEOUT / 2);
+            self.next_tunnel_ping_at = Some(now + TUNNEL_PING_INTERVAL);
             outbox.push_signal(
                 Recipient::Splitter,
                 Signal::Ping(self.create_ping(now, 0, None)),
@@ -261,7 +288,7 @@ impl Session {
         let path = &mut self.paths[index];
         let previous_cookie = path.cookie.replace(pong.cookie);
         let interval = if index == 0 {
-            PING_INTERVAL
+            self.ping_interval
         } else {
             STANDBY_PING_INTERVAL
         };
@@ -271,6 +298,7 @@ impl Session {
             now
         };
         path.unanswered_count = 0;
+
         if index == 0 {
             self.udp_deadline = None;
             self.next_tunnel_ping_at = None;
@@ -296,7 +324,27 @@ impl Session {
         Some(result)
     }
 
+    /// Makes pings due before their interval ends if the media has stalled or the report has changed.
+    fn advance_pings(&mut self, now: Time) {
+        let stall_duration = now - self.manifest_received_at;
+        let is_report_changed = !self.report.is_equivalent(&self.last_report);
+        if stall_duration >= STALL_THRESHOLD || is_report_changed || self.is_roster_behind {
+            self.paths[0].advance_ping(MIN_PING_INTERVAL);
+        }
+        if (STALL_THRESHOLD..MAX_TAKEOVER_DELAY).contains(&stall_duration) && !self.is_tunneled() {
+            // Behind a symmetric NAT, a standby cannot use the address that the active splitter sees.
+            let active_cookie = self.paths[0].cookie;
+            (self.paths[1..]
+                .iter_mut()
+                .filter(|path| path.cookie != active_cookie))
+            .for_each(|path| path.advance_ping(PING_RETRY_INTERVAL / 2));
+        }
+    }
+
     fn apply_active_state(&mut self, now: Time, pong: &Pong) {
+        self.pong_awaited_since = Time::MAX;
+        self.ping_interval =
+            millis(pong.ping_interval_ms.into()).clamp(MIN_PING_INTERVAL, STANDBY_PING_INTERVAL);
         self.heard_at = now;
         self.is_fed_directly = pong.is_fed_directly;
         self.is_sampled = pong.is_sampled;
@@ -333,7 +381,13 @@ impl Session {
     }
 
     fn create_ping(&mut self, now: Time, path_index: usize, train: Option<Train>) -> Ping {
-        let path = &self.paths[path_index];
+        if path_index == 0 {
+            self.pong_awaited_since = self.pong_awaited_since.min(now);
+            self.last_report = self.report;
+            self.is_roster_behind = false;
+        }
+        let path = &mut self.paths[path_index];
+        path.pinged_at = now;
         self.report.id = self.report.id.wrapping_add(1);
         self.pending_pings.truncate(MAX_PENDING_PINGS - 1);
         self.pending_pings.push_front(PendingPing {
@@ -358,9 +412,17 @@ impl Session {
                     address,
                     cookie: None,
                     next_ping_at: now,
+                    pinged_at: now,
                     unanswered_count: 0,
                 });
                 self.paths.len() - 1
             })
+    }
+}
+
+impl Path {
+    /// Makes the next ping due no later than `interval` after the last.
+    fn advance_ping(&mut self, interval: Duration) {
+        self.next_ping_at = self.next_ping_at.min(self.pinged_at + interval);
     }
 }

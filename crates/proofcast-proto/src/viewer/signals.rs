@@ -123,32 +123,29 @@ impl Viewer {
                 self.handle_unavailable(now, None, request_id, missing_count);
                 DatagramOutcome::Accepted
             }
-            Message::Signal(Signal::Expel { slot, nonce }) => {
-                if let Some(entry) = self.get_teammate(slot).filter(|entry| entry.nonce == nonce) {
-                    self.evidence.record_expulsion(entry.peer_id);
-                    self.counters.expelled_peer_count += 1;
-                    self.roster.remove_peer(slot, &mut self.events);
-                }
+            Message::Signal(Signal::Expel { peer_id }) => self.handle_expulsion(peer_id),
+            Message::Signal(Signal::PingRequest) => {
+                session.request_ping();
                 DatagramOutcome::Accepted
             }
-            Message::Signal(Signal::LivenessProbe { sent_at }) => {
+            Message::Signal(Signal::Roster(delta)) => self.handle_roster_delta(now, delta),
+            Message::Signal(Signal::LivenessProbe { epoch, sent_at }) => {
                 let Some(address) = session
                     .list_addresses()
                     .find(|address| Some(*address) == source)
                 else {
                     return DatagramOutcome::Ignored;
                 };
-                let manifest = self
-                    .blocks
-                    .get_newest_manifest()
-                    .map(|manifest| manifest.as_bytes().clone());
-                self.outbox.push_signal(
-                    Recipient::SplitterAt(address),
-                    Signal::LivenessReply {
+                let reply = match self.epoch().filter(|current| current.number() > epoch) {
+                    Some(current) => Signal::Superseded(Box::new(current.certificate().clone())),
+                    None => Signal::LivenessReply {
                         probe_sent_at: sent_at,
-                        manifest,
+                        manifest: (self.blocks.get_newest_manifest())
+                            .map(|manifest| manifest.as_bytes().clone()),
                     },
-                );
+                };
+                self.outbox
+                    .push_signal(Recipient::SplitterAt(address), reply);
                 DatagramOutcome::Accepted
             }
             _ => DatagramOutcome::Ignored,
@@ -208,7 +205,9 @@ impl Viewer {
         is_tunneled: bool,
         pong: &Pong,
     ) -> Option<DatagramOutcome> {
-        let result = self.session.as_mut()?.handle_pong(now, is_tunneled, pong)?;
+        let session = self.session.as_mut()?;
+        let result = session.handle_pong(now, is_tunneled, pong)?;
+        let ping_interval = session.ping_interval;
         let epoch = self.epochs.current_mut()?;
         match pong.next_block {
             Some(next_block) if result.is_from_active => {
@@ -233,7 +232,8 @@ impl Viewer {
             self.roster.restart_greetings(now);
             self.reconnect_control(now);
         } else if let Some((queue_delay, train)) = result.uplink_sample {
-            self.uplink.handle_sample(now, queue_delay, train);
+            self.uplink
+                .handle_sample(now, queue_delay, train, ping_interval);
         }
         Some(DatagramOutcome::Accepted)
     }

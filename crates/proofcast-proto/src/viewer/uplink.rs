@@ -195,7 +195,13 @@ impl Uplink {
     }
 
     /// Handles the `queue_delay` of a ping, and the train that it followed.
-    pub fn handle_sample(&mut self, now: Time, queue_delay: Duration, train: Option<Train>) {
+    pub fn handle_sample(
+        &mut self,
+        now: Time,
+        queue_delay: Duration,
+        train: Option<Train>,
+        ping_interval: Duration,
+    ) {
         let Some(train) = train else {
             if now - self.media_sent_at >= IDLE_THRESHOLD {
                 self.idle_delay = (self.idle_delay * 3 + queue_delay.min(MAX_IDLE_DELAY)) / 4;
@@ -214,6 +220,10 @@ impl Uplink {
             train.byte_count,
             duration.saturating_sub(TARGET_QUEUE_DELAY),
         );
+        // While the rate is steady, samples replace the regular pings and add none.
+        if target_kbps.abs_diff(self.rate_kbps) <= self.rate_kbps / 4 {
+            self.next_sample_at = train.ended_at + ping_interval * 3 / 4;
+        }
         let measured_kbps = self
             .compute_rate(train.byte_count, duration)
             .max(self.get_min_rate());

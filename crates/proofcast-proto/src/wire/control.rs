@@ -91,6 +91,8 @@ pub struct RosterUpdate {
     pub own_entry: Option<(Slot, u32)>,
     /// Whether the entries replace the whole roster.
     pub is_snapshot: bool,
+    /// The version of the roster after this update. It wraps, and starts anywhere at `own_entry`.
+    pub version: u32,
     pub entries: Vec<(Slot, Option<RosterEntry>)>,
 }
 
@@ -125,6 +127,13 @@ pub enum Refusal {
     RateLimited,
     #[error("the splitter is not active")]
     NotActive,
+}
+
+impl Join {
+    /// Returns the version of an encoded join. Every version keeps these first two bytes.
+    pub(crate) fn read_version(message: &[u8]) -> Option<u8> {
+        message.strip_prefix(&[0])?.first().copied()
+    }
 }
 
 impl Refusal {

@@ -30,6 +30,19 @@ pub struct Link {
     fragments: VecDeque<(u16, bool, Bytes)>,
 }
 
+/// The second half of the last datagram that was split, with its destination.
+#[derive(Default)]
+pub(crate) struct PendingFragment(pub Option<(Vec<u8>, SocketAddr)>);
+
+impl PendingFragment {
+    /// Replaces `datagram` with the half, if there is one, and returns its destination.
+    pub fn poll_transmit(&mut self, datagram: &mut Vec<u8>) -> Option<SocketAddr> {
+        let (fragment, address) = self.0.take()?;
+        fragment.clone_into(datagram);
+        Some(address)
+    }
+}
+
 impl Link {
     /// Derives the link between two members. Each nonce is from that member's roster entry, so
     /// nothing captured in an earlier session authenticates. Returns `None` for a weak `peer`.

@@ -13,10 +13,13 @@ pub use control::{
 pub(crate) use datagram::CHUNK_WIRE_SIZE;
 pub use datagram::{Datagram, MAX_DATAGRAM_SIZE, Message, Origin, Purpose, Slice};
 pub use link::Link;
+pub(crate) use link::PendingFragment;
 pub(crate) use link::compute_cookie;
 pub use reader::Malformed;
 pub(crate) use reader::Reader;
-pub use signal::{Hello, Ping, Pong, Receipt, RepairRequest, Signal};
+pub use signal::{
+    Hello, MIN_PING_INTERVAL, Ping, Pong, Receipt, RepairRequest, RosterDelta, Signal,
+};
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;

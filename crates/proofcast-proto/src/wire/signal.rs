@@ -1,10 +1,15 @@
 //! Datagram messages that carry no media.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::EpochStart;
-use crate::{BlockId, Epoch, EpochCertificate, Slot, Time};
+use super::{EpochStart, RosterEntry};
+use crate::{BlockId, Epoch, EpochCertificate, PeerId, Slot, Time};
+
+/// Detects a crashed relay in a small team, or a NAT rebinding, within the play deadline.
+pub const MIN_PING_INTERVAL: Duration = Duration::from_millis(800);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Signal {
@@ -34,11 +39,11 @@ pub enum Signal {
     Receipt(Receipt),
     /// From the splitter: removes a member ahead of the roster update.
     Expel {
-        slot: Slot,
-        nonce: u32,
+        peer_id: PeerId,
     },
-    /// From a standby that misses heartbeats: asks for the newest manifest.
+    /// From a standby that misses heartbeats: asks for the newest manifest of `epoch`.
     LivenessProbe {
+        epoch: Epoch,
         sent_at: Time,
     },
     LivenessReply {
@@ -47,8 +52,20 @@ pub enum Signal {
     },
     /// From a splitter that has become active.
     Takeover(Box<EpochStart>),
-    /// From a viewer to a splitter that still acts on an older epoch.
+    /// From a viewer to a splitter that still serves or probes an older epoch.
     Superseded(Box<EpochCertificate>),
+    /// From the splitter.
+    Roster(RosterDelta),
+    /// From the splitter: asks for a ping now, because a viewer waits for a slot.
+    PingRequest,
+}
+
+/// Roster changes. They apply only to a roster at `base_version`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RosterDelta {
+    pub base_version: u32,
+    pub version: u32,
+    pub entries: Vec<(Slot, Option<RosterEntry>)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -73,9 +90,11 @@ pub struct RepairRequest {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Ping {
     pub id: u16,
-    /// The cookie of this splitter's last pong, which proves the viewer's address.
+    /// The cookie of this splitter's last pong, which proves the viewer's address. All splitters
+    /// compute the same cookie for the same session and address.
     pub cookie: [u8; 8],
     pub epoch: Epoch,
+    pub roster_version: u32,
     /// The measured uplink: `None` until measured, 0 if the viewer does not relay.
     pub uplink_kbps: Option<u32>,
     pub needs_small_datagrams: bool,
@@ -97,6 +116,8 @@ pub struct Pong {
     pub next_block: Option<BlockId>,
     /// How long after a block is sealed its bursts are late, and its receipt is due.
     pub receipt_delay_ms: u16,
+    /// When the splitter expects the next ping.
+    pub ping_interval_ms: u16,
     /// Whether the viewer is to send receipts.
     pub is_sampled: bool,
     /// Wrapping count of the roster updates sent on the control connection, if there is one.
@@ -130,6 +151,22 @@ impl Signal {
                     ..
                 })
         )
+    }
+}
+
+impl Ping {
+    /// Returns whether the claimed uplink is within an eighth of `uplink_kbps`.
+    pub(crate) fn has_similar_uplink(&self, uplink_kbps: Option<u32>) -> bool {
+        match (self.uplink_kbps, uplink_kbps) {
+            (Some(claimed), Some(known)) => claimed.abs_diff(known) <= known / 8,
+            (claimed, known) => claimed == known,
+        }
+    }
+
+    /// Returns whether the splitter would schedule the viewer as it does after `other`.
+    pub(crate) fn is_equivalent(&self, other: &Self) -> bool {
+        self.needs_direct_feed == other.needs_direct_feed
+            && self.has_similar_uplink(other.uplink_kbps)
     }
 }
 

@@ -1,7 +1,9 @@
 //! The state machines and parsers under hostile input, on an in-memory network.
 
+mod feed_faults;
 mod known_faults;
 mod manipulation;
+mod membership;
 mod mutation;
 mod network;
 mod robustness;

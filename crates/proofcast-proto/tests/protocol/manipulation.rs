@@ -117,11 +117,23 @@ fn duplicated_turn_is_relayed_once() {
 fn signals_reach_a_member_that_left_the_roster_and_returned() {
     let mut network = Network::start();
     let slot = network.viewers[1].viewer.own_slot().unwrap();
+    let mut pings = network
+        .datagrams
+        .iter()
+        .filter_map(|datagram| match datagram.message {
+            Message::Signal(Signal::Ping(ping)) if datagram.source == get_viewer_address(0) => {
+                Some(ping)
+            }
+            _ => None,
+        });
+    let mut version = pings.next_back().unwrap().roster_version;
     let viewer = &mut network.viewers[0].viewer;
     let connection = viewer.control_connection().unwrap();
     // A member keeps its nonce and its links while it is tunneled through TLS.
     for entry in [None, viewer.get_teammate(slot).copied()] {
+        version = version.wrapping_add(1);
         let update = RosterUpdate {
+            version,
             own_entry: None,
             is_snapshot: false,
             entries: vec![(slot, entry)],

@@ -17,7 +17,7 @@ use rand::{Rng, SeedableRng};
 pub const STEP_MS: u64 = 5;
 
 /// The source writes one chunk at this interval.
-const CHUNK_INTERVAL_MS: u64 = 20;
+pub const CHUNK_INTERVAL_MS: u64 = 20;
 
 /// Large enough for relaying. The splitter feeds a team of fewer than 8 directly.
 pub const TEAM_SIZE: usize = 12;
@@ -28,6 +28,8 @@ pub struct Network {
     pub splitters: [Splitter; 2],
     /// The splitters before this index have lost power.
     pub active_index: usize,
+    /// By how many chunks each splitter's feed lags the source, or `None` while it loses them.
+    pub feed_lags: [Option<usize>; 2],
     pub viewers: Vec<ViewerNode>,
     pub splitter_events: Vec<SplitterEvent>,
     /// Every datagram that a state machine sent.
@@ -94,6 +96,7 @@ impl Network {
             stream,
             splitters,
             active_index: 0,
+            feed_lags: [Some(0); 2],
             viewers: Vec::new(),
             splitter_events: Vec::new(),
             datagrams: Vec::new(),
@@ -127,11 +130,7 @@ impl Network {
         for _ in 0..duration_ms / STEP_MS {
             self.now = self.now + Duration::from_millis(STEP_MS);
             if (self.now.as_micros() as u64).is_multiple_of(CHUNK_INTERVAL_MS * 1_000) {
-                let media: [u8; CHUNK_SIZE] = self.random.random();
-                self.source.extend(media);
-                for splitter in &mut self.splitters {
-                    splitter.handle_media(self.now, Bytes::copy_from_slice(&media), false);
-                }
+                self.write_chunk();
             }
             (self.active_index..2).for_each(|index| self.drive_splitter(index));
             (0..self.viewers.len()).for_each(|index| self.drive_viewer(index));
@@ -293,8 +292,24 @@ impl Network {
             expected.starts_with(&played),
             "the output of viewer {index} differs from the source"
         );
-        let lag_ms = ((expected.len() - played.len()) / CHUNK_SIZE) as u64 * CHUNK_INTERVAL_MS;
+        let feed_lag = self.feed_lags[self.active_index].unwrap_or(0);
+        let lag_ms =
+            ((expected.len() - played.len()) / CHUNK_SIZE - feed_lag) as u64 * CHUNK_INTERVAL_MS;
         assert!(lag_ms <= 1_000, "viewer {index} lags by {lag_ms} ms");
+    }
+
+    fn write_chunk(&mut self) {
+        for _ in 0..CHUNK_SIZE / PACKET_SIZE {
+            let counter = (self.source.len() / PACKET_SIZE % 16) as u8;
+            self.source.extend([0x47, 0x01, 0x00, 0x10 | counter]);
+            self.source
+                .extend(self.random.random::<[u8; PACKET_SIZE - 4]>());
+        }
+        for (splitter, lag) in self.splitters.iter_mut().zip(self.feed_lags) {
+            if let Some(chunk) = lag.and_then(|lag| self.source.rchunks(CHUNK_SIZE).nth(lag)) {
+                splitter.handle_media(self.now, Bytes::copy_from_slice(chunk), false);
+            }
+        }
     }
 
     fn transmit_datagram(&mut self, source: SocketAddr, destination: SocketAddr, bytes: &[u8]) {

@@ -12,11 +12,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use proofcast_proto::viewer::{ControlEvent, Recipient};
 use proofcast_proto::wire::{
-    Datagram, Link, Message, Receipt, RosterUpdate, Signal, SplitterMessage, ViewerMessage,
+    Datagram, Link, Message, Origin, Receipt, RosterEntry, Signal, SplitterMessage, ViewerMessage,
     decode_message, encode_message,
 };
 use proofcast_proto::{
-    BlockId, ConnectionId, DatagramOutcome, SessionId, StreamId, Time, Viewer, ViewerConfig,
+    BlockId, ConnectionId, DatagramOutcome, SessionId, Slot, StreamId, Time, Viewer, ViewerConfig,
     ViewerEvent, ViewerProtocol, ViewerStatus,
 };
 
@@ -37,8 +37,9 @@ pub struct LoadViewer {
     stream: StreamId,
     team_index: usize,
     measurements: Arc<Measurements>,
-    /// A second receiving end of the splitter link, for what the wrapped viewer does not reveal.
-    session: Option<(SessionId, Link)>,
+    /// A second receiving end of the splitter link, for what the wrapped viewer does not reveal, and
+    /// a second sending end, for what it is to see in another form.
+    session: Option<(SessionId, [Link; 2])>,
     /// All that is kept of the roster: enough for the splitter to send only differences on a resume.
     roster_revisions: Vec<u32>,
     /// Set until the splitter has accepted the viewer's address proof.
@@ -88,24 +89,27 @@ impl LoadViewer {
         match &mut message {
             SplitterMessage::Welcome(welcome) => {
                 welcome.delivery.pull_repair = false;
-                let link = Link::to_splitter(&welcome.session_key);
-                if let Some((previous, _)) = self.session.replace((welcome.session, link)) {
+                let key = &welcome.session_key;
+                let links = [Link::to_splitter(key), Link::to_viewer(key)];
+                if let Some((previous, _)) = self.session.replace((welcome.session, links)) {
                     self.measurements
                         .record_reconnection(previous == welcome.session);
                 }
                 self.needs_early_tick = true;
             }
-            SplitterMessage::Roster(update) => self.take_roster_entries(update),
+            SplitterMessage::Roster(update) => {
+                if update.is_snapshot {
+                    self.roster_revisions.clear();
+                }
+                self.take_roster_entries(&mut update.entries);
+            }
             _ => {}
         }
         Some(encode_message(&message))
     }
 
-    fn take_roster_entries(&mut self, update: &mut RosterUpdate) {
-        if update.is_snapshot {
-            self.roster_revisions.clear();
-        }
-        for (slot, entry) in update.entries.drain(..) {
+    fn take_roster_entries(&mut self, entries: &mut Vec<(Slot, Option<RosterEntry>)>) {
+        for (slot, entry) in entries.drain(..) {
             let index = usize::from(slot.0);
             self.roster_revisions
                 .resize(self.roster_revisions.len().max(index + 1), 0);
@@ -171,12 +175,25 @@ impl LoadViewer {
 
 impl ViewerProtocol for LoadViewer {
     fn handle_datagram(&mut self, now: Time, source: SocketAddr, bytes: &[u8]) -> DatagramOutcome {
-        let (Ok(datagram), Some((_, link))) =
+        let (Ok(datagram), Some((_, [link, sending_link]))) =
             (Datagram::parse(self.stream, bytes), &mut self.session)
         else {
             return DatagramOutcome::Ignored;
         };
         match link.open(self.stream, datagram) {
+            Ok(Message::Signal(Signal::Roster(mut delta))) => {
+                let (mut entries, mut bytes) = (std::mem::take(&mut delta.entries), Vec::new());
+                sending_link.seal(
+                    Origin::Splitter,
+                    &Message::Signal(Signal::Roster(delta)),
+                    &mut bytes,
+                );
+                let outcome = self.viewer.handle_datagram(now, source, &bytes);
+                if outcome == DatagramOutcome::Accepted {
+                    self.take_roster_entries(&mut entries);
+                }
+                outcome
+            }
             Ok(Message::Signal(signal)) => {
                 match signal {
                     Signal::Pong(pong) if pong.next_block.is_some() => {
@@ -187,7 +204,7 @@ impl ViewerProtocol for LoadViewer {
                             self.measurements.record_join(now - started_at);
                         }
                     }
-                    Signal::Takeover(_) => self.needs_early_tick = true,
+                    Signal::Takeover(_) | Signal::PingRequest => self.needs_early_tick = true,
                     _ => {}
                 }
                 self.needs_early_tick |= self.join_started_at.is_some();

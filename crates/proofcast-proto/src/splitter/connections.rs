@@ -1,0 +1,280 @@
+//! Viewers' control connections, from the join and its answer to the close.
+
+use std::collections::{HashMap, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use rand::Rng;
+
+use super::signals::Source;
+use super::{Splitter, SplitterEvent};
+use crate::time::millis;
+use crate::wire::{Join, Refusal, SplitterMessage, ViewerMessage, Welcome, decode_message};
+use crate::{ConnectionId, PROTOCOL_VERSION, PeerId, SessionId, Time};
+
+const JOIN_TIMEOUT: Duration = millis(5_000);
+
+/// A standby that hears no active splitter knows by then whether any takes over.
+const TAKEOVER_WAIT: Duration = millis(800);
+
+/// Each holds a message of up to 16 KiB.
+const MAX_DEFERRED_JOIN_COUNT: usize = 2_048;
+
+#[derive(Default)]
+pub(super) struct Connections {
+    open: HashMap<ConnectionId, Connection>,
+    join_deadlines: VecDeque<(Time, ConnectionId)>,
+    deferred_joins: Vec<DeferredJoin>,
+}
+
+#[derive(Clone, Copy)]
+struct Connection {
+    address: SocketAddr,
+    peer_id: PeerId,
+    session: Option<SessionId>,
+}
+
+struct DeferredJoin {
+    connection: ConnectionId,
+    join: Join,
+    due_at: Time,
+    awaits_takeover: bool,
+}
+
+impl Connections {
+    fn is_deferred(&self, id: ConnectionId) -> bool {
+        self.deferred_joins
+            .iter()
+            .any(|deferred| deferred.connection == id)
+    }
+}
+
+impl Splitter {
+    /// Registers a connection whose remote end has proven that it holds the key `peer_id`.
+    pub fn handle_control_opened(
+        &mut self,
+        now: Time,
+        connection: ConnectionId,
+        address: SocketAddr,
+        peer_id: PeerId,
+    ) {
+        self.connections.open.insert(
+            connection,
+            Connection {
+                address,
+                peer_id,
+                session: None,
+            },
+        );
+        self.connections
+            .join_deadlines
+            .push_back((now + JOIN_TIMEOUT, connection));
+    }
+
+    pub fn handle_control_message(&mut self, now: Time, id: ConnectionId, message: &[u8]) {
+        let Some(&connection) = self.connections.open.get(&id) else {
+            return;
+        };
+        match (decode_message(message), connection.session) {
+            (_, None)
+                if Join::read_version(message)
+                    .is_some_and(|version| version != PROTOCOL_VERSION) =>
+            {
+                let refusal = Refusal::IncompatibleVersion(PROTOCOL_VERSION);
+                self.reject_join(now, id, &SplitterMessage::Refusal(refusal));
+            }
+            (Ok(ViewerMessage::Join(join)), None) if !self.connections.is_deferred(id) => {
+                self.answer_join(now, id, join, true);
+            }
+            (Ok(ViewerMessage::Report(proof)), Some(session)) => {
+                self.queue_report(now, session, &proof)
+            }
+            (Ok(ViewerMessage::Tunnel(datagram)), Some(session)) => {
+                self.process_datagram(now, Source::Tunnel(session), &datagram);
+            }
+            (Ok(ViewerMessage::Leave), Some(session)) => self.dismiss_member(now, session, None),
+            _ => self.close_connection(now, id),
+        }
+    }
+
+    /// The member stays on the roster for a while, because it may resume on a new connection.
+    pub fn handle_control_closed(&mut self, now: Time, id: ConnectionId) {
+        let session = self
+            .connections
+            .open
+            .remove(&id)
+            .and_then(|connection| connection.session);
+        if let Some(member) = session.and_then(|session| self.members.get_member_mut(session)) {
+            member.connection = None;
+            member.connection_changed_at = now;
+            member.mark_silent(now);
+        }
+    }
+
+    pub(super) fn close_connection(&mut self, now: Time, connection: ConnectionId) {
+        self.handle_control_closed(now, connection);
+        self.output
+            .events
+            .push_back(SplitterEvent::Disconnect { connection });
+    }
+
+    pub(super) fn expire_connections(&mut self, now: Time) {
+        while let Some((_, id)) = self
+            .connections
+            .join_deadlines
+            .pop_front_if(|(deadline, _)| now >= *deadline)
+        {
+            if self
+                .connections
+                .open
+                .get(&id)
+                .is_some_and(|connection| connection.session.is_none())
+            {
+                self.close_connection(now, id);
+            }
+        }
+    }
+
+    /// Answers the joins that have waited for a liveness check, or for a takeover that is now decided.
+    pub(super) fn answer_deferred_joins(&mut self, now: Time) {
+        let has_active = self.tenure.is_some() || self.find_active_index(now).is_some();
+        let is_due = |deferred: &mut DeferredJoin| {
+            now >= deferred.due_at || (deferred.awaits_takeover && has_active)
+        };
+        let due: Vec<_> = self
+            .connections
+            .deferred_joins
+            .extract_if(.., is_due)
+            .collect();
+        for deferred in due {
+            self.answer_join(now, deferred.connection, deferred.join, false);
+        }
+    }
+
+    fn answer_join(
+        &mut self,
+        now: Time,
+        id: ConnectionId,
+        join: Join,
+        may_defer: bool,
+    ) -> Option<()> {
+        let connection = *self.connections.open.get(&id)?;
+        let reply = match self.admit_viewer(now, connection.peer_id, connection.address, &join) {
+            Ok(session) => return self.send_welcome(now, id, session, &join),
+            Err(reply) => reply,
+        };
+        let Some(due_at) = may_defer
+            .then(|| self.get_deferral(now, connection.peer_id, &join, &reply))
+            .flatten()
+        else {
+            self.reject_join(now, id, &reply);
+            return None;
+        };
+        self.connections.deferred_joins.push(DeferredJoin {
+            connection: id,
+            join,
+            due_at,
+            awaits_takeover: self.tenure.is_none(),
+        });
+        Some(())
+    }
+
+    /// Returns when to decide again on a join that `reply` would refuse. A refused viewer would need
+    /// a retry delay and three more round trips.
+    fn get_deferral(
+        &mut self,
+        now: Time,
+        peer_id: PeerId,
+        join: &Join,
+        reply: &SplitterMessage,
+    ) -> Option<Time> {
+        match reply {
+            _ if self.connections.deferred_joins.len() >= MAX_DEFERRED_JOIN_COUNT => None,
+            SplitterMessage::Refusal(Refusal::AtCapacity) => {
+                let account = self.check_credentials(peer_id, join).ok()?;
+                self.schedule_liveness_check(now, self.compute_placement_hash(peer_id, account))
+            }
+            // A member without UDP cannot be told of a takeover.
+            SplitterMessage::Refusal(Refusal::NotActive) if self.tenure.is_none() => {
+                let member = self
+                    .members
+                    .get_member_mut(self.members.find_session(&peer_id)?)?;
+                member.record.address.is_none().then(|| now + TAKEOVER_WAIT)
+            }
+            _ => None,
+        }
+    }
+
+    fn reject_join(&mut self, now: Time, id: ConnectionId, reply: &SplitterMessage) {
+        self.output.counters.refusal_count +=
+            u64::from(matches!(reply, SplitterMessage::Refusal(_)));
+        self.output.send_control(now, id, reply);
+        self.close_connection(now, id);
+    }
+
+    fn send_welcome(
+        &mut self,
+        now: Time,
+        id: ConnectionId,
+        session: SessionId,
+        join: &Join,
+    ) -> Option<()> {
+        if let Some(previous) = self.members.get_member_mut(session)?.connection {
+            self.close_connection(now, previous);
+        }
+        let connection = self.connections.open.get_mut(&id)?;
+        connection.session = Some(session);
+        let tenure = self.tenure.as_ref()?;
+        let epoch = tenure.create_start(
+            now,
+            self.config
+                .select_address(self.config.server_index, connection.address)?,
+            self.members.count(),
+        );
+        let location = self.members.get_location(session)?;
+        let team = &self.members.teams[location.team_index];
+        let start_position = self
+            .feed
+            .start_position()
+            .filter(|_| join.resume.is_none() && team.can_serve_start_point(now));
+        let member = self.members.get_member_at(location)?;
+        member.connection = Some(id);
+        member.connection_changed_at = now;
+        member.heard_at = now;
+        member.epoch = tenure.epoch.number();
+        member.is_redirected = false;
+        member.roster_cursor.update_count = 0;
+        let (start_block, start_block_sealed_at) =
+            tenure.select_start_block(now, start_position, join.resume.is_some());
+        let welcome = Welcome {
+            session,
+            session_key: member.record.session_key,
+            epoch,
+            standbys: self
+                .config
+                .list_other_servers()
+                .filter_map(|index| self.config.select_address(index, connection.address))
+                .collect(),
+            delivery: self.config.delivery.clone(),
+            start_block,
+            start_block_sealed_at,
+            next_block: tenure.next_block,
+        };
+        self.output
+            .send_control(now, id, &SplitterMessage::Welcome(Box::new(welcome)));
+        let own_entry = Some((location.slot, member.record.nonce));
+        let revisions = join
+            .resume
+            .as_ref()
+            .filter(|resume| resume.own_entry == own_entry)
+            .map(|resume| &resume.revisions[..]);
+        let roster = self.members.teams[location.team_index].create_roster(
+            location.slot,
+            self.random.random(),
+            revisions,
+        )?;
+        self.output
+            .send_control(now, id, &SplitterMessage::Roster(roster));
+        Some(())
+    }
+}

@@ -1,0 +1,111 @@
+//! How often members ping, and which of them still count toward a team's capacity.
+
+use std::time::Duration;
+
+use super::Splitter;
+use super::member::Member;
+use super::team::Team;
+use crate::Time;
+use crate::time::millis;
+use crate::wire::{MIN_PING_INTERVAL, Signal};
+
+/// Pongs would cost as much as the media, so members of a large team ping less often. There, one
+/// crashed relay carries little and receipts demote it within about a second.
+const PING_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(6_400);
+const MAX_PING_INTERVAL: Duration = millis(3_200);
+
+/// A liveness check finds crashed members sooner than their pings would, for a viewer that waits
+/// for a slot. It outlasts a burst of loss plus a slow link's round trip.
+const CHECK_DURATION: Duration = millis(300);
+const CHECK_RETRY_INTERVAL: Duration = millis(90);
+
+/// With the next constant, bounds what refused viewers can cause to 4,000 pings a second.
+const MIN_CHECK_INTERVAL: Duration = millis(500);
+const MAX_CHECKED_TEAM_COUNT: usize = 4;
+
+#[derive(Default)]
+pub(super) struct LivenessCheck {
+    team_indices: Vec<usize>,
+    started_at: Option<Time>,
+    next_request_at: Time,
+    /// The teams of the next check.
+    next_team_indices: Vec<usize>,
+}
+
+impl LivenessCheck {
+    fn get_next_start(&self, now: Time) -> Time {
+        self.started_at
+            .map_or(now, |started_at| now.max(started_at + MIN_CHECK_INTERVAL))
+    }
+}
+
+impl Team {
+    /// A member that sends receipts needs the current receipt delay, which pongs carry.
+    pub fn get_ping_interval(&self, is_sampled: bool) -> Duration {
+        let member_count = if is_sampled {
+            0
+        } else {
+            self.member_count() as u32
+        };
+        (PING_INTERVAL_PER_MEMBER * member_count).clamp(MIN_PING_INTERVAL, MAX_PING_INTERVAL)
+    }
+
+    /// Silent members keep their slots but do not count, so a crashed viewer blocks no replacement.
+    pub fn has_room(&self, now: Time, capacity: usize) -> bool {
+        let is_present = |member: &Member| {
+            !member.is_silent(now) && now - member.ping_requested_at < CHECK_DURATION
+        };
+        self.member_count() < capacity
+            || (self.member_count() < capacity + capacity / 4 + 2
+                && self
+                    .iterate_members()
+                    .filter(|(_, member)| is_present(member))
+                    .count()
+                    < capacity)
+    }
+}
+
+impl Splitter {
+    /// Schedules a check of the full teams that a viewer would join, and returns when its result is
+    /// in. Returns `None` if their members ping often anyway.
+    pub(super) fn schedule_liveness_check(
+        &mut self,
+        now: Time,
+        placement_hash: u64,
+    ) -> Option<Time> {
+        let indices: Vec<_> = (self
+            .list_team_choices(placement_hash)
+            .take(MAX_CHECKED_TEAM_COUNT))
+        .filter(|index| self.members.teams[*index].get_ping_interval(false) > MIN_PING_INTERVAL)
+        .collect();
+        self.liveness_check.next_team_indices =
+            Some(indices).filter(|indices| !indices.is_empty())?;
+        Some(self.liveness_check.get_next_start(now) + super::TICK_INTERVAL * 2 + CHECK_DURATION)
+    }
+
+    pub(super) fn advance_liveness_check(&mut self, now: Time) {
+        let check = &mut self.liveness_check;
+        let is_starting = !check.next_team_indices.is_empty() && now >= check.get_next_start(now);
+        if is_starting {
+            check.team_indices = std::mem::take(&mut check.next_team_indices);
+            check.started_at = Some(now);
+        } else if now < check.next_request_at
+            || check.started_at.is_none_or(|started_at| {
+                now - started_at > CHECK_DURATION - CHECK_RETRY_INTERVAL / 2
+            })
+        {
+            return;
+        }
+        check.next_request_at = now + CHECK_RETRY_INTERVAL;
+        for index in &check.team_indices {
+            let team = self.members.teams.get_mut(*index);
+            for member in team.into_iter().flat_map(Team::iterate_members_mut) {
+                if is_starting || member.ping_requested_at <= now {
+                    member.ping_requested_at = member.ping_requested_at.min(now);
+                    self.output
+                        .send_signal(member.record.session, Signal::PingRequest);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! One splitter's feed loses bytes or lags, while the other's is intact.
+
+use crate::network::*;
+
+#[test]
+fn bytes_that_the_active_feed_lost_come_from_the_standby() {
+    // One datagram shows only in the continuity counter, and 16 of them only as a silence.
+    for lost_chunk_count in [1, 16] {
+        let mut network = Network::start();
+        network.feed_lags[0] = None;
+        network.run_for(lost_chunk_count * CHUNK_INTERVAL_MS);
+        network.feed_lags[0] = Some(0);
+        network.run_for(1_500);
+        (0..TEAM_SIZE).for_each(|index| network.assert_playback(index));
+        let [active, standby] = (network.splitters.each_ref())
+            .map(|splitter| splitter.get_status(network.now).group.counters);
+        assert_eq!(active.repaired_feed_byte_count, lost_chunk_count * 1_316);
+        assert_eq!(standby.takeover_count, 0);
+    }
+}
+
+#[test]
+fn standby_fills_its_own_gap_before_it_takes_over() {
+    let mut network = Network::start();
+    network.feed_lags[1] = None;
+    // The viewers get these bytes only from the successor.
+    network.is_dropped = |datagram| datagram.source == get_splitter_address(0);
+    network.run_for(100);
+    network.feed_lags[1] = Some(0);
+    network.run_for(60);
+    network.active_index = 1;
+    network.run_for(3_000);
+    (0..TEAM_SIZE).for_each(|index| network.assert_playback(index));
+}
+
+#[test]
+fn successor_whose_feed_lags_by_seconds_repeats_nothing() {
+    let mut network = Network::start();
+    network.feed_lags[1] = Some(7_000 / CHUNK_INTERVAL_MS as usize);
+    network.run_for(9_000);
+    network.active_index = 1;
+    network.run_for(9_000);
+    (0..TEAM_SIZE).for_each(|index| network.assert_playback(index));
+}
