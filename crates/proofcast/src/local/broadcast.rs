@@ -1,26 +1,17 @@
-//! Starts the nodes through the public command line and observes them through their HTTP ports.
+//! Starts the nodes through the public command line.
 
-use std::io::{BufReader, Read};
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
-use std::sync::{Arc, LazyLock, Mutex};
-use std::time::Duration;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use proofcast_node::key_file::{KeyKind, load_or_create_key};
-use proofcast_proto::splitter::SplitterRole;
-use proofcast_proto::{PeerId, SplitterStatus, ViewerStatus};
-use serde::de::DeserializeOwned;
+use proofcast_proto::PeerId;
 use tempfile::TempDir;
 
-use crate::feed::lock_mutex;
-use crate::{Feed, OutputCheck, Process, allocate_address, wait_until};
-
-const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
-
-static HTTP_AGENT: LazyLock<ureq::Agent> =
-    LazyLock::new(|| ureq::Agent::config_builder().proxy(None).build().into());
+use crate::{
+    Feed, LocalAttacker, LocalSplitter, LocalViewer, Process, allocate_address, wait_until,
+};
 
 /// Dropping it kills its splitters and viewers and removes its temporary directory.
 pub struct LocalBroadcast {
@@ -30,26 +21,6 @@ pub struct LocalBroadcast {
     program: PathBuf,
     process_count: usize,
     directory: TempDir,
-}
-
-pub struct LocalSplitter {
-    /// `None` while the splitter is not running.
-    pub process: Option<Process>,
-    pub listen_address: SocketAddr,
-    pub admin_address: SocketAddr,
-    pub input_address: SocketAddr,
-}
-
-pub struct LocalViewer {
-    pub process: Process,
-    pub http_address: SocketAddr,
-    output_check: Arc<Mutex<OutputCheck>>,
-}
-
-pub struct LocalAttacker {
-    pub process: Process,
-    pub peer_id: PeerId,
-    pub identity_file_name: String,
 }
 
 impl LocalBroadcast {
@@ -120,6 +91,12 @@ impl LocalBroadcast {
 
     /// Starts or restarts a splitter on the feed, and waits until it has its role.
     pub fn start_splitter(&mut self, index: usize) -> Result<()> {
+        self.spawn_splitter(index)?;
+        self.splitters[index].wait_until_healthy()
+    }
+
+    /// Starts or restarts a splitter on the feed.
+    pub fn spawn_splitter(&mut self, index: usize) -> Result<()> {
         self.splitters[index].process = None;
         let LocalSplitter {
             listen_address,
@@ -131,36 +108,20 @@ impl LocalBroadcast {
             "splitter --config splitter.toml --listen {listen_address} --admin {admin_address} --input udp://{input_address}"
         ))?;
         self.feed.add_destination(input_address);
-        wait_until("the splitter is healthy", || {
-            send_request(admin_address, "/healthz").is_ok()
-        })
-        .with_context(|| process.read_log())?;
         self.splitters[index].process = Some(process);
         Ok(())
     }
 
-    /// Starts a viewer, and a thread that checks its `/stream.ts` against the feed.
     pub fn start_viewer(&mut self, arguments: &str) -> Result<()> {
         let http_address = allocate_address()?;
         let process = self.spawn_command(&format!(
             "watch stream.link --http {http_address} {arguments}"
         ))?;
-        let viewer = LocalViewer {
+        self.viewers.push(LocalViewer::attach(
             process,
             http_address,
-            output_check: Arc::default(),
-        };
-        wait_until("the viewer serves HTTP", || viewer.get_status().is_ok())
-            .with_context(|| viewer.process.read_log())?;
-        let mut output = viewer.open_output()?;
-        let (feed, output_check) = (self.feed.clone(), viewer.output_check.clone());
-        std::thread::spawn(move || {
-            let mut packet = [0; _];
-            while output.read_exact(&mut packet).is_ok() {
-                lock_mutex(&output_check).check_packet(&packet, &lock_mutex(&feed.history));
-            }
-        });
-        self.viewers.push(viewer);
+            self.feed.clone(),
+        )?);
         Ok(())
     }
 
@@ -209,88 +170,4 @@ impl LocalBroadcast {
         );
         Ok(verdict)
     }
-}
-
-impl LocalSplitter {
-    pub fn new() -> Result<Self> {
-        Ok(Self {
-            process: None,
-            listen_address: allocate_address()?,
-            admin_address: allocate_address()?,
-            input_address: allocate_address()?,
-        })
-    }
-
-    pub fn get_status(&self) -> Result<SplitterStatus> {
-        fetch_status(self.admin_address)
-    }
-
-    pub fn wait_for_status(
-        &self,
-        description: &str,
-        is_satisfied: impl Fn(SplitterStatus) -> bool,
-    ) -> Result<()> {
-        wait_until(description, || self.get_status().is_ok_and(&is_satisfied))
-    }
-
-    pub fn wait_until_active(&self) -> Result<()> {
-        self.wait_for_status("the splitter is active", |status| {
-            status.role == SplitterRole::Active
-        })
-    }
-
-    pub fn wait_for_standbys(&self, standby_count: usize) -> Result<()> {
-        self.wait_for_status("the standby count is as expected", |status| {
-            status.group.standby_count == standby_count
-        })
-    }
-}
-
-impl LocalViewer {
-    pub fn get_status(&self) -> Result<ViewerStatus> {
-        fetch_status(self.http_address)
-    }
-
-    /// Connects to `/stream.ts` as a player does.
-    pub fn open_output(&self) -> Result<impl Read + Send + use<>> {
-        let url = format!("http://{}/stream.ts", self.http_address);
-        let response = HTTP_AGENT.get(url).call()?;
-        Ok(BufReader::new(response.into_body().into_reader()))
-    }
-
-    pub fn get_output_check(&self) -> OutputCheck {
-        lock_mutex(&self.output_check).clone()
-    }
-}
-
-impl LocalAttacker {
-    /// Waits for the expulsion and returns its time since the join, by the attacker's own log.
-    /// The join precedes the first detection, so this is an upper bound of the expulsion latency.
-    pub fn wait_for_expulsion(&self) -> Result<Duration> {
-        self.process.wait_for_log("banned")?;
-        let log = self.process.read_log();
-        let join_line = log.lines().find(|line| line.contains("joined at"));
-        let timestamp = join_line
-            .and_then(|line| line.split_whitespace().next())
-            .context("the attacker never joined")?;
-        Ok(self
-            .process
-            .get_last_log_time()?
-            .duration_since(humantime::parse_rfc3339(timestamp)?)
-            .unwrap_or_default())
-    }
-}
-
-fn fetch_status<T: DeserializeOwned>(address: SocketAddr) -> Result<T> {
-    Ok(send_request(address, "/api/status")?.read_json()?)
-}
-
-fn send_request(address: SocketAddr, path: &str) -> Result<ureq::Body> {
-    let request = HTTP_AGENT.get(format!("http://{address}{path}"));
-    Ok(request
-        .config()
-        .timeout_global(Some(STATUS_TIMEOUT))
-        .build()
-        .call()?
-        .into_body())
 }

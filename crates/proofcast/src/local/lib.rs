@@ -2,10 +2,12 @@
 
 mod broadcast;
 mod feed;
+mod nodes;
 mod output_check;
 mod process;
 
-pub use broadcast::{LocalAttacker, LocalBroadcast, LocalSplitter, LocalViewer};
+pub use broadcast::LocalBroadcast;
 pub use feed::Feed;
+pub use nodes::{LocalAttacker, LocalSplitter, LocalViewer};
 pub use output_check::OutputCheck;
 pub use process::{Process, allocate_address, wait_until};

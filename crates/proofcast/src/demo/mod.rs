@@ -1,17 +1,19 @@
 //! `proofcast demo`: a local broadcast with attackers and a failover, checked against the promises.
 
-use std::sync::Arc;
+mod checks;
+mod tasks;
+
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use proofcast_local::{Feed, LocalAttacker, LocalBroadcast, LocalViewer, wait_until};
-use proofcast_node::input::{Input, InputUrl, open_input};
+use proofcast_local::{LocalAttacker, LocalBroadcast};
+use proofcast_node::input::{InputUrl, open_input};
 use proofcast_proto::PACKET_SIZE;
 use tokio::sync::oneshot;
 
-use crate::runtime::{block_on, listen_for_shutdown};
+use self::tasks::{forward_input, spawn_task};
+use crate::runtime::listen_for_shutdown;
 
 /// Attackers take these behaviors in turn.
 const BEHAVIORS: [&str; 4] = ["forge", "accuse", "forge", "withhold"];
@@ -23,7 +25,6 @@ const FAILOVER_FRACTION: f64 = 0.55;
 /// The promised figures.
 const MAX_EXPULSION_LATENCY: Duration = Duration::from_secs(5);
 const MAX_TAKEOVER_LATENCY: Duration = Duration::from_secs(3);
-const MAX_SKIPPED_RATIO: f64 = 0.01;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 const INPUT_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -247,70 +248,6 @@ impl Demo {
         Ok(())
     }
 
-    fn check_authenticity(&self) -> Result<()> {
-        let checks = self
-            .broadcast
-            .viewers
-            .iter()
-            .map(LocalViewer::get_output_check);
-        let foreign_count: usize = checks.map(|check| check.foreign_packet_count).sum();
-        ensure!(
-            foreign_count == 0,
-            "promise 1 is broken: viewers played {foreign_count} packets that are not in the source"
-        );
-        println!("Every played packet is in the source.");
-        Ok(())
-    }
-
-    fn check_bans(&self) -> Result<()> {
-        let bans = self.broadcast.list_bans()?;
-        let ban_count = self.list_attackers("forge").count();
-        ensure!(
-            bans.len() <= ban_count,
-            "promise 3 is broken: {} peers are banned, and {ban_count} forged",
-            bans.len()
-        );
-        let enforced_count = self.broadcast.splitters[1].get_status()?.group.ban_count;
-        ensure!(
-            enforced_count == ban_count
-                && self
-                    .list_attackers("forge")
-                    .all(|forger| bans.contains(&forger.peer_id)),
-            "promise 2 is broken: the failover lost a ban"
-        );
-        println!(
-            "{ban_count} of {ban_count} forgers are still banned after the failover, and nobody else is."
-        );
-        Ok(())
-    }
-
-    fn check_delivery(&self) -> Result<()> {
-        let LocalBroadcast { viewers, feed, .. } = &self.broadcast;
-        for viewer in viewers {
-            wait_until("each viewer has played to the end of the source", || {
-                viewer.get_output_check().get_position() == feed.count_packets()
-            })?;
-            let counters = viewer.get_status()?.counters;
-            let (skipped_count, total_count) = (
-                counters.skipped_chunk_count,
-                counters.skipped_chunk_count + counters.verified_chunk_count,
-            );
-            ensure!(
-                skipped_count as f64 <= MAX_SKIPPED_RATIO * total_count as f64,
-                "a viewer skipped {skipped_count} of {total_count} chunks"
-            );
-        }
-        let identical_count = viewers
-            .iter()
-            .filter(|viewer| viewer.get_output_check().is_identical())
-            .count();
-        println!(
-            "{identical_count} of {} viewers' outputs are byte-identical to the source, with no gap and no repeat.",
-            viewers.len()
-        );
-        Ok(())
-    }
-
     fn list_attackers(&self, selected_behavior: &str) -> impl Iterator<Item = &LocalAttacker> {
         self.attackers
             .iter()
@@ -325,34 +262,5 @@ impl Demo {
 
     fn print_event(&self, text: &str) {
         println!("{:5.1} s  {text}", self.started_at.elapsed().as_secs_f64());
-    }
-}
-
-/// Runs `task` on a thread of its own, and sends its error to `stop_sender`.
-fn spawn_task(
-    stop_sender: Sender<anyhow::Error>,
-    task: impl Future<Output = Result<()>> + Send + 'static,
-) -> thread::JoinHandle<()> {
-    thread::spawn(move || {
-        if let Err(error) = block_on(task) {
-            let _ = stop_sender.send(error);
-        }
-    })
-}
-
-async fn forward_input(
-    mut input: Input,
-    feed: Arc<Feed>,
-    stop: oneshot::Receiver<()>,
-) -> Result<()> {
-    let forward = async {
-        while let Some(segment) = input.receive().await? {
-            feed.send_packets(&segment.packets);
-        }
-        Ok(())
-    };
-    tokio::select! {
-        result = forward => result,
-        _ = stop => Ok(()),
     }
 }
