@@ -107,6 +107,10 @@ impl Store for MemoryStore {
         })
     }
 
+    fn get_epoch_counter(&mut self) -> Result<u32, StoreError> {
+        self.read_data(|data| data.epoch_counter)
+    }
+
     fn insert_bans(&mut self, records: &[BanRecord]) -> Result<(), StoreError> {
         records.iter().try_for_each(BanRecord::check_proof_size)?;
         self.write_data(|data| {

@@ -58,13 +58,15 @@ pub(crate) struct SqliteStore {
 }
 
 impl SqliteStore {
+    /// Fails for an unusable file, but not for a locked one: a splitter must be able to start and
+    /// wait while another process is paused inside a transaction.
     pub fn open(path: &Path, stream_id: Id) -> Result<Self, StoreError> {
         let mut store = Self {
             stream_id,
             main: Database {
                 path: path.to_owned(),
                 schema: MAIN_SCHEMA,
-                busy_timeout: MAIN_BUSY_TIMEOUT,
+                busy_timeout: Duration::ZERO,
             },
             directory: Database {
                 path: path.with_added_extension("groups"),
@@ -72,7 +74,13 @@ impl SqliteStore {
                 busy_timeout: DIRECTORY_BUSY_TIMEOUT,
             },
         };
-        store.count_bans()?;
+        match store.main.open_connection() {
+            Ok(_) => {}
+            Err(TransactionError::Sqlite(error))
+                if error.sqlite_error_code() == Some(ErrorCode::DatabaseBusy) => {}
+            Err(error) => return Err(store.main.convert_error(error)),
+        }
+        store.main.busy_timeout = MAIN_BUSY_TIMEOUT;
         Ok(store)
     }
 }
@@ -80,20 +88,19 @@ impl SqliteStore {
 impl Store for SqliteStore {
     fn reserve_epoch(&mut self, minimum: u32) -> Result<u32, StoreError> {
         self.main.run_write(|connection| {
-            let counter = connection
-                .query_row(
-                    "SELECT counter FROM epochs WHERE stream_id = ?",
-                    [self.stream_id],
-                    |row| row.get(0),
-                )
-                .optional()?;
-            let epoch = compute_next_epoch(counter.unwrap_or(0), minimum)?;
+            let counter = query_epoch_counter(connection, &self.stream_id)?;
+            let epoch = compute_next_epoch(counter, minimum)?;
             connection.execute(
                 "REPLACE INTO epochs VALUES (?, ?)",
                 params![self.stream_id, epoch],
             )?;
             Ok(epoch)
         })
+    }
+
+    fn get_epoch_counter(&mut self) -> Result<u32, StoreError> {
+        self.main
+            .run_read(|connection| Ok(query_epoch_counter(connection, &self.stream_id)?))
     }
 
     fn insert_bans(&mut self, records: &[BanRecord]) -> Result<(), StoreError> {
@@ -197,6 +204,15 @@ impl Store for SqliteStore {
     }
 }
 
+fn query_epoch_counter(connection: &Connection, stream_id: &Id) -> rusqlite::Result<u32> {
+    let counter = connection.query_row(
+        "SELECT counter FROM epochs WHERE stream_id = ?",
+        [stream_id],
+        |row| row.get(0),
+    );
+    Ok(counter.optional()?.unwrap_or(0))
+}
+
 fn query_log_end(connection: &Connection, stream_id: &Id) -> rusqlite::Result<BanCursor> {
     let log_end = connection.query_row(
         "SELECT log_index + 1, checksum FROM bans
@@ -250,6 +266,14 @@ impl Database {
         behavior: TransactionBehavior,
         body: impl FnOnce(&Connection) -> Result<T, TransactionError>,
     ) -> Result<T, TransactionError> {
+        let mut connection = self.open_connection()?;
+        let transaction = connection.transaction_with_behavior(behavior)?;
+        let value = body(&transaction)?;
+        transaction.commit()?;
+        Ok(value)
+    }
+
+    fn open_connection(&self) -> Result<Connection, TransactionError> {
         let mut connection = Connection::open(&self.path)?;
         connection.busy_timeout(self.busy_timeout)?;
         // Deleting the journal is the commit, and only EXTRA syncs the directory after it.
@@ -257,10 +281,7 @@ impl Database {
         if !self.has_schema(&connection)? {
             self.create_schema(&mut connection)?;
         }
-        let transaction = connection.transaction_with_behavior(behavior)?;
-        let value = body(&transaction)?;
-        transaction.commit()?;
-        Ok(value)
+        Ok(connection)
     }
 
     /// Returns `false` for an empty database, and an error for a foreign or newer one.
@@ -307,6 +328,9 @@ impl Database {
             Some(ErrorCode::NotADatabase | ErrorCode::DatabaseCorrupt) | None => {
                 StoreError::Corrupt(cause)
             }
+            Some(ErrorCode::DatabaseBusy) => StoreError::Unavailable(format!(
+                "{cause}; resume or kill the process that holds the lock"
+            )),
             Some(_) => StoreError::Unavailable(cause),
         }
     }

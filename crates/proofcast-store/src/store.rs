@@ -13,6 +13,9 @@ pub trait Store: Send {
     /// No two calls return the same value. A failed call may consume one.
     fn reserve_epoch(&mut self, minimum: u32) -> Result<u32, StoreError>;
 
+    /// Returns the last reserved epoch, or 0.
+    fn get_epoch_counter(&mut self) -> Result<u32, StoreError>;
+
     /// Appends each record whose `(peer_id, account)` is new to the log, and stores each proof that
     /// is missing. The call is idempotent. A failed call may have inserted some of the records.
     fn insert_bans(&mut self, records: &[BanRecord]) -> Result<(), StoreError>;

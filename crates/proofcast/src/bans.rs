@@ -13,6 +13,9 @@ use proofcast_store::{BAN_PAGE_SIZE, BanCursor, Store};
 /// The end of the year 9999, the last time that RFC 3339 can represent.
 const MAX_UNIX_MS: u64 = 253_402_300_799_999;
 
+/// A pipe's capacity. With smaller writes, waking the reader costs as much as listing the bans.
+const OUTPUT_BUFFER_SIZE: usize = 64 * 1024;
+
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(subcommand)]
@@ -65,7 +68,7 @@ fn open_store(config_path: &Path) -> anyhow::Result<Box<dyn Store>> {
 }
 
 fn list_bans(store: &mut dyn Store, is_json: bool) -> anyhow::Result<()> {
-    let mut output = BufWriter::new(io::stdout().lock());
+    let mut output = BufWriter::with_capacity(OUTPUT_BUFFER_SIZE, io::stdout().lock());
     let write_bans = if is_json { write_json } else { write_text };
     let result = write_bans(store, &mut output).and_then(|()| Ok(output.flush()?));
     result.or_else(|error| match error.downcast_ref().map(io::Error::kind) {

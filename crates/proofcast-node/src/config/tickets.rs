@@ -43,7 +43,8 @@ struct Claims {
 }
 
 impl TicketConfig {
-    pub(super) fn create_verifier(&self) -> Result<TicketVerifier, String> {
+    /// Loads the keys.
+    pub fn create_verifier(&self) -> Result<TicketVerifier, String> {
         let (algorithm, keys) = match self.algorithm {
             TicketAlgorithm::RS256 => (
                 Algorithm::RS256,

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use proofcast_media::FormatError;
+use ureq::tls::{RootCerts, TlsConfig};
 use url::Url;
 
 use super::sink::PacketSink;
@@ -18,12 +19,7 @@ pub(super) fn open_source(url: Url) -> Source {
 /// A complete response with a `Content-Length` is a recording, and ends the input. Any other
 /// response is live, and is requested again.
 fn forward_responses(url: &Url, sink: &mut PacketSink) -> Result<(), InputError> {
-    let agent = ureq::Agent::config_builder()
-        .timeout_connect(Some(IDLE_TIMEOUT))
-        .timeout_per_read(Some(IDLE_TIMEOUT))
-        .user_agent(concat!("proofcast/", env!("CARGO_PKG_VERSION")))
-        .build()
-        .new_agent();
+    let agent = create_agent();
     while !sink.is_closed() {
         let body = match agent.get(url.as_str()).call() {
             Ok(response) => response.into_body(),
@@ -46,4 +42,23 @@ fn forward_responses(url: &Url, sink: &mut PacketSink) -> Result<(), InputError>
         }
     }
     Ok(())
+}
+
+/// Trusts the system's certificate authorities, so an origin may use a private one.
+fn create_agent() -> ureq::Agent {
+    #[allow(
+        deprecated,
+        reason = "rustls deprecates ring for its lack of post-quantum algorithms"
+    )]
+    let provider = rustls::crypto::ring::default_provider();
+    let tls_config = TlsConfig::builder()
+        .unversioned_rustls_crypto_provider(provider.into())
+        .root_certs(RootCerts::PlatformVerifier);
+    ureq::Agent::config_builder()
+        .tls_config(tls_config.build())
+        .timeout_connect(Some(IDLE_TIMEOUT))
+        .timeout_per_read(Some(IDLE_TIMEOUT))
+        .user_agent(concat!("proofcast/", env!("CARGO_PKG_VERSION")))
+        .build()
+        .new_agent()
 }

@@ -13,12 +13,13 @@ use super::libsrt::{Libsrt, SocketOption, SrtSocket};
 use super::sink::{POLL_INTERVAL, PacketSink};
 use super::{InputError, Source, resolve_input_address};
 use crate::host_port::HostPort;
+use crate::text_file::read_text_file;
 
 /// A connection that is silent for this long yields to a waiting caller. A restarted encoder
 /// would otherwise wait for libsrt's 5 s idle timeout.
 const ACTIVITY_WINDOW: Duration = Duration::from_millis(500);
 
-/// Lets an encoder connect while a few unwanted callers wait to be refused.
+/// Lets an encoder connect while a few disallowed callers wait to be refused.
 const LISTEN_BACKLOG: i32 = 8;
 
 /// A message in live mode fits one Ethernet frame.
@@ -223,12 +224,11 @@ impl Connection {
 fn read_passphrase(passphrase: &Passphrase) -> Result<String, InputError> {
     let text = match passphrase {
         Passphrase::Inline(text) => text.clone(),
-        Passphrase::File(path) => std::fs::read_to_string(path)
+        Passphrase::File(path) => read_text_file(path)
             .map_err(|cause| InputError::ReadFile {
                 path: path.clone(),
                 cause,
             })?
-            .trim_start_matches('\u{feff}')
             .trim_end_matches(['\r', '\n'])
             .to_owned(),
     };

@@ -161,7 +161,12 @@ fn classify_error(status: StatusCode, body: &[u8]) -> StoreError {
 }
 
 fn load_tls_config(config: &StoreConfig) -> Result<TlsConfig, StoreError> {
-    let mut builder = TlsConfig::builder();
+    #[allow(
+        deprecated,
+        reason = "rustls deprecates ring for its lack of post-quantum algorithms"
+    )]
+    let provider = rustls::crypto::ring::default_provider();
+    let mut builder = TlsConfig::builder().unversioned_rustls_crypto_provider(provider.into());
     if let Some(path) = &config.ca_file {
         builder = builder.root_certs(RootCerts::new_with_certs(&read_certificates(path)?));
     }

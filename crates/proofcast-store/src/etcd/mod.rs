@@ -12,7 +12,7 @@
 
 mod gateway;
 mod keyspace;
-mod segment;
+pub mod segment;
 
 use std::collections::BTreeMap;
 
@@ -129,6 +129,11 @@ impl EtcdStore {
 impl Store for EtcdStore {
     fn reserve_epoch(&mut self, minimum: u32) -> Result<u32, StoreError> {
         retry_on_conflict(|| self.try_reserve_epoch(minimum))
+    }
+
+    fn get_epoch_counter(&mut self) -> Result<u32, StoreError> {
+        let counter = self.keyspace.read_range(KeyRange::from_key(EPOCH_KEY))?;
+        decode_first_value(&counter, decode_number)
     }
 
     fn insert_bans(&mut self, records: &[BanRecord]) -> Result<(), StoreError> {

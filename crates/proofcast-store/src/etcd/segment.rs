@@ -11,7 +11,7 @@ pub(super) const SEGMENT_CAPACITY: usize = 128;
 const HAS_ACCOUNT: u8 = 1;
 const HAS_PROOF: u8 = 2;
 
-pub(super) fn encode_segment(entries: &[LogEntry]) -> Vec<u8> {
+pub fn encode_segment(entries: &[LogEntry]) -> Vec<u8> {
     let mut bytes = Vec::new();
     for LogEntry {
         key,
@@ -29,9 +29,12 @@ pub(super) fn encode_segment(entries: &[LogEntry]) -> Vec<u8> {
     bytes
 }
 
-pub(super) fn decode_segment(mut bytes: &[u8]) -> Option<Vec<LogEntry>> {
+pub fn decode_segment(mut bytes: &[u8]) -> Option<Vec<LogEntry>> {
     let mut entries = Vec::with_capacity(SEGMENT_CAPACITY);
     while let Some([flags]) = take_array(&mut bytes) {
+        if flags & !(HAS_ACCOUNT | HAS_PROOF) != 0 {
+            return None;
+        }
         let peer_id = take_array(&mut bytes)?;
         let banned_at_unix_ms = u64::from_be_bytes(take_array(&mut bytes)?);
         let checksum = take_array(&mut bytes)?;
@@ -52,11 +55,11 @@ pub(super) fn decode_segment(mut bytes: &[u8]) -> Option<Vec<LogEntry>> {
     Some(entries)
 }
 
-pub(super) fn encode_cursor(cursor: BanCursor) -> Vec<u8> {
+pub fn encode_cursor(cursor: BanCursor) -> Vec<u8> {
     [cursor.entry_count.to_be_bytes(), cursor.checksum].concat()
 }
 
-pub(super) fn decode_cursor(mut bytes: &[u8]) -> Option<BanCursor> {
+pub fn decode_cursor(mut bytes: &[u8]) -> Option<BanCursor> {
     Some(BanCursor {
         entry_count: u64::from_be_bytes(take_array(&mut bytes)?),
         checksum: bytes.try_into().ok()?,
@@ -65,4 +68,17 @@ pub(super) fn decode_cursor(mut bytes: &[u8]) -> Option<BanCursor> {
 
 fn take_array<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
     bytes.split_off(..N)?.try_into().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn entry_with_an_unknown_flag_is_refused() {
+        let mut entry = [HAS_PROOF; 49];
+        assert!(decode_segment(&entry).is_some());
+        entry[0] |= 4;
+        assert_eq!(decode_segment(&entry), None);
+    }
 }

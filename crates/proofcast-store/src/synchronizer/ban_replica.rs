@@ -5,12 +5,10 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use indexmap::IndexMap;
-
 use super::SyncOutput;
+use super::ban_table::BanTable;
 use super::proof_cache::ProofCache;
-use crate::ban::BanId;
-use crate::{BAN_PAGE_SIZE, BanCursor, BanKey, BanRecord, LogEntry, Store, StoreError};
+use crate::{BAN_PAGE_SIZE, BanCursor, BanRecord, LogEntry, Store, StoreError};
 
 /// With the two limits below, keeps a run short enough that a new ban does not wait long.
 const MAX_PAGES_PER_RUN: usize = 8;
@@ -20,7 +18,7 @@ const MAX_PROOF_FETCHES_PER_RUN: usize = 100;
 #[derive(Clone, Debug, Default)]
 pub(super) struct BanReplica {
     /// In the order in which this process learned them. The indices below refer to this order.
-    bans: IndexMap<BanId, KnownBan>,
+    bans: BanTable,
     /// Added by this process and not yet written.
     new_indices: BTreeSet<usize>,
     /// Expected in the log, and checked when `cursor` reaches its end. This catches a restore
@@ -38,15 +36,6 @@ pub(super) struct BanReplica {
     cursor: BanCursor,
     is_at_log_end: bool,
     is_loaded: bool,
-}
-
-#[derive(Clone, Debug)]
-struct KnownBan {
-    banned_at_unix_ms: u64,
-    /// Whether `cursor` has passed the ban's entry.
-    is_in_log: bool,
-    /// Whether the ban has appeared in [`SyncOutput::durable_bans`].
-    is_reported: bool,
 }
 
 impl BanReplica {
@@ -67,7 +56,7 @@ impl BanReplica {
     }
 
     pub fn add_ban(&mut self, record: BanRecord) {
-        let index = self.insert_key(record.key());
+        let index = self.bans.insert_key(record.key());
         self.new_indices.insert(index);
         self.new_proofs.insert_proof(index, record.proof);
     }
@@ -167,7 +156,7 @@ impl BanReplica {
         indices: impl Iterator<Item = &'a usize>,
     ) -> Result<Vec<(usize, Vec<u8>)>, StoreError> {
         let (indices, peer_ids): (Vec<_>, Vec<_>) = indices
-            .map(|index| (*index, self.get_key(*index).peer_id))
+            .map(|index| (*index, self.bans.get_key(*index).peer_id))
             .unzip();
         if indices.is_empty() {
             return Ok(Vec::new());
@@ -188,7 +177,7 @@ impl BanReplica {
     ) -> Result<Vec<(usize, BanRecord)>, StoreError> {
         let build_record = |index: &usize| {
             let proof = proofs.get_proof(*index).cloned().unwrap_or_default();
-            self.get_key(*index).with_proof(proof)
+            self.bans.get_key(*index).with_proof(proof)
         };
         let records: Vec<_> = queue
             .iter()
@@ -206,14 +195,14 @@ impl BanReplica {
         self.unverified_indices = (0..self.bans.len()).collect();
         self.unfetched_indices.clear();
         self.late_proof_indices.clear();
-        for ban in self.bans.values_mut() {
-            ban.is_in_log = false;
+        for index in 0..self.bans.len() {
+            self.bans.get_state_mut(index).is_in_log = false;
         }
     }
 
     fn handle_entry(&mut self, entry: &LogEntry, output: &mut SyncOutput) {
-        let index = self.insert_key(entry.key);
-        self.bans[index].is_in_log = true;
+        let index = self.bans.insert_key(entry.key);
+        self.bans.get_state_mut(index).is_in_log = true;
         self.report_durable_ban(index, output);
         self.unfetched_indices.push(index);
         if !entry.has_proof {
@@ -230,7 +219,7 @@ impl BanReplica {
         self.is_at_log_end = true;
         self.is_loaded = true;
         for index in std::mem::take(&mut self.unverified_indices) {
-            if !self.bans[index].is_in_log {
+            if !self.bans.get_state_mut(index).is_in_log {
                 self.lost_indices.insert(index);
                 output.is_restore_detected = true;
             }
@@ -238,30 +227,8 @@ impl BanReplica {
     }
 
     fn report_durable_ban(&mut self, index: usize, output: &mut SyncOutput) {
-        if !std::mem::replace(&mut self.bans[index].is_reported, true) {
-            output.durable_bans.push(self.get_key(index));
-        }
-    }
-
-    /// Returns the index of the ban, which may be known already.
-    fn insert_key(&mut self, key: BanKey) -> usize {
-        let entry = self.bans.entry(key.id());
-        let index = entry.index();
-        entry.or_insert(KnownBan {
-            banned_at_unix_ms: key.banned_at_unix_ms,
-            is_in_log: false,
-            is_reported: false,
-        });
-        index
-    }
-
-    fn get_key(&self, index: usize) -> BanKey {
-        let (&(peer_id, account), ban) =
-            self.bans.get_index(index).expect("no ban is ever removed");
-        BanKey {
-            peer_id,
-            account,
-            banned_at_unix_ms: ban.banned_at_unix_ms,
+        if !std::mem::replace(&mut self.bans.get_state_mut(index).is_reported, true) {
+            output.durable_bans.push(self.bans.get_key(index));
         }
     }
 }

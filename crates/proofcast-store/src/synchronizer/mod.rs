@@ -1,6 +1,7 @@
 //! Keeps one splitter process and the store in agreement.
 
 mod ban_replica;
+mod ban_table;
 mod proof_cache;
 
 use self::ban_replica::BanReplica;
@@ -31,8 +32,8 @@ pub const DEFAULT_PROOF_CACHE_SIZE: usize = 64 << 20;
 pub struct Synchronizer {
     bans: BanReplica,
     requested_epoch_minimum: Option<u32>,
-    /// A restored store has forgotten it, so it is a lower bound of every later reservation.
-    highest_reserved_epoch: u32,
+    /// The highest value that the store's counter is known to have had, whichever process reserved it.
+    highest_epoch: u32,
     unpublished_group: Option<GroupRecord>,
     input_error: Option<StoreError>,
 }
@@ -48,7 +49,7 @@ pub struct SyncOutput {
     pub is_loaded: bool,
     /// The whole directory, or nothing if it could not be read.
     pub groups: Vec<GroupRecord>,
-    /// Whether this run found that the store has lost bans. They are written back.
+    /// Whether this run found that the store has lost bans or epochs. They are written back.
     pub is_restore_detected: bool,
     /// Whether the run succeeded but stopped at its work limit, so the next should start at once.
     pub has_more_work: bool,
@@ -66,7 +67,7 @@ impl Synchronizer {
         Self {
             bans: BanReplica::new(byte_count),
             requested_epoch_minimum: None,
-            highest_reserved_epoch: 0,
+            highest_epoch: 0,
             unpublished_group: None,
             input_error: None,
         }
@@ -98,6 +99,7 @@ impl Synchronizer {
         let results = [
             self.bans.write_new_bans(store, &mut output),
             self.reserve_epoch(store, &mut output),
+            self.merge_epoch_counter(store, &mut output),
             self.bans.read_log(store, &mut output),
             self.bans.write_lost_bans(store),
             self.write_group(store),
@@ -120,11 +122,27 @@ impl Synchronizer {
         output: &mut SyncOutput,
     ) -> Result<(), StoreError> {
         if let Some(minimum) = self.requested_epoch_minimum {
-            let epoch = store.reserve_epoch(minimum.max(self.highest_reserved_epoch))?;
-            self.highest_reserved_epoch = epoch;
+            let epoch = store.reserve_epoch(minimum.max(self.highest_epoch))?;
+            self.highest_epoch = epoch;
             self.requested_epoch_minimum = None;
             output.reserved_epoch = Some(epoch);
         }
+        Ok(())
+    }
+
+    /// Raises the counter of a restored store, so that a process that starts later, or belongs to
+    /// another group, does not depend on its clock to get an unused epoch.
+    fn merge_epoch_counter(
+        &mut self,
+        store: &mut dyn Store,
+        output: &mut SyncOutput,
+    ) -> Result<(), StoreError> {
+        let mut counter = store.get_epoch_counter()?;
+        if counter < self.highest_epoch {
+            counter = store.reserve_epoch(self.highest_epoch - 1)?;
+            output.is_restore_detected = true;
+        }
+        self.highest_epoch = counter;
         Ok(())
     }
 

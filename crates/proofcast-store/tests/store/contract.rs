@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use std::thread;
 
 use proofcast_store::{
-    BanCursor, BanRecord, Id, MAX_PROOF_SIZE, MemoryStore, Store, StoreError, Synchronizer,
+    BanCursor, BanRecord, GroupRecord, Id, MAX_PROOF_SIZE, MemoryStore, Store, StoreError,
+    Synchronizer,
 };
 
 use crate::{assert_stored, build_ban, build_bans, list_keys, read_all_keys};
@@ -61,6 +62,18 @@ pub fn check_restore<Backup>(
     assert_stored(store, &build_bans(0..15));
 }
 
+/// Reads and extends everything that each backend's version 1 fixture holds.
+pub fn check_version_1_content(store: &mut dyn Store) {
+    store.insert_bans(&[build_ban(3)]).unwrap();
+    assert_stored(store, &build_bans(0..4));
+    assert_eq!(store.reserve_epoch(0), Ok(43));
+    let expected_group = GroupRecord {
+        name: "main".to_owned(),
+        record: b"record".to_vec(),
+    };
+    assert_eq!(store.list_groups(), Ok(vec![expected_group]));
+}
+
 #[test]
 fn memory_store_meets_the_contract() {
     let stores = CHECKS.map(|_| MemoryStore::new());
@@ -75,10 +88,12 @@ fn memory_store_meets_the_contract() {
 
 fn check_epoch_order(open_handle: OpenHandle) {
     let reserve_epoch = |minimum| open_handle().reserve_epoch(minimum);
+    assert_eq!(open_handle().get_epoch_counter(), Ok(0));
     assert_eq!(reserve_epoch(0), Ok(1));
     assert_eq!(reserve_epoch(100), Ok(101));
     assert_eq!(reserve_epoch(u32::MAX), Err(StoreError::EpochOverflow));
     assert_eq!(reserve_epoch(5), Ok(102));
+    assert_eq!(open_handle().get_epoch_counter(), Ok(102));
 }
 
 fn check_concurrent_writers(open_handle: OpenHandle) {

@@ -5,8 +5,9 @@ use std::{fs, thread};
 
 use data_encoding::HEXLOWER;
 use proofcast_store::{StoreConfig, StoreError, Synchronizer, open_store};
+use serde_json::{Value, json};
 
-use crate::contract::{check_contract, check_restore};
+use crate::contract::{check_contract, check_restore, check_version_1_content};
 use crate::etcd_cluster::{EtcdCluster, wait_until_ok};
 use crate::{OTHER_STREAM_ID, STREAM_ID, assert_stored, build_ban, build_bans};
 
@@ -138,17 +139,33 @@ fn full_store_serves_reads_and_recovers_after_compaction() {
     assert!(output.is_loaded && output.groups.is_empty());
     assert_eq!(output.durable_bans, [build_ban(0).key()]);
 
-    let revision = &cluster.get_status(0)["header"]["revision"];
-    for arguments in [
-        &format!("compact --physical {revision}"),
-        "defrag",
-        "alarm disarm",
-    ] {
-        cluster.run_etcdctl(arguments);
-    }
+    cluster.reclaim_space();
     let output = synchronizer.run_once(store.as_mut());
     assert_eq!((output.error, output.is_restore_detected), (None, false));
     assert_stored(store.as_mut(), &build_bans(0..2));
+}
+
+/// The fixture is the output of `etcdctl get --prefix proofcast/ --write-out json`.
+#[test]
+fn version_1_keys_are_readable() {
+    let cluster = EtcdCluster::start(1, "");
+    let mut store = cluster.open_stream(STREAM_ID);
+    let path = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/tests/fixtures/version-1.etcd.json"
+    );
+    let fixture: Value = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
+    for pair in fixture["kvs"].as_array().unwrap() {
+        let request = ureq::post(format!("http://{}/v3/kv/put", cluster.get_address(0)));
+        let body = json!({ "key": pair["key"], "value": pair["value"] });
+        request
+            .config()
+            .proxy(None)
+            .build()
+            .send_json(body)
+            .unwrap();
+    }
+    check_version_1_content(store.as_mut());
 }
 
 #[test]

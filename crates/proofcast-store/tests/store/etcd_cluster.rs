@@ -103,6 +103,18 @@ impl EtcdCluster {
         serde_json::from_str::<Value>(&output).unwrap()[0]["Status"].take()
     }
 
+    /// Follows the steps of `docs/store.md` for a full store.
+    pub fn reclaim_space(&self) {
+        let revision = &self.get_status(0)["header"]["revision"];
+        for arguments in [
+            &format!("compact --physical {revision}"),
+            "defrag",
+            "alarm disarm",
+        ] {
+            self.run_etcdctl(arguments);
+        }
+    }
+
     pub fn find_leader(&self) -> usize {
         let is_leader = |index: &usize| {
             let status = self.get_status(*index);

@@ -5,11 +5,12 @@ use proofcast_store::{Id, Store, StoreConfig, StoreError, Synchronizer, open_sto
 use rusqlite::Connection;
 use tempfile::tempdir;
 
-use crate::contract::{check_contract, check_restore};
+use crate::contract::{check_contract, check_restore, check_version_1_content};
 use crate::{STREAM_ID, assert_stored, build_ban, build_bans};
 
 const FILE_NAME: &str = "store.sqlite";
 const VERSION_1_FILE: &[u8] = include_bytes!("../fixtures/version-1.sqlite");
+const VERSION_1_GROUPS_FILE: &[u8] = include_bytes!("../fixtures/version-1.sqlite.groups");
 
 fn open_sqlite(directory: &Path, stream_id: Id) -> Result<Box<dyn Store>, StoreError> {
     let mut config = StoreConfig::new(format!("sqlite://{FILE_NAME}"));
@@ -60,14 +61,27 @@ fn locked_directory_blocks_no_ban() {
 }
 
 #[test]
+fn locked_file_opens_and_is_usable_after_its_release() {
+    let directory = tempdir().unwrap();
+    let path = directory.path().join(FILE_NAME);
+    fs::write(&path, VERSION_1_FILE).unwrap();
+    let paused_writer = Connection::open(&path).unwrap();
+    paused_writer
+        .execute_batch("BEGIN EXCLUSIVE; DELETE FROM bans")
+        .unwrap();
+    let mut store = open_sqlite(directory.path(), STREAM_ID).unwrap();
+    drop(paused_writer);
+    assert_stored(store.as_mut(), &build_bans(0..3));
+}
+
+#[test]
 fn version_1_file_is_readable_and_a_newer_version_is_refused() {
     let directory = tempdir().unwrap();
     let path = directory.path().join(FILE_NAME);
     fs::write(&path, VERSION_1_FILE).unwrap();
+    fs::write(path.with_added_extension("groups"), VERSION_1_GROUPS_FILE).unwrap();
     let mut store = open_sqlite(directory.path(), STREAM_ID).unwrap();
-    store.insert_bans(&[build_ban(3)]).unwrap();
-    assert_stored(store.as_mut(), &build_bans(0..4));
-    assert_eq!(store.reserve_epoch(0), Ok(43));
+    check_version_1_content(store.as_mut());
 
     Connection::open(&path)
         .unwrap()

@@ -47,6 +47,33 @@ fn work_is_retried_and_confirmed_only_after_success() {
 }
 
 #[test]
+fn epoch_of_another_process_is_written_back_to_a_restored_store() {
+    for fault in [
+        None,
+        Some(Fault::Down),
+        Some(Fault::Full),
+        Some(Fault::WriteTimeout),
+    ] {
+        let mut store = MemoryStore::new();
+        store.reserve_epoch(0).unwrap();
+        let backup = store.create_backup();
+        let used_epoch = store.reserve_epoch(100).unwrap();
+        let mut synchronizer = Synchronizer::new();
+        assert!(!synchronizer.run_once(&mut store).is_restore_detected);
+
+        store.restore_backup(&backup);
+        store.set_fault(fault);
+        assert_eq!(
+            synchronizer.run_once(&mut store).is_restore_detected,
+            fault.is_none()
+        );
+        store.set_fault(None);
+        synchronizer.run_once(&mut store);
+        assert_eq!(store.reserve_epoch(0), Ok(used_epoch + 1), "{fault:?}");
+    }
+}
+
+#[test]
 fn large_log_is_loaded_only_after_its_last_page() {
     let mut store = MemoryStore::new();
     let records =

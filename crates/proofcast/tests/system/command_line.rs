@@ -96,6 +96,7 @@ fn bad_argument_gets_one_message_that_names_the_cause() -> Result<()> {
         broadcast.get_path("video.mp4"),
         [&b"\0\0\0\x20ftypisom"[..], &[0; 100_000]].concat(),
     )?;
+    fs::write(broadcast.get_path("future.proof"), b"PCPROOF\x02")?;
     let splitter = format!("splitter --config splitter.toml --listen {address}");
     for (arguments, expected) in [
         ("watch missing.link", "neither a stream link"),
@@ -108,6 +109,10 @@ fn bad_argument_gets_one_message_that_names_the_cause() -> Result<()> {
             "expected \"identity-key\"",
         ),
         ("watch stream.link --identity future.key", "format version"),
+        (
+            "verify-proof future.proof --link stream.link",
+            "format version 2",
+        ),
         ("watch stream.link --identity short.key", "truncated"),
         (
             "watch stream.link --identity new.key --monitor-credential splitter.cert",

@@ -1,4 +1,4 @@
-//! Tests that drive real `proofcast` processes. They need `ffmpeg`, `etcd` and `etcdctl`.
+//! Tests that drive real `proofcast` processes. They need `ffmpeg`, `etcd`, `etcdctl` and `openssl`.
 #![cfg(unix)]
 
 mod admission;
@@ -12,5 +12,6 @@ mod failover;
 mod forgery;
 mod groups;
 mod harness;
+mod https_input;
 mod proxy;
 mod store_faults;

@@ -83,6 +83,27 @@ fn ban_becomes_durable_when_a_locked_sqlite_store_is_released() -> Result<()> {
     harness.assert_identical_output(1)
 }
 
+/// The lock stands for a process that is paused inside a transaction.
+#[test]
+fn takeover_and_restart_lose_no_ban_while_the_sqlite_store_is_locked() -> Result<()> {
+    let mut harness = Harness::new(2)?;
+    harness.start_nodes(2)?;
+    let lock = harness.lock_store()?;
+    let forgers = harness.expel_forgers(1, "")?;
+    harness.signal_splitter(0, Signal::SIGKILL)?;
+    harness.assert_takeover(1)?;
+
+    harness.spawn_splitter(0)?;
+    harness.splitters[0].wait_for_status("the restarted splitter holds the ban", |status| {
+        status.group.pending_ban_count == 1
+    })?;
+    assert!(!harness.splitters[0].get_status()?.is_ready);
+    drop(lock);
+    harness.splitters[1].wait_for_standbys(1)?;
+    harness.assert_banned(&forgers)?;
+    harness.assert_identical_output(1)
+}
+
 #[test]
 fn ban_becomes_durable_when_a_full_etcd_is_compacted() -> Result<()> {
     let (mut harness, cluster) = start_with_etcd(1)?;
@@ -100,14 +121,7 @@ fn ban_becomes_durable_when_a_full_etcd_is_compacted() -> Result<()> {
         1
     );
 
-    let revision = &cluster.get_status(0)["header"]["revision"];
-    for arguments in [
-        &format!("compact --physical {revision}"),
-        "defrag",
-        "alarm disarm",
-    ] {
-        cluster.run_etcdctl(arguments);
-    }
+    cluster.reclaim_space();
     harness.assert_banned(&forgers)?;
     harness.assert_identical_output(1)
 }

@@ -130,6 +130,10 @@ impl Store for FaultyStore {
         self.run_write(|store| store.reserve_epoch(minimum))
     }
 
+    fn get_epoch_counter(&mut self) -> Result<u32, StoreError> {
+        self.run_read(|store| store.get_epoch_counter())
+    }
+
     fn insert_bans(&mut self, records: &[BanRecord]) -> Result<(), StoreError> {
         self.run_write(|store| store.insert_bans(records))
     }
