@@ -2,15 +2,8 @@
 
 #![no_main]
 
-use std::sync::LazyLock;
-
-use proofcast_proto::{Manifest, Proof, StreamLink};
-
-const PROOF: &[u8] = include_bytes!("../../crates/proofcast-proto/tests/fixtures/version_1.proof");
-const LINK_TEXT: &str = include_str!("../../crates/proofcast-proto/tests/fixtures/version_1.link");
-
-static LINK: LazyLock<StreamLink> =
-    LazyLock::new(|| LINK_TEXT.parse().expect("the fixture is a valid link"));
+use proofcast_fuzz::{LINK, PROOF};
+use proofcast_proto::{Manifest, Proof};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Ok(manifest) = Manifest::parse(bytes.to_vec().into()) {

@@ -1,0 +1,164 @@
+//! Writes each target's seeds to `corpus/TARGET`, from the test fixtures and a recorded broadcast.
+//! They are generated so that they follow the wire format.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::{fs, io};
+
+// Defines the coverage callbacks of the instrumented crates.
+use libfuzzer_sys as _;
+use proofcast_fuzz::network::{Network, get_viewer_address};
+use proofcast_fuzz::{LINK, PROOF, RECORD_SEPARATOR, route};
+use proofcast_media::{DEMO_CLIP, PACKET_SIZE, split_packets};
+use proofcast_proto::wire::{Message, encode_message};
+use proofcast_proto::{ContentKind, Proof, SplitterEvent, ViewerEvent};
+
+/// The start of the clip: its service table, PAT, PMT and first keyframe.
+const CLIP_PREFIX: &[u8] = DEMO_CLIP.split_at(12 * PACKET_SIZE).0;
+
+/// The PIDs of the clip's PAT and PMT.
+const TABLE_PIDS: [u16; 2] = [0, 0x1000];
+
+const URLS: [&str; 6] = [
+    "udp://127.0.0.1:5000",
+    "rtp://@232.0.0.1:5000?allow=192.0.2.7,10.0.0.0/8&interface=10.0.0.1&pkt_size=1316",
+    "srt://[::]:9000?mode=listener&passphrase=0123456789&streamid=a&latency_ms=120",
+    "https://user:password@example.com/live.ts?token=secret",
+    "file:///srv/match.ts?loop=true",
+    "match.ts?loop",
+];
+
+fn main() -> io::Result<()> {
+    write_fixture_seeds()?;
+    write_media_seeds()?;
+    write_broadcast_seeds(&record_broadcast())
+}
+
+fn write_fixture_seeds() -> io::Result<()> {
+    let crates = Path::new(env!("CARGO_MANIFEST_DIR")).join("../crates");
+    let read_fixture =
+        |name| fs::read(crates.join("proofcast/tests/fixtures/version-1").join(name));
+    let proof = Proof::from_bytes(PROOF).expect("the fixture is a valid proof");
+    write_seeds("proof", [PROOF, &proof.manifest])?;
+    write_seeds("certificate", [proof.epoch.splitter.to_bytes()])?;
+    write_seeds("stream_link", [LINK.to_string()])?;
+    write_seeds("input_url", URLS)?;
+    write_seeds("etcd_segment", [[&[2; 49][..], &[3; 81]].concat()])?;
+    write_seeds(
+        "key_file",
+        [read_fixture("identity.key")?, read_fixture("monitor.cert")?],
+    )?;
+    let ticket = fs::read(crates.join("proofcast-node/fixtures/tickets/EdDSA.jwt"))?;
+    write_seeds("ticket", [ticket.trim_ascii()])?;
+    let commented_config = format!(
+        include_str!("../../crates/proofcast-node/src/config/splitter.toml"),
+        stream = format_args!("'{}'", LINK.stream.0),
+        splitters = "['splitter1.example.com:7000']",
+        store = "'etcd://192.0.2.1:2379,[2001:db8::1]:2379'",
+    );
+    write_seeds(
+        "config_file",
+        [read_fixture("splitter.toml")?, commented_config.into()],
+    )
+}
+
+fn write_media_seeds() -> io::Result<()> {
+    write_seeds("mpeg_ts", [CLIP_PREFIX])?;
+    let datagrams = (0..)
+        .zip(CLIP_PREFIX.chunks(PACKET_SIZE))
+        .map(|(sequence, packet)| {
+            [&[0x80, 33, 0, sequence, 0, 0, 0, 0, 0, 0, 0, 1], packet].concat()
+        });
+    write_seeds("rtp", [Vec::from_iter(datagrams).join(RECORD_SEPARATOR)])?;
+    let records = split_packets(CLIP_PREFIX).map(|packet| {
+        let bytes = packet.as_bytes();
+        if TABLE_PIDS.contains(&packet.pid()) {
+            // Byte 7 is the size of the rest of the section, including its 4-byte CRC.
+            &bytes[1..4 + usize::from(bytes[7])]
+        } else {
+            &bytes[1..64]
+        }
+    });
+    write_seeds(
+        "program_tables",
+        [Vec::from_iter(records).join(RECORD_SEPARATOR)],
+    )
+}
+
+/// Records repairs, an expulsion and a failover, continuing from the state that the targets start in.
+fn record_broadcast() -> Network {
+    let mut network = Network::start();
+    network.is_dropped =
+        |datagram| datagram.is_burst() && datagram.destination == get_viewer_address(1);
+    let number = network.list_blocks()[1].0.get_chunk_number(0);
+    let forgery = network.create_burst(0, ContentKind::Chunk, number, b"forged");
+    network.send_to_viewer(0, 1, &forgery);
+    network.run_for(500);
+    network.active_index = 1;
+    network.run_for(1_500);
+    network
+}
+
+fn write_broadcast_seeds(network: &Network) -> io::Result<()> {
+    // Each map keeps one message of each type.
+    let (mut datagrams, mut requests) = (BTreeMap::new(), BTreeMap::new());
+    let (mut replies, mut server_messages) = (BTreeMap::new(), BTreeMap::new());
+    // The datagrams nearest to the targets' start name the blocks that are current there.
+    let (earlier, later) = network.datagrams.split_at(Network::start().datagrams.len());
+    for datagram in later.iter().rev().chain(earlier) {
+        let signal_type = match &datagram.message {
+            Message::Signal(signal) => Some(encode_message(signal)[0]),
+            _ => None,
+        };
+        datagrams.insert((datagram.bytes[0], signal_type), &datagram.bytes[..]);
+    }
+    for event in network.viewers.iter().flat_map(|node| &node.events) {
+        if let ViewerEvent::SendControl { message, .. } = event {
+            requests.insert(message[0], &message[..]);
+        }
+    }
+    for event in network.splitter_events.iter().rev() {
+        match event {
+            SplitterEvent::SendControl { message, .. } => replies.insert(message[0], &message[..]),
+            // The size tells a standby's heartbeat from an active splitter's.
+            SplitterEvent::SendServer { message, .. }
+            | SplitterEvent::PublishGroup {
+                record: message, ..
+            } => server_messages.insert((message[0], message.len().ilog2()), &message[..]),
+            _ => None,
+        };
+    }
+    write_seeds("datagram", datagrams.values())?;
+    write_seeds("control_message", requests.values().chain(replies.values()))?;
+    // One input, because a standby accepts members only after a heartbeat.
+    let server_input = Vec::from_iter(server_messages.into_values()).join(RECORD_SEPARATOR);
+    write_seeds("server_messages", [server_input])?;
+    let build_input = |routes: &[u8], message: &[u8]| {
+        Vec::from_iter(routes.iter().map(|route| [&[*route], message].concat()))
+            .join(RECORD_SEPARATOR)
+    };
+    let datagram_routes = [route::TO_TEAMMATE, route::TO_SPLITTER, route::TO_STANDBY];
+    let request_routes = [
+        route::ON_OWN_CONNECTION,
+        route::ON_NEW_CONNECTION,
+        route::FAILOVER,
+    ];
+    let datagram_inputs = datagrams
+        .values()
+        .map(|message| build_input(&datagram_routes, message));
+    let request_inputs = requests
+        .values()
+        .map(|message| build_input(&request_routes, message));
+    write_seeds("member_messages", datagram_inputs.chain(request_inputs))
+}
+
+fn write_seeds(target: &str, seeds: impl IntoIterator<Item: AsRef<[u8]>>) -> io::Result<()> {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("corpus")
+        .join(target);
+    fs::create_dir_all(&directory)?;
+    seeds
+        .into_iter()
+        .enumerate()
+        .try_for_each(|(index, seed)| fs::write(directory.join(format!("seed-{index}")), seed))
+}

@@ -1,0 +1,52 @@
+//! A member sends any messages under valid MACs. The other viewers still play the whole source,
+//! and none of them is banned.
+
+#![no_main]
+
+use proofcast_fuzz::network::{Network, STEP_MS, TEAM_SIZE, create_identity, get_viewer_address};
+use proofcast_fuzz::{route, split_records};
+use proofcast_proto::ConnectionId;
+use proofcast_proto::wire::Datagram;
+
+const ATTACKER: usize = 0;
+const VICTIM: usize = 1;
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    let mut network = Network::start();
+    for (route, message) in split_records(bytes).filter_map(<[u8]>::split_first) {
+        send_record(&mut network, *route, message);
+        network.run_for(STEP_MS);
+    }
+    network.run_for(1_500);
+    (VICTIM..TEAM_SIZE).for_each(|index| network.assert_playback(index));
+    for peer_id in network.list_banned_peers() {
+        assert_eq!(peer_id, create_identity(ATTACKER).public_key());
+    }
+});
+
+fn send_record(network: &mut Network, route: u8, bytes: &[u8]) -> Option<()> {
+    let now = network.now;
+    let message = Datagram::parse(network.stream, bytes)
+        .ok()
+        .map(|datagram| datagram.message);
+    match route {
+        route::TO_TEAMMATE => _ = network.send_to_viewer(ATTACKER, VICTIM, &message?),
+        route::TO_SPLITTER => _ = network.send_to_splitter(ATTACKER, 0, &message?),
+        route::TO_STANDBY => _ = network.send_to_splitter(ATTACKER, 1, &message?),
+        route::ON_OWN_CONNECTION => {
+            let connection = network.viewers[ATTACKER].viewer.control_connection()?;
+            let (splitter, connection) = network.find_connection(ATTACKER, connection)?;
+            splitter.handle_control_message(now, connection, bytes);
+        }
+        route::ON_NEW_CONNECTION => {
+            let connection = ConnectionId(now.as_micros() as u64);
+            let peer_id = create_identity(ATTACKER).public_key();
+            let splitter = &mut network.splitters[network.active_index];
+            splitter.handle_control_opened(now, connection, get_viewer_address(ATTACKER), peer_id);
+            splitter.handle_control_message(now, connection, bytes);
+        }
+        route::FAILOVER => network.active_index = 1,
+        _ => {}
+    }
+    Some(())
+}

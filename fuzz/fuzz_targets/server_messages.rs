@@ -1,0 +1,58 @@
+//! No sequence of splitter-to-splitter messages and directory records panics a standby, before or
+//! after its takeover.
+
+#![no_main]
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use bytes::Bytes;
+use proofcast_fuzz::network::get_splitter_address;
+use proofcast_fuzz::split_records;
+use proofcast_proto::{
+    Certificate, Epoch, PACKET_SIZE, Role, SecretKey, Splitter, SplitterConfig, StreamId, Time,
+};
+
+/// Below the gap that a splitter takes for a pause of its own process.
+const STEP: Duration = Duration::from_millis(100);
+
+/// Enough for a takeover and its first blocks.
+const FINAL_STEP_COUNT: usize = 10;
+
+/// Above the epochs of the seeds.
+const RESERVED_EPOCH: Epoch = Epoch(1_900_000_000);
+
+/// Has the root key of the recorded broadcast, so that the seeds' certificates verify.
+static CONFIG: LazyLock<SplitterConfig> = LazyLock::new(|| {
+    let [root, key] = [1, 2].map(|seed| SecretKey::from_bytes(&[seed; 32]));
+    SplitterConfig {
+        stream: StreamId(root.public_key()),
+        certificate: Certificate::issue(&root, Role::Splitter, key.public_key()),
+        key,
+        placement_secret: [0; 32],
+        group_name: "standby".to_owned(),
+        servers: vec![vec![get_splitter_address(0)], vec![get_splitter_address(1)]],
+        server_index: 1,
+        ticket_verifier: None,
+        first_block_sequence: 0,
+        limits: Default::default(),
+        delivery: Default::default(),
+    }
+});
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    let (mut now, mut datagram) = (Time::ZERO, Vec::new());
+    let mut standby = Splitter::new(now, CONFIG.clone(), [0; 32]).expect("the config is valid");
+    standby.handle_bans_loaded();
+    standby.handle_epoch_reserved(RESERVED_EPOCH);
+    for message in split_records(bytes).chain([&[][..]; FINAL_STEP_COUNT]) {
+        standby.handle_server_message(now, 0, message);
+        standby.handle_group_record(now, message);
+        standby.handle_media(now, Bytes::from_static(&[0x47; PACKET_SIZE]), false);
+        standby.handle_timeout(now);
+        while standby.poll_transmit(now, &mut datagram).is_some() {}
+        while standby.poll_event().is_some() {}
+        standby.get_status(now);
+        now = now + STEP;
+    }
+});

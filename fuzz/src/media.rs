@@ -1,0 +1,36 @@
+//! The assertions of the media targets.
+
+use std::time::{Duration, Instant};
+
+use proofcast_media::{PACKET_SIZE, Pacer, ReplayBuffer, Segmenter, split_packets};
+
+pub fn assert_whole_packets(packets: &[u8]) {
+    for packet in packets.chunks(PACKET_SIZE) {
+        assert_eq!((packet[0], packet.len()), (0x47, PACKET_SIZE));
+    }
+}
+
+/// Asserts that the stages after framing neither alter nor invent a packet.
+pub fn check_packet_stages(packets: &[u8]) {
+    let started_at = Instant::now();
+    let mut pacer = Pacer::new(Duration::from_secs(1));
+    let mut segmenter = Segmenter::default();
+    let mut buffer = ReplayBuffer::new(8 * PACKET_SIZE);
+    let mut gate = buffer.create_gate();
+    for (second, batch) in (0..).zip(packets.chunks(3 * PACKET_SIZE)) {
+        let now = started_at + Duration::from_secs(second);
+        for packet in split_packets(batch) {
+            pacer.schedule_packet(packet, now);
+        }
+        segmenter.push(batch, now);
+        buffer.push(batch, now);
+        // The gate reads less than arrives, so it falls behind the ring.
+        let output = buffer.read(&mut gate, 2, now).unwrap_or_default();
+        for packet in output.chunks(PACKET_SIZE) {
+            assert!(packets.chunks(PACKET_SIZE).any(|source| source == packet));
+        }
+    }
+    segmenter.flush();
+    let segments = std::iter::from_fn(|| Some(segmenter.poll_segment()?.packets));
+    assert_eq!(Vec::from_iter(segments).concat(), packets);
+}
