@@ -32,6 +32,11 @@ pub struct DeliveryConfig {
     pub redispatch: bool,
     /// Whether viewers ask for the chunks that they lack.
     pub pull_repair: bool,
+    /// Sends a manifest unasked only if its block is empty, which saves about 3% of the traffic. It
+    /// is off, and no file can set it, because viewers would then have to request each one. The lab
+    /// sets it where chunks carry their own signatures (journal/verification-cost.md).
+    #[serde(skip)]
+    pub omits_manifests: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +77,7 @@ impl Default for DeliveryConfig {
             demotion: true,
             redispatch: true,
             pull_repair: true,
+            omits_manifests: false,
         }
     }
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rusty_erasure::{Coder, Matrix};
 
 /// Returns `parity_count` parity shards, each as long as the first of `data`.
-pub(crate) fn encode_parity(data: &[Bytes], parity_count: usize) -> Vec<Vec<u8>> {
+pub fn encode_parity(data: &[Bytes], parity_count: usize) -> Vec<Vec<u8>> {
     let Some(coder) = create_coder(data.len(), parity_count) else {
         return Vec::new();
     };

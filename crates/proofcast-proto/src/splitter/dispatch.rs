@@ -67,6 +67,7 @@ impl Splitter {
             manifest: block.manifest.clone(),
         });
         let manifests: Vec<Content> = (0..delivery.manifest_copy_count as usize)
+            .filter(|_| !delivery.omits_manifests || block.chunks.is_empty())
             .map(|index| block.create_manifest_content(self.config.stream, index))
             .collect();
         for (team_index, (team, plan)) in self.members.teams.iter_mut().zip(plans).enumerate() {
@@ -117,7 +118,7 @@ impl Dispatcher<'_> {
         let sent_count = (data_count + count_parity_chunks(&self.plan, delivery, data_count))
             .min(block.chunks.len());
         let (chunks, spare_chunks) = block.chunks.split_at(sent_count);
-        self.feed_direct_members(&manifests[0], chunks, data_count);
+        self.feed_direct_members(manifests.first(), chunks, data_count);
 
         let receipt_delay = (self.plan.longest_burst + PATH_ALLOWANCE + BURST_ALLOWANCE)
             .min(millis(delivery.play_deadline_ms.into()) / 2);
@@ -156,7 +157,12 @@ impl Dispatcher<'_> {
 
     /// Anyone can claim to need a direct feed. So the budget goes first to the members that have no
     /// other path, and among them to those that have been in the team longest.
-    fn feed_direct_members(&mut self, manifest: &Content, chunks: &[Content], data_count: usize) {
+    fn feed_direct_members(
+        &mut self,
+        manifest: Option<&Content>,
+        chunks: &[Content],
+        data_count: usize,
+    ) {
         let is_small_team = self.team.is_fed_directly;
         let members = self.team.iterate_members().map(|(_, member)| member);
         let mut members: Vec<_> = members
@@ -177,7 +183,8 @@ impl Dispatcher<'_> {
             let is_exempt = member.is_in_mesh() || self.team.member_count() == 1;
             if is_exempt || self.output.take_fallback_budget(self.now, chunks.len() + 1) {
                 direct_count += 1;
-                std::iter::once(manifest)
+                manifest
+                    .into_iter()
                     .chain(chunks)
                     .for_each(|content| self.output.send_direct(member.record.session, content));
             }

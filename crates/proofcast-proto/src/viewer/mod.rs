@@ -209,28 +209,47 @@ impl Viewer {
             .filter_map(|slot| Some((slot, self.get_teammate(slot)?)))
     }
 
-    /// `source` is `None` for a datagram that came through the control connection.
+    /// Parses and authenticates a datagram. `handle_datagram` is this and [`Self::handle_message`].
+    pub fn open_datagram(&mut self, bytes: &[u8]) -> Result<(Origin, Message), DatagramOutcome> {
+        self.counters.downloaded_byte_count += bytes.len() as u64;
+        self.authenticate_datagram(bytes)
+            .map_err(|outcome| self.counters.datagrams.record_outcome(outcome))
+    }
+
+    /// Handles a result of [`Self::open_datagram`]. `source` is `None` for the control connection.
+    pub fn handle_message(
+        &mut self,
+        now: Time,
+        source: Option<SocketAddr>,
+        origin: Origin,
+        message: Message,
+    ) -> DatagramOutcome {
+        let outcome = match (origin, source) {
+            (Origin::Peer(slot), Some(source)) => {
+                self.handle_peer_message(now, slot, source, message)
+            }
+            (Origin::Splitter, _) => self.handle_splitter_message(now, source, message),
+            _ => DatagramOutcome::Ignored,
+        };
+        self.counters.datagrams.record_outcome(outcome)
+    }
+
     fn process_datagram(
         &mut self,
         now: Time,
         source: Option<SocketAddr>,
         bytes: &[u8],
     ) -> DatagramOutcome {
-        self.counters.downloaded_byte_count += bytes.len() as u64;
-        let outcome = match (self.open_datagram(bytes), source) {
-            (Ok((Origin::Peer(slot), message)), Some(source)) => {
-                self.handle_peer_message(now, slot, source, message)
-            }
-            (Ok((Origin::Splitter, message)), _) => {
-                self.handle_splitter_message(now, source, message)
-            }
-            (Ok(_), _) => DatagramOutcome::Ignored,
-            (Err(outcome), _) => outcome,
-        };
-        self.counters.datagrams.record_outcome(outcome)
+        match self.open_datagram(bytes) {
+            Ok((origin, message)) => self.handle_message(now, source, origin, message),
+            Err(outcome) => outcome,
+        }
     }
 
-    fn open_datagram(&mut self, bytes: &[u8]) -> Result<(Origin, Message), DatagramOutcome> {
+    fn authenticate_datagram(
+        &mut self,
+        bytes: &[u8],
+    ) -> Result<(Origin, Message), DatagramOutcome> {
         let datagram =
             Datagram::parse(self.config.stream, bytes).map_err(|_| DatagramOutcome::Malformed)?;
         let origin = datagram.origin;
