@@ -1,6 +1,7 @@
 //! Scenarios, link model, attackers and history checker.
 
 pub mod attack;
+pub mod authentication;
 pub mod campaign;
 pub mod check;
 pub mod history;

@@ -19,9 +19,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use proofcast_proto::viewer::{ControlEvent, Recipient};
-use proofcast_proto::wire::{
-    Datagram, Message, Origin, Refusal, Signal, SplitterMessage, encode_message,
-};
+use proofcast_proto::wire::{Message, Origin, Refusal, Signal, SplitterMessage, encode_message};
 use proofcast_proto::{
     ChunkNumber, ConnectionId, DatagramOutcome, Time, VerifiedEpoch, Viewer, ViewerConfig,
     ViewerEvent, ViewerProtocol, ViewerStatus,
@@ -34,6 +32,8 @@ use context::{Context, Transmit, TransmitMetadata};
 use flood::Flooder;
 use replay::Direction;
 use strategy::Strategy;
+
+use crate::authentication::GatedViewer;
 
 #[derive(Clone, Debug)]
 pub struct AttackerConfig {
@@ -116,25 +116,26 @@ impl Attacker {
             .any(|strategy| kinds.contains(&strategy.kind()) && strategy.activity.is_active(time_s))
     }
 
-    fn capture_datagram(&mut self, direction: Direction, bytes: &[u8]) -> Option<()> {
-        let context = &mut self.context;
-        let datagram = Datagram::parse(context.config.stream, bytes).ok()?;
+    fn archive_datagram(
+        &mut self,
+        direction: Direction,
+        is_between_peers: bool,
+        message: &Message,
+        bytes: &[u8],
+    ) {
         for archive in self
             .strategies
             .iter_mut()
             .filter_map(|strategy| strategy.archive.as_mut())
         {
-            archive.record_datagram(context.now, direction, &datagram, bytes);
+            archive.record_datagram(
+                self.context.now,
+                direction,
+                is_between_peers,
+                message,
+                bytes,
+            );
         }
-        // The own slot is not a teammate's, so what the attacker sent is not recorded as genuine.
-        let sender = match datagram.origin {
-            Origin::Peer(slot) => Some(context.viewer.get_teammate(slot)?.peer_id),
-            _ => None,
-        };
-        context
-            .captures
-            .record_message(context.now, sender, &datagram.message);
-        Some(())
     }
 
     fn alter_message(&mut self, recipient: Recipient, mut message: Message) -> Option<Transmit> {
@@ -160,13 +161,14 @@ impl Attacker {
         match transmit {
             Transmit::Message(recipient, message) => {
                 let destination = viewer.seal_message(recipient, &message, datagram)?;
-                if self
-                    .strategies
-                    .iter()
-                    .any(|strategy| strategy.archive.is_some())
-                {
-                    self.capture_datagram(Direction::SentTo(recipient), datagram);
-                }
+                let is_between_peers =
+                    matches!(recipient, Recipient::Peer(_) | Recipient::PeerAt(..));
+                self.archive_datagram(
+                    Direction::SentTo(recipient),
+                    is_between_peers,
+                    &message,
+                    datagram,
+                );
                 Some(destination)
             }
             Transmit::Forgery {
@@ -244,6 +246,48 @@ impl Attacker {
     }
 }
 
+impl GatedViewer for Attacker {
+    fn open_datagram(
+        &mut self,
+        now: Time,
+        source: Option<SocketAddr>,
+        datagram: &[u8],
+    ) -> Result<(Origin, Message), DatagramOutcome> {
+        self.context.now = now;
+        let (origin, message) = self.context.viewer.open_datagram(datagram)?;
+        if let Some(source) = source {
+            self.archive_datagram(
+                Direction::ReceivedFrom(source),
+                matches!(origin, Origin::Peer(_)),
+                &message,
+                datagram,
+            );
+        }
+        Ok((origin, message))
+    }
+
+    fn handle_message(
+        &mut self,
+        now: Time,
+        source: Option<SocketAddr>,
+        origin: Origin,
+        message: Message,
+    ) -> DatagramOutcome {
+        let context = &mut self.context;
+        let outcome = context
+            .viewer
+            .handle_message(now, source, origin, message.clone());
+        if outcome == DatagramOutcome::Accepted {
+            let sender = match origin {
+                Origin::Peer(slot) => context.viewer.get_teammate(slot).map(|entry| entry.peer_id),
+                _ => None,
+            };
+            context.captures.record_message(now, sender, &message);
+        }
+        outcome
+    }
+}
+
 impl ViewerProtocol for Attacker {
     fn handle_datagram(
         &mut self,
@@ -251,12 +295,10 @@ impl ViewerProtocol for Attacker {
         source: SocketAddr,
         datagram: &[u8],
     ) -> DatagramOutcome {
-        self.context.now = now;
-        let outcome = self.context.viewer.handle_datagram(now, source, datagram);
-        if outcome == DatagramOutcome::Accepted {
-            self.capture_datagram(Direction::ReceivedFrom(source), datagram);
+        match self.open_datagram(now, Some(source), datagram) {
+            Ok((origin, message)) => self.handle_message(now, Some(source), origin, message),
+            Err(outcome) => outcome,
         }
-        outcome
     }
 
     fn handle_control(&mut self, now: Time, connection: ConnectionId, event: ControlEvent) {

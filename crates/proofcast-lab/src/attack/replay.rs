@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use proofcast_proto::Time;
 use proofcast_proto::viewer::Recipient;
-use proofcast_proto::wire::{Datagram, Message, Origin, Signal, ViewerMessage};
+use proofcast_proto::wire::{Datagram, Message, Signal, ViewerMessage};
 use rand::Rng;
 
 use super::context::Context;
@@ -58,14 +58,15 @@ impl Archive {
         &mut self,
         now: Time,
         direction: Direction,
-        datagram: &Datagram,
+        is_between_peers: bool,
+        message: &Message,
         bytes: &[u8],
     ) {
-        let category = match (&datagram.message, datagram.origin) {
+        let category = match (message, is_between_peers) {
             (Message::Signal(Signal::Expel { .. } | Signal::Takeover(_)), _) => {
                 Category::Announcement
             }
-            (Message::Signal(_), Origin::Peer(_)) => Category::PeerSignal,
+            (Message::Signal(_), true) => Category::PeerSignal,
             (Message::Signal(_), _) => Category::SplitterSignal,
             _ => Category::Content,
         };

@@ -7,6 +7,7 @@ use proofcast_proto::{Certificate, ChunkNumber, DeliveryConfig, Role, SecretKey,
 use proofcast_store::{BanRecord, Store, StoreError};
 
 use super::{AddressRange, Plan};
+use crate::authentication::{Authority, Scheme};
 use crate::random::derive_seed;
 use crate::scenario::Deployment;
 
@@ -87,9 +88,19 @@ impl Plan {
             },
             delivery: DeliveryConfig {
                 play_deadline_ms: scenario.stream.play_deadline_ms as u32,
+                omits_manifests: scenario.authentication.scheme != Scheme::Manifest,
                 ..scenario.protocol.clone()
             },
         }
+    }
+
+    /// Returns `None` with the product's own authentication scheme.
+    pub fn create_authority(&self) -> Option<Authority> {
+        let (config, seed) = (
+            self.scenario.authentication,
+            derive_seed(self.scenario.seed, "chunk key", 0),
+        );
+        (config.scheme != Scheme::Manifest).then(|| Authority::new(config, self.stream, seed))
     }
 
     /// Applies `first_chunk_number` and `preloaded_ban_count` to an empty store.

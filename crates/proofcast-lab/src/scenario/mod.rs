@@ -15,6 +15,8 @@ use std::path::{Path, PathBuf};
 use proofcast_proto::DeliveryConfig;
 use serde::{Deserialize, Serialize};
 
+use crate::authentication::Authentication;
+
 pub use attackers::*;
 pub use criteria::*;
 pub use faults::*;
@@ -49,6 +51,8 @@ pub struct Scenario {
     /// The protocol's tuning switches. Its `play_deadline_ms` is taken from `stream`.
     #[serde(default)]
     pub protocol: DeliveryConfig,
+    #[serde(default)]
+    pub authentication: Authentication,
 }
 
 impl Scenario {

@@ -38,6 +38,11 @@ impl Scenario {
         self.protocol.validate().or_else(|error| {
             root.require("protocol", false, format!("has invalid fields: {error}"))
         })?;
+        root.check_range(
+            "authentication.batch_size",
+            self.authentication.batch_size as f64,
+            1.0..=1024.0,
+        )?;
         self.validate_stream()?;
         self.validate_deployment()?;
         self.validate_link_classes()?;

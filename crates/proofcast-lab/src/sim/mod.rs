@@ -5,6 +5,7 @@ mod heap;
 mod host;
 mod network;
 mod peer;
+mod protocol;
 mod scheduler;
 mod server_links;
 mod servers;
@@ -22,6 +23,7 @@ use std::sync::Arc;
 use proofcast_proto::Time;
 
 use crate::attack::Coalition;
+use crate::authentication::Authority;
 use crate::check::check_history;
 use crate::history::{Event, Record};
 use crate::plan::Plan;
@@ -64,6 +66,7 @@ pub fn simulate_plan(
         source,
         network: Network::new(plan),
         coalition: Arc::new(plan.create_coalition()),
+        authority: plan.create_authority(),
         heap_probe,
     };
     let mut records = Scheduler::new(&context, thread_count).run_threads(report_progress);
@@ -77,6 +80,7 @@ struct Context<'a> {
     source: &'a Source,
     network: Network,
     coalition: Arc<Coalition>,
+    authority: Option<Authority>,
     heap_probe: Option<HeapProbe>,
 }
 

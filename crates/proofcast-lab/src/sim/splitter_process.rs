@@ -11,12 +11,14 @@ use super::server_links::ServerLinks;
 use super::store_client::StoreClient;
 use super::tcp::{ConnectionKey, TcpEvent};
 use super::{Context, ProcessClock, round_deadline};
+use crate::authentication::Authority;
 use crate::history::Event;
 use crate::plan::{Node, Plan};
 use crate::random::derive_seed;
 
 pub(super) struct SplitterProcess<'a> {
     plan: &'a Plan,
+    authority: Option<&'a Authority>,
     host_index: usize,
     pub splitter: Metered<Splitter>,
     pub clock: ProcessClock,
@@ -35,7 +37,7 @@ pub(super) struct SplitterProcess<'a> {
 }
 
 impl<'a> SplitterProcess<'a> {
-    pub fn new(now: Time, context: &Context<'a>, host_index: usize) -> Self {
+    pub fn new(now: Time, context: &'a Context<'a>, host_index: usize) -> Self {
         let plan = context.plan;
         let create_config = || plan.create_splitter_config(host_index);
         let seed = derive_seed(
@@ -45,6 +47,7 @@ impl<'a> SplitterProcess<'a> {
         );
         Self {
             plan,
+            authority: context.authority.as_ref(),
             host_index,
             server_links: ServerLinks::new(plan, host_index, create_config().key.public_key()),
             splitter: Metered::new(context.heap_probe, || {
@@ -85,9 +88,11 @@ impl<'a> SplitterProcess<'a> {
             }
         }
         while let Some(datagram) = endpoint.poll_datagram() {
-            self.splitter.call(|splitter| {
-                splitter.handle_datagram(local_now, datagram.source, &datagram.bytes)
+            let bytes = self.authority.map_or(&datagram.bytes[..], |authority| {
+                authority.unwrap_datagram(&datagram.bytes)
             });
+            self.splitter
+                .call(|splitter| splitter.handle_datagram(local_now, datagram.source, bytes));
             outbox.recycle_datagram(datagram);
         }
         if local_now >= self.splitter.poll_timeout() {
@@ -114,6 +119,9 @@ impl<'a> SplitterProcess<'a> {
             })
         {
             datagram.destination = destination;
+            if let Some(authority) = self.authority {
+                authority.wrap_datagram(&mut datagram.bytes);
+            }
             endpoint.send_datagram(now, datagram, None, outbox);
             datagram = outbox.allocate_datagram();
         }
@@ -156,9 +164,18 @@ impl<'a> SplitterProcess<'a> {
     }
 
     fn poll_events(&mut self) {
-        self.events.extend(std::iter::from_fn(|| {
-            self.splitter.poll_event(Splitter::poll_event)
-        }));
+        while let Some(mut event) = self.splitter.poll_event(Splitter::poll_event) {
+            match (self.authority, &mut event) {
+                (Some(authority), SplitterEvent::BlockSealed { manifest, .. }) => {
+                    _ = authority.sign_block(manifest)
+                }
+                (Some(authority), SplitterEvent::SendControl { message, .. }) => {
+                    authority.wrap_control(message)
+                }
+                _ => {}
+            }
+            self.events.push(event);
+        }
     }
 
     fn handle_control(

@@ -6,15 +6,17 @@ use std::time::Duration;
 use proofcast_proto::viewer::ControlEvent;
 use proofcast_proto::wire::{Join, ViewerMessage, encode_message};
 use proofcast_proto::{
-    ConnectionId, PROTOCOL_VERSION, PeerId, Time, Viewer, ViewerEvent, ViewerProtocol, ViewerStatus,
+    ConnectionId, PROTOCOL_VERSION, PeerId, Time, Viewer, ViewerEvent, ViewerStatus,
 };
 
 use super::endpoint::Endpoint;
 use super::heap::Metered;
 use super::network::Outbox;
+use super::protocol::{Protocol, Role};
 use super::tcp::{ConnectionKey, TcpEvent};
 use super::{Context, ProcessClock, round_deadline};
 use crate::attack::Attacker;
+use crate::authentication::Gate;
 use crate::history::{Event, ViewerRecorder};
 use crate::plan::{Node, Plan};
 use crate::random::derive_seed;
@@ -26,7 +28,7 @@ const FLOOD_DATAGRAM_COUNT: usize = 90;
 
 pub(super) struct ViewerProcess<'a> {
     plan: &'a Plan,
-    protocol: Metered<Protocol>,
+    protocol: Metered<Protocol<'a>>,
     pub peer_id: PeerId,
     /// Set for an honest viewer.
     pub recorder: Option<ViewerRecorder<'a>>,
@@ -36,13 +38,8 @@ pub(super) struct ViewerProcess<'a> {
     wakes_per_datagram_until: Time,
 }
 
-enum Protocol {
-    Honest(Box<Viewer>),
-    Hostile(Box<Attacker>),
-}
-
 impl<'a> ViewerProcess<'a> {
-    pub fn new(now: Time, context: &Context<'a>, peer_index: usize, generation: u32) -> Self {
+    pub fn new(now: Time, context: &'a Context<'a>, peer_index: usize, generation: u32) -> Self {
         let (plan, clock) = (context.plan, ProcessClock { origin: now });
 
         let seed = derive_seed(
@@ -60,11 +57,15 @@ impl<'a> ViewerProcess<'a> {
                 .then(|| ViewerRecorder::new(plan, context.source, peer_index)),
             protocol: Metered::new(context.heap_probe.filter(|_| attack.is_none()), || {
                 let config = plan.create_viewer_config(peer_index, generation);
-                Box::new(match attack {
+                let role = match attack {
                     Some(attack) => {
-                        Protocol::Hostile(Box::new(Attacker::new(Time::ZERO, config, attack, seed)))
+                        Role::Hostile(Box::new(Attacker::new(Time::ZERO, config, attack, seed)))
                     }
-                    None => Protocol::Honest(Box::new(Viewer::new(Time::ZERO, config, seed))),
+                    None => Role::Honest(Box::new(Viewer::new(Time::ZERO, config, seed))),
+                };
+                Box::new(Protocol {
+                    role,
+                    gate: context.authority.as_ref().map(Gate::new),
                 })
             }),
             clock,
@@ -77,7 +78,7 @@ impl<'a> ViewerProcess<'a> {
     /// Restarts an attacker with its identity and with what it has captured.
     pub fn restart_attacker(&mut self, now: Time) {
         self.protocol.call(|protocol| {
-            if let Protocol::Hostile(attacker) = protocol {
+            if let Role::Hostile(attacker) = &mut protocol.role {
                 attacker.restart(self.clock.to_local(now));
             }
         });
@@ -95,11 +96,16 @@ impl<'a> ViewerProcess<'a> {
     }
 
     pub fn get_status(&self) -> ViewerStatus {
-        self.protocol.as_dyn().get_status()
+        self.protocol.role.as_dyn().get_status()
     }
 
     pub fn finish_measurement(self) -> impl Iterator<Item = Event> {
-        self.protocol.finish_measurement()
+        let counters = self
+            .protocol
+            .gate
+            .as_ref()
+            .map(|gate| Event::from_counters("authentication", &gate.get_counters()));
+        self.protocol.finish_measurement().chain(counters)
     }
 
     pub fn poll_timeout(&self, endpoint: &Endpoint) -> Time {
@@ -119,7 +125,7 @@ impl<'a> ViewerProcess<'a> {
     ) {
         let local_now = self.clock.to_local(now);
         let has_control =
-            endpoint.tcp.is_readable() && self.protocol.as_dyn().is_reading_control(local_now);
+            endpoint.tcp.is_readable() && self.protocol.role.as_dyn().is_reading_control(local_now);
         if has_control {
             self.read_control(now, endpoint);
         } else if now < self.timer_at
@@ -128,9 +134,9 @@ impl<'a> ViewerProcess<'a> {
             return;
         }
         self.read_datagrams(now, endpoint, outbox);
-        if local_now >= self.protocol.as_dyn().poll_timeout() {
+        if local_now >= self.protocol.role.as_dyn().poll_timeout() {
             self.protocol
-                .call(|protocol| protocol.as_dyn_mut().handle_timeout(local_now));
+                .call(|protocol| protocol.handle_timeout(local_now));
         }
         self.send_datagrams(now, endpoint, outbox);
         self.handle_events(now, endpoint, events);
@@ -139,13 +145,14 @@ impl<'a> ViewerProcess<'a> {
         }
         self.timer_at = round_deadline(
             now,
-            self.clock.to_global(self.protocol.as_dyn().poll_timeout()),
+            self.clock
+                .to_global(self.protocol.role.as_dyn().poll_timeout()),
         );
     }
 
     pub fn leave_team(&mut self, now: Time, endpoint: &mut Endpoint) {
         self.protocol
-            .call(|protocol| protocol.as_dyn_mut().leave(self.clock.to_local(now)));
+            .call(|protocol| protocol.role.as_dyn_mut().leave(self.clock.to_local(now)));
         self.handle_events(now, endpoint, &mut Vec::new());
     }
 
@@ -177,11 +184,8 @@ impl<'a> ViewerProcess<'a> {
                     ControlEvent::Closed
                 }
             };
-            self.protocol.call(|protocol| {
-                protocol
-                    .as_dyn_mut()
-                    .handle_control(self.clock.to_local(now), id, event)
-            });
+            self.protocol
+                .call(|protocol| protocol.handle_control(self.clock.to_local(now), id, event));
         }
     }
 
@@ -193,11 +197,7 @@ impl<'a> ViewerProcess<'a> {
                 recorder.handle_forgery(now, forger, number);
             }
             self.protocol.call(|protocol| {
-                protocol.as_dyn_mut().handle_datagram(
-                    self.clock.to_local(now),
-                    datagram.source,
-                    &datagram.bytes,
-                )
+                protocol.handle_datagram(self.clock.to_local(now), datagram.source, &datagram.bytes)
             });
             outbox.recycle_datagram(datagram);
             datagram_count += 1;
@@ -210,19 +210,17 @@ impl<'a> ViewerProcess<'a> {
     fn send_datagrams(&mut self, now: Time, endpoint: &mut Endpoint, outbox: &mut Outbox) {
         loop {
             let mut datagram = outbox.allocate_datagram();
-            let Some(destination) =
-                self.protocol
-                    .poll_transmit(&mut datagram.bytes, |protocol, bytes| {
-                        protocol
-                            .as_dyn_mut()
-                            .poll_transmit(self.clock.to_local(now), bytes)
-                    })
+            let Some(destination) = self
+                .protocol
+                .poll_transmit(&mut datagram.bytes, |protocol, bytes| {
+                    protocol.poll_transmit(self.clock.to_local(now), bytes)
+                })
             else {
                 return outbox.recycle_datagram(datagram);
             };
             datagram.destination = destination;
             let mut spoofed_source = None;
-            if let Protocol::Hostile(attacker) = &*self.protocol {
+            if let Role::Hostile(attacker) = &self.protocol.role {
                 datagram.forgery = attacker
                     .forged_number()
                     .map(|number| (self.peer_id, number));
@@ -235,7 +233,7 @@ impl<'a> ViewerProcess<'a> {
     fn handle_events(&mut self, now: Time, endpoint: &mut Endpoint, events: &mut Vec<ViewerEvent>) {
         while let Some(event) = self
             .protocol
-            .poll_event(|protocol| protocol.as_dyn_mut().poll_event())
+            .poll_event(|protocol| protocol.role.as_dyn_mut().poll_event())
         {
             if let Some(recorder) = &mut self.recorder {
                 recorder.handle_event(now, &event);
@@ -268,22 +266,6 @@ impl<'a> ViewerProcess<'a> {
                 ViewerEvent::ChunkVerified { .. } | ViewerEvent::Play { .. } => {}
                 event => events.push(event),
             }
-        }
-    }
-}
-
-impl Protocol {
-    fn as_dyn(&self) -> &dyn ViewerProtocol {
-        match self {
-            Self::Honest(viewer) => &**viewer,
-            Self::Hostile(attacker) => &**attacker,
-        }
-    }
-
-    fn as_dyn_mut(&mut self) -> &mut dyn ViewerProtocol {
-        match self {
-            Self::Honest(viewer) => &mut **viewer,
-            Self::Hostile(attacker) => &mut **attacker,
         }
     }
 }
