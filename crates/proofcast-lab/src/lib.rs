@@ -6,6 +6,7 @@ pub mod campaign;
 pub mod check;
 pub mod history;
 pub mod link;
+mod machine;
 #[cfg(all(feature = "net", target_os = "linux"))]
 pub mod net;
 pub mod plan;
@@ -14,4 +15,5 @@ pub mod report;
 pub mod scenario;
 pub mod sim;
 pub mod source;
+mod sync;
 pub mod time;

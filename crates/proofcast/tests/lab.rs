@@ -49,6 +49,28 @@ fn failovers_keep_the_promises_with_a_clock_step_a_slow_store_and_replayed_epoch
 }
 
 #[test]
+fn hosts_fail_between_a_proof_its_commit_and_the_confirmation() {
+    // Without a timeout, only its trigger can start each fault.
+    let run = NetRun::start(&[
+        "faults=[
+            { kind = 'splitter_crash', at_s = 5, duration_s = 2, trigger = 'first_ban' },
+            { kind = 'splitter_power_loss', at_s = 11, trigger = 'first_commit' },
+        ]",
+        "attacker_groups.0.after_expulsion=rejoin_new_identity",
+    ]);
+    let report = run.wait_for_report();
+    assert_promises(&report);
+    let events = report["diagnostics"]["events"].as_array().unwrap();
+    assert_eq!(
+        events
+            .iter()
+            .filter(|event| event["is_fault"] == true)
+            .count(),
+        2
+    );
+}
+
+#[test]
 fn unscheduled_stall_makes_the_run_partial_and_unscheduled_exit_fails_it() {
     for (signal, verdict, exit_count) in [("CONT", "partial", 0.0), ("KILL", "fail", 1.0)] {
         let run = NetRun::start(&["duration_s=8", "attacker_groups=[]", "faults=[]"]);

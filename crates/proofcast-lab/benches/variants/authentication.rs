@@ -92,13 +92,14 @@ fn measure_manifest(epoch: &VerifiedEpoch, block: &SealedBlock) {
             DATA_COUNT,
             || {
                 let manifest =
-                    VerifiedManifest::verify(epoch, header.block, block.manifest.clone()).unwrap();
+                    VerifiedManifest::verify(epoch, block.header.block, block.manifest.clone())
+                        .unwrap();
                 let verify_chunk = |index, payload| {
                     manifest
                         .verify_chunk(Content::new(
                             stream,
                             ContentKind::Chunk,
-                            header.block.get_chunk_number(index),
+                            block.header.block.get_chunk_number(index),
                             payload,
                         ))
                         .unwrap()

@@ -12,51 +12,46 @@ const INFLATED_UPLINK_KBPS: u32 = 10_000_000;
 /// The splitter discards a receipt that misses two thirds of the bursts, so a liar stays below that.
 const MAX_DENIED_RATIO: f64 = 0.6;
 
-/// Returns the false version of `signal`, if any mode concerns it. The modes concern different
-/// fields, so all of them apply to every message.
+/// Returns the false version of `signal`, if `mode` concerns it.
 pub(super) fn falsify_signal(
     context: &Context,
     behavior: &Behavior,
+    mode: Mode,
     signal: &Signal,
 ) -> Option<Signal> {
     let mut falsified = signal.clone();
-    for mode in &behavior.modes {
-        match (mode, &mut falsified) {
-            (Mode::InflatedCapacity, Signal::Ping(ping)) => {
-                ping.uplink_kbps = Some(INFLATED_UPLINK_KBPS)
-            }
-            (Mode::InflatedCapacity, Signal::Hello(hello)) => hello.serves_repair = true,
-            (Mode::DirectFeed, Signal::Ping(ping)) => ping.needs_direct_feed = true,
-            (Mode::AlternatingMtu, Signal::Ping(ping)) => {
-                ping.needs_small_datagrams = ping.id.is_multiple_of(2)
-            }
-            (Mode::MissingChunks, Signal::Receipt(receipt)) => {
-                deny_bursts(context, behavior, receipt)
-            }
-            (Mode::UnsentChunks, Signal::Receipt(receipt)) => {
-                let (chunk_mask, manifest_mask) = get_sent_masks(context, receipt);
-                receipt.chunk_mask |= !chunk_mask;
-                receipt.manifest_mask |= !manifest_mask;
-            }
-            (Mode::SplitterFailed, Signal::LivenessReply { .. }) => {
-                falsified = create_failure_claim()
-            }
-            (
-                Mode::SplitterAlive,
-                Signal::LivenessReply {
-                    probe_sent_at,
-                    manifest,
-                },
-            ) => {
-                *probe_sent_at = Time::MIN;
-                // The first field of a manifest is its block number.
-                *manifest = context.captures.get_recent_manifest(0).map(|newest| {
-                    let block = newest.header().block.get_next().0.to_be_bytes();
-                    [&block, &newest.as_bytes()[block.len()..]].concat().into()
-                });
-            }
-            _ => {}
+
+    match (mode, &mut falsified) {
+        (Mode::InflatedCapacity, Signal::Ping(ping)) => {
+            ping.uplink_kbps = Some(INFLATED_UPLINK_KBPS)
         }
+        (Mode::InflatedCapacity, Signal::Hello(hello)) => hello.serves_repair = true,
+        (Mode::DirectFeed, Signal::Ping(ping)) => ping.needs_direct_feed = true,
+        (Mode::AlternatingMtu, Signal::Ping(ping)) => {
+            ping.needs_small_datagrams = ping.id.is_multiple_of(2)
+        }
+        (Mode::MissingChunks, Signal::Receipt(receipt)) => deny_bursts(context, behavior, receipt),
+        (Mode::UnsentChunks, Signal::Receipt(receipt)) => {
+            let (chunk_mask, manifest_mask) = get_sent_masks(context, receipt);
+            receipt.chunk_mask |= !chunk_mask;
+            receipt.manifest_mask |= !manifest_mask;
+        }
+        (Mode::SplitterFailed, Signal::LivenessReply { .. }) => falsified = create_failure_claim(),
+        (
+            Mode::SplitterAlive,
+            Signal::LivenessReply {
+                probe_sent_at,
+                manifest,
+            },
+        ) => {
+            *probe_sent_at = Time::MIN;
+            // The first field of a manifest is its block number.
+            *manifest = context.captures.get_recent_manifest(0).map(|newest| {
+                let block = newest.header().block.get_next().0.to_be_bytes();
+                [&block, &newest.as_bytes()[block.len()..]].concat().into()
+            });
+        }
+        _ => {}
     }
     (falsified != *signal).then_some(falsified)
 }

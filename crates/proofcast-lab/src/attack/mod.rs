@@ -10,6 +10,7 @@ mod context;
 mod flood;
 mod forge;
 mod misreport;
+mod notice;
 mod replay;
 mod strategy;
 #[cfg(test)]
@@ -17,6 +18,7 @@ mod tests;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use proofcast_proto::viewer::{ControlEvent, Recipient};
 use proofcast_proto::wire::{Message, Origin, Refusal, Signal, SplitterMessage, encode_message};
@@ -30,10 +32,14 @@ pub use behavior::{Behavior, BehaviorKind, Channel, ChunkFilter, Mode, SenderAut
 pub use coalition::{Coalition, PeerProfile, PeerRole, Selector};
 use context::{Context, Transmit, TransmitMetadata};
 use flood::Flooder;
-use replay::Direction;
+pub use notice::{AttackerNotice, SharedCapture};
+use replay::{Archive, Direction};
 use strategy::Strategy;
 
 use crate::authentication::GatedViewer;
+
+/// Ten datagrams a second give a colluder every message type, and cost the runner little.
+const SHARE_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug)]
 pub struct AttackerConfig {
@@ -53,6 +59,8 @@ pub struct Attacker {
     flooder: Flooder,
     metadata: TransmitMetadata,
     epoch: Option<VerifiedEpoch>,
+    shared_capture: Option<SharedCapture>,
+    next_share_at: Time,
     continues_after_expulsion: bool,
     is_expelled: bool,
     is_stopped: bool,
@@ -81,6 +89,8 @@ impl Attacker {
             flooder: Flooder::default(),
             metadata: TransmitMetadata::default(),
             epoch: None,
+            shared_capture: None,
+            next_share_at: now,
             continues_after_expulsion: config.continues_after_expulsion,
             is_expelled: false,
             is_stopped: false,
@@ -109,6 +119,28 @@ impl Attacker {
         self.metadata.forged_number
     }
 
+    /// Returns a sample of the received datagrams, for a colluder in another team.
+    pub fn poll_capture(&mut self) -> Option<SharedCapture> {
+        self.shared_capture.take()
+    }
+
+    pub fn handle_capture(&mut self, now: Time, capture: SharedCapture) {
+        let context = &self.context;
+        let is_from_own_team = matches!(capture, SharedCapture::Datagram { captor, .. }
+     if captor == context.config.identity.public_key()
+         || context.viewer.list_teammates().any(|(_, entry)| entry.peer_id == captor));
+        if !is_from_own_team {
+            self.list_archives()
+                .for_each(|archive| archive.record_capture(now, capture.clone()));
+        }
+    }
+
+    fn list_archives(&mut self) -> impl Iterator<Item = &mut Archive> {
+        self.strategies
+            .iter_mut()
+            .filter_map(|strategy| strategy.archive.as_mut())
+    }
+
     fn is_active(&self, now: Time, kinds: &[BehaviorKind]) -> bool {
         let time_s = self.context.convert_time(now);
         self.strategies
@@ -123,18 +155,9 @@ impl Attacker {
         message: &Message,
         bytes: &[u8],
     ) {
-        for archive in self
-            .strategies
-            .iter_mut()
-            .filter_map(|strategy| strategy.archive.as_mut())
-        {
-            archive.record_datagram(
-                self.context.now,
-                direction,
-                is_between_peers,
-                message,
-                bytes,
-            );
+        let now = self.context.now;
+        for archive in self.list_archives() {
+            archive.record_datagram(now, direction, is_between_peers, message, bytes);
         }
     }
 
@@ -256,6 +279,14 @@ impl GatedViewer for Attacker {
         self.context.now = now;
         let (origin, message) = self.context.viewer.open_datagram(datagram)?;
         if let Some(source) = source {
+            if now >= self.next_share_at {
+                self.next_share_at = now + SHARE_INTERVAL;
+                self.shared_capture = Some(SharedCapture::Datagram {
+                    captor: self.context.config.identity.public_key(),
+                    source,
+                    bytes: datagram.to_vec().into(),
+                });
+            }
             self.archive_datagram(
                 Direction::ReceivedFrom(source),
                 matches!(origin, Origin::Peer(_)),

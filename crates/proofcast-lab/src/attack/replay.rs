@@ -11,16 +11,19 @@ use proofcast_proto::wire::{Datagram, Message, Signal, ViewerMessage};
 use rand::Rng;
 
 use super::context::Context;
-use super::{Behavior, Mode, accuse};
+use super::{Behavior, Mode, SharedCapture, accuse};
 
 /// The datagrams kept per category. They are spaced so that they span twice `min_age_s`.
 const CAPACITY: usize = 1_024;
 
-/// The datagrams that one `replay` behavior has captured, oldest first.
+/// Messages with the time of their capture, oldest first.
+type Log<T> = VecDeque<(Time, T)>;
+
+/// The messages that one `replay` behavior has captured.
 pub(super) struct Archive {
     min_age: Duration,
-    categories: [VecDeque<ArchivedDatagram>; 4],
-    proof: Option<(Bytes, Time)>,
+    categories: [Log<ArchivedDatagram>; 5],
+    proofs: Log<Bytes>,
 }
 
 #[derive(Clone, Copy)]
@@ -36,11 +39,11 @@ enum Category {
     SplitterSignal,
     /// Expulsions and takeovers, which are too rare to compete with pings for space.
     Announcement,
+    OtherTeam,
 }
 
 #[derive(Clone)]
 struct ArchivedDatagram {
-    captured_at: Time,
     direction: Direction,
     bytes: Bytes,
 }
@@ -50,7 +53,7 @@ impl Archive {
         Self {
             min_age: Duration::from_secs_f64(behavior.min_age_s.unwrap_or(0.0)),
             categories: Default::default(),
-            proof: None,
+            proofs: Log::new(),
         }
     }
 
@@ -70,19 +73,31 @@ impl Archive {
             (Message::Signal(_), _) => Category::SplitterSignal,
             _ => Category::Content,
         };
-        let entries = &mut self.categories[category as usize];
-        if entries
-            .back()
-            .is_none_or(|last| now - last.captured_at >= self.min_age * 2 / CAPACITY as u32)
-        {
-            if entries.len() == CAPACITY {
-                entries.pop_front();
-            }
-            entries.push_back(ArchivedDatagram {
-                captured_at: now,
+        push_entry(
+            &mut self.categories[category as usize],
+            now,
+            self.min_age,
+            || ArchivedDatagram {
                 direction,
                 bytes: Bytes::copy_from_slice(bytes),
-            });
+            },
+        );
+    }
+
+    pub fn record_capture(&mut self, now: Time, capture: SharedCapture) {
+        match capture {
+            SharedCapture::Proof(proof) => {
+                push_entry(&mut self.proofs, now, self.min_age, || proof)
+            }
+            SharedCapture::Datagram { source, bytes, .. } => {
+                let direction = Direction::ReceivedFrom(source);
+                push_entry(
+                    &mut self.categories[Category::OtherTeam as usize],
+                    now,
+                    self.min_age,
+                    || ArchivedDatagram { direction, bytes },
+                );
+            }
         }
     }
 
@@ -92,13 +107,14 @@ impl Archive {
         behavior: &Behavior,
         mode: Mode,
     ) -> Option<()> {
-        use Category::{Announcement, Content, PeerSignal, SplitterSignal};
+        use Category::{Announcement, Content, OtherTeam, PeerSignal, SplitterSignal};
         let categories: &[Category] = match mode {
             Mode::Proofs => return self.replay_proof(context),
             Mode::Chunks => &[Content],
             Mode::PeerControl => &[PeerSignal],
             Mode::SplitterControl => &[SplitterSignal, Announcement],
-            // All teams get the same blocks, so another team's datagram differs only in its link key.
+            _ if !self.categories[OtherTeam as usize].is_empty() => &[OtherTeam],
+            // Without a colluder in another team, the own team's datagrams stand in.
             _ => &[Content, PeerSignal, SplitterSignal, Announcement],
         };
         let first_index = context.random.random_range(0..categories.len());
@@ -108,10 +124,7 @@ impl Archive {
             .skip(first_index)
             .take(categories.len())
             .find_map(|category| {
-                let entries = &self.categories[*category as usize];
-                let old_count = entries
-                    .partition_point(|entry| context.now - entry.captured_at >= self.min_age);
-                (old_count > 0).then(|| entries[context.random.random_range(0..old_count)].clone())
+                draw_entry(&self.categories[*category as usize], context, self.min_age)
             })?;
         let recipient = context.select_recipient(behavior)?;
         match entry.direction {
@@ -132,18 +145,32 @@ impl Archive {
         }
     }
 
-    /// Others' proofs travel only inside TLS, so the attacker submits a valid one and replays that.
+    /// Until a first ban, the attacker submits a valid proof of its own and replays that.
     fn replay_proof(&mut self, context: &mut Context) -> Option<()> {
-        let proof = match &self.proof {
-            Some((_, sent_at)) if context.now - *sent_at < self.min_age => return None,
-            Some((proof, _)) => proof,
-            None => {
-                &self
-                    .proof
-                    .insert((accuse::create_unknown_peer_proof(context)?, context.now))
-                    .0
-            }
+        let proof = if self.proofs.is_empty() {
+            let proof = accuse::create_unknown_peer_proof(context)?;
+            self.proofs.push_back((context.now, proof.clone()));
+            proof
+        } else {
+            draw_entry(&self.proofs, context, self.min_age)?
         };
-        context.send_control(&ViewerMessage::Report(proof.clone()))
+        context.send_control(&ViewerMessage::Report(proof))
     }
+}
+
+fn push_entry<T>(log: &mut Log<T>, now: Time, min_age: Duration, create_entry: impl FnOnce() -> T) {
+    if log
+        .back()
+        .is_none_or(|(captured_at, _)| now - *captured_at >= min_age * 2 / CAPACITY as u32)
+    {
+        if log.len() == CAPACITY {
+            log.pop_front();
+        }
+        log.push_back((now, create_entry()));
+    }
+}
+
+fn draw_entry<T: Clone>(log: &Log<T>, context: &mut Context, min_age: Duration) -> Option<T> {
+    let old_count = log.partition_point(|(captured_at, _)| context.now - *captured_at >= min_age);
+    (old_count > 0).then(|| log[context.random.random_range(0..old_count)].1.clone())
 }

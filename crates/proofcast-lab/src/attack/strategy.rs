@@ -11,7 +11,7 @@ use super::context::{Context, Transmit};
 use super::flood::Flooder;
 use super::forge::Forger;
 use super::replay::Archive;
-use super::{Behavior, BehaviorKind, Channel, ChunkFilter, accuse, misreport};
+use super::{Behavior, BehaviorKind, Channel, ChunkFilter, Mode, accuse, misreport};
 
 /// The rate of a behavior that generates messages and has no `rate_per_s`.
 const DEFAULT_RATE_PER_S: f64 = 10.0;
@@ -28,13 +28,18 @@ pub(super) struct Strategy {
     /// Set for `replay`.
     pub archive: Option<Archive>,
     forger: Forger,
+    /// Least recently used first. A mode concerns only some signals, so each signal takes the first that fits.
+    misreport_modes: Vec<Mode>,
 }
 
 impl Strategy {
     pub fn new(behavior: Behavior) -> Self {
+        let archive = (behavior.kind == BehaviorKind::Replay).then(|| Archive::new(&behavior));
+        let activity = Activity::new(behavior);
         Self {
-            archive: (behavior.kind == BehaviorKind::Replay).then(|| Archive::new(&behavior)),
-            activity: Activity::new(behavior),
+            archive,
+            misreport_modes: activity.behavior.modes.clone(),
+            activity,
             forger: Forger::default(),
         }
     }
@@ -61,10 +66,10 @@ impl Strategy {
             return Some(transmit);
         }
         if let (BehaviorKind::Misreport, Message::Signal(signal)) = (self.kind(), message)
-            && let Some(signal) =
-                misreport::falsify_signal(context, &self.activity.behavior, signal)
+            && let Some((index, signal)) = self.select_misreport(context, signal)
             && self.activity.draw_message(&mut context.random)
         {
+            self.misreport_modes[index..].rotate_left(1);
             return Some(Transmit::Message(*recipient, Message::Signal(signal)));
         }
         let is_affected = self.is_affected(context, *recipient, message)
@@ -128,6 +133,19 @@ impl Strategy {
                 self.activity.cancel_message();
             }
         }
+    }
+
+    /// Returns the index of the next mode that concerns `signal`, and the false signal.
+    fn select_misreport(&self, context: &Context, signal: &Signal) -> Option<(usize, Signal)> {
+        self.misreport_modes
+            .iter()
+            .enumerate()
+            .find_map(|(index, mode)| {
+                Some((
+                    index,
+                    misreport::falsify_signal(context, &self.activity.behavior, *mode, signal)?,
+                ))
+            })
     }
 
     /// Returns `None` if the message lacks a target or its material.

@@ -7,13 +7,15 @@ use proofcast_proto::viewer::ControlEvent;
 use proofcast_proto::wire::*;
 use proofcast_proto::*;
 
-use super::{Attacker, AttackerConfig, Behavior, Coalition, PeerProfile, PeerRole};
+use super::{Attacker, AttackerConfig, Behavior, Coalition, PeerProfile, PeerRole, SharedCapture};
 
 const VIEWER: u16 = 1;
 const VICTIM: u16 = 2;
 const MONITOR: u16 = 3;
 const COLLUDER: u16 = 4;
 const SPLITTER: u16 = 5;
+/// A member of another team.
+const STRANGER: u16 = 6;
 const BLOCK_INTERVAL_MS: u64 = 150;
 const BLOCK_COUNT: usize = 4;
 
@@ -168,18 +170,60 @@ fn accusations_name_a_target_and_fail_at_the_intended_check() {
 }
 
 #[test]
-fn misreport_alters_every_ping() {
-    let harness = Harness::run("kind = 'misreport', modes = ['inflated_capacity', 'direct_feed']");
-    let is_false = |ping: &Ping| ping.needs_direct_feed && ping.uplink_kbps > Some(1_000_000);
-    assert!(
-        harness.count_messages(|message| matches!(message, Message::Signal(Signal::Ping(_)))) > 0
+fn misreport_alters_every_ping_and_rotates_its_modes() {
+    let harness = Harness::run(
+        "kind = 'misreport', modes = ['inflated_capacity', 'peer_departed', 'direct_feed']",
     );
-    assert_eq!(
-        harness.count_messages(
-            |message| matches!(message, Message::Signal(Signal::Ping(ping)) if !is_false(ping))
-        ),
-        0
-    );
+    let claims: Vec<_> = harness
+        .outputs
+        .iter()
+        .filter_map(|output| match &output.message {
+            Ok(Message::Signal(Signal::Ping(ping))) => {
+                Some((ping.uplink_kbps > Some(1_000_000), ping.needs_direct_feed))
+            }
+            _ => None,
+        })
+        .collect();
+    let expected = [(true, false), (false, true)].into_iter().cycle();
+    assert!(claims.len() > 2);
+    assert_eq!(claims, Vec::from_iter(expected.take(claims.len())));
+}
+
+#[test]
+fn replay_resends_real_proofs_and_only_other_teams_datagrams() {
+    let mut donor = Harness::run("kind = 'accuse'");
+    let proof = donor.list_reports().pop().unwrap();
+    let mut harness = Harness::join(parse_behavior("kind = 'replay', modes = ['proofs']"));
+    harness
+        .attacker
+        .handle_capture(Time::ZERO, SharedCapture::Proof(proof.to_bytes().into()));
+    let reports = harness.run_blocks().list_reports();
+    assert!(reports.len() > 1 && reports.iter().all(|report| *report == proof));
+
+    let Some(SharedCapture::Datagram { bytes, .. }) = donor.attacker.poll_capture() else {
+        panic!("the donor shared no datagram");
+    };
+    for (captor_index, expected) in [(STRANGER, true), (COLLUDER, false)] {
+        let mut harness = Harness::join(parse_behavior(
+            "kind = 'replay', rate_per_s = 100, modes = ['other_team_messages']",
+        ));
+        let (captor, source) = (create_key(captor_index).public_key(), get_address(STRANGER));
+        harness.attacker.handle_capture(
+            Time::ZERO,
+            SharedCapture::Datagram {
+                captor,
+                source,
+                bytes: bytes.clone(),
+            },
+        );
+        let outputs = harness.run_blocks().outputs;
+        assert_eq!(
+            outputs
+                .iter()
+                .any(|output| output.spoofed_source == Some(source)),
+            expected
+        );
+    }
 }
 
 #[test]
@@ -257,16 +301,19 @@ fn validation_names_the_invalid_field() {
 impl Harness {
     /// In each block the attacker gets a turn, a burst from the victim and a repair request.
     fn run(fields: &str) -> Self {
-        let mut harness = Self::join(parse_behavior(fields));
+        Self::join(parse_behavior(fields)).run_blocks()
+    }
+
+    fn run_blocks(mut self) -> Self {
         for time_ms in (0..BLOCK_INTERVAL_MS * BLOCK_COUNT as u64).step_by(10) {
             match time_ms % BLOCK_INTERVAL_MS {
-                0 => harness.send_block(convert_time(time_ms)),
-                100 => harness.send_repair_request(convert_time(time_ms)),
+                0 => self.send_block(convert_time(time_ms)),
+                100 => self.send_repair_request(convert_time(time_ms)),
                 _ => {}
             }
-            harness.collect_outputs(time_ms);
+            self.collect_outputs(time_ms);
         }
-        harness
+        self
     }
 
     fn join(behavior: Behavior) -> Self {

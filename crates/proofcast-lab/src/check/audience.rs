@@ -72,22 +72,13 @@ pub(super) fn collect_viewers(
                     latencies,
                 },
             ) => viewers[index].insert_latencies(*first_chunk as usize, &std::mem::take(latencies)),
-            (
-                _,
-                Event::Admitted {
-                    peer_id,
-                    team_index,
-                }
-                | Event::Moved {
-                    peer_id,
-                    team_index,
-                },
-            ) => {
-                if let Some(index) = peer_indices.get(peer_id) {
-                    viewers[*index].teams.push((record.at, *team_index));
+            (_, event) => {
+                if let Some((peer_id, team_index)) = event.get_team_assignment()
+                    && let Some(index) = peer_indices.get(&peer_id)
+                {
+                    viewers[*index].teams.push((record.at, team_index));
                 }
             }
-            _ => {}
         }
     }
     viewers.retain(|viewer| plan.peers[viewer.peer_index].is_honest());

@@ -171,6 +171,21 @@ impl Event {
         })
     }
 
+    /// Returns the peer and the team of an admission or a move.
+    pub fn get_team_assignment(&self) -> Option<(PeerId, usize)> {
+        match *self {
+            Self::Admitted {
+                peer_id,
+                team_index,
+            }
+            | Self::Moved {
+                peer_id,
+                team_index,
+            } => Some((peer_id, team_index)),
+            _ => None,
+        }
+    }
+
     /// Collects the integer fields of `counters` under dotted names that start with `prefix`.
     pub fn from_counters(prefix: &str, counters: &impl Serialize) -> Self {
         let mut flattened = BTreeMap::new();

@@ -10,6 +10,10 @@ mod nat;
 #[cfg(test)]
 mod tests;
 
+use std::ops::Range;
+
+use proofcast_proto::Time;
+
 pub use half::{DropCounts, LinkHalf};
 pub use nat::Nat;
 
@@ -30,6 +34,8 @@ pub struct Link {
     pub uplink: LinkHalf,
     pub downlink: LinkHalf,
     pub nat: Nat,
+    /// When a host is cut off from the other hosts and the store.
+    pub partitions: Vec<(Range<Time>, Direction)>,
 }
 
 impl Link {
@@ -51,8 +57,17 @@ impl Link {
         Self {
             uplink: create_half(Direction::Uplink, "uplink"),
             downlink: create_half(Direction::Downlink, "downlink"),
+            partitions: Vec::new(),
             nat: Nat::new(class.nat, plan.get_addresses(node), faults),
         }
+    }
+
+    /// Returns whether a partition cuts `direction`. For `Both`, either direction counts.
+    pub fn is_partitioned(&self, now: Time, direction: Direction) -> bool {
+        self.partitions.iter().any(|(interval, cut)| {
+            interval.contains(&now)
+                && (*cut == direction || [*cut, direction].contains(&Direction::Both))
+        })
     }
 }
 

@@ -15,14 +15,16 @@ use serde::{Deserialize, Serialize};
 use tokio::io::AsyncRead;
 
 use super::clock::StreamClock;
-use super::system::lock_mutex;
 use super::usage::measure_scheduling_lag;
+use crate::attack::SharedCapture;
+use crate::authentication::Scheme;
 use crate::check::check_history;
 use crate::history::{Event, Record};
 use crate::plan::{Node, Plan};
 use crate::report::{Mode, Report, Verdict};
 use crate::scenario::Metric;
 use crate::source::Source;
+use crate::sync::lock_mutex;
 
 /// Far above one second of one viewer's latencies, which is the largest entry.
 const MAX_ENTRY_SIZE: usize = 1024 * 1024;
@@ -47,6 +49,8 @@ pub enum Entry {
     Unsupported(String),
     /// The last entry of a file.
     End,
+    /// For the parent process to pass to other attackers.
+    Capture(SharedCapture),
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -144,7 +148,7 @@ impl MergedHistory {
             Entry::Record(record) => self.records.push(record),
             Entry::SchedulingLags(lags) => self.lags.extend(lags),
             Entry::Unsupported(field) => self.unsupported.extend([field]),
-            Entry::Header(_) | Entry::End => {}
+            Entry::Header(_) | Entry::End | Entry::Capture(_) => {}
         }
     }
 
@@ -154,6 +158,9 @@ impl MergedHistory {
         self.unsupported
             .into_iter()
             .for_each(|field| report.mark_unsupported(field));
+        if plan.scenario.authentication.scheme != Scheme::Manifest {
+            report.mark_unsupported("authentication.scheme");
+        }
         self.lags.sort_unstable();
         let [p99, max] = [99, 100].map(|percent| super::usage::get_percentile(&self.lags, percent));
         report.diagnostics.counters.extend([

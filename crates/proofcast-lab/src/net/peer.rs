@@ -6,17 +6,18 @@ use std::sync::Arc;
 use proofcast_node::Clock;
 use proofcast_node::viewer::{DriverOptions, ViewerDriver};
 use proofcast_proto::wire::Refusal;
-use proofcast_proto::{Time, Viewer, ViewerConfig, ViewerEvent, ViewerProtocol};
+use proofcast_proto::{Time, ViewerConfig, ViewerEvent, ViewerProtocol};
 use tokio::sync::mpsc;
 
 use super::clock::StreamClock;
 use super::history_file::{Entry, HistoryWriter};
-use super::peer_protocol::{PeerProtocol, StateMachine};
+use super::peer_protocol::PeerProtocol;
 use super::shaping::{AccessLink, ShapedNetwork, Transport};
 use super::swarm::Broadcast;
 use super::throttle::Throttle;
-use crate::attack::{Attacker, Coalition};
+use crate::attack::{AttackerNotice, Coalition};
 use crate::history::{Event, ViewerRecorder};
+use crate::machine::PeerMachine;
 use crate::plan::{Exit, Lifecycle, Node, Plan, Transition};
 use crate::scenario::{AfterExpulsion, FaultKind};
 use crate::source::Source;
@@ -44,7 +45,7 @@ struct Peer<'a, T> {
     local_clock: Clock,
     lifecycle: Lifecycle<'a>,
     throttle: Throttle,
-    team_assignments: mpsc::UnboundedReceiver<usize>,
+    notices: mpsc::UnboundedReceiver<AttackerNotice>,
 }
 
 type Driver<'a, T> = ViewerDriver<PeerProtocol<'a>, ShapedNetwork<T>>;
@@ -91,7 +92,7 @@ impl PeerContext {
         &self,
         index: usize,
         transport: impl Transport,
-        team_assignments: mpsc::UnboundedReceiver<usize>,
+        notices: mpsc::UnboundedReceiver<AttackerNotice>,
     ) -> io::Result<()> {
         let planned = &self.plan.peers[index];
         let pauses = planned
@@ -115,7 +116,7 @@ impl PeerContext {
                     .map(|fault| fault.interval.start..fault.interval.end.min(self.plan.end_at))
                     .collect(),
             },
-            team_assignments,
+            notices,
         };
         let mut previous = None;
         while peer.lifecycle.poll_timeout() < self.plan.end_at
@@ -162,30 +163,19 @@ impl<'a, T: Transport> Peer<'a, T> {
         let previous = previous
             .filter(|previous| previous.peer_id == peer_id)
             .map(|previous| previous.machine);
-        let machine = match (
-            previous,
+        let attack =
             context
                 .plan
-                .create_attacker_config(self.index, &context.coalition, stream_started_at),
-        ) {
-            (Some(StateMachine::Attacker(mut attacker)), _) => {
+                .create_attacker_config(self.index, &context.coalition, stream_started_at);
+        let recorder = attack
+            .is_none()
+            .then(|| ViewerRecorder::new(&context.plan, &context.source, self.index));
+        let machine = match previous {
+            Some(PeerMachine::Hostile(mut attacker)) => {
                 attacker.restart(local_now);
-                StateMachine::Attacker(attacker)
+                PeerMachine::Hostile(attacker)
             }
-            (_, Some(behavior)) => StateMachine::Attacker(Box::new(Attacker::new(
-                local_now,
-                config,
-                behavior,
-                rand::random(),
-            ))),
-            (_, None) => StateMachine::Honest(
-                Box::new(Viewer::new(local_now, config, rand::random())),
-                Box::new(ViewerRecorder::new(
-                    &context.plan,
-                    &context.source,
-                    self.index,
-                )),
-            ),
+            _ => PeerMachine::new(local_now, config, attack, rand::random()),
         };
         context.record_traffic(&self.network.link);
         context
@@ -197,6 +187,7 @@ impl<'a, T: Transport> Peer<'a, T> {
             peer_id,
             link: self.network.link.clone(),
             machine,
+            recorder,
             events: Default::default(),
         };
         ViewerDriver::new(protocol, self.network.clone(), options)
@@ -215,7 +206,10 @@ impl<'a, T: Transport> Peer<'a, T> {
                 tokio::select! {
                     biased;
                     () = clock.sleep_until(due_at) => {}
-                    Some(team_index) = self.team_assignments.recv() => self.lifecycle.handle_team_assignment(team_index),
+                    Some(notice) = self.notices.recv() => {
+                        let machine = &mut driver.protocol_mut().machine;
+                        machine.handle_notice(self.local_clock.now(), notice, &mut self.lifecycle);
+                    }
                     () = receive_ban => drop(self.lifecycle.handle_ban(clock.now())),
                 }
                 driver.protocol_mut().flush_records();

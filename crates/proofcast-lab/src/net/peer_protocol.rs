@@ -6,15 +6,15 @@ use std::net::SocketAddr;
 use proofcast_proto::viewer::ControlEvent;
 use proofcast_proto::wire::{Datagram, Origin};
 use proofcast_proto::{
-    ConnectionId, ContentKind, DatagramOutcome, PeerId, SplitterEvent, Time, Viewer, ViewerEvent,
+    ConnectionId, ContentKind, DatagramOutcome, PeerId, SplitterEvent, Time, ViewerEvent,
     ViewerProtocol, ViewerStatus,
 };
 
 use super::history_file::Entry;
 use super::peer::PeerContext;
 use super::shaping::{AccessLink, Annotation};
-use crate::attack::Attacker;
 use crate::history::{Event, ViewerRecorder};
+use crate::machine::PeerMachine;
 use crate::plan::Node;
 
 pub struct PeerProtocol<'a> {
@@ -22,19 +22,16 @@ pub struct PeerProtocol<'a> {
     pub node: Node,
     pub peer_id: PeerId,
     pub link: AccessLink,
-    pub machine: StateMachine<'a>,
+    pub machine: PeerMachine,
+    /// Set for an honest viewer.
+    pub recorder: Option<ViewerRecorder<'a>>,
     /// Events that are recorded, and not yet passed to the driver.
     pub events: VecDeque<ViewerEvent>,
 }
 
-pub enum StateMachine<'a> {
-    Honest(Box<Viewer>, Box<ViewerRecorder<'a>>),
-    Attacker(Box<Attacker>),
-}
-
 impl PeerProtocol<'_> {
     pub fn flush_records(&mut self) {
-        if let StateMachine::Honest(_, recorder) = &mut self.machine {
+        if let Some(recorder) = &mut self.recorder {
             let records = recorder.take_records(self.context.clock.now());
             self.context
                 .history
@@ -42,23 +39,9 @@ impl PeerProtocol<'_> {
         }
     }
 
-    fn inner(&self) -> &dyn ViewerProtocol {
-        match &self.machine {
-            StateMachine::Honest(viewer, _) => &**viewer,
-            StateMachine::Attacker(attacker) => &**attacker,
-        }
-    }
-
-    fn inner_mut(&mut self) -> &mut dyn ViewerProtocol {
-        match &mut self.machine {
-            StateMachine::Honest(viewer, _) => &mut **viewer,
-            StateMachine::Attacker(attacker) => &mut **attacker,
-        }
-    }
-
     fn record_events(&mut self) {
-        while let Some(event) = self.inner_mut().poll_event() {
-            if let StateMachine::Honest(_, recorder) = &mut self.machine {
+        while let Some(event) = self.machine.as_dyn_mut().poll_event() {
+            if let Some(recorder) = &mut self.recorder {
                 recorder.handle_event(self.context.clock.now(), &event);
             }
             match event {
@@ -114,14 +97,25 @@ impl ViewerProtocol for PeerProtocol<'_> {
         source: SocketAddr,
         datagram: &[u8],
     ) -> DatagramOutcome {
-        if let StateMachine::Honest(_, recorder) = &mut self.machine
+        if let Some(recorder) = &mut self.recorder
             && let Some((peer_id, number)) = self.link.lock_state().delivered_forgery
         {
             recorder.handle_forgery(self.context.clock.now(), peer_id, number);
         }
-        let outcome = self.inner_mut().handle_datagram(now, source, datagram);
+        let outcome = self
+            .machine
+            .as_dyn_mut()
+            .handle_datagram(now, source, datagram);
         if outcome == DatagramOutcome::Accepted {
             self.record_manifest(source, datagram);
+        }
+        if let PeerMachine::Hostile(attacker) = &mut self.machine
+            && self.context.broadcast.is_none()
+            && let Some(capture) = attacker.poll_capture()
+        {
+            self.context
+                .history
+                .write_entries([Entry::Capture(capture)]);
         }
         // The recorder must know whether the viewer lacks a chunk that the next datagram forges.
         self.record_events();
@@ -129,24 +123,26 @@ impl ViewerProtocol for PeerProtocol<'_> {
     }
 
     fn handle_control(&mut self, now: Time, connection: ConnectionId, event: ControlEvent) {
-        self.inner_mut().handle_control(now, connection, event);
+        self.machine
+            .as_dyn_mut()
+            .handle_control(now, connection, event);
     }
 
     fn handle_timeout(&mut self, now: Time) {
-        self.inner_mut().handle_timeout(now);
+        self.machine.as_dyn_mut().handle_timeout(now);
     }
 
     fn leave(&mut self, now: Time) {
-        self.inner_mut().leave(now);
+        self.machine.as_dyn_mut().leave(now);
     }
 
     fn poll_timeout(&self) -> Time {
-        self.inner().poll_timeout()
+        self.machine.as_dyn().poll_timeout()
     }
 
     fn poll_transmit(&mut self, now: Time, datagram: &mut Vec<u8>) -> Option<SocketAddr> {
-        let destination = self.inner_mut().poll_transmit(now, datagram)?;
-        if let StateMachine::Attacker(attacker) = &self.machine
+        let destination = self.machine.as_dyn_mut().poll_transmit(now, datagram)?;
+        if let PeerMachine::Hostile(attacker) = &self.machine
             && self.context.broadcast.is_none()
         {
             self.link.lock_state().annotations.push_back(Annotation {
@@ -165,10 +161,10 @@ impl ViewerProtocol for PeerProtocol<'_> {
     }
 
     fn get_status(&self) -> ViewerStatus {
-        self.inner().get_status()
+        self.machine.as_dyn().get_status()
     }
 
     fn is_reading_control(&self, now: Time) -> bool {
-        self.inner().is_reading_control(now)
+        self.machine.as_dyn().is_reading_control(now)
     }
 }

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::{Mutex, MutexGuard};
 
 use anyhow::{Context, ensure};
 use proofcast_node::network::{Network, SystemNetwork, raise_descriptor_limit};
@@ -59,8 +58,4 @@ pub async fn resolve_link(link: &StreamLink) -> anyhow::Result<Vec<SocketAddr>> 
         );
     }
     Ok(addresses)
-}
-
-pub fn lock_mutex<T: ?Sized>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no holder of the lock panics")
 }

@@ -1,6 +1,7 @@
 //! The broadcaster's side of a plan: splitter hosts, their configuration and the initial store.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use proofcast_proto::splitter::Limits;
 use proofcast_proto::{Certificate, ChunkNumber, DeliveryConfig, Role, SecretKey, SplitterConfig};
@@ -38,6 +39,15 @@ pub(super) fn plan_hosts(deployment: &Deployment) -> Vec<HostPlan> {
             address: AddressRange::for_host(index).get_address(0),
         })
         .collect()
+}
+
+impl HostPlan {
+    /// Returns how long after its group's first process this one starts.
+    pub fn get_start_delay(&self) -> Duration {
+        // Long enough for the first process to become the active one.
+        const STANDBY_START_DELAY: Duration = Duration::from_millis(500);
+        STANDBY_START_DELAY * u32::from(self.server_index > 0)
+    }
 }
 
 impl Plan {
@@ -88,7 +98,7 @@ impl Plan {
             },
             delivery: DeliveryConfig {
                 play_deadline_ms: scenario.stream.play_deadline_ms as u32,
-                omits_manifests: scenario.authentication.scheme != Scheme::Manifest,
+
                 ..scenario.protocol.clone()
             },
         }

@@ -5,6 +5,7 @@ mod addresses;
 mod hosts;
 mod lifecycle;
 mod population;
+mod server_faults;
 #[cfg(test)]
 mod tests;
 
@@ -21,8 +22,9 @@ use serde::{Deserialize, Serialize};
 pub use addresses::AddressRange;
 pub use hosts::{HostPlan, create_preloaded_bans};
 pub use lifecycle::{Exit, Lifecycle, Transition};
+pub use server_faults::{HostCondition, ServerFault, StoreCondition};
 
-use crate::attack::{AttackerConfig, Coalition, PeerProfile, PeerRole};
+use crate::attack::{AttackerConfig, Coalition, PeerProfile, PeerRole, SharedCapture};
 use crate::random::{create_generator, derive_seed};
 use crate::scenario::{AfterExpulsion, AttackerGroup, FaultKind, Scenario, Selector};
 use crate::time::{convert_to_seconds, convert_to_time};
@@ -172,6 +174,32 @@ impl Plan {
         peers
             .map(|(peer_id, index)| (*peer_id, self.create_profile(*index, Time::MIN)))
             .collect()
+    }
+
+    /// Returns the attackers that get `capture`: all that replay it, or for a datagram one of them.
+    pub fn list_replayers(&self, capture: &SharedCapture) -> Vec<usize> {
+        let is_replaying = |group: &AttackerGroup| {
+            group
+                .behaviors
+                .iter()
+                .any(|behavior| behavior.modes.contains(&capture.get_mode()))
+        };
+        if !self.scenario.attacker_groups.iter().any(is_replaying) {
+            return Vec::new();
+        }
+        let indices: Vec<_> = (0..self.peers.len())
+            .filter(|index| self.get_attacker_group(*index).is_some_and(is_replaying))
+            .collect();
+        let SharedCapture::Datagram { bytes, .. } = capture else {
+            return indices;
+        };
+        // A datagram ends with its MAC, which is uniform.
+        let draw = bytes.last_chunk().map_or(0, |mac| u32::from_le_bytes(*mac));
+        Vec::from_iter(
+            (draw as usize)
+                .checked_rem(indices.len())
+                .map(|index| indices[index]),
+        )
     }
 
     /// Describes a peer in the last session that started by `time`, or else in its first.

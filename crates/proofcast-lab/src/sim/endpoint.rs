@@ -4,13 +4,13 @@ use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
 use std::collections::{BinaryHeap, VecDeque};
 use std::net::SocketAddr;
-use std::ops::Range;
 
 use proofcast_proto::Time;
 
 use super::Context;
 use super::network::{Datagram, Notice, Outbox, Packet, Payload};
 use super::tcp::TcpStack;
+use crate::attack::{AttackerNotice, SharedCapture};
 use crate::history::{Event, Traffic};
 use crate::link::{Link, UDP_HEADER_SIZE, get_link_class};
 use crate::plan::Node;
@@ -20,12 +20,11 @@ use crate::time::{SECOND, get_next_second};
 pub(super) struct Endpoint<'a> {
     context: &'a Context<'a>,
     pub node: Node,
-    link: Link,
+    pub link: Link,
     pub tcp: TcpStack,
     /// While false, the machine answers nothing.
     pub is_powered: bool,
-    /// When this host is cut off from the other servers.
-    pub partitions: Vec<(Range<Time>, Direction)>,
+
     pub notices: Vec<Notice>,
     incoming: BinaryHeap<Packet>,
     /// The times of the packets in `incoming` that cannot wait for the process's timer.
@@ -46,7 +45,7 @@ impl<'a> Endpoint<'a> {
             link: Link::new(context.plan, node),
             tcp: TcpStack::new(node, get_link_class(context.plan, node).mtu_bytes),
             is_powered: false,
-            partitions: Vec::new(),
+
             notices: Vec::new(),
             incoming: BinaryHeap::new(),
             urgent_times: BinaryHeap::new(),
@@ -170,6 +169,13 @@ impl<'a> Endpoint<'a> {
         );
     }
 
+    pub fn share_capture(&mut self, now: Time, capture: &SharedCapture, outbox: &mut Outbox) {
+        for index in self.context.plan.list_replayers(capture) {
+            let notice = Notice::Attacker(AttackerNotice::Capture(capture.clone()));
+            self.send_notice(now, Node::Peer(index), notice, outbox);
+        }
+    }
+
     /// Returns the source address of `node`'s TCP connections.
     pub fn get_address(&self, node: Node) -> SocketAddr {
         self.context.plan.get_addresses(node).get_address(0)
@@ -280,10 +286,7 @@ impl<'a> Endpoint<'a> {
     }
 
     fn is_partitioned_from(&self, now: Time, other: Node, direction: Direction) -> bool {
-        matches!(other, Node::Host(_))
-            && self.partitions.iter().any(|(interval, cut)| {
-                interval.contains(&now) && [Direction::Both, direction].contains(cut)
-            })
+        matches!(other, Node::Host(_)) && self.link.is_partitioned(now, direction)
     }
 
     fn flush_traffic(&mut self, outbox: &mut Outbox) {

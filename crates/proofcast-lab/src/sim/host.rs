@@ -18,9 +18,6 @@ use crate::time::convert_to_seconds;
 /// The datagrams that fit the production driver's 32 MiB socket buffer.
 const SOCKET_CAPACITY: usize = 29_000;
 
-/// Standbys start this long after the process that is to become active.
-const STANDBY_START_DELAY: Duration = Duration::from_millis(500);
-
 /// The wall clock at the start of the stream: an instant in 2027.
 const START_UNIX_SECONDS: f64 = 1.8e9;
 
@@ -41,13 +38,13 @@ impl<'a> Host<'a> {
     pub fn new(context: &'a Context<'a>, index: usize) -> Self {
         let mut endpoint = Endpoint::new(context, Node::Host(index), SOCKET_CAPACITY);
         endpoint.is_powered = true;
-        let is_standby = context.plan.hosts[index].server_index > 0;
+
         Self {
             context,
             index,
             endpoint,
             process: None,
-            start_at: START_AT + STANDBY_START_DELAY * u32::from(is_standby),
+            start_at: START_AT + context.plan.hosts[index].get_start_delay(),
             paused_until: Time::MIN,
             feed_lost_until: Time::MIN,
             next_write_index: 0,
@@ -178,7 +175,7 @@ impl<'a> Host<'a> {
             }
             FaultKind::SplitterPause {} => self.paused_until = self.paused_until.max(interval.end),
             FaultKind::SplitterPartition { direction } => {
-                self.endpoint.partitions.push((interval, direction))
+                self.endpoint.link.partitions.push((interval, direction))
             }
             FaultKind::SplitterFeedLoss {} => {
                 self.feed_lost_until = self.feed_lost_until.max(interval.end)

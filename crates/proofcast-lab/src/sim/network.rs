@@ -7,6 +7,7 @@ use std::time::Duration;
 use proofcast_proto::{ChunkNumber, PeerId, Time};
 
 use super::tcp::Segment;
+use crate::attack::AttackerNotice;
 use crate::history::{Event, Record};
 use crate::plan::{Node, Plan};
 use crate::scenario::Trigger;
@@ -52,10 +53,8 @@ pub(super) struct Datagram {
 }
 
 /// What one part of the simulator tells another. No state machine sees it.
-#[derive(Clone, Copy)]
 pub(super) enum Notice {
-    /// To an attacker with `select_team`.
-    TeamAssigned(usize),
+    Attacker(AttackerNotice),
     /// To a host: a peer saw this step of the expulsion of an attacker.
     Observed(Trigger, PeerId),
 }

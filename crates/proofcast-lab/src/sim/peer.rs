@@ -93,8 +93,8 @@ impl<'a> Peer<'a> {
         let now = self.now;
         self.endpoint.receive_packets(now, outbox);
         for notice in self.endpoint.notices.drain(..) {
-            if let Notice::TeamAssigned(team_index) = notice {
-                self.lifecycle.handle_team_assignment(team_index);
+            if let (Notice::Attacker(notice), Some(process)) = (notice, &mut self.process) {
+                process.handle_notice(now, notice, &mut self.lifecycle);
             }
         }
         if self

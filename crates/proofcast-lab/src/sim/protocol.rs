@@ -3,25 +3,20 @@
 use std::net::SocketAddr;
 
 use proofcast_proto::viewer::ControlEvent;
-use proofcast_proto::{ConnectionId, Time, Viewer};
+use proofcast_proto::{ConnectionId, Time};
 
-use crate::attack::Attacker;
-use crate::authentication::{Gate, GatedViewer};
+use crate::authentication::Gate;
+use crate::machine::PeerMachine;
 
 pub(super) struct Protocol<'a> {
-    pub role: Role,
+    pub machine: PeerMachine,
     /// `None` with the product's own scheme.
     pub gate: Option<Gate<'a>>,
 }
 
-pub(super) enum Role {
-    Honest(Box<Viewer>),
-    Hostile(Box<Attacker>),
-}
-
 impl Protocol<'_> {
     pub fn handle_datagram(&mut self, now: Time, source: SocketAddr, datagram: &[u8]) {
-        let viewer = self.role.as_dyn_mut();
+        let viewer = self.machine.as_dyn_mut();
         match &mut self.gate {
             Some(gate) => gate.handle_datagram(viewer, now, Some(source), datagram),
             None => _ = viewer.handle_datagram(now, source, datagram),
@@ -29,7 +24,7 @@ impl Protocol<'_> {
     }
 
     pub fn handle_control(&mut self, now: Time, connection: ConnectionId, event: ControlEvent) {
-        let viewer = self.role.as_dyn_mut();
+        let viewer = self.machine.as_dyn_mut();
         match &mut self.gate {
             Some(gate) => gate.handle_control(viewer, now, connection, event),
             None => viewer.handle_control(now, connection, event),
@@ -37,7 +32,7 @@ impl Protocol<'_> {
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
-        let viewer = self.role.as_dyn_mut();
+        let viewer = self.machine.as_dyn_mut();
         match &mut self.gate {
             Some(gate) => gate.handle_timeout(viewer, now),
             None => viewer.handle_timeout(now),
@@ -45,26 +40,10 @@ impl Protocol<'_> {
     }
 
     pub fn poll_transmit(&mut self, now: Time, datagram: &mut Vec<u8>) -> Option<SocketAddr> {
-        let viewer = self.role.as_dyn_mut();
+        let viewer = self.machine.as_dyn_mut();
         match &mut self.gate {
             Some(gate) => gate.poll_transmit(viewer, now, datagram),
             None => viewer.poll_transmit(now, datagram),
-        }
-    }
-}
-
-impl Role {
-    pub fn as_dyn(&self) -> &dyn GatedViewer {
-        match self {
-            Self::Honest(viewer) => &**viewer,
-            Self::Hostile(attacker) => &**attacker,
-        }
-    }
-
-    pub fn as_dyn_mut(&mut self) -> &mut dyn GatedViewer {
-        match self {
-            Self::Honest(viewer) => &mut **viewer,
-            Self::Hostile(attacker) => &mut **attacker,
         }
     }
 }

@@ -6,7 +6,7 @@
 //! history for any thread count.
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Condvar, Mutex, MutexGuard};
+use std::sync::{Condvar, Mutex};
 use std::time::{Duration, Instant};
 
 use proofcast_proto::Time;
@@ -17,6 +17,7 @@ use super::servers::Servers;
 use super::{Context, START_AT};
 use crate::history::Record;
 use crate::plan::Node;
+use crate::sync::lock_mutex;
 
 /// About one peer's longest step, which is all that a thread waits for unless another is preempted.
 const SPIN_DURATION: Duration = Duration::from_micros(500);
@@ -165,10 +166,4 @@ impl SpinBarrier {
             std::thread::yield_now();
         }
     }
-}
-
-fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex
-        .lock()
-        .expect("a node's panic is caught before it unwinds through a lock")
 }

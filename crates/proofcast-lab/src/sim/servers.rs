@@ -13,8 +13,8 @@ use super::network::{Outbox, Packet};
 use super::store_client::list_new_bans;
 use super::{Context, START_AT, catch_exit};
 use crate::history::Event;
-use crate::plan::{Node, Plan};
-use crate::scenario::{Fault, FaultKind, Trigger};
+use crate::plan::{HostCondition, Node, Plan, ServerFault};
+use crate::scenario::{Direction, Fault, FaultKind, Trigger};
 use crate::time::convert_to_time;
 
 pub(super) struct Servers<'a> {
@@ -46,28 +46,19 @@ impl<'a> Servers<'a> {
             .expect("a new memory store has no fault");
         unreachable_store.set_fault(Some(StoreFault::Down));
         let mut schedule = Vec::new();
-        for (index, fault) in plan
-            .scenario
-            .faults
-            .iter()
-            .enumerate()
-            .filter(|(_, fault)| !fault.kind.is_viewer_fault())
+        for ServerFault {
+            index,
+            fault,
+            latest_start_at,
+            backup_at,
+        } in plan.list_server_faults()
         {
-            let delay_s = fault
-                .trigger
-                .map_or(0.0, |_| fault.trigger_timeout_s.unwrap_or(f64::INFINITY));
-            let interval = fault.get_interval(convert_to_time(fault.at_s + delay_s));
+            let interval = fault.get_interval(latest_start_at);
             schedule.extend([
                 (interval.start, Action::Start, index),
                 (interval.end, Action::End, index),
             ]);
-            if let FaultKind::StoreRestore { backup_age_s } = fault.kind {
-                schedule.push((
-                    convert_to_time(fault.at_s - backup_age_s).max(START_AT),
-                    Action::CreateBackup,
-                    index,
-                ));
-            }
+            schedule.extend(backup_at.map(|at| (at.max(START_AT), Action::CreateBackup, index)));
         }
         schedule.sort_by_key(|entry| Reverse(*entry));
         Self {
@@ -117,12 +108,7 @@ impl<'a> Servers<'a> {
 
     fn run_host(&mut self, now: Time, host_index: usize, outbox: &mut Outbox) {
         let host = &mut self.hosts[host_index];
-        let is_partitioned = host
-            .endpoint
-            .partitions
-            .iter()
-            .any(|(interval, _)| interval.contains(&now));
-        let store = if is_partitioned {
+        let store = if host.endpoint.link.is_partitioned(now, Direction::Both) {
             &mut self.unreachable_store
         } else {
             &mut self.store
@@ -181,50 +167,19 @@ impl<'a> Servers<'a> {
                 }
             }
         }
-        self.update_store_faults(now);
+        let condition = self.plan.get_store_condition(now);
+        self.store.set_fault(condition.fault);
+        self.sync_latency = condition.sync_latency;
     }
 
-    fn update_store_faults(&mut self, now: Time) {
-        let mut store_fault = None;
-        self.sync_latency = Duration::ZERO;
-        let faults = self.plan.scenario.faults.iter();
-        for fault in faults.filter(|fault| {
-            fault
-                .get_interval(convert_to_time(fault.at_s))
-                .contains(&now)
-        }) {
-            match fault.kind {
-                FaultKind::StoreOutage {} => store_fault = Some(StoreFault::Down),
-                FaultKind::StoreFull {} => store_fault = store_fault.or(Some(StoreFault::Full)),
-                FaultKind::SplitterDiskLatency { sync_latency_ms } => {
-                    self.sync_latency = self
-                        .sync_latency
-                        .max(Duration::from_secs_f64(sync_latency_ms / 1e3));
-                }
-                _ => {}
-            }
-        }
-        self.store.set_fault(store_fault);
-    }
-
-    /// Returns the running host with the newest epoch in the fault's group, or for a replacement, a
-    /// failed host of that group or else of any.
     fn select_host(&self, fault: &Fault) -> Option<usize> {
-        let group = self
-            .plan
-            .list_group_hosts(self.plan.get_team_group(fault.team_index));
-        if fault.kind == (FaultKind::StandbyReplacement {}) {
-            let failed = group
-                .chain(0..self.hosts.len())
-                .filter(|index| self.hosts[*index].process.is_none());
-            return failed.min_by_key(|index| self.hosts[*index].endpoint.is_powered);
-        }
-        let running = group.filter_map(|index| {
-            Some((
-                Reverse(self.hosts[index].process.as_ref()?.active_epoch),
-                index,
-            ))
-        });
-        running.min().map(|(_, index)| index)
+        self.plan
+            .select_host(fault, |index| match &self.hosts[index].process {
+                Some(process) => HostCondition::Running {
+                    active_epoch: process.active_epoch,
+                },
+                None if self.hosts[index].endpoint.is_powered => HostCondition::Exited,
+                None => HostCondition::Unpowered,
+            })
     }
 }

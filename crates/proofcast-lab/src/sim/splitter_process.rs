@@ -11,6 +11,7 @@ use super::server_links::ServerLinks;
 use super::store_client::StoreClient;
 use super::tcp::{ConnectionKey, TcpEvent};
 use super::{Context, ProcessClock, round_deadline};
+use crate::attack::{AttackerNotice, SharedCapture};
 use crate::authentication::Authority;
 use crate::history::Event;
 use crate::plan::{Node, Plan};
@@ -39,7 +40,11 @@ pub(super) struct SplitterProcess<'a> {
 impl<'a> SplitterProcess<'a> {
     pub fn new(now: Time, context: &'a Context<'a>, host_index: usize) -> Self {
         let plan = context.plan;
-        let create_config = || plan.create_splitter_config(host_index);
+        let create_config = || {
+            let mut config = plan.create_splitter_config(host_index);
+            config.delivery.omits_manifests = context.authority.is_some();
+            config
+        };
         let seed = derive_seed(
             plan.scenario.seed,
             &format!("splitter {host_index}"),
@@ -224,20 +229,20 @@ impl<'a> SplitterProcess<'a> {
             Event::RoleChanged { is_active, epoch } => {
                 self.active_epoch = is_active.then_some(epoch)
             }
-            Event::Banned { peer_id, .. } => self.banned_peers.extend([peer_id]),
-            Event::Admitted {
-                peer_id,
-                team_index,
-            }
-            | Event::Moved {
-                peer_id,
-                team_index,
-            } => {
-                if let Some(node) = self.attacker_nodes.get(&peer_id) {
-                    endpoint.send_notice(now, *node, Notice::TeamAssigned(team_index), outbox);
-                }
+            Event::Banned { peer_id, ref proof } if self.banned_peers.insert(peer_id) => {
+                endpoint.share_capture(now, &SharedCapture::Proof(proof.clone()), outbox)
             }
             _ => {}
+        }
+        if let Some((peer_id, team_index)) = event.get_team_assignment()
+            && let Some(node) = self.attacker_nodes.get(&peer_id)
+        {
+            endpoint.send_notice(
+                now,
+                *node,
+                Notice::Attacker(AttackerNotice::TeamAssigned(team_index)),
+                outbox,
+            );
         }
         outbox.push_record(now, endpoint.node, event);
     }

@@ -58,6 +58,32 @@ fn home_networks_pass() {
 }
 
 #[test]
+fn rejected_authentication_schemes_deliver_on_every_path() {
+    for (scheme, counter) in [
+        ("signature", "single_signature"),
+        ("signature_batch", "batched_signature"),
+        ("merkle_path", "merkle_path"),
+    ] {
+        let overrides = [
+            format!("authentication.scheme={scheme}"),
+            "stream.bitrate_steps.0.bitrate_kbps=400".into(),
+        ];
+        let report = run_scenario(
+            &load_plan("home_networks", &overrides),
+            NonZeroUsize::MIN,
+            |_| {},
+        );
+        assert_eq!(report.verdict, Verdict::Pass, "{report:#}");
+        let counters = &report.diagnostics.counters;
+        assert!(
+            counters[&format!("authentication.{counter}_count")]
+                > counters["viewer.verified_chunk_count"] / 2,
+            "{report:#}"
+        );
+    }
+}
+
+#[test]
 fn teams_split_and_merge_without_a_missed_chunk() {
     let records = run_passing_scenario("team_split_and_merge");
     let list_destinations = |is_merge: bool| -> BTreeSet<_> {

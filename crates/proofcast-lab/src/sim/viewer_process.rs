@@ -5,20 +5,19 @@ use std::time::Duration;
 
 use proofcast_proto::viewer::ControlEvent;
 use proofcast_proto::wire::{Join, ViewerMessage, encode_message};
-use proofcast_proto::{
-    ConnectionId, PROTOCOL_VERSION, PeerId, Time, Viewer, ViewerEvent, ViewerStatus,
-};
+use proofcast_proto::{ConnectionId, PROTOCOL_VERSION, PeerId, Time, ViewerEvent, ViewerStatus};
 
 use super::endpoint::Endpoint;
 use super::heap::Metered;
 use super::network::Outbox;
-use super::protocol::{Protocol, Role};
+use super::protocol::Protocol;
 use super::tcp::{ConnectionKey, TcpEvent};
 use super::{Context, ProcessClock, round_deadline};
-use crate::attack::Attacker;
+use crate::attack::{Attacker, AttackerNotice};
 use crate::authentication::Gate;
 use crate::history::{Event, ViewerRecorder};
-use crate::plan::{Node, Plan};
+use crate::machine::PeerMachine;
+use crate::plan::{Lifecycle, Node, Plan};
 use crate::random::derive_seed;
 
 /// As in the production driver, datagrams wait in the socket for the next timer, except for this
@@ -57,14 +56,9 @@ impl<'a> ViewerProcess<'a> {
                 .then(|| ViewerRecorder::new(plan, context.source, peer_index)),
             protocol: Metered::new(context.heap_probe.filter(|_| attack.is_none()), || {
                 let config = plan.create_viewer_config(peer_index, generation);
-                let role = match attack {
-                    Some(attack) => {
-                        Role::Hostile(Box::new(Attacker::new(Time::ZERO, config, attack, seed)))
-                    }
-                    None => Role::Honest(Box::new(Viewer::new(Time::ZERO, config, seed))),
-                };
+                let machine = PeerMachine::new(Time::ZERO, config, attack, seed);
                 Box::new(Protocol {
-                    role,
+                    machine,
                     gate: context.authority.as_ref().map(Gate::new),
                 })
             }),
@@ -77,13 +71,16 @@ impl<'a> ViewerProcess<'a> {
 
     /// Restarts an attacker with its identity and with what it has captured.
     pub fn restart_attacker(&mut self, now: Time) {
-        self.protocol.call(|protocol| {
-            if let Role::Hostile(attacker) = &mut protocol.role {
-                attacker.restart(self.clock.to_local(now));
-            }
-        });
+        let local_now = self.clock.to_local(now);
+        self.call_attacker(|attacker| attacker.restart(local_now));
         self.connections.clear();
         self.timer_at = now;
+    }
+
+    pub fn handle_notice(&mut self, now: Time, notice: AttackerNotice, lifecycle: &mut Lifecycle) {
+        let local_now = self.clock.to_local(now);
+        self.protocol
+            .call(|protocol| protocol.machine.handle_notice(local_now, notice, lifecycle));
     }
 
     /// Opens a connection to every host, on which [`Self::read_control`] then sends a join.
@@ -96,7 +93,7 @@ impl<'a> ViewerProcess<'a> {
     }
 
     pub fn get_status(&self) -> ViewerStatus {
-        self.protocol.role.as_dyn().get_status()
+        self.protocol.machine.as_dyn().get_status()
     }
 
     pub fn finish_measurement(self) -> impl Iterator<Item = Event> {
@@ -124,8 +121,8 @@ impl<'a> ViewerProcess<'a> {
         outbox: &mut Outbox,
     ) {
         let local_now = self.clock.to_local(now);
-        let has_control =
-            endpoint.tcp.is_readable() && self.protocol.role.as_dyn().is_reading_control(local_now);
+        let has_control = endpoint.tcp.is_readable()
+            && self.protocol.machine.as_dyn().is_reading_control(local_now);
         if has_control {
             self.read_control(now, endpoint);
         } else if now < self.timer_at
@@ -134,26 +131,41 @@ impl<'a> ViewerProcess<'a> {
             return;
         }
         self.read_datagrams(now, endpoint, outbox);
-        if local_now >= self.protocol.role.as_dyn().poll_timeout() {
+        if local_now >= self.protocol.machine.as_dyn().poll_timeout() {
             self.protocol
                 .call(|protocol| protocol.handle_timeout(local_now));
         }
         self.send_datagrams(now, endpoint, outbox);
         self.handle_events(now, endpoint, events);
+        if let Some(capture) = self.call_attacker(Attacker::poll_capture).flatten() {
+            endpoint.share_capture(now, &capture, outbox);
+        }
         if let Some(sample) = self.protocol.poll_sample(now) {
             outbox.push_record(now, endpoint.node, sample);
         }
         self.timer_at = round_deadline(
             now,
             self.clock
-                .to_global(self.protocol.role.as_dyn().poll_timeout()),
+                .to_global(self.protocol.machine.as_dyn().poll_timeout()),
         );
     }
 
     pub fn leave_team(&mut self, now: Time, endpoint: &mut Endpoint) {
-        self.protocol
-            .call(|protocol| protocol.role.as_dyn_mut().leave(self.clock.to_local(now)));
+        self.protocol.call(|protocol| {
+            protocol
+                .machine
+                .as_dyn_mut()
+                .leave(self.clock.to_local(now))
+        });
         self.handle_events(now, endpoint, &mut Vec::new());
+    }
+
+    /// Returns `None` for an honest viewer.
+    fn call_attacker<R>(&mut self, function: impl FnOnce(&mut Attacker) -> R) -> Option<R> {
+        self.protocol.call(|protocol| match &mut protocol.machine {
+            PeerMachine::Hostile(attacker) => Some(function(attacker)),
+            PeerMachine::Honest(_) => None,
+        })
     }
 
     fn read_control(&mut self, now: Time, endpoint: &mut Endpoint) {
@@ -220,7 +232,7 @@ impl<'a> ViewerProcess<'a> {
             };
             datagram.destination = destination;
             let mut spoofed_source = None;
-            if let Role::Hostile(attacker) = &self.protocol.role {
+            if let PeerMachine::Hostile(attacker) = &self.protocol.machine {
                 datagram.forgery = attacker
                     .forged_number()
                     .map(|number| (self.peer_id, number));
@@ -233,7 +245,7 @@ impl<'a> ViewerProcess<'a> {
     fn handle_events(&mut self, now: Time, endpoint: &mut Endpoint, events: &mut Vec<ViewerEvent>) {
         while let Some(event) = self
             .protocol
-            .poll_event(|protocol| protocol.role.as_dyn_mut().poll_event())
+            .poll_event(|protocol| protocol.machine.as_dyn_mut().poll_event())
         {
             if let Some(recorder) = &mut self.recorder {
                 recorder.handle_event(now, &event);

@@ -10,7 +10,7 @@ use proofcast_proto::wire::Refusal;
 use proofcast_proto::{BlockId, Content, ContentKind, Epoch, Time};
 
 use super::report::{Failover, LoadCounts, LoadReport, Percentiles, convert_to_ms};
-use crate::net::system::lock_mutex;
+use crate::sync::lock_mutex;
 
 /// The promised failover time.
 const TURN_TIMEOUT: Duration = Duration::from_secs(3);

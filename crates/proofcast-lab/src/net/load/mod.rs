@@ -19,8 +19,9 @@ use tokio::time::sleep;
 
 pub use report::{Failover, LoadCounts, LoadReport, Percentiles};
 
-use super::system::{Workers, lock_mutex, reserve_descriptors, resolve_link};
+use super::system::{Workers, reserve_descriptors, resolve_link};
 use super::{Placement, usage};
+use crate::sync::lock_mutex;
 use identities::IdentityPool;
 use measurements::Measurements;
 use network::LightNetwork;

@@ -1,6 +1,5 @@
 //! Decides when each server fault starts and which host it hits. That host then applies it.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashSet};
 use std::io;
 
@@ -11,7 +10,7 @@ use super::children::Children;
 use super::node::Instruction;
 use super::store::StoreFiles;
 use crate::history::{Event, Record};
-use crate::plan::{Node, Plan};
+use crate::plan::{HostCondition, Node, Plan};
 use crate::scenario::{Fault, FaultKind, Trigger};
 use crate::time::convert_to_time;
 
@@ -28,10 +27,13 @@ struct HostState {
     banned_peers: HashSet<PeerId>,
     /// The process is stopped until then, with its sockets open.
     stopped_until: Option<Time>,
+    armed_indices: Vec<usize>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Action {
+    /// A deferred fault reaches its `at_s`.
+    Arm,
     CreateBackup {
         fault_index: usize,
     },
@@ -51,26 +53,20 @@ enum Action {
 impl<'a> ServerFaults<'a> {
     pub fn new(plan: &'a Plan, store_files: StoreFiles) -> Self {
         let mut schedule = BTreeSet::new();
-        for (fault_index, fault) in plan
-            .scenario
-            .faults
-            .iter()
-            .enumerate()
-            .filter(|(_, fault)| !fault.kind.is_viewer_fault())
-        {
-            let delay_s = fault
-                .trigger
-                .map_or(0.0, |_| fault.trigger_timeout_s.unwrap_or(f64::INFINITY));
-            schedule.insert((
-                convert_to_time(fault.at_s + delay_s),
-                Action::Start { fault_index },
-            ));
-            if let FaultKind::StoreRestore { backup_age_s } = fault.kind {
-                schedule.insert((
-                    convert_to_time(fault.at_s - backup_age_s),
-                    Action::CreateBackup { fault_index },
-                ));
-            }
+        for planned in plan.list_server_faults() {
+            let fault_index = planned.index;
+            schedule.insert((planned.latest_start_at, Action::Start { fault_index }));
+            schedule.extend(
+                planned
+                    .backup_at
+                    .map(|at| (at, Action::CreateBackup { fault_index })),
+            );
+            schedule.extend(
+                planned
+                    .fault
+                    .trigger
+                    .map(|_| (convert_to_time(planned.fault.at_s), Action::Arm)),
+            );
         }
         Self {
             plan,
@@ -80,30 +76,27 @@ impl<'a> ServerFaults<'a> {
         }
     }
 
-    /// These triggers name an instant inside one step of a host. Here the fault follows that step.
-    pub fn list_unsupported_fields(&self) -> impl Iterator<Item = String> {
-        (self.plan.scenario.faults.iter().enumerate())
-            .filter(|(_, fault)| {
-                matches!(
-                    fault.trigger,
-                    Some(Trigger::FirstBan | Trigger::FirstCommit)
-                )
-            })
-            .map(|(index, _)| format!("faults[{index}].trigger"))
-    }
-
     pub fn poll_timeout(&self) -> Time {
         self.schedule
             .first()
             .map_or(Time::MAX, |(due_at, _)| *due_at)
     }
 
-    pub fn handle_record(&mut self, record: &Record, children: &Children) {
+    pub fn handle_record(&mut self, record: &Record, children: &mut Children) {
         match (record.node, &record.event) {
             (Node::Host(index), Event::RoleChanged { is_active, epoch }) => {
                 return self.hosts[index].active_epoch = is_active.then_some(*epoch);
             }
             (Node::Host(host_index), Event::FaultStarted { fault_index }) => {
+                let is_start = |(_, action): &(Time, Action)| {
+                    *action
+                        == Action::Start {
+                            fault_index: *fault_index,
+                        }
+                };
+                if self.schedule.extract_if(.., is_start).next().is_some() {
+                    self.expect_effects(record.at, *fault_index, host_index, children);
+                }
                 let fault = &self.plan.scenario.faults[*fault_index];
                 if fault.kind == (FaultKind::SplitterPause {}) {
                     let end = fault.get_interval(record.at).end;
@@ -113,7 +106,7 @@ impl<'a> ServerFaults<'a> {
                 return;
             }
             (Node::Host(index), Event::Banned { peer_id, .. }) => {
-                self.hosts[index].banned_peers.insert(*peer_id);
+                return self.hosts[index].banned_peers.extend([*peer_id]);
             }
             (
                 _,
@@ -144,6 +137,7 @@ impl<'a> ServerFaults<'a> {
             && let Some((_, action)) = self.schedule.pop_first()
         {
             match action {
+                Action::Arm => {}
                 Action::CreateBackup { fault_index } => {
                     self.store_files.create_backup(fault_index)?
                 }
@@ -166,6 +160,7 @@ impl<'a> ServerFaults<'a> {
                 }
             }
         }
+        self.arm_hosts(now, children);
         Ok(records)
     }
 
@@ -179,6 +174,31 @@ impl<'a> ServerFaults<'a> {
         }
     }
 
+    /// `first_ban` and `first_commit` fall inside one step of a host, so that host starts the fault.
+    fn arm_hosts(&mut self, now: Time, children: &Children) {
+        let mut armed_indices = vec![Vec::new(); self.hosts.len()];
+        for (_, action) in &self.schedule {
+            if let Action::Start { fault_index } = *action
+                && let fault = &self.plan.scenario.faults[fault_index]
+                && matches!(
+                    fault.trigger,
+                    Some(Trigger::FirstBan | Trigger::FirstCommit)
+                )
+                && now >= convert_to_time(fault.at_s)
+                && let Some(host_index) = self.select_host(fault, children)
+            {
+                armed_indices[host_index].push(fault_index);
+            }
+        }
+        for (index, fault_indices) in armed_indices.into_iter().enumerate() {
+            if self.hosts[index].armed_indices != fault_indices {
+                self.hosts[index].armed_indices.clone_from(&fault_indices);
+                children
+                    .send_instruction(Node::Host(index), Instruction::ArmFaults { fault_indices });
+            }
+        }
+    }
+
     fn is_triggered(&self, fault: &Fault, record: &Record, children: &Children) -> bool {
         let Some(host_index) = self
             .select_host(fault, children)
@@ -188,9 +208,7 @@ impl<'a> ServerFaults<'a> {
         };
         match (fault.trigger, &record.event) {
             (Some(Trigger::FirstRejection), Event::ForgeryRejected { .. }) => true,
-            (Some(Trigger::FirstBan | Trigger::FirstCommit), Event::Banned { .. }) => {
-                record.node == Node::Host(host_index)
-            }
+
             (Some(Trigger::FirstExpulsion), Event::RosterChanged { peer_id, .. }) => {
                 self.hosts[host_index].banned_peers.contains(peer_id)
             }
@@ -205,7 +223,6 @@ impl<'a> ServerFaults<'a> {
         children: &mut Children,
     ) -> io::Result<Option<Record>> {
         let fault = &self.plan.scenario.faults[fault_index];
-        let end = fault.get_interval(now).end;
         if matches!(fault.kind, FaultKind::StoreRestore { .. }) {
             self.store_files.restore_backup(fault_index)?;
         }
@@ -213,17 +230,47 @@ impl<'a> ServerFaults<'a> {
             return Ok(None);
         };
         let node = Node::Host(host_index);
+        let record = Record {
+            at: now,
+            node,
+            event: Event::FaultStarted { fault_index },
+        };
+        self.expect_effects(now, fault_index, host_index, children);
+        if fault.kind == (FaultKind::StandbyReplacement {}) {
+            return Ok(Some(record));
+        }
+        // A paused process reads no instruction, so its end is carried out from here.
+        let is_resumption = |(_, action): &(Time, Action)| *action == Action::Resume { host_index };
+        if fault.kind.ends_process() && self.schedule.iter().any(is_resumption) {
+            self.schedule.retain(|entry| !is_resumption(entry));
+            if fault.kind != (FaultKind::SplitterPowerLoss {}) {
+                children.send_signal(node, Signal::SIGKILL);
+            }
+            return Ok(Some(record));
+        }
+        children.send_instruction(node, Instruction::StartFault { fault_index });
+        Ok(None)
+    }
+
+    /// Prepares for what a fault does to the host's process, and schedules its end.
+    fn expect_effects(
+        &mut self,
+        now: Time,
+        fault_index: usize,
+        host_index: usize,
+        children: &mut Children,
+    ) {
+        let (fault, node) = (
+            &self.plan.scenario.faults[fault_index],
+            Node::Host(host_index),
+        );
+        let end = fault.get_interval(now).end;
         match fault.kind {
             FaultKind::StandbyReplacement {} => {
                 self.hosts[host_index] = HostState::default();
                 children.send_signal(node, Signal::SIGKILL);
                 children.cancel_start(node);
                 children.schedule_start(now, node);
-                return Ok(Some(Record {
-                    at: now,
-                    node,
-                    event: Event::FaultStarted { fault_index },
-                }));
             }
             FaultKind::SplitterPowerLoss {} => {
                 self.hosts[host_index].stopped_until = Some(Time::MAX);
@@ -236,51 +283,32 @@ impl<'a> ServerFaults<'a> {
             }
             FaultKind::GroupDrain {} => {
                 let group_index = self.plan.hosts[host_index].group_index;
-                self.schedule
-                    .extend([(now, true), (end, false)].map(|(due_at, is_draining)| {
-                        (
-                            due_at,
-                            Action::SetDraining {
-                                group_index,
-                                is_draining,
-                            },
-                        )
-                    }));
+                for (due_at, is_draining) in [(now, true), (end, false)] {
+                    self.schedule.insert((
+                        due_at,
+                        Action::SetDraining {
+                            group_index,
+                            is_draining,
+                        },
+                    ));
+                }
             }
             _ => {}
         }
-        // A paused process reads no instruction, so its end is carried out from here.
-        let is_resumption = |(_, action): &(Time, Action)| *action == Action::Resume { host_index };
-        if fault.kind.ends_process() && self.schedule.iter().any(is_resumption) {
-            self.schedule.retain(|entry| !is_resumption(entry));
-            if fault.kind != (FaultKind::SplitterPowerLoss {}) {
-                children.send_signal(node, Signal::SIGKILL);
-            }
-            return Ok(Some(Record {
-                at: now,
-                node,
-                event: Event::FaultStarted { fault_index },
-            }));
-        }
-        children.send_instruction(node, Instruction::StartFault { fault_index });
-        Ok(None)
     }
 
-    /// Returns the live host with the newest epoch in the fault's group, or for a replacement, a
-    /// failed host of that group or else of any.
     fn select_host(&self, fault: &Fault, children: &Children) -> Option<usize> {
-        let group = self
-            .plan
-            .list_group_hosts(self.plan.get_team_group(fault.team_index));
-        let is_alive = |index: &usize| children.is_alive(Node::Host(*index));
-        if fault.kind == (FaultKind::StandbyReplacement {}) {
-            let failed = group
-                .chain(0..self.hosts.len())
-                .filter(|index| !is_alive(index));
-            return failed.min_by_key(|index| Reverse(self.hosts[*index].stopped_until));
-        }
-        group
-            .filter(is_alive)
-            .min_by_key(|index| Reverse(self.hosts[*index].active_epoch))
+        self.plan.select_host(fault, |index| {
+            let host = &self.hosts[index];
+            if children.is_alive(Node::Host(index)) {
+                HostCondition::Running {
+                    active_epoch: host.active_epoch,
+                }
+            } else if host.stopped_until == Some(Time::MAX) {
+                HostCondition::Unpowered
+            } else {
+                HostCondition::Exited
+            }
+        })
     }
 }

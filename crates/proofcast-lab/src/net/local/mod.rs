@@ -3,9 +3,11 @@
 mod children;
 mod faults;
 mod host;
+mod host_faults;
 mod node;
 mod store;
 
+use std::collections::HashMap;
 use std::process::Command;
 use std::time::Duration;
 
@@ -19,6 +21,7 @@ use super::clock::StreamClock;
 use super::history_file::{Entry, MergedHistory};
 use super::shaping::PortReservation;
 use super::system::reserve_descriptors;
+use crate::attack::{AttackerNotice, SharedCapture};
 use crate::history::{Event, Record};
 use crate::plan::{Node, Plan};
 use crate::report::{Progress, Report};
@@ -31,9 +34,6 @@ use store::StoreFiles;
 /// How long before the stream the hosts start, to have elected the active one by then.
 const HOST_LEAD_TIME: Duration = Duration::from_secs(2);
 const LEAD_TIME_PER_BAN: Duration = Duration::from_micros(5);
-
-/// Standbys start this long after the process that is to become active.
-const STANDBY_START_DELAY: Duration = Duration::from_millis(500);
 
 /// A peer's process starts this long before it joins, so that computing the plan is not measured.
 const PEER_LEAD_TIME: Duration = Duration::from_millis(1_500);
@@ -65,14 +65,9 @@ pub async fn run_scenario(
     let mut children = Children::new(plan, settings, &create_command);
     let mut faults = ServerFaults::new(plan, store_files);
     let mut history = MergedHistory::default();
-    faults
-        .list_unsupported_fields()
-        .for_each(|field| history.add_entry(Entry::Unsupported(field)));
+
     for (index, host) in plan.hosts.iter().enumerate() {
-        children.schedule_start(
-            start_at + STANDBY_START_DELAY * u32::from(host.server_index > 0),
-            Node::Host(index),
-        );
+        children.schedule_start(start_at + host.get_start_delay(), Node::Host(index));
     }
     for (index, peer) in plan.peers.iter().enumerate() {
         children.schedule_start(
@@ -82,7 +77,7 @@ pub async fn run_scenario(
     }
 
     let mut progress = Progress::new(plan);
-    let mut attackers = std::collections::HashMap::new();
+    let mut attackers = HashMap::new();
     while clock.now() < plan.end_at {
         let now = clock.now();
         progress.update(now);
@@ -98,28 +93,12 @@ pub async fn run_scenario(
             () = clock.sleep_until(due_at) => continue,
             entry = children.receive_entry() => entry?,
         };
-        if let Some(Entry::Record(record)) = &entry {
-            faults.handle_record(record, &children);
-            match record.event {
-                Event::Started { peer_id } if !plan.is_honest(&peer_id) => {
-                    attackers.insert(peer_id, record.node);
-                }
-                Event::Admitted {
-                    peer_id,
-                    team_index,
-                }
-                | Event::Moved {
-                    peer_id,
-                    team_index,
-                } => {
-                    if let Some(node) = attackers.get(&peer_id) {
-                        children.send_instruction(*node, Instruction::AssignTeam { team_index });
-                    }
-                }
-                _ => {}
-            }
+        let Some(entry) = entry else { continue };
+        if let Entry::Record(record) = &entry {
+            faults.handle_record(record, &mut children);
         }
-        entry.into_iter().for_each(|entry| history.add_entry(entry));
+        notify_attackers(plan, &entry, &mut attackers, &children);
+        history.add_entry(entry);
     }
 
     faults.kill_stopped_hosts(&mut children);
@@ -161,4 +140,37 @@ pub async fn run_scenario(
         ));
     }
     Ok(report)
+}
+
+/// Passes on what attackers learn from `entry`. `attackers` has the node of each of their identities.
+fn notify_attackers(
+    plan: &Plan,
+    entry: &Entry,
+    attackers: &mut HashMap<PublicKey, Node>,
+    children: &Children,
+) {
+    let send_notice =
+        |node, notice| children.send_instruction(node, Instruction::NotifyAttacker(notice));
+    let share_capture = |capture: &SharedCapture| {
+        for index in plan.list_replayers(capture) {
+            send_notice(Node::Peer(index), AttackerNotice::Capture(capture.clone()));
+        }
+    };
+    match entry {
+        Entry::Capture(capture) => share_capture(capture),
+        Entry::Record(record) => match &record.event {
+            Event::Started { peer_id } if !plan.is_honest(peer_id) => {
+                attackers.extend([(*peer_id, record.node)])
+            }
+            Event::Banned { proof, .. } => share_capture(&SharedCapture::Proof(proof.clone())),
+            event => {
+                if let Some((peer_id, team_index)) = event.get_team_assignment()
+                    && let Some(node) = attackers.get(&peer_id)
+                {
+                    send_notice(*node, AttackerNotice::TeamAssigned(team_index));
+                }
+            }
+        },
+        _ => {}
+    }
 }

@@ -15,6 +15,7 @@ use tokio::net::unix::pipe;
 use tokio::sync::mpsc;
 
 use super::host::run_host;
+use crate::attack::AttackerNotice;
 use crate::history::Event;
 use crate::net::clock::StreamClock;
 use crate::net::history_file::HistoryWriter;
@@ -26,7 +27,9 @@ use crate::scenario::Scenario;
 use crate::time::SECOND;
 
 const SCENARIO_FILE_NAME: &str = "scenario.toml";
-const MAX_INSTRUCTION_SIZE: usize = 64;
+
+/// Far above a proof, which is the largest instruction.
+const MAX_INSTRUCTION_SIZE: usize = 64 * 1024;
 
 /// A departed peer's process keeps its silent connections open until the splitter has timed them out.
 const LINGER_DURATION: Duration = Duration::from_secs(12);
@@ -47,10 +50,11 @@ pub enum Instruction {
     SetDraining {
         is_draining: bool,
     },
-    /// To an attacker, which is assumed to learn its team.
-    AssignTeam {
-        team_index: usize,
+    /// To a host: start each of these deferred faults at its trigger.
+    ArmFaults {
+        fault_indices: Vec<usize>,
     },
+    NotifyAttacker(AttackerNotice),
 }
 
 pub struct Instructions(pipe::Receiver);
@@ -128,13 +132,11 @@ async fn run_peer_process(
     } else {
         context.share_replacement_identities();
     }
-    let (team_sender, team_assignments) = mpsc::unbounded_channel();
+    let (notice_sender, notices) = mpsc::unbounded_channel();
     let forward_instructions = async {
         loop {
-            if let Instruction::AssignTeam { team_index } =
-                instructions.receive_instruction().await?
-            {
-                let _ = team_sender.send(team_index);
+            if let Instruction::NotifyAttacker(notice) = instructions.receive_instruction().await? {
+                let _ = notice_sender.send(notice);
             }
         }
     };
@@ -142,7 +144,7 @@ async fn run_peer_process(
         let join_at = peer.sessions[0].interval.start.min(context.plan.end_at);
         context.history.wait_for_start(clock, join_at).await;
         let lag_probe = tokio::spawn(context.history.clone().record_lags());
-        context.run_peer(index, transport, team_assignments).await?;
+        context.run_peer(index, transport, notices).await?;
         lag_probe.abort();
         clock
             .sleep_until(context.plan.end_at.min(clock.now() + LINGER_DURATION))

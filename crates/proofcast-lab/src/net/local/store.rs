@@ -4,14 +4,14 @@ use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
-use proofcast_store::{BanRecord, GroupRecord, Id, LogEntry, Store, StoreConfig, StoreError};
+use proofcast_store::{
+    BanRecord, Fault, GroupRecord, Id, LogEntry, Store, StoreConfig, StoreError,
+};
 
-use crate::net::shaping::AccessLink;
-use crate::plan::Plan;
-use crate::scenario::FaultKind;
-use crate::time::convert_to_time;
+use super::host_faults::HostFaults;
+use crate::plan::{Plan, StoreCondition};
+use crate::scenario::{Direction, Trigger};
 
 /// Every store call holds a shared lock on the directory, so a copy is never made during one.
 pub struct StoreFiles {
@@ -23,11 +23,7 @@ pub struct StoreFiles {
 pub struct FaultyStore {
     pub store: Box<dyn Store>,
     pub files: StoreFiles,
-    pub plan: Arc<Plan>,
-    pub link: AccessLink,
-    /// Held during each call. A host takes it before it stops, because a stopped process would keep
-    /// SQLite's file lock, and the scenario's store survives the loss of any host.
-    pub call_lock: Arc<std::sync::Mutex<()>>,
+    pub faults: Arc<HostFaults>,
 }
 
 impl StoreFiles {
@@ -73,21 +69,17 @@ impl FaultyStore {
         &mut self,
         call: impl FnOnce(&mut dyn Store) -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
-        let now = self.link.clock.now();
+        let now = self.faults.link.clock.now();
         let is_partitioned = self
+            .faults
             .link
             .lock_state()
-            .partitions
-            .iter()
-            .any(|(interval, _)| interval.contains(&now));
-        if is_partitioned
-            || self
-                .list_active_faults()
-                .any(|kind| *kind == FaultKind::StoreOutage {})
-        {
+            .link
+            .is_partitioned(now, Direction::Both);
+        if is_partitioned || matches!(self.get_condition().fault, Some(Fault::Down)) {
             return Err(StoreError::Unavailable("injected fault".into()));
         }
-        let _call_lock = self.call_lock.lock();
+        let _call_lock = self.faults.store_call_lock.lock();
         let _file_lock = self
             .files
             .lock_directory(File::lock_shared)
@@ -99,29 +91,18 @@ impl FaultyStore {
         &mut self,
         call: impl FnOnce(&mut dyn Store) -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
-        let mut latency_ms = 0.0;
-        for kind in self.list_active_faults() {
-            match kind {
-                FaultKind::StoreFull {} => return Err(StoreError::Full("injected fault".into())),
-                FaultKind::SplitterDiskLatency { sync_latency_ms } => {
-                    latency_ms = sync_latency_ms.max(latency_ms)
-                }
-                _ => {}
-            }
+        let condition = self.get_condition();
+        if let Some(Fault::Full) = condition.fault {
+            return Err(StoreError::Full("injected fault".into()));
         }
-        std::thread::sleep(Duration::from_secs_f64(latency_ms / 1e3));
+        std::thread::sleep(condition.sync_latency);
         self.run_read(call)
     }
 
-    fn list_active_faults(&self) -> impl Iterator<Item = &FaultKind> {
-        let now = self.link.clock.now();
-        (self.plan.scenario.faults.iter())
-            .filter(move |fault| {
-                fault
-                    .get_interval(convert_to_time(fault.at_s))
-                    .contains(&now)
-            })
-            .map(|fault| &fault.kind)
+    fn get_condition(&self) -> StoreCondition {
+        self.faults
+            .plan
+            .get_store_condition(self.faults.link.clock.now())
     }
 }
 
@@ -136,6 +117,7 @@ impl Store for FaultyStore {
 
     fn insert_bans(&mut self, records: &[BanRecord]) -> Result<(), StoreError> {
         self.run_write(|store| store.insert_bans(records))
+            .inspect(|()| self.faults.handle_trigger(Trigger::FirstCommit))
     }
 
     fn count_bans(&mut self) -> Result<u64, StoreError> {

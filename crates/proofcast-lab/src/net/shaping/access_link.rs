@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
-use std::ops::Range;
+
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use proofcast_node::network::Transmit;
@@ -12,9 +12,9 @@ use super::{Packet, PacketHeader};
 use crate::history::{Event, Record, Traffic};
 use crate::link::{Link, UDP_HEADER_SIZE, get_link_class};
 use crate::net::clock::StreamClock;
-use crate::net::system::lock_mutex;
 use crate::plan::{Node, Plan};
 use crate::scenario::{Direction, FaultKind};
+use crate::sync::lock_mutex;
 
 #[derive(Clone)]
 pub struct AccessLink {
@@ -28,13 +28,11 @@ pub struct LinkState {
     pub annotations: VecDeque<Annotation>,
     /// The forgery in the datagram that the socket is delivering.
     pub delivered_forgery: Option<(PeerId, ChunkNumber)>,
-    /// When a host is cut off from the other hosts.
-    pub partitions: Vec<(Range<Time>, Direction)>,
     /// At each of these times every open connection goes silent without being closed.
     pub connection_loss_times: Vec<Time>,
     plan: Arc<Plan>,
     node: Node,
-    link: Link,
+    pub link: Link,
     traffic: Traffic,
     traffic_since: Time,
 }
@@ -57,7 +55,7 @@ impl AccessLink {
         let state = LinkState {
             annotations: VecDeque::new(),
             delivered_forgery: None,
-            partitions: Vec::new(),
+
             connection_loss_times: rebindings.map(|fault| fault.interval.start).collect(),
             plan: plan.clone(),
             node,
@@ -110,10 +108,9 @@ impl LinkState {
         remote: SocketAddr,
         size: usize,
     ) -> Option<Time> {
-        let is_partitioned = self.partitions.iter().any(|(interval, affected)| {
-            interval.contains(&now) && [Direction::Both, direction].contains(affected)
-        });
-        if is_partitioned && matches!(self.plan.find_node(remote), Some(Node::Host(_))) {
+        if self.link.is_partitioned(now, direction)
+            && matches!(self.plan.find_node(remote), Some(Node::Host(_)))
+        {
             return None;
         }
         if direction == Direction::Uplink {

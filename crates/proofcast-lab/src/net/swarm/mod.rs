@@ -141,9 +141,9 @@ pub async fn run_swarm(scenario: Scenario, options: SwarmOptions<'_>) -> anyhow:
         .zip(workers.runtimes.iter().cycle())
     {
         let (context, transport) = (context.clone(), transport.clone());
-        let (_, team_assignments) = mpsc::unbounded_channel();
+        let (_, notices) = mpsc::unbounded_channel();
         peers.spawn_on(
-            async move { context.run_peer(index, transport, team_assignments).await },
+            async move { context.run_peer(index, transport, notices).await },
             runtime,
         );
     }
