@@ -52,3 +52,40 @@ The checksum leaves three gaps:
 
 A ban is unique by `(peer_id, account)`. With `peer_id` alone, a group that bans a stranger first
 would mask the account ban from the group that admitted the peer.
+
+## Where the load's time and memory go
+
+The etcd load had missed its 10 s once, and 10,000,000 bans in SQLite took 14 s and 1.8 GiB. The machine was
+again busy (load average up to 32 on 2 cores), so this time CPU was measured, from launch to `/healthz`.
+
+The etcd load needs 3.6 to 3.9 s of CPU, 1.1 s of it etcd's. The old release build took 6.3 to 10.5 s of wall time
+for a constant 3.6 to 3.8 s of CPU, so the miss was contention for cores. Nothing in the etcd client was changed.
+
+`perf` on a release build with 1,000,000 bans in SQLite found no single bottleneck:
+
+| Share of CPU | Where |
+|---|---|
+| 20% | The replica's ordered hash map: lookup, insertion and rehashing |
+| 12% | The state machine's hash set |
+| 8% | The state machine's search for a member with each ban's key |
+| about 12% | SQLite's virtual machine and the column reads |
+
+The map also held most of the memory, at 96 bytes an entry with or without an account. It became rows of
+48 bytes, a separate list of accounts, and a hash table of 32-bit hashes and indices. Three alternating runs each,
+`dev` profile, 1,000,000 bans:
+
+| | Ordered map | Packed table |
+|---|---|---|
+| SQLite, no accounts: CPU | 2.10-2.47 s | 2.06-2.20 s |
+| Peak memory | 279-285 MiB | 233-238 MiB |
+| etcd, with accounts: the splitter's CPU | 2.79-2.84 s | 2.54-2.72 s |
+| Peak memory | 343-355 MiB | 313-322 MiB |
+
+That is 49 bytes a ban, and a gain in time that is near the noise. 10,000,000 bans were not measured again,
+and should still take over 10 s.
+
+Not built: a replica with no index. Log entries are unique, so the load needs none, but each new ban would
+then scan every row. Sharing one set with the state machine would put a lock into the code that has no I/O.
+
+In `bans list --json`, the two largest items were the kernel waking the pipe's reader (18%). A 64 KiB buffer in
+place of 8 KiB took system time from 0.41-0.57 s to 0.35-0.40 s for 1,000,000 bans. User time stays near 0.9 s.

@@ -10,6 +10,32 @@ bans that no other process sees. Each call opens the file instead, with a rollba
 With a rollback journal a writer blocks readers. The directory is written every second, which makes
 it the lock that a paused process most probably holds, so it has its own file and a 250 ms busy timeout.
 
+### A process paused inside a transaction
+
+A paused writer blocks all access, and a paused reader blocks commits. The effect on each promise, with the
+lock held by a test:
+
+| Case | Result |
+|---|---|
+| Expulsion | In time. The splitter waits 200 ms for the commit and then expels anyway. |
+| Takeover | In time, on the reserved epoch. |
+| The ban | In force on every process of the group, and confirmed only after the release. |
+| A restarted splitter | **Faulty, found by reading:** opening the store counted the bans, and a failure there ended the process. It now starts, receives the pending bans, and becomes ready after the release. |
+
+So the pause is a store outage and costs what one costs. WAL mode was considered again, because a paused
+reader would block nobody. A paused writer still would, and with a connection per call each last close takes the
+exclusive lock for its checkpoint. Breaking the lock is unsafe, because the paused process resumes its write.
+
+## Writing the epoch counter back
+
+After a restore, only the reserving process's own memory and the Unix time kept an epoch from repeating. A new
+process in another group, with a slow clock, had neither. Each process now reads the counter in every run and
+raises it when it has fallen.
+
+Doing so only when the ban log shows a restore would save that read, but a backup that lacks epochs need not lack
+bans. The write-back is a reservation whose result is discarded, so no backend needed a new write; two processes
+that race skip one epoch. A reservation within the 250 ms before the write-back still depends on the clock.
+
 ## etcd: polling through the JSON gateway
 
 - Polling every 250 ms fits the 5 s budget for a ban. A watch would add reconnection and recovery
