@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use proofcast_node::network::{Network, SystemNetwork, raise_descriptor_limit};
@@ -20,11 +21,16 @@ pub struct Workers {
 }
 
 impl Workers {
-    pub fn spawn(thread_count: usize) -> io::Result<Self> {
+    /// An idle thread sleeps for `idle_delay` before it waits for its sockets. On loopback a sender
+    /// pays for waking the receiver, which it does not across a network.
+    pub fn spawn(thread_count: usize, idle_delay: Duration) -> io::Result<Self> {
         let stop_signal = watch::Sender::new(());
         let mut runtimes = Vec::new();
         for _ in 0..thread_count {
-            let runtime = Builder::new_current_thread().enable_all().build()?;
+            let runtime = Builder::new_current_thread()
+                .enable_all()
+                .on_thread_park(move || std::thread::sleep(idle_delay))
+                .build()?;
             runtimes.push(runtime.handle().clone());
             let mut stop_signal = stop_signal.subscribe();
             std::thread::Builder::new().spawn(move || runtime.block_on(stop_signal.changed()))?;

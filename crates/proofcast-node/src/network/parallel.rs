@@ -18,7 +18,7 @@ const THREAD_COUNT: usize = 2;
 const MAX_QUEUED_BATCH_COUNT: usize = 32;
 
 /// Waking a thread costs more than sending fewer datagrams.
-const MIN_DELEGATED_BATCH_SIZE: usize = 4;
+const MIN_DELEGATED_BATCH_SIZE: usize = 16;
 
 /// [`SystemNetwork`] with sender threads for each UDP socket.
 #[derive(Clone, Copy, Debug, Default)]
@@ -79,6 +79,10 @@ impl DatagramSocket for ParallelSocket {
 
     async fn wait_readable(&mut self) {
         self.socket.wait_readable().await;
+    }
+
+    fn disable_wakeups(&mut self) {
+        self.socket.disable_wakeups();
     }
 }
 

@@ -40,6 +40,12 @@ const MEDIA_BUDGET: Duration = Duration::from_millis(2);
 /// or fill the teams with viewers that have given up.
 const MAX_JOIN_QUEUE_DELAY: Duration = Duration::from_millis(300);
 
+/// From this many viewers on, datagrams are read on a timer, because each would cost a wakeup.
+const MIN_POLLED_VIEWER_COUNT: usize = 1_000;
+
+/// Small against the 15 ms of queueing delay that viewers measure from their pings' arrival times.
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+
 const STATUS_INTERVAL: Duration = Duration::from_millis(50);
 
 /// After the end of the input, the splitter serves for the play deadline plus this time.
@@ -232,10 +238,15 @@ impl<N: Network> SplitterDriver<N> {
             }
             // The server links share this thread, and this loop may never have to wait.
             tokio::task::yield_now().await;
-            let deadline = self.splitter.poll_timeout().min(self.pump.poll_timeout());
+            let mut deadline = self.splitter.poll_timeout().min(self.pump.poll_timeout());
+            let is_polled = self.viewers.len() >= MIN_POLLED_VIEWER_COUNT;
+            if is_polled {
+                deadline = deadline.min(now + POLL_INTERVAL);
+                self.pump.socket.disable_wakeups();
+            }
             tokio::select! {
                 () = self.clock.sleep_until(deadline) => {}
-                () = self.pump.socket.wait_readable(), if deadline > now => {}
+                () = self.pump.socket.wait_readable(), if deadline > now && !is_polled => {}
                 Some(update) = self.server_updates.recv() => self.handle_update(update),
                 Some(update) = self.viewer_updates.recv() => self.handle_update(update),
                 update = self.store.updates.recv() => {

@@ -110,4 +110,11 @@ impl Anchor {
             hash: blake3::hash(&media[..length]).into(),
         })
     }
+
+    pub fn add_offset(self, offset: u64) -> Self {
+        Self {
+            end_position: self.end_position.wrapping_add(offset),
+            ..self
+        }
+    }
 }

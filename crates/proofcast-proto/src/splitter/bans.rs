@@ -26,6 +26,11 @@ const COMMIT_TIMEOUT: Duration = millis(200);
 /// Longer than a burst of loss on a wireless link.
 const ANNOUNCEMENT_REPEAT_DELAY: Duration = millis(200);
 
+/// After a takeover, members get no roster delta until they reconnect. They are sent this many
+/// copies of an expulsion, and the others two.
+const UNCONNECTED_COPY_COUNT: u8 = 6;
+const CONNECTED_COPY_COUNT: u8 = 2;
+
 /// Anyone can make keys and sign forgeries with them offline, so bans of identities that this
 /// group never admitted are rate-limited. Real ones follow a restart that forgot the rosters.
 const STRANGER_BANS_PER_SECOND: f64 = 1.0;
@@ -45,8 +50,8 @@ pub(super) struct Bans {
     expulsion_deadlines: VecDeque<(Time, BanKey)>,
     /// Newest first.
     announcements: VecDeque<Announcement>,
-    /// When to announce an expulsion again, and to which team.
-    repeated_announcements: VecDeque<(Time, usize, PeerId)>,
+    /// When to announce an expulsion again, to which team, and the index of that copy.
+    repeated_announcements: VecDeque<(Time, usize, PeerId, u8)>,
     /// Members with queued reports, by [`Credibility`].
     reporters: [VecDeque<SessionId>; 3],
     stranger_budget: FairBudget,
@@ -246,12 +251,12 @@ impl Splitter {
         {
             self.expel_members(now, key);
         }
-        while let Some((_, team_index, peer_id)) = self
+        while let Some((_, team_index, peer_id, copy_index)) = self
             .bans
             .repeated_announcements
             .pop_front_if(|(due_at, ..)| now >= *due_at)
         {
-            self.send_expel_signals(team_index, peer_id);
+            self.send_expel_signals(now, team_index, peer_id, copy_index);
         }
     }
 
@@ -352,23 +357,34 @@ impl Splitter {
             self.output
                 .events
                 .push_back(SplitterEvent::Expelled { peer_id });
-            self.bans.repeated_announcements.push_back((
-                now + ANNOUNCEMENT_REPEAT_DELAY,
-                team_index,
-                peer_id,
-            ));
-            self.send_expel_signals(team_index, peer_id);
+            self.send_expel_signals(now, team_index, peer_id, 0);
         }
     }
 
     /// Tells the team by datagram, ahead of the roster delta that makes it reliable.
-    fn send_expel_signals(&mut self, team_index: usize, peer_id: PeerId) {
+    fn send_expel_signals(
+        &mut self,
+        now: Time,
+        team_index: usize,
+        peer_id: PeerId,
+        copy_index: u8,
+    ) {
+        if copy_index + 1 < UNCONNECTED_COPY_COUNT {
+            let due_at = now + ANNOUNCEMENT_REPEAT_DELAY;
+            (self.bans.repeated_announcements).push_back((
+                due_at,
+                team_index,
+                peer_id,
+                copy_index + 1,
+            ));
+        }
         for (_, teammate) in self
             .members
             .teams
             .get(team_index)
             .into_iter()
             .flat_map(Team::iterate_members)
+            .filter(|(_, member)| copy_index < CONNECTED_COPY_COUNT || member.connection.is_none())
         {
             self.output
                 .send_signal(teammate.record.session, Signal::Expel { peer_id });

@@ -9,7 +9,7 @@ use rand::Rng;
 use super::signals::Source;
 use super::{Splitter, SplitterEvent};
 use crate::time::millis;
-use crate::wire::{Join, Refusal, SplitterMessage, ViewerMessage, Welcome, decode_message};
+use crate::wire::{Join, Refusal, Signal, SplitterMessage, ViewerMessage, Welcome, decode_message};
 use crate::{ConnectionId, PROTOCOL_VERSION, PeerId, SessionId, Time};
 
 const JOIN_TIMEOUT: Duration = millis(5_000);
@@ -107,7 +107,12 @@ impl Splitter {
         if let Some(member) = session.and_then(|session| self.members.get_member_mut(session)) {
             member.connection = None;
             member.connection_changed_at = now;
+            // Most such members have crashed. One that has not is heard again within a round trip.
             member.mark_silent(now);
+            if self.tenure.is_some() {
+                self.output
+                    .send_signal(member.record.session, Signal::PingRequest);
+            }
         }
     }
 

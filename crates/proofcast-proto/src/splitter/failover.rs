@@ -208,14 +208,13 @@ impl Splitter {
         });
         let lineage = predecessor.map_or(epoch, |predecessor| predecessor.certificate().lineage);
         let key = SecretKey::from_bytes(&self.random.random());
-        self.tenure = Some(Tenure::new(
-            now,
-            &self.config,
-            key,
-            epoch,
-            lineage,
-            resume_point,
-        ));
+        let mut tenure = Tenure::new(now, &self.config, key, epoch, lineage, resume_point);
+        // A successor needs an anchor even if this process fails before its first block.
+        tenure.anchor = (self
+            .feed
+            .create_anchor_before(resume_point.feed_position.min(self.feed.end_position())))
+        .map(|anchor| anchor.add_offset(resume_point.offset));
+        self.tenure = Some(tenure);
         self.resumed_at = now;
         self.members
             .iterate_mut()

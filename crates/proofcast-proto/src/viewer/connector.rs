@@ -44,6 +44,7 @@ struct Search {
     attempts: Vec<Connection>,
     /// The one connection on which a join awaits its answer.
     joining: Option<Connection>,
+    start_at: Time,
     next_attempt_at: Time,
     retry_delay: Duration,
     redirect_count: u32,
@@ -97,11 +98,18 @@ impl Connector {
         self.search = Some(Search {
             queue: addresses.iter().copied().collect(),
             addresses,
+            start_at,
             next_attempt_at: start_at,
             retry_delay: MIN_RETRY_DELAY,
             is_optional,
             ..Search::default()
         });
+    }
+
+    pub fn skip_start_delay(&mut self, now: Time) {
+        if let Some(search) = self.search.as_mut().filter(|search| now < search.start_at) {
+            (search.start_at, search.next_attempt_at) = (now, now);
+        }
     }
 
     pub fn cancel_optional_search(&mut self, events: &mut Events) {

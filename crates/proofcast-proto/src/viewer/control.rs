@@ -5,13 +5,16 @@ use std::net::SocketAddr;
 use rand::Rng;
 
 use super::session::Session;
-use super::{ControlEvent, Viewer, ViewerEvent};
+use super::{ControlEvent, Recipient, Viewer, ViewerEvent};
 use crate::time::millis;
 use crate::wire::{
-    EpochStart, Join, Refusal, RosterDelta, RosterUpdate, SplitterMessage, ViewerMessage, Welcome,
-    decode_message, encode_message,
+    EpochStart, Join, Refusal, RosterDelta, RosterUpdate, Signal, SplitterMessage, ViewerMessage,
+    Welcome, decode_message, encode_message,
 };
 use crate::{ConnectionId, DatagramOutcome, PROTOCOL_VERSION, Time, VerifiedEpoch};
+
+/// Enough that one arrives although attackers send none.
+const SUPERSEDED_NOTICES_PER_TEAM: usize = 8;
 
 impl Viewer {
     pub(super) fn handle_control_event(
@@ -89,11 +92,14 @@ impl Viewer {
                     .into(),
             );
             self.connector.close_all(&mut self.events);
-            self.reconnect_control(if self.evidence.has_reports() {
-                now
-            } else {
-                now + delay
-            });
+            self.reconnect_control(now + delay);
+            // Behind a partition, the previous splitter keeps its tunneled members until it is told.
+            if self.random.random_range(0..=self.roster.peer_count()) < SUPERSEDED_NOTICES_PER_TEAM
+            {
+                let notice = Signal::Superseded(Box::new(start.certificate.clone()));
+                self.outbox
+                    .push_signal(Recipient::SplitterAt(previous_address), notice);
+            }
         }
         self.begin_epoch(now, verified, start);
         self.blocks.expect_block(

@@ -47,10 +47,6 @@ impl Evidence {
         }
     }
 
-    pub fn has_reports(&self) -> bool {
-        !self.reports.is_empty()
-    }
-
     pub fn remove_report(&mut self, accused: PeerId) {
         self.reports.retain(|report| report.accused != accused);
     }
@@ -144,6 +140,9 @@ impl Viewer {
 
     /// Submits the newest report that is due. One a tick keeps a backlog from filling the uplink.
     pub(super) fn submit_reports(&mut self, now: Time) {
+        if !self.evidence.reports.is_empty() {
+            self.connector.skip_start_delay(now);
+        }
         if self.connector.current().is_some()
             && let Some(report) = self
                 .evidence

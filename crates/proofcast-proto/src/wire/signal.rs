@@ -56,7 +56,7 @@ pub enum Signal {
     Superseded(Box<EpochCertificate>),
     /// From the splitter.
     Roster(RosterDelta),
-    /// From the splitter: asks for a ping now, because a viewer waits for a slot.
+    /// From the splitter: asks for a ping now, to learn whether the viewer has crashed.
     PingRequest,
 }
 

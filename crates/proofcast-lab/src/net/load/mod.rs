@@ -99,7 +99,7 @@ pub async fn run_load(
         measurements: Arc::new(Measurements::new(team_count)),
     });
 
-    let workers = Workers::spawn(thread_count)?;
+    let workers = Workers::spawn(thread_count, Duration::from_millis(1))?;
     let (sender, mut lags_and_errors) = mpsc::unbounded_channel();
     for (thread_index, runtime) in workers.runtimes.iter().enumerate() {
         let (test, sender, lag_sender) = (test.clone(), sender.clone(), sender.clone());

@@ -11,6 +11,7 @@ use std::fs::File;
 use std::net::Ipv4Addr;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
@@ -122,7 +123,7 @@ pub async fn run_swarm(scenario: Scenario, options: SwarmOptions<'_>) -> anyhow:
     ));
     context.share_replacement_identities();
 
-    let workers = Workers::spawn(options.thread_count)?;
+    let workers = Workers::spawn(options.thread_count, Duration::ZERO)?;
     let transport = DirectTransport {
         clock,
         local_ip: if is_local {
