@@ -3,7 +3,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::mpsc::{Receiver, Sender, SyncSender, TrySendError, channel, sync_channel};
 
 use proofcast_proto::Time;
 use proofcast_proto::wire::Origin;
@@ -26,8 +26,11 @@ pub struct ParallelNetwork;
 
 pub struct ParallelSocket {
     socket: SystemSocket,
-    /// The next thread to use first. Dropping a queue ends its thread.
+    /// A later thread gets only the overflow, because threads contend for the socket in the kernel.
+    /// Dropping a queue ends its thread.
     queues: Vec<SyncSender<Vec<Transmit>>>,
+    /// Sent batches, whose buffers are used again.
+    spare_batches: Receiver<Vec<Transmit>>,
 }
 
 impl Network for ParallelNetwork {
@@ -38,15 +41,20 @@ impl Network for ParallelNetwork {
     fn bind_socket(&self, address: SocketAddr, buffer_size: usize) -> io::Result<ParallelSocket> {
         let socket = SystemNetwork.bind_socket(address, buffer_size)?;
         let mut queues = Vec::new();
+        let (spare_sender, spare_batches) = channel();
         for _ in 0..THREAD_COUNT {
             let (queue, batches) = sync_channel(MAX_QUEUED_BATCH_COUNT);
-            let socket = socket.try_clone()?;
+            let (socket, spare_sender) = (socket.try_clone()?, spare_sender.clone());
             std::thread::Builder::new()
                 .name("datagrams".into())
-                .spawn(move || send_batches(socket, batches))?;
+                .spawn(move || send_batches(socket, batches, &spare_sender))?;
             queues.push(queue);
         }
-        Ok(ParallelSocket { socket, queues })
+        Ok(ParallelSocket {
+            socket,
+            queues,
+            spare_batches,
+        })
     }
 
     fn bind_listener(&self, address: SocketAddr) -> io::Result<TcpListener> {
@@ -71,10 +79,27 @@ impl DatagramSocket for ParallelSocket {
         if transmits.len() < MIN_DELEGATED_BATCH_SIZE {
             return self.socket.send_batch(transmits);
         }
-        self.queues.rotate_left(1);
-        self.queues[0]
-            .try_send(transmits.to_vec())
-            .map_or(0, |()| transmits.len())
+        let mut batch = self.spare_batches.try_recv().unwrap_or_default();
+        batch.resize(
+            transmits.len(),
+            Transmit {
+                payload: Vec::new(),
+                ..transmits[0]
+            },
+        );
+        for (copy, transmit) in batch.iter_mut().zip(transmits) {
+            copy.destination = transmit.destination;
+            copy.payload.clone_from(&transmit.payload);
+        }
+        for queue in &self.queues {
+            match queue.try_send(batch) {
+                Ok(()) => return transmits.len(),
+                Err(TrySendError::Full(unsent) | TrySendError::Disconnected(unsent)) => {
+                    batch = unsent
+                }
+            }
+        }
+        0
     }
 
     async fn wait_readable(&mut self) {
@@ -86,12 +111,18 @@ impl DatagramSocket for ParallelSocket {
     }
 }
 
-fn send_batches(mut socket: SystemSocket, batches: Receiver<Vec<Transmit>>) {
+fn send_batches(
+    mut socket: SystemSocket,
+    batches: Receiver<Vec<Transmit>>,
+    spare_batches: &Sender<Vec<Transmit>>,
+) {
     for batch in batches {
         let mut sent_count = socket.send_batch(&batch);
         while sent_count < batch.len() {
             std::thread::sleep(SEND_RETRY_INTERVAL);
             sent_count += socket.send_batch(&batch[sent_count..]);
         }
+        // It fails only after the socket was dropped.
+        let _ = spare_batches.send(batch);
     }
 }

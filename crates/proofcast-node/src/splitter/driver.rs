@@ -30,8 +30,9 @@ use crate::tls::{TlsClient, TlsServer};
 /// Holds one datagram from each of 50,000 viewers. The kernel caps it at `net.core.rmem_max`.
 const SOCKET_BUFFER_SIZE: usize = 32 * 1024 * 1024;
 
-/// Viewer messages are handled for this long before the media gets its turn.
-const VIEWER_UPDATE_BUDGET: Duration = Duration::from_millis(2);
+/// Viewer messages are handled for this long before the media gets its turn. At kickoff the rest
+/// of an iteration takes about 10 ms, and joins need a third of the thread.
+const VIEWER_UPDATE_BUDGET: Duration = Duration::from_millis(6);
 
 /// An input that never waits gets this long before everything else gets its turn.
 const MEDIA_BUDGET: Duration = Duration::from_millis(2);

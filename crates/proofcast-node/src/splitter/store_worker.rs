@@ -90,7 +90,7 @@ fn synchronize_store(
         }
         if output.is_restore_detected {
             tracing::warn!(
-                "the store has lost bans, as after a restore from a backup; writing them back"
+                "the store has lost bans or epochs, as after a restore from a backup; writing them back"
             );
         }
         let timeout = if output.has_more_work {

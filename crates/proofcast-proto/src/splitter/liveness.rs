@@ -19,9 +19,9 @@ const MAX_PING_INTERVAL: Duration = millis(3_200);
 const CHECK_DURATION: Duration = millis(300);
 const CHECK_RETRY_INTERVAL: Duration = millis(90);
 
-/// With the next constant, bounds what refused viewers can cause to 4,000 pings a second.
+/// With the next constant, bounds what refused viewers can cause to 2,000 pings a second.
 const MIN_CHECK_INTERVAL: Duration = millis(500);
-const MAX_CHECKED_TEAM_COUNT: usize = 4;
+const MAX_CHECKED_TEAM_COUNT: usize = 2;
 
 #[derive(Default)]
 pub(super) struct LivenessCheck {
