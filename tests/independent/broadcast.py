@@ -9,6 +9,7 @@ import threading
 import time
 from pathlib import Path
 
+from feed import Feed
 from stream import Source, record_playback, run_encoder
 from supervisor import Process, Supervisor, start_thread
 from support import allocate_address, parse_address, wait_until
@@ -24,7 +25,7 @@ class Broadcast:
         self.source = source
         self.link_path = str(directory / "config/stream.link")
         self.config_option = f"--config={directory}/config/splitter.toml"
-        self.input_addresses: list[str] = []
+        self.feeds: list[Feed] = []
         self.store_members: list[Process] = []
         self.splitters: list[Process] = []
         for name in ("identities", "played", "proofs"):
@@ -54,7 +55,7 @@ class Broadcast:
 
     def start_splitters(self, addresses: dict[str, str]) -> None:
         """Start a splitter for each item of `addresses`: a public and a listening address."""
-        self.input_addresses = [allocate_address() for _ in addresses]
+        self.feeds = [Feed(allocate_address()) for _ in addresses]
         options = [f"--splitter={address}" for address in addresses]
         if endpoints := ",".join(member.http_address for member in self.store_members):
             options.append(f"--store=etcd://{endpoints}")
@@ -62,7 +63,7 @@ class Broadcast:
         for index, address in enumerate(addresses.values()):
             admin_address = allocate_address()
             command = [self.binary, "splitter", self.config_option, f"--listen={address}"]
-            command += [f"--input=udp://{self.input_addresses[index]}", f"--admin={admin_address}"]
+            command += [f"--input=udp://{self.feeds[index].address}", f"--admin={admin_address}"]
             self.splitters.append(self.supervisor.start_process("splitter", command, admin_address))
 
     def has_standby(self) -> bool:
@@ -96,8 +97,9 @@ class Broadcast:
         with socket.socket(type=socket.SOCK_DGRAM) as sender:
 
             def send_datagram(datagram: bytes) -> None:
-                for address in self.input_addresses:
-                    sender.sendto(datagram, parse_address(address))
+                for feed in self.feeds:
+                    for due in feed.forward_datagram(datagram):
+                        sender.sendto(due, parse_address(feed.address))
 
             run_encoder(self.source, send_datagram, self.directory / "sent.spans", stop_event)
 

@@ -15,6 +15,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM, Signals, default_int_hand
 from typing import TypeVar
 
 from broadcast import Broadcast
+from feed import Feed
 from promises import report_results
 from stream import PACKETS_PER_SECOND, Source
 from supervisor import Process, Supervisor, start_thread
@@ -40,6 +41,12 @@ STORE_FAULTS: list[Fault] = [
     (None, SIGSTOP, SIGSTOP),
     (SIGKILL, SIGKILL, SIGKILL),
 ]
+# Consecutive datagrams that one feed loses. A multiple of 16 leaves the continuity counter intact.
+FEED_LOSS_COUNTS = (1, 2, 5, 16, 32, 60, 120)
+# The lag of a standby's feed at its takeover. At the last, it cannot align by content.
+FEED_LAGS_S = (0.4, 1.5, 4.5, 8)
+# A takeover by a lagging standby is added after this many other splitter faults.
+FAULTS_PER_FEED_LAG = 2
 # After this time splitter 0 is only ever paused, so that it lives long enough to show a leak.
 LONG_LIVED_START_S = 600
 
@@ -89,21 +96,19 @@ class FaultRun:
         splitters, members = self.broadcast.splitters, self.broadcast.store_members
         splitter_faults = cycle_shuffled(SPLITTER_FAULTS, generator)
         store_faults = cycle_shuffled(STORE_FAULTS, generator)
-        while not self.stop_event.wait(generator.uniform(6, 10)):
+        feed_generator = random.Random(f"{self.seed}/feed")
+        loss_counts = cycle_shuffled(FEED_LOSS_COUNTS, feed_generator)
+        lags_s = cycle_shuffled(FEED_LAGS_S, feed_generator)
+        for fault_number in itertools.count(1):
+            self.inject_feed_losses(generator.uniform(6, 10), loss_counts)
+            if self.stop_event.is_set():
+                return
             store_signals = assign_signals(next(store_faults), members, is_etcd_leader)
             for index, number in store_signals.items():
                 self.supervisor.send_signal(members[index], number)
             time.sleep(generator.choice((0, 3)))
 
-            fault = next(splitter_faults)
-            signals = assign_signals(fault, splitters, is_active_splitter)
-            if 0 in signals and time.monotonic() > self.start_time + LONG_LIVED_START_S:
-                signals[0] = SIGSTOP
-            scope = "group" if len(signals) == 2 else "active" if fault[0] else "standby"
-            names = "+".join(number.name for number in signals.values())
-            self.supervisor.record_event("splitter_fault", scope=scope, signals=names)
-            for index, number in signals.items():
-                self.supervisor.send_signal(splitters[index], number)
+            signals = self.signal_splitters(next(splitter_faults))
             time.sleep(generator.uniform(4, 8))
 
             self.broadcast.restore_servers(splitters, signals)
@@ -111,6 +116,54 @@ class FaultRun:
             wait_until(self.broadcast.is_store_healthy, "a healthy store")
             wait_until(self.broadcast.has_standby, "one active splitter and one standby")
             self.supervisor.record_event("servers_recovered")
+            if fault_number % FAULTS_PER_FEED_LAG == 0 and not self.stop_event.wait(4):
+                number = feed_generator.choice((SIGKILL, SIGSTOP, SIGTERM))
+                self.inject_feed_lag(next(lags_s), number)
+
+    def signal_splitters(self, fault: Fault, feed_lag_s: float = 0) -> dict[int, Signals]:
+        splitters = self.broadcast.splitters
+        signals = assign_signals(fault, splitters, is_active_splitter)
+        if 0 in signals and time.monotonic() > self.start_time + LONG_LIVED_START_S:
+            signals[0] = SIGSTOP
+        self.supervisor.record_event(
+            "splitter_fault",
+            scope="group" if len(signals) == 2 else "active" if fault[0] else "standby",
+            signals="+".join(number.name for number in signals.values()),
+            feed_lag_s=feed_lag_s,
+        )
+        for index, number in signals.items():
+            self.supervisor.send_signal(splitters[index], number)
+        return signals
+
+    def get_feed(self, role: str) -> Feed:
+        is_first_active = is_active_splitter(self.broadcast.splitters[0])
+        return self.broadcast.feeds[0 if is_first_active == (role == "active") else 1]
+
+    def inject_feed_losses(self, duration_s: float, loss_counts: Iterator[int]) -> None:
+        """Drop datagrams of one feed at a time in the last 3 s of `duration_s`."""
+        self.stop_event.wait(duration_s - 3)
+        for role in ("active", "active", "standby"):
+            count = next(loss_counts)
+            self.supervisor.record_event("feed_loss", role=role, datagram_count=count)
+            self.get_feed(role).pending_drop_count = count
+            time.sleep(1)
+
+    def inject_feed_lag(self, lag_s: float, number: Signals) -> None:
+        """Send signal `number` to the active splitter while the standby's feed lags by `lag_s`."""
+        feed = self.get_feed("standby")
+        feed.target_lag_s = lag_s
+        time.sleep(lag_s)
+        # This viewer's first packet can be newer than the successor's.
+        viewer = self.broadcast.start_viewer("churn", next(self.identities))
+        time.sleep(2)
+        signals = self.signal_splitters((number,), lag_s)
+        time.sleep(lag_s + 3)
+        feed.target_lag_s = 0
+        wait_until(lambda: feed.lag_s == 0, "a feed without lag")
+        self.supervisor.send_signal(viewer, SIGTERM)
+        self.broadcast.restore_servers(self.broadcast.splitters, signals)
+        wait_until(self.broadcast.has_standby, "one active splitter and one standby")
+        self.supervisor.record_event("servers_recovered")
 
     def inject_viewer_faults(self, generator: random.Random) -> None:
         identities = [next(self.identities) for _ in range((self.viewer_count + 1) // 2)]

@@ -13,8 +13,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from proof_checker import InvalidProofError, parse_stream_key, verify_proof
-from record import HONEST_ROLES, Record
-from stream import PACKETS_PER_SECOND, UNKNOWN_INDEX
+from record import HONEST_ROLES, Event, Record
+from stream import DATAGRAM_PACKET_COUNT, PACKETS_PER_SECOND, UNKNOWN_INDEX
 
 PLAY_DEADLINE_S = 2
 FAILOVER_DEADLINE_S = 3
@@ -63,11 +63,16 @@ def check_start_points(record: Record) -> Iterator[str]:
 def check_expulsion(record: Record) -> Iterator[str]:
     """Promise 2: a forger is expelled within 5 s, counted from its join, and its ban is stored."""
     stored = {event["peer_id"] for event in record.get_events("stored_ban")}
+    # Until a lagging successor's feed reaches new packets, there may be no chunk to forge.
+    faults = record.get_events("splitter_fault")
+    stalls = [(fault["time"], fault["time"] + fault["feed_lag_s"]) for fault in faults]
     latencies = []
     for name in record.get_names("forge"):
         joins, exits = record.search_log(name, "joined at"), record.search_log(name, "is banned")
         if joins:
-            latency = (exits[0][0] if exits else record.end_time) - joins[0][0]
+            exit_time = exits[0][0] if exits else record.end_time
+            intervals = subtract_intervals(joins[0][0], exit_time, stalls)
+            latency = sum(end - start for start, end in intervals)
             latencies.append(latency)
             if latency > EXPULSION_DEADLINE_S:
                 time = record.format_time(joins[0][0])
@@ -111,7 +116,7 @@ def check_proofs(record: Record) -> Iterator[str]:
 
 def check_delivery(record: Record) -> Iterator[str]:
     """Promise 4: while a splitter runs, each honest viewer plays 99% of packets within 2 s."""
-    outages = list(find_group_outages(record))
+    outages = list(find_source_outages(record))
     total_count = total_missed_count = 0
     errored_seconds: set[tuple[str, int]] = set()
     for name in record.get_names(*HONEST_ROLES):
@@ -148,12 +153,45 @@ def check_failover(record: Record) -> Iterator[str]:
             for spans in map(record.played.__getitem__, record.get_names("stable"))
         )
         latency = max(resume_times) - fault["time"]
-        label = f"{fault['signals']} to the {fault['scope']}"
+        label = format_fault(fault)
         latencies.setdefault(label, []).append(latency)
-        if fault["scope"] != "group" and latency > FAILOVER_DEADLINE_S:
+        # A successor cannot send a packet before its own feed delivers it.
+        deadline_s = max(FAILOVER_DEADLINE_S, fault["feed_lag_s"] + PLAY_DEADLINE_S)
+        if fault["scope"] != "group" and latency > deadline_s:
             yield Violation(f"{label} at {record.format_time(fault['time'])}: {latency:.1f} s")
     for label, values in sorted(latencies.items()):
         yield f"{label}: {len(values)} faults, resumed in {min(values):.2f}-{max(values):.2f} s"
+
+
+def check_failover_continuity(record: Record) -> Iterator[str]:
+    """The failure of one splitter costs viewers no packet, even if the standby's feed lags."""
+    for fault in record.get_events("splitter_fault"):
+        if fault["scope"] != "group":
+            interval = (fault["time"] - 1, find_recovery_time(record, fault))
+            deadline_s = PLAY_DEADLINE_S + fault["feed_lag_s"]
+            yield from report_misses(record, fault, format_fault(fault), interval, deadline_s)
+
+
+def check_feed_repair(record: Record) -> Iterator[str]:
+    """A short loss in one splitter's feed costs viewers no packet."""
+    losses = record.get_events("feed_loss")
+    for loss in losses:
+        duration_s = loss["datagram_count"] * DATAGRAM_PACKET_COUNT / PACKETS_PER_SECOND
+        # The encoder sends every 20 ms, so the loss starts slightly after its event.
+        interval = (loss["time"] - 0.1, loss["time"] + duration_s + 0.1)
+        label = f"loss of {loss['datagram_count']} datagrams at the {loss['role']}"
+        yield from report_misses(record, loss, label, interval, PLAY_DEADLINE_S)
+    yield f"{len(losses)} losses"
+
+
+def check_takeovers(record: Record) -> Iterator[str]:
+    """Faults of a standby, the store or viewers, and short feed losses, cause no takeover."""
+    faults = [event for event in record.get_events("splitter_fault") if event["scope"] != "standby"]
+    intervals = [(fault["time"], find_recovery_time(record, fault) + 1) for fault in faults]
+    activations = [event for event in record.get_events("role") if event["role"] == "active"]
+    for event in activations[1:]:
+        if not any(start <= event["time"] <= end for start, end in intervals):
+            yield Violation(f"{event['name']} took over at {record.format_time(event['time'])}")
 
 
 def check_epochs(record: Record) -> Iterator[str]:
@@ -216,6 +254,9 @@ CHECKS = (
     check_proofs,
     check_delivery,
     check_failover,
+    check_failover_continuity,
+    check_feed_repair,
+    check_takeovers,
     check_epochs,
     check_processes,
     check_rejoins,
@@ -239,13 +280,43 @@ def report_results(directory: Path) -> int:
     return 0 if has_passed else 1
 
 
-def find_group_outages(record: Record) -> Iterator[tuple[float, float]]:
-    """Yield the intervals from a fault of both splitters until 3 s after the servers' recovery."""
-    recovery_times = [event["time"] for event in record.get_events("servers_recovered")]
+def report_misses(
+    record: Record, event: Event, label: str, interval: tuple[float, float], deadline_s: float
+) -> Iterator[Violation]:
+    """Report stable viewers that did not play each packet of `interval` within `deadline_s`."""
+    end_time = min(interval[1], record.end_time - deadline_s)
+    expected = range(record.get_next_index(interval[0]), record.get_next_index(end_time))
+    counts = [
+        count
+        for name in record.get_names("stable")
+        if (count := sum(map(len, record.find_missed_ranges(name, expected, deadline_s))))
+    ]
+    if counts:
+        time = record.format_time(event["time"])
+        yield Violation(f"{label} at {time}: {len(counts)} viewers missed <= {max(counts)} packets")
+
+
+def format_fault(fault: Event) -> str:
+    lag = f", standby feed lag {fault['feed_lag_s']} s" if fault["feed_lag_s"] else ""
+    return f"{fault['signals']} to the {fault['scope']}{lag}"
+
+
+def find_recovery_time(record: Record, fault: Event) -> float:
+    times = (event["time"] for event in record.get_events("servers_recovered"))
+    return next((time for time in times if time > fault["time"]), math.inf)
+
+
+def find_source_outages(record: Record) -> Iterator[tuple[float, float]]:
+    """Yield the intervals in which no running splitter has the encoder's current packets.
+
+    A fault of both splitters counts until 3 s after their recovery. `check_failover_continuity`
+    covers the interval of a successor whose feed lags.
+    """
     for fault in record.get_events("splitter_fault"):
         if fault["scope"] == "group":
-            end = next((time for time in recovery_times if time > fault["time"]), math.inf)
-            yield fault["time"], end + FAILOVER_DEADLINE_S
+            yield fault["time"], find_recovery_time(record, fault) + FAILOVER_DEADLINE_S
+        elif fault["feed_lag_s"]:
+            yield fault["time"], find_recovery_time(record, fault)
 
 
 def subtract_intervals(

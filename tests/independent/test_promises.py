@@ -27,7 +27,11 @@ class PromisesTest(unittest.TestCase):
         self.expulsion = self.add_event(2, "log", "forge", line="this identity is banned")
         self.add_event(3, "log", "banned", line="this identity is banned")
         self.add_event(3, "exit", "banned", status=1)
-        self.add_event(99.5, "splitter_fault", scope="active", signals="SIGKILL")
+        self.add_event(49.95, "feed_loss", role="active", datagram_count=1)
+        self.fault = self.add_event(
+            99.5, "splitter_fault", scope="active", signals="SIGKILL", feed_lag_s=0
+        )
+        self.add_event(120, "servers_recovered")
         self.usage = [
             self.add_event(time, "usage", "stable", rss_kib=9000, descriptor_count=12)
             for time in range(0, DURATION_S, 100)
@@ -106,7 +110,26 @@ class PromisesTest(unittest.TestCase):
 
     def test_slow_failover(self) -> None:
         del self.played[100:103]
-        self.assert_failures(promises.check_failover)
+        self.assert_failures(promises.check_failover, promises.check_failover_continuity)
+
+    def test_packet_missed_in_a_failover(self) -> None:
+        self.played[99] = self.played[99]._replace(packet_count=9)
+        self.assert_failures(promises.check_failover_continuity)
+
+    def test_feed_lag_permits_a_delay_but_no_gap(self) -> None:
+        self.fault["feed_lag_s"] = 2.5
+        self.delay_playback(range(100, 115), 2.8)
+        self.assert_failures()
+        del self.played[110]
+        self.assert_failures(promises.check_failover_continuity)
+
+    def test_unrepaired_feed_loss(self) -> None:
+        self.played[50] = self.played[50]._replace(packet_count=9)
+        self.assert_failures(promises.check_feed_repair)
+
+    def test_takeover_without_a_fault(self) -> None:
+        self.add_event(200, "role", "splitter", role="active", epoch=8)
+        self.assert_failures(promises.check_takeovers)
 
     def test_reused_epoch(self) -> None:
         self.add_event(100, "role", "splitter", role="active", epoch=7)
