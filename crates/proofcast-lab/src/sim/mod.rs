@@ -3,6 +3,7 @@
 mod endpoint;
 mod heap;
 mod host;
+mod interner;
 mod network;
 mod peer;
 mod protocol;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use proofcast_proto::{ChunkNumber, PeerId, Time};
 
+use super::interner::Interner;
 use super::tcp::Segment;
 use crate::attack::AttackerNotice;
 use crate::history::{Event, Record};
@@ -59,11 +60,13 @@ pub(super) enum Notice {
     Observed(Trigger, PeerId),
 }
 
-/// The output of one thread's nodes.
+/// The output of one thread's nodes, and the buffers that they share.
 pub(super) struct Outbox {
     /// By the receiver's partition.
     pub packets: Vec<Vec<Packet>>,
     pub records: Vec<Record>,
+    /// `None` while heap use is measured, because each viewer must then own its chunks.
+    pub interner: Option<Interner>,
     #[expect(clippy::vec_box, reason = "the boxes are reused as packet payloads")]
     spare_datagrams: Vec<Box<Datagram>>,
 }
@@ -95,10 +98,11 @@ impl Network {
 }
 
 impl Outbox {
-    pub fn new(partition_count: usize) -> Self {
+    pub fn new(partition_count: usize, is_measuring_heap: bool) -> Self {
         Self {
             packets: (0..partition_count).map(|_| Vec::new()).collect(),
             records: Vec::new(),
+            interner: (!is_measuring_heap).then(Interner::new),
             spare_datagrams: Vec::new(),
         }
     }

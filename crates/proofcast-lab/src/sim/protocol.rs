@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use proofcast_proto::viewer::ControlEvent;
 use proofcast_proto::{ConnectionId, Time};
 
+use super::interner::Interner;
 use crate::authentication::Gate;
 use crate::machine::PeerMachine;
 
@@ -15,11 +16,25 @@ pub(super) struct Protocol<'a> {
 }
 
 impl Protocol<'_> {
-    pub fn handle_datagram(&mut self, now: Time, source: SocketAddr, datagram: &[u8]) {
+    pub fn handle_datagram(
+        &mut self,
+        now: Time,
+        source: SocketAddr,
+        datagram: &[u8],
+        interner: Option<&mut Interner>,
+    ) {
         let viewer = self.machine.as_dyn_mut();
         match &mut self.gate {
             Some(gate) => gate.handle_datagram(viewer, now, Some(source), datagram),
-            None => _ = viewer.handle_datagram(now, source, datagram),
+            None => {
+                if let Ok((origin, mut message)) = viewer.open_datagram(now, Some(source), datagram)
+                {
+                    if let Some(interner) = interner {
+                        interner.intern_chunk(&mut message);
+                    }
+                    viewer.handle_message(now, Some(source), origin, message);
+                }
+            }
         }
     }
 

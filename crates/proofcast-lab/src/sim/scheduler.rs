@@ -86,7 +86,7 @@ impl<'a> Scheduler<'a> {
         report_progress: &mut dyn FnMut(Time),
     ) -> Outbox {
         let (end_at, partition_count) = (self.context.plan.end_at, self.partitions.len());
-        let mut outbox = Outbox::new(partition_count);
+        let mut outbox = Outbox::new(partition_count, self.context.heap_probe.is_some());
         let (mut arrivals, mut due_peers) = (Vec::new(), Vec::new());
         let (mut window_end, mut arrival_count) = (START_AT, 0);
         while window_end < end_at {
