@@ -102,3 +102,59 @@ The 30-minute soak (seed 8030, 12 viewers, commit ebea126) ran on 2 cores beside
 - One short-lived viewer missed 546 of its 27,790 packets within one second: 1 of 18,535 viewer-seconds.
 - Viewer memory by quarter was about 20, 22, 24 and 24 MiB. Descriptors and latency were flat. Allocator high-water marks after
   outages would give such steps, but a leak is not ruled out.
+
+## The second check
+
+Another model, which also wrote none of the Rust, repeated the check after feed repair, roster datagrams and slower
+pings were added (99331c0). The figures below precede the fixes that they caused.
+
+### Promises that had no check
+
+| Source | Promise | Check |
+|---|---|---|
+| README, architecture.md | A failover misses no chunk | `check_failover_continuity`. The 99% of promise 4 hid such gaps. |
+| feed-repair.md | The other splitter fills a short feed loss | `check_feed_repair`, on losses of 1 to 120 datagrams |
+| architecture.md | A successor continues at the last delivered byte | Takeovers by a standby whose feed lags by 0.4 to 8 s |
+| architecture.md, store.md | Faults of a standby or the store cause no takeover | `check_takeovers` |
+
+The feed faults are added between the earlier ones, so an old seed has the same fault order at other times. While a
+lagging successor serves, the play deadline grows by the lag, and its initial stall does not count toward an expulsion.
+The earlier list of what is not checked still holds, and the backup procedure and drain belong on it.
+
+| Seed, viewers, length | Result |
+|---|---|
+| 60611, 20, 267 s | All 5 losses of exactly 16 datagrams at the active splitter reached every viewer. The other 28 losses did not. Lags of 0.3 to 5 s repeated and skipped nothing. |
+| 60612, 30, 253 s | The same for 3 of 30 losses. A lag of 8 s was clean. |
+| 60616, 12, 70 s | At a lag of 8 s, two viewers rewound 14,609 packets. |
+
+Sixteen datagrams leave the continuity counter intact and last 56 ms at 3 Mb/s, under the silence threshold of 80 ms. The
+protocol test of that case passed because its datagrams are 20 ms apart. The first lags were a wrong guess: 5 s was meant
+to defeat alignment, but 32 anchors cover 5.4 s. The rewind was found by reading: a viewer that has played for less than
+the lag recognizes none of the successor's first bytes. It appeared once the run started a viewer 2 s before the fault.
+
+### Scenarios from the format alone
+
+24 scenarios were written by hand, then variants that change one property each, then 266 drawn at random from every
+behavior but `select_team` and every fault but `clock_step` and `standby_replacement`. `scenarios/independent/` keeps 20.
+None played an invalid chunk, expelled an honest peer, admitted a banned one or reused a number. 9 random ones failed
+promise 4, and 10 were partial. Most failures came from a different mix of links, and several needed no attacker.
+
+| Scenario | Worst class on time | Cause, from reading the source |
+|---|---|---|
+| `symmetric_nat_quarter` | 0.24 | The few reachable members serve at most 3 Mb/s each, and the splitter feeds only viewers that reach nobody. With 150 viewers, a share of 10% gave 1.0 and 15% gave 0.62. |
+| `hard_nat_failover` | 0.68 | After one backlog, the repair window holds only redundant requests for the block that is about to be skipped. |
+| `only_attackers_reachable`, `isolated_minority` | 0.60, 0.95 | No direct feed while any teammate counts as reachable |
+| `uniform_uplinks`, `weak_uplinks` | 0.88, 0.93 | Only attackers are fast relays, so they hold most turns, and redispatch selects them again. |
+| `fast_class_outage` | 0.87 | Suspected: demoted members count as capacity |
+| `short_queues` | 0.89 | Not located. Without attackers, queues of 10, 20 and 30 ms gave an offload of 0.76, 0.91 and 0.99. |
+| `long_paths` | 0.93 | The repair window and timeout are too small for a round trip of 650 ms. |
+| `narrow_downlinks` | 0.97 | Suspected: repair congests the viewer's own downlink |
+| Two exactly full groups (random) | 0.96 | A monitor is never redirected, and a crashed member keeps its group full for 8 s. |
+
+`household_traffic` and `bitrate_steps` passed with only 0.98 of the seconds error-free. `single_victim_unsolicited` counted
+4 missed expulsions. Only forgeries sent between a power loss and the takeover cause them, and their numbers are never issued.
+
+### The changed fault tests
+
+No assertion became weaker between a1fbe2b and 55938f2. The campaign's exemption for short feed losses is narrower. Its team
+grew from 12 to 16 viewers, which changes each seed's workload and lowers the attackers' share from 19% to 15%.
