@@ -57,15 +57,22 @@ pub fn compare_schemes(media: &Bytes) {
 fn measure_scheme(label: &str, config: Authentication, stream: StreamId, block: &SealedBlock) {
     let authority = Authority::new(config, stream, rand::random());
     let authenticators = authority.sign_block(&block.manifest);
-    let arrivals: Vec<_> = block.chunks[..DATA_COUNT]
-        .iter()
-        .zip(&authenticators)
-        .collect();
+
     let datagram_size = 1 + Authenticator::get_size(config.scheme) + MAX_DATAGRAM_SIZE;
     measure_operation(
         &format!("per chunk: {label}, {datagram_size} B"),
         DATA_COUNT,
         || {
+            let hash_chunk = |chunk: &Content| {
+                Content::new(
+                    stream,
+                    chunk.kind(),
+                    chunk.number(),
+                    chunk.payload().clone(),
+                )
+            };
+            let chunks: Vec<_> = block.chunks[..DATA_COUNT].iter().map(hash_chunk).collect();
+            let arrivals: Vec<_> = chunks.iter().zip(&authenticators).collect();
             let mut verifier = Verifier::new(&authority);
             for batch in arrivals.chunks(config.batch_size) {
                 assert!(match batch {

@@ -40,7 +40,7 @@ pub enum Scheme {
     Manifest,
     /// No chunk waits for a manifest, at about 20 times the verification time.
     Signature,
-    /// Less than half the CPU time of `Signature`, but chunks wait and a forgery spoils a batch.
+    /// About half the CPU time of `Signature`, but chunks wait and a forgery spoils a batch.
     SignatureBatch,
     /// No chunk waits, at about the manifest's CPU time, but with the largest datagrams.
     MerklePath,

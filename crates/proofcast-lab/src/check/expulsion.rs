@@ -50,6 +50,13 @@ impl Expulsions {
         let mut result = Self::default();
         let mut identities = BTreeMap::<PeerId, Identity>::new();
         let mut stored_bans = None;
+        let sealed_blocks: BTreeSet<_> = records
+            .iter()
+            .filter_map(|record| match record.event {
+                Event::BlockSealed { block, .. } => Some(block),
+                _ => None,
+            })
+            .collect();
         for record in records {
             match &record.event {
                 Event::StoreListed { banned_peers } => {
@@ -68,8 +75,10 @@ impl Expulsions {
                         .is_some_and(|identity| identity.is_banned_at(record.node));
                     result.banned_admission_count += u64::from(is_banned);
                 }
+                // Nobody lacks a chunk that was never issued, and no manifest can contradict it.
+                Event::ForgeryReceived { block, .. } if !sealed_blocks.contains(block) => {}
                 Event::Started { peer_id }
-                | Event::ForgeryReceived { peer_id }
+                | Event::ForgeryReceived { peer_id, .. }
                 | Event::ForgeryRejected { peer_id }
                 | Event::RosterChanged { peer_id, .. }
                 | Event::Banned { peer_id, .. }

@@ -3,7 +3,7 @@
 use std::num::NonZeroUsize;
 use std::sync::LazyLock;
 
-use proofcast_proto::{ChunkNumber, PeerId, ViewerEvent};
+use proofcast_proto::{BlockId, ChunkNumber, PeerId, ViewerEvent};
 
 use super::*;
 use crate::history::{Latency, ViewerRecorder};
@@ -96,6 +96,42 @@ fn promise_2_fails_without_a_ban() {
         )
     });
     assert_eq!(get_failed_value(records, MissedExpulsionCount), 1.0);
+}
+
+#[test]
+fn forgery_of_an_unissued_block_neither_counts_nor_hides_a_later_one() {
+    let sealed = RUN
+        .records
+        .iter()
+        .find_map(|record| match record.event {
+            Event::BlockSealed { block, .. } => Some(block),
+            _ => None,
+        })
+        .unwrap();
+    let unissued = BlockId(sealed.0 + 10_000);
+    for (blocks, expected) in [
+        (vec![unissued], 0.0),
+        (vec![unissued, sealed.get_next()], 1.0),
+    ] {
+        let mut recorder = ViewerRecorder::new(&RUN.plan, &RUN.source, VIEWER_INDEX);
+        let number = sealed.get_chunk_number(0);
+        recorder.handle_event(Time::ZERO, &ViewerEvent::ChunkVerified { number });
+        for block in blocks {
+            recorder.handle_forgery(Time::ZERO, get_forger(), block.get_chunk_number(0));
+        }
+        let mut records = RUN.records.clone();
+        records.retain(|record| {
+            matches!(
+                record.event,
+                Event::Started { .. } | Event::BlockSealed { .. }
+            )
+        });
+        records.extend(recorder.take_records(Time::ZERO));
+        assert_eq!(
+            check_records(records).metrics[&MissedExpulsionCount],
+            expected
+        );
+    }
 }
 
 #[test]

@@ -38,9 +38,10 @@ pub enum Event {
     InvalidPlay {
         number: ChunkNumber,
     },
-    /// The first forgery of `peer_id` reached an honest viewer that lacked the chunk.
+    /// A forgery of `peer_id` reached an honest viewer that had no such chunk of `block`.
     ForgeryReceived {
         peer_id: PeerId,
+        block: BlockId,
     },
     /// An honest viewer rejected content from `peer_id` for the first time.
     ForgeryRejected {

@@ -1,7 +1,7 @@
 //! Lets the viewers of one thread store one copy of each chunk.
 //!
 //! Every viewer still parses, hashes and authenticates its own datagram. Private copies would make
-//! a full team's working set 1 GB, whose cache misses cost more than that hashing.
+//! a full team take three times the memory.
 
 use proofcast_proto::wire::Message;
 use proofcast_proto::{Content, ContentKind, MAX_BLOCK_CHUNKS};
