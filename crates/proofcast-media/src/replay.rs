@@ -13,10 +13,12 @@ use crate::start_point::{FALLBACK_INTERVAL, StartPointDetector};
 /// An output is only a position in the ring, so a slow one costs no memory and delays no other.
 #[derive(Debug)]
 pub struct ReplayBuffer {
-    packets: VecDeque<[u8; PACKET_SIZE]>,
+    /// Each push with its position. The memory is shared with the blocks that the viewer keeps.
+    segments: VecDeque<(u64, Bytes)>,
     max_packet_count: usize,
-    /// The stream position of `packets[0]`, in packets.
+    /// The stream position of the oldest packet, in packets.
     first_position: u64,
+    end_position: u64,
     first_packet_time: Option<Instant>,
     detector: StartPointDetector,
     has_seen_video: bool,
@@ -50,9 +52,10 @@ impl ReplayBuffer {
     pub fn new(capacity: usize) -> Self {
         let max_packet_count = capacity.div_ceil(PACKET_SIZE).max(1);
         Self {
-            packets: VecDeque::with_capacity(max_packet_count),
+            segments: VecDeque::new(),
             max_packet_count,
             first_position: 0,
+            end_position: 0,
             first_packet_time: None,
             detector: StartPointDetector::default(),
             has_seen_video: false,
@@ -61,22 +64,39 @@ impl ReplayBuffer {
         }
     }
 
-    /// Appends whole `packets`, overwriting the oldest.
-    pub fn push(&mut self, packets: &[u8], now: Instant) {
-        for packet in split_packets(packets) {
-            self.first_packet_time.get_or_insert(now);
-            if self.packets.len() == self.max_packet_count {
-                self.packets.pop_front();
-                self.first_position += 1;
-            }
-            self.packets.push_back(*packet.as_bytes());
-
-            self.inspect_packet(self.packets.len() - 1, now);
+    /// Appends whole `packets` without copying them, and drops the oldest.
+    pub fn push(&mut self, mut packets: Bytes, now: Instant) {
+        let packet_count = packets.len() / PACKET_SIZE;
+        if packet_count == 0 {
+            return;
+        }
+        packets.truncate(packet_count * PACKET_SIZE);
+        self.first_packet_time.get_or_insert(now);
+        self.segments
+            .push_back((self.end_position, packets.clone()));
+        for packet in split_packets(&packets) {
+            self.end_position += 1;
+            self.first_position = self
+                .end_position
+                .saturating_sub(self.max_packet_count as u64);
+            self.inspect_packet(self.end_position - 1, packet, now);
             if !self.has_seen_video && self.detector.tables().video().is_some() {
                 self.has_seen_video = true;
                 // A keyframe that preceded the first PMT can be recognized only now.
-                (0..self.packets.len()).for_each(|index| self.inspect_packet(index, now));
+                let mut earlier_packets = Vec::new();
+                self.copy_packets(self.first_position, usize::MAX, &mut earlier_packets);
+                for (packet, position) in split_packets(&earlier_packets).zip(self.first_position..)
+                {
+                    self.inspect_packet(position, packet, now);
+                }
             }
+        }
+        while self
+            .segments
+            .get(1)
+            .is_some_and(|(position, _)| *position <= self.first_position)
+        {
+            self.segments.pop_front();
         }
     }
 
@@ -103,13 +123,10 @@ impl ReplayBuffer {
                 .select_start(state, now)
                 .map(|start| (start.position, start.table_packets))?,
         };
-        let index = usize::try_from(position - self.first_position).ok()?;
-        let packets = self.packets.iter().skip(index).take(max_packet_count);
+        let packet_count = self.copy_packets(position, max_packet_count, &mut output);
         gate.0 = GateState::Open {
-            position: position + packets.len() as u64,
+            position: position + packet_count as u64,
         };
-        output.reserve_exact(packets.len() * PACKET_SIZE);
-        packets.for_each(|packet| output.extend_from_slice(packet));
         (!output.is_empty()).then(|| output.into())
     }
 
@@ -136,14 +153,34 @@ impl ReplayBuffer {
             .cloned()
     }
 
-    fn inspect_packet(&mut self, index: usize, now: Instant) {
-        let Some(table_run) = self
-            .detector
-            .handle_packet(Packet::new(&self.packets[index]), now)
-        else {
+    /// Appends up to `max_count` packets from `position` on to `output`, and returns their count.
+    fn copy_packets(&self, position: u64, max_count: usize, output: &mut Vec<u8>) -> usize {
+        let packet_count = max_count.min((self.end_position - position) as usize);
+        if packet_count == 0 {
+            return 0;
+        }
+        let mut remaining_size = packet_count * PACKET_SIZE;
+        output.reserve_exact(remaining_size);
+        let mut index = self
+            .segments
+            .partition_point(|(start, _)| *start <= position)
+            - 1;
+        while remaining_size > 0 {
+            let (start, packets) = &self.segments[index];
+            let packets = &packets[position.saturating_sub(*start) as usize * PACKET_SIZE..];
+            let size = packets.len().min(remaining_size);
+            output.extend_from_slice(&packets[..size]);
+            remaining_size -= size;
+            index += 1;
+        }
+        packet_count
+    }
+
+    fn inspect_packet(&mut self, position: u64, packet: Packet, now: Instant) {
+        let Some(table_run) = self.detector.handle_packet(packet, now) else {
             return;
         };
-        let position = self.first_position + index as u64;
+        let index = (position - self.first_position) as usize;
         let start = if table_run.has_pmt && table_run.packet_count <= index {
             StartPoint {
                 position: position - table_run.packet_count as u64,

@@ -23,7 +23,7 @@ impl Replay {
     }
 
     fn push(&mut self, packets: &[u8]) {
-        self.buffer.push(packets, self.now);
+        self.buffer.push(packets.to_vec().into(), self.now);
         self.now += FRAME_INTERVAL;
     }
 

@@ -33,10 +33,11 @@ impl MediaHub {
         }
     }
 
-    /// Appends whole MPEG-TS `packets`. It never waits for a slow reader.
-    pub fn push(&self, packets: &[u8]) {
+    /// Appends `chunks` of whole MPEG-TS packets. It never waits for a slow reader.
+    pub fn push(&self, chunks: impl IntoIterator<Item = Bytes>) {
+        let now = Instant::now().into_std();
         self.buffer
-            .send_modify(|buffer| buffer.push(packets, Instant::now().into_std()));
+            .send_modify(|buffer| chunks.into_iter().for_each(|chunk| buffer.push(chunk, now)));
     }
 
     /// Creates a reader that begins at the latest start point, or at the next if there is none.

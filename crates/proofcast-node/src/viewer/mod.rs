@@ -108,25 +108,24 @@ impl Playback {
 
     /// Handles all events of one wakeup together, so they share one notification of the players.
     async fn play_until_refused(&mut self) -> Refusal {
-        let mut packets = Vec::new();
+        let mut chunks = Vec::new();
         loop {
             let mut next_event = timeout(MAX_STATUS_AGE, self.driver.receive_event())
                 .await
                 .ok();
             while let Some(event) = next_event {
                 match event {
-                    ViewerEvent::Play { bytes, .. } => packets.extend_from_slice(&bytes),
+                    ViewerEvent::Play { bytes, .. } => chunks.push(bytes),
                     ViewerEvent::Refused(refusal) if refusal.is_permanent() => {
-                        self.media.push(&packets);
+                        self.media.push(chunks);
                         return refusal;
                     }
                     event => self.log_event(&event),
                 }
                 next_event = self.driver.poll_application_event();
             }
-            if !packets.is_empty() {
-                self.media.push(&packets);
-                packets.clear();
+            if !chunks.is_empty() {
+                self.media.push(chunks.drain(..));
             }
             self.status
                 .send_replace(self.driver.protocol().get_status());

@@ -36,7 +36,7 @@ async fn stalled_reader_skips_ahead_and_does_not_affect_another() {
     let mut stalled = request_stream(address).await;
     let mut normal = request_stream(address).await;
     for _ in 0..REPEAT_COUNT {
-        hub.push(clip);
+        hub.push([clip.into()]);
         assert!(normal.read_body(clip.len()).await == clip);
     }
     drop(hub);
@@ -57,7 +57,7 @@ async fn stream_without_tables_is_served_unchanged() {
     let hub = MediaHub::new();
     let mut response = request_stream(start_server(&hub, ViewerStatus::default()).await).await;
     let packets = &DEMO_CLIP[4 * PACKET_SIZE..][..DATAGRAM_SIZE];
-    hub.push(packets);
+    hub.push([packets.into()]);
     assert_eq!(response.read_body(packets.len()).await, packets);
 }
 

@@ -22,9 +22,9 @@ async fn encode_video(codec_arguments: &str) -> Vec<u8> {
 async fn record_stream(earlier_packets: &[u8], later_packets: &[u8]) -> Vec<u8> {
     let hub = MediaHub::new();
     let address = start_server(&hub, ViewerStatus::default()).await;
-    hub.push(earlier_packets);
+    hub.push([earlier_packets.to_vec().into()]);
     let mut response = request_stream(address).await;
-    hub.push(later_packets);
+    hub.push([later_packets.to_vec().into()]);
     drop(hub);
     let recording = response.read_body(usize::MAX).await;
 
@@ -106,7 +106,7 @@ async fn udp_output_sends_whole_packets_from_a_start_point() {
         .unwrap();
     let hub = MediaHub::new();
     let output = tokio::spawn(write_output(url, hub.subscribe()));
-    hub.push(&DEMO_CLIP[..SECOND_SIZE]);
+    hub.push([DEMO_CLIP[..SECOND_SIZE].into()]);
     drop(hub);
     let mut buffer = [0; 2000];
     for expected in DEMO_CLIP[PACKET_SIZE..SECOND_SIZE].chunks(DATAGRAM_SIZE) {

@@ -149,6 +149,6 @@ pub async fn request_stream(address: SocketAddr) -> HttpMessage {
 pub async fn broadcast_clip(hub: MediaHub) {
     let mut input = open_url(&format!("{CLIP_PATH}?loop")).unwrap();
     while let Some(segment) = input.receive().await.unwrap() {
-        hub.push(&segment.packets);
+        hub.push([segment.packets]);
     }
 }
