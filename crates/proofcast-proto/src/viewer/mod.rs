@@ -35,7 +35,7 @@ use crate::time::millis;
 use crate::wire::{
     Datagram, Message, Origin, PendingFragment, Ping, RosterEntry, Signal, ViewerMessage,
 };
-use crate::{ConnectionId, DatagramOutcome, DeliveryConfig, Slot, Time, VerifiedEpoch};
+use crate::{BlockId, ConnectionId, DatagramOutcome, DeliveryConfig, Slot, Time, VerifiedEpoch};
 
 /// Repair, playout and keepalive timers share one tick, so that they cost one wakeup.
 const TICK_INTERVAL: Duration = millis(20);
@@ -54,6 +54,8 @@ pub struct Viewer {
     blocks: blocks::Blocks,
     /// Chunks that arrived before their manifest.
     pending_chunks: Vec<receive::Arrival>,
+    /// Blocks that have enough chunks to be decoded.
+    undecoded_blocks: Vec<BlockId>,
     playout: playout::Playout,
     repair: repair::Repair,
     subscriptions: subscription::Subscriptions,
@@ -84,6 +86,7 @@ impl Viewer {
             roster: roster::Roster::new(&config, random.random()),
             blocks: blocks::Blocks::default(),
             pending_chunks: Vec::new(),
+            undecoded_blocks: Vec::new(),
             playout: playout::Playout::default(),
             repair: repair::Repair::new(),
             subscriptions: subscription::Subscriptions::default(),
@@ -103,6 +106,7 @@ impl Viewer {
 
     /// Returns the next message that pacing allows. `poll_transmit` is this and [`Self::seal_message`].
     pub fn poll_message(&mut self, now: Time) -> Option<(Recipient, Message)> {
+        self.decode_blocks(now);
         let session = self.session.as_mut()?;
         let (recipient, message) = match self.outbox.pop_signal() {
             Some(signal) => signal,
@@ -269,6 +273,7 @@ impl Viewer {
     }
 
     fn run_tick(&mut self, now: Time) {
+        self.decode_blocks(now);
         self.update_session(now);
         self.connector
             .handle_timeout(now, &mut self.random, &mut self.events);

@@ -51,6 +51,16 @@ impl Viewer {
         }
     }
 
+    /// Runs after a batch of datagrams, because parity often precedes data of the same batch.
+    pub(super) fn decode_blocks(&mut self, now: Time) {
+        while let Some(id) = self.undecoded_blocks.pop() {
+            let block = self.blocks.get_block_mut(id);
+            let decoded_mask = block.map_or(0, |block| block.decode_chunks(self.config.stream));
+            self.counters.decoded_chunk_count += u64::from(decoded_mask.count_ones());
+            self.release_chunks(now, id, decoded_mask);
+        }
+    }
+
     fn handle_chunk(&mut self, now: Time, arrival: Arrival) -> DatagramOutcome {
         let number = arrival.content.number();
         let Some(block) = self.blocks.get_block_mut(number.block()) else {
@@ -66,21 +76,18 @@ impl Viewer {
             return self.handle_forgery(now, arrival.sender, statement, manifest);
         };
         let is_new = block.insert_chunk(chunk);
-        let decoded_mask = if is_new {
-            block.decode_chunks(self.config.stream)
-        } else {
-            0
-        };
+        if is_new && block.is_complete() {
+            self.undecoded_blocks.push(number.block());
+            let play_deadline = millis(self.delivery.play_deadline_ms.into());
+            if now >= self.playout.get_deadline(block, play_deadline) {
+                self.decode_blocks(now);
+            }
+        }
         self.record_delivery(now, statement, arrival.sender, arrival.received_at, is_new);
         if !is_new {
             return DatagramOutcome::Duplicate;
         }
-        self.counters.decoded_chunk_count += u64::from(decoded_mask.count_ones());
-        self.release_chunks(
-            now,
-            number.block(),
-            (decoded_mask | 1 << number.index()) & data_mask,
-        );
+        self.release_chunks(now, number.block(), 1 << number.index() & data_mask);
         DatagramOutcome::Accepted
     }
 

@@ -155,6 +155,7 @@ impl Viewer {
         slot: Slot,
         request: &RepairRequest,
     ) -> Option<Signal> {
+        self.decode_blocks(now);
         let available_mask = self
             .blocks
             .get_block(request.block)
