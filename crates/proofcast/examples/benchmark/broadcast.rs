@@ -12,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 use proofcast_proto::ViewerStatus;
 use tempfile::TempDir;
 
+use crate::feed::{FILE_NAME, InputKind, spawn_srt_gateway};
 use crate::process::Process;
 use crate::source::Source;
 
@@ -30,6 +31,9 @@ pub struct TeamArguments {
     /// The mean bitrate of the stream
     #[arg(long, default_value_t = 3_000, value_parser = clap::value_parser!(u32).range(1_000..=50_000))]
     pub bitrate_kbps: u32,
+    /// How the stream reaches the splitter
+    #[arg(long, default_value = "udp")]
+    pub input: InputKind,
     /// The binary to measure [default: the one built with this benchmark]
     #[arg(long)]
     binary: Option<PathBuf>,
@@ -45,6 +49,7 @@ pub struct Broadcast<'a> {
     pub source: Arc<Source>,
     arguments: &'a TeamArguments,
     launch_count: u32,
+    _srt_gateway: Option<Process>,
     pub directory: TempDir,
 }
 
@@ -65,17 +70,29 @@ impl<'a> Broadcast<'a> {
         capture_output(
             arguments.create_command(&directory, &format!("init . --splitter {listen}"))?,
         )?;
-        let command_line = format!(
-            "splitter --config splitter.toml --listen {listen} --admin {admin} --input udp://{input}"
-        );
-        let splitter = Process::spawn(&mut arguments.create_command(&directory, &command_line)?)?;
-        wait_until_listening(admin).with_context(|| read_log(&directory))?;
         let source = Arc::new(Source::generate(
             arguments.bitrate_kbps,
             duration + SOURCE_MARGIN,
         ));
+        let kind = arguments.input;
+        if kind == InputKind::File {
+            fs::write(directory.path().join(FILE_NAME), &source.bytes)?;
+        }
+        let command_line = format!(
+            "splitter --config splitter.toml --listen {listen} --admin {admin} --input {}",
+            kind.format_url(input)
+        );
+        let mut command = arguments.create_command(&directory, &command_line)?;
+        let mut splitter = Process::spawn(command.stdin(Stdio::piped()))?;
+        wait_until_listening(admin).with_context(|| read_log(&directory))?;
+        let (mut destination, mut srt_gateway) = (input, None);
+        if kind == InputKind::Srt {
+            destination = find_free_address(0)?;
+            srt_gateway = Some(spawn_srt_gateway(destination, input)?);
+        }
+        let stdin = splitter.0.stdin.take().expect("stdin is piped");
         let sender = Arc::clone(&source);
-        thread::spawn(move || sender.send_to(input));
+        thread::spawn(move || kind.send_source(&sender, destination, stdin));
         Ok(Self {
             splitter,
             splitter_command_line: command_line,
@@ -83,6 +100,7 @@ impl<'a> Broadcast<'a> {
             source,
             arguments,
             launch_count: 0,
+            _srt_gateway: srt_gateway,
             directory,
         })
     }
@@ -105,22 +123,26 @@ impl<'a> Broadcast<'a> {
 
     pub fn launch_team(&mut self) -> Result<Vec<Viewer>> {
         (0..self.arguments.viewer_count)
-            .map(|_| self.launch_viewer())
+            .map(|_| self.launch_viewer(""))
             .collect()
     }
 
     /// Launches a viewer with a new identity, and waits until its HTTP port is open.
-    pub fn launch_viewer(&mut self) -> Result<Viewer> {
+    pub fn launch_viewer(&mut self, options: &str) -> Result<Viewer> {
         self.launch_count += 1;
         let http_address = find_free_address(2 + self.launch_count)?;
         let command_line = format!(
-            "watch stream.link --identity {}.key --http {http_address}",
+            "watch stream.link --identity {}.key --http {http_address} {options}",
             self.launch_count
         );
         let mut command = self
             .arguments
             .create_command(&self.directory, &command_line)?;
-        let process = Process::spawn(command.args(&self.arguments.watch_arguments))?;
+        let process = Process::spawn(
+            command
+                .args(&self.arguments.watch_arguments)
+                .stdout(Stdio::piped()),
+        )?;
         wait_until_listening(http_address).with_context(|| read_log(&self.directory))?;
         Ok(Viewer {
             process,

@@ -5,7 +5,9 @@
 mod broadcast;
 mod commands;
 mod cpu;
+mod feed;
 mod forwarder;
+mod latency;
 mod process;
 mod source;
 mod startup;
@@ -18,6 +20,8 @@ enum Benchmark {
     Cpu(cpu::Arguments),
     /// Time from the launch of a viewer until its player has the first whole keyframe
     Startup(startup::Arguments),
+    /// Delay from the splitter's input to each output, and the time to its first byte
+    Latency(latency::Arguments),
     /// Time of each operator command and dashboard request, with many stored bans
     Commands(commands::Arguments),
     /// One bare forwarder, as a child of `cpu`
@@ -29,6 +33,7 @@ fn main() -> anyhow::Result<()> {
     match Benchmark::parse() {
         Benchmark::Cpu(arguments) => cpu::run_benchmark(&arguments),
         Benchmark::Startup(arguments) => startup::run_benchmark(&arguments),
+        Benchmark::Latency(arguments) => latency::run_benchmark(&arguments),
         Benchmark::Commands(arguments) => commands::run_benchmark(&arguments),
         Benchmark::Forward => forwarder::run_forwarder(),
     }

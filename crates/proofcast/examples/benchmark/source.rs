@@ -1,6 +1,7 @@
 //! The benchmark's stream: the demo clip (2 s GOP), filled unevenly with fresh random packets.
 
-use std::net::{SocketAddr, UdpSocket};
+use std::io;
+use std::sync::OnceLock;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -17,8 +18,9 @@ const VIDEO_PID: u16 = 0x100;
 const FILLER_HEADER: [u8; 4] = [0x47, 0x02, 0x00, 0x10];
 
 pub struct Source {
-    bytes: Vec<u8>,
+    pub bytes: Vec<u8>,
     frame_offsets: Vec<usize>,
+    frame_send_times: Vec<OnceLock<Instant>>,
 }
 
 impl Source {
@@ -44,17 +46,18 @@ impl Source {
         }
         Self {
             bytes,
+            frame_send_times: vec![OnceLock::new(); frame_offsets.len()],
             frame_offsets,
         }
     }
 
     /// Sends the whole stream in real time, a frame at a time as an encoder does.
-    pub fn send_to(&self, destination: SocketAddr) -> Result<()> {
-        let socket = UdpSocket::bind("127.0.0.1:0")?;
+    pub fn send_chunks(&self, mut send_chunk: impl FnMut(&[u8]) -> io::Result<()>) -> Result<()> {
         let mut deadline = Instant::now();
-        for offsets in self.frame_offsets.windows(2) {
-            for datagram in self.bytes[offsets[0]..offsets[1]].chunks(CHUNK_SIZE) {
-                socket.send_to(datagram, destination)?;
+        for (offsets, send_time) in self.frame_offsets.windows(2).zip(&self.frame_send_times) {
+            send_time.get_or_init(Instant::now);
+            for chunk in self.bytes[offsets[0]..offsets[1]].chunks(CHUNK_SIZE) {
+                send_chunk(chunk)?;
             }
             deadline += FRAME_INTERVAL;
             sleep(deadline.saturating_duration_since(Instant::now()));
@@ -62,8 +65,14 @@ impl Source {
         Ok(())
     }
 
-    /// Fails unless `output` is one contiguous part of the stream.
-    pub fn verify_output(&self, output: &[u8]) -> Result<()> {
+    /// Returns when the frame that holds the byte at `offset` was sent.
+    pub fn get_send_time(&self, offset: usize) -> Option<Instant> {
+        let frame_index = self.frame_offsets.partition_point(|start| *start <= offset) - 1;
+        self.frame_send_times[frame_index].get().copied()
+    }
+
+    /// Returns the offset of `output`, which must be one contiguous part of the stream.
+    pub fn verify_output(&self, output: &[u8]) -> Result<usize> {
         let count_equal_packets = |offset: usize| {
             let expected = self.bytes[offset..].chunks(PACKET_SIZE);
             expected
@@ -72,13 +81,16 @@ impl Source {
                 .count()
         };
         let offsets = (0..self.bytes.len()).step_by(PACKET_SIZE);
-        let equal_size = offsets.map(count_equal_packets).max().unwrap_or(0) * PACKET_SIZE;
+        let offset = offsets
+            .max_by_key(|offset| count_equal_packets(*offset))
+            .unwrap_or(0);
+        let equal_size = count_equal_packets(offset) * PACKET_SIZE;
         ensure!(
             equal_size == output.len(),
             "a player's output of {} bytes differs from the source at byte {equal_size}",
             output.len()
         );
-        Ok(())
+        Ok(offset)
     }
 }
 

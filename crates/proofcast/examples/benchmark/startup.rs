@@ -34,7 +34,7 @@ pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
     for _ in 0..arguments.launch_count {
         sleep(MAX_PAUSE.mul_f64(rand::random()));
         let launched_at = Instant::now();
-        let viewer = broadcast.launch_viewer()?;
+        let viewer = broadcast.launch_viewer("")?;
         let stream = viewer.open_stream()?;
         let (sender, receiver) = mpsc::channel();
         thread::spawn(move || sender.send(read_first_frame(stream)));
@@ -50,16 +50,18 @@ pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
         );
         viewers.push(viewer);
     }
-    delays.sort();
-    let get_percentile =
-        |percent: usize| delays[(delays.len() * percent).div_ceil(100) - 1].as_millis();
-    println!(
-        "launch to first picture: p50 {} ms, p95 {} ms, max {} ms",
-        get_percentile(50),
-        get_percentile(95),
-        get_percentile(100),
-    );
+    println!("launch to first picture: {}", format_percentiles(delays));
     Ok(())
+}
+
+pub fn format_percentiles(mut delays: Vec<Duration>) -> String {
+    if delays.is_empty() {
+        return "not measured".into();
+    }
+    delays.sort();
+    let [median, p95, maximum] =
+        [50, 95, 100].map(|percent| delays[(delays.len() * percent).div_ceil(100) - 1].as_millis());
+    format!("p50 {median} ms, p95 {p95} ms, max {maximum} ms")
 }
 
 /// Returns the packets that precede the second video frame.
