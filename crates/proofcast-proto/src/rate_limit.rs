@@ -58,14 +58,15 @@ impl TokenBucket {
     }
 
     pub fn is_full(&mut self, now: Time) -> bool {
-        self.try_take_above(now, 0.0, self.capacity)
+        self.try_take_above(now, 0.0, 1.0)
     }
 
-    fn try_take_above(&mut self, now: Time, amount: f64, reserve: f64) -> bool {
+    /// Takes `amount` if that leaves `reserve_ratio` of the capacity.
+    pub fn try_take_above(&mut self, now: Time, amount: f64, reserve_ratio: f64) -> bool {
         let refill = (now - self.updated_at).as_secs_f64() * self.rate_per_second;
         self.tokens = (self.tokens + refill).min(self.capacity);
         self.updated_at = now;
-        let is_available = self.tokens >= amount + reserve;
+        let is_available = self.tokens >= amount + reserve_ratio * self.capacity;
         if is_available {
             self.tokens -= amount;
         }
@@ -89,8 +90,8 @@ impl FairBudget {
         usage.amount *= (-(now - usage.updated_at).as_secs_f64() / USAGE_DECAY_SECONDS).exp();
         usage.updated_at = now;
         let capacity = self.0.capacity;
-        let reserve = 0.75 * capacity * usage.amount / (usage.amount + capacity / 4.0);
-        let is_available = self.0.try_take_above(now, 1.0, reserve);
+        let reserve_ratio = 0.75 * usage.amount / (usage.amount + capacity / 4.0);
+        let is_available = self.0.try_take_above(now, 1.0, reserve_ratio);
         // Refused attempts count too, or flooders would converge to the usage of a light user.
         usage.amount += 1.0;
         is_available

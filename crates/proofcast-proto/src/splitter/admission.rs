@@ -144,6 +144,11 @@ impl Splitter {
             .as_ref()
             .filter(|resume| Some(resume.session) == previous_session)
         {
+            let placement_hash = self.compute_placement_hash(peer_id, None);
+            require(
+                self.take_rejoin_token(now, placement_hash),
+                Refusal::RateLimited,
+            )?;
             return Ok(resume.session);
         }
         let awaits_reports = self.tenure.as_ref().is_some_and(|tenure| {
@@ -176,12 +181,10 @@ impl Splitter {
         let team_index = self
             .select_team(now, placement_hash, is_monitor)
             .ok_or(SplitterMessage::Refusal(Refusal::AtCapacity))?;
-        let rejoin_budget = self
-            .admission
-            .rejoin_budgets
-            .entry(placement_hash)
-            .or_insert(TokenBucket::new(REJOINS_PER_SECOND, REJOIN_BURST));
-        require(rejoin_budget.try_take(now, 1.0), Refusal::RateLimited)?;
+        require(
+            self.take_rejoin_token(now, placement_hash),
+            Refusal::RateLimited,
+        )?;
         let record = MemberRecord {
             session: SessionId(self.random.random()),
             session_key: self.random.random(),
@@ -238,6 +241,12 @@ impl Splitter {
             Refusal::Banned,
         )?;
         Ok(account)
+    }
+
+    fn take_rejoin_token(&mut self, now: Time, placement_hash: u64) -> bool {
+        (self.admission.rejoin_budgets.entry(placement_hash))
+            .or_insert(TokenBucket::new(REJOINS_PER_SECOND, REJOIN_BURST))
+            .try_take(now, 1.0)
     }
 
     fn take_prefix_token(&mut self, now: Time, address: IpAddr) -> bool {

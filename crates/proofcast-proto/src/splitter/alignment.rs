@@ -34,26 +34,26 @@ impl Feed {
     /// first of `anchors` whose bytes this feed holds exactly once.
     pub fn find_offset<'a>(&self, anchors: impl IntoIterator<Item = &'a Anchor>) -> Option<u64> {
         let first_position = self.find_position(Time::MIN);
-        let bytes = self.copy_bytes(first_position, usize::MAX);
         let mut candidate_budget = 0..MAX_ALIGNMENT_CANDIDATES;
         anchors.into_iter().find_map(|anchor| {
-            let ends = (anchor.length.max(PACKET_SIZE)..=bytes.len()).step_by(PACKET_SIZE);
-            let candidates: Vec<usize> = ends
-                .filter(|end| bytes[end - PACKET_SIZE..].starts_with(&anchor.probe))
+            let candidates: Vec<u64> = self
+                .iterate_packets()
+                .filter(|(end, packet)| {
+                    packet.starts_with(&anchor.probe)
+                        && end - first_position >= anchor.length as u64
+                })
+                .map(|(end, _)| end)
                 .collect();
             if candidates.len() > candidate_budget.len() / 2 {
                 return None;
             }
             candidate_budget.start += candidates.len();
-            let mut matches = candidates
-                .into_iter()
-                .filter(|end| blake3::hash(&bytes[end - anchor.length..*end]) == anchor.hash);
+            let mut matches = candidates.into_iter().filter(|end| {
+                blake3::hash(&self.copy_bytes(end - anchor.length as u64, anchor.length))
+                    == anchor.hash
+            });
             let end = matches.next().filter(|_| matches.next().is_none())?;
-            Some(
-                anchor
-                    .end_position
-                    .wrapping_sub(first_position + end as u64),
-            )
+            Some(anchor.end_position.wrapping_sub(end))
         })
     }
 

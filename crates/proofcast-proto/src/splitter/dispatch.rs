@@ -24,6 +24,9 @@ const MAX_RELAY_BACKLOG: Duration = millis(1_500);
 const PROBE_BACKLOG_PER_CHUNK: usize = 24;
 const MAX_PROBE_CHUNK_COUNT: usize = 4;
 
+/// Filling in for relays leaves this part of the fallback budget to viewers that have no other path.
+const FILL_RESERVE_RATIO: f64 = 0.25;
+
 /// A shortfall is reported once it has lasted this long, and its end likewise.
 const SHORTFALL_REPORT_DELAY: Duration = millis(3_000);
 
@@ -92,7 +95,7 @@ impl Dispatcher<'_> {
         if self.team.fill_debt >= 1.0
             && self
                 .output
-                .take_fallback_budget(self.now, self.plan.burst_size)
+                .take_fallback_budget(self.now, self.plan.burst_size, FILL_RESERVE_RATIO)
         {
             self.team.fill_debt -= 1.0;
             for (_, member) in self
@@ -141,10 +144,10 @@ impl Dispatcher<'_> {
                     .and_then(|slot| self.send_turn(slot, content, slice))
             }));
         }
-        // A turn that queues behind others, as in a backlog, is late through no fault of its relay.
-        assignments.retain(|assignment| {
-            assignment.finish_at + PATH_ALLOWANCE + BURST_ALLOWANCE / 2 <= self.now + receipt_delay
-        });
+        for assignment in &mut assignments {
+            assignment.is_due = assignment.finish_at + PATH_ALLOWANCE + BURST_ALLOWANCE / 2
+                <= self.now + receipt_delay;
+        }
         if !assignments.is_empty() {
             self.team.dispatches.push_back(Dispatch::new(
                 block.header.block,
@@ -181,7 +184,11 @@ impl Dispatcher<'_> {
                 &chunks[..data_count]
             };
             let is_exempt = member.is_in_mesh() || self.team.member_count() == 1;
-            if is_exempt || self.output.take_fallback_budget(self.now, chunks.len() + 1) {
+            if is_exempt
+                || self
+                    .output
+                    .take_fallback_budget(self.now, chunks.len() + 1, 0.0)
+            {
                 direct_count += 1;
                 manifest
                     .into_iter()
@@ -213,13 +220,15 @@ impl Dispatcher<'_> {
             },
             None,
         );
-        (!member.is_new(self.now)).then_some(Assignment {
+        Some(Assignment {
             slot,
             session,
             kind: content.kind(),
             index: content.number().index(),
             slice,
             finish_at: member.busy_until,
+            is_due: false,
+            is_excused: member.is_new(self.now),
         })
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::time::millis;
-use crate::{CHUNK_SIZE, Time};
+use crate::{CHUNK_SIZE, PACKET_SIZE, Time};
 
 /// Covers the detection of a failure plus the skew between two feeds.
 const RETENTION: Duration = millis(4_000);
@@ -93,6 +93,15 @@ impl Feed {
             .map(|segment| segment.arrived_at)
     }
 
+    /// Yields every buffered packet with its end position.
+    pub fn iterate_packets(&self) -> impl Iterator<Item = (u64, &[u8])> {
+        self.segments.iter().flat_map(|segment| {
+            (segment.position + PACKET_SIZE as u64..)
+                .step_by(PACKET_SIZE)
+                .zip(segment.packets.chunks(PACKET_SIZE))
+        })
+    }
+
     /// Copies up to `max_length` bytes from `position`, which must still be buffered.
     pub fn copy_bytes(&self, position: u64, max_length: usize) -> Vec<u8> {
         let length = max_length.min((self.end_position - position) as usize);
@@ -107,10 +116,10 @@ impl Feed {
         bytes
     }
 
-    /// Puts the longer `packets` in place of `range`, which must be buffered and precede the end.
+    /// Puts `packets` in place of `range`, which must be buffered and precede the end.
     /// Their arrival times are spread between those of their neighbours.
     pub fn replace_bytes(&mut self, range: Range<u64>, packets: Bytes) {
-        let added_size = packets.len() as u64 - (range.end - range.start);
+        let shift = |position| shift_position(position, &range, packets.len());
         let [index, end_index] =
             [range.start, range.end].map(|position| self.split_segment(position));
         let started_at = self.segments[index.saturating_sub(1)].arrived_at;
@@ -127,16 +136,10 @@ impl Feed {
                 }),
         );
         tail.iter_mut()
-            .for_each(|segment| segment.position += added_size);
+            .for_each(|segment| segment.position = shift(segment.position));
         self.segments.append(&mut tail);
-        self.end_position += added_size;
-        if let Some(position) = self
-            .start_position
-            .as_mut()
-            .filter(|position| **position >= range.end)
-        {
-            *position += added_size;
-        }
+        self.end_position = shift(self.end_position);
+        self.start_position = self.start_position.map(shift);
     }
 
     /// Makes a segment start at the buffered `position`, and returns its index.
@@ -165,4 +168,13 @@ impl Feed {
     fn iterate_segments(&self, position: u64) -> impl Iterator<Item = &Segment> {
         self.segments.range(self.find_segment_index(position)..)
     }
+}
+
+/// Returns what `position` becomes when `length` bytes replace `range`.
+pub(super) fn shift_position(position: u64, range: &Range<u64>, length: usize) -> u64 {
+    position
+        .checked_sub(range.end)
+        .map_or(position.min(range.start), |distance| {
+            range.start + length as u64 + distance
+        })
 }

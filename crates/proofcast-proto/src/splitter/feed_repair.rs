@@ -3,7 +3,7 @@
 //! A suspected gap holds back sealing while the bytes on both sides of it are looked up at the other
 //! process, which returns what it has between them. journal/feed-repair.md has the alternatives.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -13,15 +13,20 @@ use serde::{Deserialize, Serialize};
 
 use super::Splitter;
 use super::alignment::Anchor;
-use super::feed::Feed;
+use super::feed::{Feed, shift_position};
 use super::replication::{MAX_SERVER_MESSAGE_SIZE, ServerMessage};
+use crate::rate_limit::compute_send_duration;
 
 use crate::time::millis;
-use crate::{PACKET_SIZE, Time};
+use crate::{CHUNK_SIZE, PACKET_SIZE, Time};
 
-/// A 4-bit continuity counter hides one loss in 16, so a silence of this length is checked too.
-/// It exceeds the frame interval at 15 Hz.
-const SILENCE_THRESHOLD: Duration = millis(80);
+/// A 4-bit continuity counter hides the loss of 16 datagrams, so a silence in which nearly that
+/// much would have arrived is checked too.
+const SILENCE_SIZE: usize = 12 * CHUNK_SIZE;
+
+/// Exceeds the frame interval at 50 Hz.
+const MIN_SILENCE: Duration = millis(25);
+const MAX_SILENCE: Duration = millis(80);
 
 /// Covers the round trip between two hosts plus the skew between their feeds.
 const GAP_TIMEOUT: Duration = millis(250);
@@ -31,9 +36,6 @@ const REQUEST_INTERVAL: Duration = millis(40);
 
 /// After this many unanswered gaps in a row the feeds evidently differ, and sealing no longer waits.
 const MAX_UNANSWERED_COUNT: u32 = 3;
-
-/// One loss shows once in each affected PID.
-const MAX_GAP_COUNT: usize = 32;
 
 /// Bounds the search for a loss that shows only at the next packet of a rare PID.
 const MAX_LOOKBACK: Duration = millis(200);
@@ -45,16 +47,17 @@ const MAX_REPLY_SIZE: u64 = MAX_SERVER_MESSAGE_SIZE as u64 - 1_024;
 pub(super) struct FeedRepair {
     /// By PID, the continuity counter and the end position of its last packet.
     last_packets: BTreeMap<u16, (u8, u64)>,
-    /// Oldest first. Only the first is requested, because its repair moves the others.
-    gaps: VecDeque<Gap>,
-    pending_request: Option<(GapRequest, Time)>,
+    gap: Option<Gap>,
     unanswered_count: u32,
 }
 
+/// One loss shows once in each affected PID and one reordering three times, so a gap widens until
+/// it is answered.
 struct Gap {
-    /// The positions between which bytes may be missing.
+    /// The positions between which bytes may be missing or out of order.
     range: Range<u64>,
     expires_at: Time,
+    pending_request: Option<(GapRequest, Time)>,
 }
 
 /// Asks for the bytes that belong in `range`. All positions are the requester's.
@@ -70,8 +73,10 @@ impl FeedRepair {
     pub fn detect_gaps(&mut self, now: Time, feed: &Feed, packets: &[u8]) {
         let (first_position, last_arrival) =
             (feed.end_position(), feed.last_arrival().unwrap_or(now));
+        let max_silence = compute_send_duration(SILENCE_SIZE, feed.rate_kbps() as u32)
+            .clamp(MIN_SILENCE, MAX_SILENCE);
         let mut range =
-            (now - last_arrival >= SILENCE_THRESHOLD).then_some(first_position..first_position);
+            (now - last_arrival >= max_silence).then_some(first_position..first_position);
         let positions = (first_position..).step_by(PACKET_SIZE);
         for (position, packet) in positions.zip(split_packets(packets)) {
             let Some(counter) = packet.continuity_counter() else {
@@ -85,17 +90,17 @@ impl FeedRepair {
                 range = Some(range.map_or(start, |range| range.start.min(start))..position);
             }
         }
-        if let Some(range) = range.filter(|_| self.gaps.len() < MAX_GAP_COUNT) {
-            self.gaps.push_back(Gap {
-                range,
-                expires_at: now + GAP_TIMEOUT,
+        if let Some(range) = range {
+            let (start, expires_at) = (self.gap.take())
+                .map_or((range.start, now + GAP_TIMEOUT), |gap| {
+                    (gap.range.start, gap.expires_at)
+                });
+            self.gap = Some(Gap {
+                range: start.min(range.start)..range.end,
+                expires_at,
+                pending_request: None,
             });
         }
-    }
-
-    fn remove_first_gap(&mut self) {
-        self.gaps.pop_front();
-        self.pending_request = None;
     }
 }
 
@@ -116,30 +121,28 @@ impl Splitter {
         let repair = &self.feed_repair;
         let is_waiting = repair.unanswered_count < MAX_UNANSWERED_COUNT
             && self.list_heartbeats(self.next_tick_at).next().is_some();
-        (repair.gaps.iter().filter(|_| is_waiting))
-            .fold(self.feed.end_position(), |position, gap| {
-                position.min(gap.range.start)
-            })
+        (repair.gap.as_ref().filter(|_| is_waiting))
+            .map_or(self.feed.end_position(), |gap| gap.range.start)
     }
 
-    /// Asks the other processes about the oldest gap, if that is due.
+    /// Asks the other processes about the gap, if that is due.
     pub(super) fn request_gap(&mut self, now: Time) -> Option<()> {
+        self.feed_repair.gap.as_ref()?;
         let sealed_position = self.get_sealed_position();
-        let repair = &mut self.feed_repair;
-        while let Some(gap) = repair.gaps.front()
-            && (now >= gap.expires_at || gap.range.end < sealed_position)
-        {
-            repair.unanswered_count =
-                (repair.unanswered_count).saturating_add(repair.pending_request.is_some().into());
-            repair.remove_first_gap();
-        }
-        let is_due = (repair.pending_request.as_ref())
-            .is_none_or(|(_, sent_at)| now - *sent_at >= REQUEST_INTERVAL);
-        let range = &repair.gaps.front().filter(|_| is_due)?.range;
-        let request = GapRequest::new(&self.feed, range.start.max(sealed_position)..range.end)?;
         let server_indices: Vec<_> = self.list_heartbeats(now).map(|(index, _)| index).collect();
-        self.feed_repair.pending_request =
-            (!server_indices.is_empty()).then(|| (request.clone(), now));
+        let repair = &mut self.feed_repair;
+        if repair.gap.take_if(|gap| now >= gap.expires_at).is_some() && !server_indices.is_empty() {
+            repair.unanswered_count = repair.unanswered_count.saturating_add(1);
+        }
+        let gap = repair.gap.as_mut().filter(|gap| {
+            (gap.pending_request.as_ref())
+                .is_none_or(|(_, sent_at)| now - *sent_at >= REQUEST_INTERVAL)
+        })?;
+        let request = GapRequest::new(
+            &self.feed,
+            sealed_position.clamp(gap.range.start, gap.range.end)..gap.range.end,
+        )?;
+        gap.pending_request = Some((request.clone(), now));
         self.send_to_servers(
             server_indices,
             &ServerMessage::GapRequest(Box::new(request)),
@@ -167,34 +170,28 @@ impl Splitter {
         Some(())
     }
 
-    pub(super) fn handle_gap_reply(
-        &mut self,
-        now: Time,
-        request: &GapRequest,
-        packets: Bytes,
-    ) -> Option<()> {
+    pub(super) fn handle_gap_reply(&mut self, request: &GapRequest, packets: Bytes) -> Option<()> {
         let sealed_position = self.get_sealed_position();
         let (repair, range) = (&mut self.feed_repair, request.range.clone());
-        repair
-            .pending_request
-            .take_if(|(pending, _)| pending == request)?;
-        repair.remove_first_gap();
+        repair.gap.take_if(|gap| {
+            gap.pending_request
+                .as_ref()
+                .is_some_and(|(pending, _)| pending == request)
+        })?;
         repair.unanswered_count = 0;
-        let added_size = (packets.len() as u64).saturating_sub(range.end - range.start);
-        let is_replaceable = range.start >= sealed_position.max(self.feed.find_position(Time::MIN));
-        if added_size > 0 && is_replaceable && packets.len().is_multiple_of(PACKET_SIZE) {
-            // A start at the gap's end may precede the new bytes, so it stays.
-            let starts = repair.gaps.iter_mut().map(|gap| {
-                gap.range.end += added_size;
-                &mut gap.range.start
-            });
-            (starts.chain(repair.last_packets.values_mut().map(|(_, end)| end)))
-                .filter(|position| **position > range.end)
-                .for_each(|position| *position += added_size);
+        let length = range.end - range.start;
+        if range.start >= sealed_position.max(self.feed.find_position(Time::MIN))
+            && packets.len().is_multiple_of(PACKET_SIZE)
+            && packets != self.feed.copy_bytes(range.start, length as usize)
+        {
+            for (_, end) in repair.last_packets.values_mut() {
+                *end = shift_position(*end, &range, packets.len());
+            }
+            self.output.counters.repaired_feed_byte_count +=
+                (packets.len() as u64).saturating_sub(length);
             self.feed.replace_bytes(range, packets);
-            self.output.counters.repaired_feed_byte_count += added_size;
         }
-        self.request_gap(now)
+        Some(())
     }
 
     fn get_sealed_position(&self) -> u64 {

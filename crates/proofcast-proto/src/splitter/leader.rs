@@ -106,7 +106,7 @@ impl Leader {
             }
         }
         self.replied_at = now;
-        self.is_silence_confirmed |= probe_sent_at.min(now) - self.alive_at >= SILENCE_TIMEOUT;
+        self.is_silence_confirmed |= probe_sent_at - self.alive_at >= SILENCE_TIMEOUT;
     }
 
     pub fn is_suspected(&self, now: Time) -> bool {
@@ -226,19 +226,18 @@ impl Splitter {
             .members
             .iterate_mut()
             .filter(|member| member.record.address.is_some());
-        let sessions = reachable
-            .map(|member| member.record.session)
-            .choose_multiple(&mut self.random, PROBE_SAMPLE_SIZE);
-        sessions.iter().for_each(|session| {
+        let mut members = reachable.choose_multiple(&mut self.random, PROBE_SAMPLE_SIZE);
+        for member in &mut members {
+            member.probed_at = Some(now);
             self.output.send_signal(
-                *session,
+                member.record.session,
                 Signal::LivenessProbe {
                     epoch: leader.epoch.number(),
                     sent_at: now,
                 },
-            )
-        });
-        Some(sessions.len())
+            );
+        }
+        Some(members.len())
     }
 
     /// Finds the leader's last delivered byte in the own feed.

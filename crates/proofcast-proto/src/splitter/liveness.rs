@@ -78,8 +78,12 @@ impl Splitter {
             .take(MAX_CHECKED_TEAM_COUNT))
         .filter(|index| self.members.teams[*index].get_ping_interval(false) > MIN_PING_INTERVAL)
         .collect();
-        self.liveness_check.next_team_indices =
-            Some(indices).filter(|indices| !indices.is_empty())?;
+        let next_indices = &mut self.liveness_check.next_team_indices;
+        indices.first()?;
+        // A vacancy in any team admits any viewer, so the first one to wait selects the teams.
+        if next_indices.is_empty() {
+            *next_indices = indices;
+        }
         Some(self.liveness_check.get_next_start(now) + super::TICK_INTERVAL * 2 + CHECK_DURATION)
     }
 

@@ -44,6 +44,8 @@ pub(super) struct Member {
     pub ping_interval: Duration,
     /// When a liveness check asked for the ping that has not come, or `Time::MAX`.
     pub ping_requested_at: Time,
+    /// When this standby sent the liveness probe that the member has not answered.
+    pub probed_at: Option<Time>,
     /// The epoch of the member's last ping.
     pub epoch: Epoch,
     pub entered_team_at: Time,
@@ -94,6 +96,14 @@ pub(super) enum Standing {
     Demoted,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum TurnVerdict {
+    Delivered,
+    Failed,
+    /// Many relays of the block failed.
+    FailedWithOthers,
+}
+
 impl Member {
     pub fn new(now: Time, record: MemberRecord) -> Self {
         Self {
@@ -104,6 +114,7 @@ impl Member {
             heard_at: now,
             ping_interval: MIN_PING_INTERVAL,
             ping_requested_at: Time::MAX,
+            probed_at: None,
             epoch: Epoch(0),
             entered_team_at: now,
             roster_cursor: RosterCursor::default(),
@@ -167,11 +178,11 @@ impl Member {
     }
 
     /// Records the verdict on the member's turns in one block, and returns whether it was demoted.
-    pub fn record_turn(&mut self, now: Time, was_delivered: bool) -> bool {
+    pub fn record_turn(&mut self, now: Time, verdict: TurnVerdict) -> bool {
         if now < self.demoted_until && self.record.standing == Standing::Demoted {
             return false;
         }
-        if was_delivered {
+        if verdict == TurnVerdict::Delivered {
             self.record.standing = Standing::Proven;
             self.failure_score = self.failure_score.saturating_sub(1);
             self.delivered_turn_count += 1;
@@ -181,7 +192,10 @@ impl Member {
             return false;
         }
         self.failure_score += FAILURE_WEIGHT;
-        if self.failure_score < DEMOTION_SCORE && self.record.standing == Standing::Proven {
+        if verdict == TurnVerdict::Failed
+            && self.failure_score < DEMOTION_SCORE
+            && self.record.standing == Standing::Proven
+        {
             return false;
         }
         self.failure_score = 0;

@@ -111,9 +111,17 @@ impl Output {
         });
     }
 
-    /// Takes `chunk_count` chunks from the fallback budget, all or none.
-    pub fn take_fallback_budget(&mut self, now: Time, chunk_count: usize) -> bool {
-        let is_available = self.fallback_budget.try_take(now, chunk_count as f64);
+    /// Takes `chunk_count` chunks from the fallback budget, all or none, if that leaves
+    /// `reserve_ratio` of it.
+    pub fn take_fallback_budget(
+        &mut self,
+        now: Time,
+        chunk_count: usize,
+        reserve_ratio: f64,
+    ) -> bool {
+        let is_available =
+            self.fallback_budget
+                .try_take_above(now, chunk_count as f64, reserve_ratio);
         let counter = if is_available {
             &mut self.counters.fallback_chunk_count
         } else {

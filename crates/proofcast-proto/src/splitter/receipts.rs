@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::dispatch::Dispatcher;
+use super::member::TurnVerdict;
 use super::schedule::Plan;
 use super::team::Team;
 use super::{Splitter, SplitterEvent};
@@ -21,6 +22,11 @@ const MIN_WITNESS_COUNT: usize = 3;
 
 /// The weight of one block in the team's loss estimate.
 const LOSS_GAIN: f64 = 0.15;
+
+/// When more than this share of a block's relays fail, they have defected or crashed together.
+/// They are demoted without a second chance, because each further block would be short too.
+const MASS_FAILURE_RATIO: f64 = 0.2;
+const MIN_MASS_FAILURE_COUNT: usize = 4;
 
 pub(super) struct Dispatch {
     block: BlockId,
@@ -38,7 +44,15 @@ pub(super) struct Assignment {
     pub slice: Slice,
     /// When the burst should have left the relay.
     pub finish_at: Time,
+    /// False if the turn queues behind others, as in a backlog, so that receipts say nothing of it.
+    pub is_due: bool,
+    /// Whether the relay is too new to be blamed for a failure.
+    pub is_excused: bool,
 }
+
+/// For each relay of a block, 1 for each delivered turn less 2 for each failed one. A member's turns
+/// share one verdict, because one outage can take them all.
+type Verdicts = BTreeMap<(Slot, SessionId), i32>;
 
 impl Dispatch {
     pub fn new(
@@ -124,53 +138,82 @@ impl Splitter {
                 .dispatches
                 .pop_front_if(|dispatch| now >= dispatch.judge_at)
             {
-                // A member's turns in one block share one verdict, because one outage can take them all.
-                let mut verdicts = BTreeMap::new();
-                let count = dispatch
-                    .assignments
-                    .first()
-                    .map_or(0, |assignment| assignment.slice.count);
-                for index in 0..count {
-                    self.judge_slice(
-                        now,
-                        team_index,
-                        &dispatch,
-                        Slice { index, count },
-                        &mut verdicts,
-                    );
-                }
-                for (session, balance) in verdicts {
-                    self.apply_verdict(now, session, balance > 0 || !self.config.delivery.demotion);
-                }
+                self.judge_block(now, team_index, &dispatch);
             }
         }
     }
 
-    /// Adds 1 to a member's entry in `verdicts` for a delivered turn, and subtracts 2 for a failed one.
+    fn judge_block(&mut self, now: Time, team_index: usize, dispatch: &Dispatch) {
+        let mut verdicts = Verdicts::new();
+        let count = dispatch
+            .assignments
+            .first()
+            .map_or(0, |assignment| assignment.slice.count);
+        let short_slices: Vec<_> = (0..count)
+            .filter_map(|index| {
+                let slice = Slice { index, count };
+                Some((
+                    slice,
+                    self.judge_slice(team_index, dispatch, slice, &mut verdicts)?,
+                ))
+            })
+            .collect();
+        let failed_count = verdicts.values().filter(|balance| **balance <= 0).count();
+        let is_mass_failure = failed_count >= MIN_MASS_FAILURE_COUNT
+            && failed_count as f64 > verdicts.len() as f64 * MASS_FAILURE_RATIO;
+        for (&(_, session), balance) in &verdicts {
+            let verdict = match *balance > 0 || !self.config.delivery.demotion {
+                true => TurnVerdict::Delivered,
+                false if is_mass_failure => TurnVerdict::FailedWithOthers,
+                false => TurnVerdict::Failed,
+            };
+            self.apply_verdict(now, session, verdict);
+        }
+        for (slice, mut indices) in short_slices {
+            let has_failed = |assignment: &Assignment| {
+                verdicts
+                    .get(&(assignment.slot, assignment.session))
+                    .is_some_and(|balance| *balance <= 0)
+            };
+            let queued = dispatch.assignments.iter().filter(|assignment| {
+                (assignment.slice, assignment.kind) == (slice, ContentKind::Chunk)
+                    && !assignment.is_due
+                    && has_failed(assignment)
+            });
+            indices.extend(queued.map(|assignment| assignment.index));
+            if !is_mass_failure {
+                indices.truncate((indices.len() + 1).saturating_sub(dispatch.parity_count));
+            }
+            self.redispatch_chunks(now, team_index, dispatch.block, slice, &indices, &verdicts);
+        }
+    }
+
+    /// Adds the slice's turns to `verdicts`. If the slice is short of the block, returns the indices of
+    /// the chunks that failed.
     fn judge_slice(
         &mut self,
-        now: Time,
         team_index: usize,
         dispatch: &Dispatch,
         slice: Slice,
-        verdicts: &mut BTreeMap<SessionId, i32>,
-    ) {
+        verdicts: &mut Verdicts,
+    ) -> Option<Vec<usize>> {
         let witnesses = dispatch.select_witnesses(slice);
         let mut failed_indices = Vec::new();
         let mut judged_count = 0;
-        for assignment in dispatch
-            .assignments
-            .iter()
-            .filter(|assignment| assignment.slice == slice)
+        for assignment in (dispatch.assignments.iter())
+            .filter(|assignment| assignment.slice == slice && assignment.is_due)
         {
             let Some(miss_ratio) = assignment.compute_miss_ratio(&witnesses) else {
                 continue;
             };
             let has_failed = miss_ratio > 0.5;
-            *verdicts.entry(assignment.session).or_default() += if has_failed { -2 } else { 1 };
-            if assignment.kind == ContentKind::Chunk {
-                judged_count += 1;
-                failed_indices.extend(has_failed.then_some(assignment.index));
+            let is_chunk = assignment.kind == ContentKind::Chunk;
+            failed_indices.extend((has_failed && is_chunk).then_some(assignment.index));
+            judged_count += u32::from(is_chunk);
+            if !assignment.is_excused {
+                *verdicts
+                    .entry((assignment.slot, assignment.session))
+                    .or_default() += if has_failed { -2 } else { 1 };
             }
         }
         if judged_count > 0 {
@@ -179,17 +222,12 @@ impl Splitter {
                 - team.loss_ratio)
                 * LOSS_GAIN;
         }
-        let is_short = witnesses
+        let short_count = witnesses
             .iter()
             .filter(|(_, receipt)| receipt.is_short)
-            .count()
-            * 2
-            > witnesses.len();
-        if is_short && self.config.delivery.redispatch {
-            failed_indices
-                .truncate((failed_indices.len() + 1).saturating_sub(dispatch.parity_count));
-            self.redispatch_chunks(now, team_index, dispatch.block, slice, &failed_indices);
-        }
+            .count();
+        (short_count * 2 > witnesses.len() && self.config.delivery.redispatch)
+            .then_some(failed_indices)
     }
 
     fn redispatch_chunks(
@@ -199,17 +237,23 @@ impl Splitter {
         block: BlockId,
         slice: Slice,
         indices: &[usize],
+        verdicts: &Verdicts,
     ) -> Option<()> {
         let tenure = self.tenure.as_ref()?;
         let block = tenure.get_block(block).filter(|_| !indices.is_empty())?;
         let team = &mut self.members.teams[team_index];
-        let plan = Plan::new(
+        let mut plan = Plan::new(
             now,
             team,
             &self.config.delivery,
             self.feed.rate_kbps(),
             &mut self.random,
         );
+        // There is no time for a third attempt, so the relays that have just delivered carry this one.
+        plan.prefer_relays(|slot| {
+            team.get_member(slot)
+                .is_some_and(|member| verdicts.get(&(slot, member.record.session)) > Some(&0))
+        });
         self.output.counters.redispatched_chunk_count += indices.len() as u64;
         let mut dispatcher = Dispatcher {
             now,
@@ -224,12 +268,12 @@ impl Splitter {
         Some(())
     }
 
-    fn apply_verdict(&mut self, now: Time, session: SessionId, was_delivered: bool) -> Option<()> {
+    fn apply_verdict(&mut self, now: Time, session: SessionId, verdict: TurnVerdict) -> Option<()> {
         let location = self.members.get_location(session)?;
         let team = &mut self.members.teams[location.team_index];
         let member = team.get_member_mut(location.slot)?;
         let previous_standing = member.record.standing;
-        let is_demoted = member.record_turn(now, was_delivered);
+        let is_demoted = member.record_turn(now, verdict);
         if is_demoted {
             self.output.counters.demotion_count += 1;
             self.output.events.push_back(SplitterEvent::Demoted {

@@ -117,7 +117,7 @@ impl Splitter {
                 self.handle_gap_request(server_index, request);
             }
             Ok(ServerMessage::GapReply { request, packets }) => {
-                self.handle_gap_reply(now, &request, packets);
+                self.handle_gap_reply(&request, packets);
             }
             Ok(ServerMessage::Members {
                 epoch,

@@ -26,6 +26,10 @@ const TRAFFIC_FACTOR: f64 = 1.25;
 /// rarely queue behind each other.
 const AMPLE_CAPACITY_FACTOR: f64 = 2.2;
 
+/// Toward that sum, an uplink counts as at most this many members' need. So the best-connected
+/// fifth of a team holds under half of the turns wherever the others can carry the rest.
+const MAX_AMPLE_CONTRIBUTION: f64 = 5.0;
+
 /// Below this multiple, demoted members relay again and then the splitter fills in.
 const MIN_CAPACITY_FACTOR: f64 = 1.2;
 
@@ -129,6 +133,14 @@ impl Plan {
         plan
     }
 
+    /// Keeps only the selected relays, unless there is none.
+    pub fn prefer_relays(&mut self, is_selected: impl Fn(Slot) -> bool) {
+        let is_selected = |Reverse((_, slot, _)): &Reverse<(u64, Slot, u64)>| is_selected(*slot);
+        if self.turns.iter().any(is_selected) {
+            self.turns.retain(is_selected);
+        }
+    }
+
     /// Returns the relay whose turn is next.
     pub fn take_turn(&mut self, team: &mut Team) -> Option<Slot> {
         let mut first = self.turns.peek_mut()?;
@@ -171,7 +183,7 @@ impl Plan {
         candidates.sort_by_key(|candidate| (candidate.tier, candidate.burst_duration));
         let need_kbps = member_need_kbps * mesh_size as f64;
         let burst_budget = millis(delivery.burst_budget_ms.into());
-        let (mut capacity_kbps, mut relay_count) = (0.0, 0);
+        let (mut capacity_kbps, mut ample_kbps, mut relay_count) = (0.0, 0.0, 0);
         candidates.retain_mut(|candidate| {
             // A narrow relay set would put the stream in the hands of the best-connected attackers.
             let is_narrow =
@@ -179,7 +191,7 @@ impl Plan {
             let is_needed = match candidate.tier {
                 Tier::ProvenFast => true,
                 Tier::UnprovenFast | Tier::Slow => {
-                    capacity_kbps < need_kbps * AMPLE_CAPACITY_FACTOR || is_narrow
+                    ample_kbps < need_kbps * AMPLE_CAPACITY_FACTOR || is_narrow
                 }
                 Tier::Reserve | Tier::Demoted => capacity_kbps < need_kbps * MIN_CAPACITY_FACTOR,
             };
@@ -194,6 +206,8 @@ impl Plan {
             );
             if is_needed {
                 capacity_kbps += candidate.uplink_kbps;
+                ample_kbps +=
+                    (candidate.uplink_kbps).min(member_need_kbps * MAX_AMPLE_CONTRIBUTION);
                 relay_count += 1;
             } else if candidate.burst_duration <= burst_budget * 2
                 && !matches!(candidate.tier, Tier::Slow | Tier::Reserve)

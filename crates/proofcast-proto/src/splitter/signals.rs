@@ -102,9 +102,13 @@ impl Splitter {
                 probe_sent_at,
                 manifest,
             } => {
-                self.leader
-                    .as_mut()?
-                    .handle_liveness_reply(now, probe_sent_at, manifest);
+                // Each reply can cost a signature check, so only probed members are heard.
+                let probed_at = self.members.get_member_at(location)?.probed_at.take()?;
+                self.leader.as_mut()?.handle_liveness_reply(
+                    now,
+                    probe_sent_at.min(probed_at),
+                    manifest,
+                );
                 Some(())
             }
             Signal::Superseded(certificate) => self.handle_superseded(now, &certificate),
@@ -237,7 +241,7 @@ impl Splitter {
         let mut sent_count = 0;
         if let Some(block) = block {
             for index in request.select_contents(create_mask(block.chunks.len())) {
-                if allowance > 0 && self.output.take_fallback_budget(now, 1) {
+                if allowance > 0 && self.output.take_fallback_budget(now, 1, 0.0) {
                     allowance -= 1;
                 } else if !team.repair_budget.try_take(now, &mut usage) {
                     break;

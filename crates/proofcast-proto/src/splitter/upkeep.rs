@@ -18,8 +18,8 @@ const VISITS_PER_TEAM_AND_TICK: usize = 10;
 /// grow, so that the media keeps its share of the thread.
 const MAX_DELTAS_PER_TICK: usize = 200;
 
-/// Rides out a Wi-Fi roam or a short outage without a rejoin.
-const MEMBER_TIMEOUT: Duration = millis(8_000);
+/// Rides out a Wi-Fi roam or a short outage without a rejoin. It counts from when a ping was due.
+const MEMBER_TIMEOUT: Duration = millis(7_200);
 
 /// Exceeds the longest reconnect window after a takeover.
 const CONNECTION_TIMEOUT: Duration = millis(30_000);
@@ -65,7 +65,7 @@ impl Splitter {
         let member = self.members.get_member_at(location)?;
         let session = member.record.session;
         let is_expired = |since: Time, timeout| now - since.max(self.resumed_at) > timeout;
-        if is_expired(member.heard_at, MEMBER_TIMEOUT)
+        if is_expired(member.heard_at, member.ping_interval + MEMBER_TIMEOUT)
             || (member.connection.is_none()
                 && is_expired(member.connection_changed_at, CONNECTION_TIMEOUT))
         {

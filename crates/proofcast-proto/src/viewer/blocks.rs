@@ -101,6 +101,14 @@ impl Blocks {
         self.0.iter_mut().map(|(id, block)| (*id, block))
     }
 
+    /// Counts the chunks of the blocks that were sealed in the last second.
+    pub fn count_recent_chunks(&self, now: Time) -> usize {
+        (self.0.values().rev())
+            .take_while(|block| now - block.sealed_at < millis(1_000))
+            .map(|block| block.chunks.len())
+            .sum()
+    }
+
     pub fn get_newest_manifest(&self) -> Option<&VerifiedManifest> {
         self.0
             .values()

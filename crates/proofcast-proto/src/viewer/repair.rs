@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use rand::seq::IteratorRandom;
+
 use super::{Recipient, Viewer};
 use crate::id::iterate_mask;
 use crate::time::millis;
@@ -21,20 +23,38 @@ const MAX_ARRIVAL_EXCESS: Duration = millis(150);
 /// Small requests spread the load and limit what one silent member can cost.
 const CHUNKS_PER_REQUEST: usize = 5;
 
-/// Fills a 12 Mb/s downlink at a 100 ms round trip without overflowing its queue.
-const MAX_OUTSTANDING_CHUNKS: usize = 100;
+/// The requests of one round trip add up to this rate, which fills a 12 Mb/s downlink, or to a
+/// multiple of the stream's rate, so that a viewer that has fallen behind catches up.
+const MIN_CHUNKS_PER_SECOND: f64 = 1_000.0;
+const CATCH_UP_FACTOR: f64 = 2.5;
+
+/// What a teammate's access link and send queue add to the round trip to the splitter.
+const PEER_DELAY: Duration = millis(70);
+
+/// A larger deficit is neither requested twice nor, as a whole, from the splitter.
+const MAX_SMALL_DEFICIT: usize = 8;
+
+/// A viewer outside the mesh asks for a direct feed when a block is incomplete after this part of
+/// the play deadline, and tries its teammates again after the duration.
+const DIRECT_FEED_DEADLINE_RATIO: f64 = 0.5;
+const DIRECT_FEED_DURATION: Duration = millis(15_000);
 
 /// After repeated failures the same deficit is requested from this many sets of members at once.
 const MAX_REDUNDANCY: usize = 3;
 
 const INITIAL_RESPONSE_TIME: Duration = millis(120);
 const MIN_TIMEOUT: Duration = millis(80);
-const MAX_TIMEOUT: Duration = millis(700);
+
+/// The longest timeout exceeds the path's round trip by this much.
+const MAX_TIMEOUT_MARGIN: Duration = millis(600);
 
 /// The splitter is asked when no more than this many timeouts remain before the deadline.
 const LAST_RESORT_TIMEOUT_COUNT: u32 = 3;
 
 pub(super) struct Repair {
+    pub direct_feed_until: Time,
+    /// To a typical teammate, without queues.
+    round_trip: Duration,
     requests: Vec<PendingRequest>,
     next_id: u8,
     /// The time from sealing to the arrival of a late but ordinary burst.
@@ -56,6 +76,8 @@ struct PendingRequest {
 impl Repair {
     pub fn new() -> Self {
         Self {
+            direct_feed_until: Time::MIN,
+            round_trip: PEER_DELAY,
             requests: Vec::new(),
             next_id: 0,
             arrival_delay: INITIAL_ARRIVAL_DELAY,
@@ -97,7 +119,7 @@ impl Repair {
         };
         pending.request.chunk_mask &= !chunk_bit;
         pending.remaining_count -= 1;
-        let sample = (now - pending.sent_at).min(MAX_TIMEOUT);
+        let sample = (now - pending.sent_at).min(self.round_trip + MAX_TIMEOUT_MARGIN);
         self.response_deviation =
             (self.response_deviation * 15 + sample.abs_diff(self.response_time)) / 16;
         self.response_time = (self.response_time * 15 + sample) / 16;
@@ -105,8 +127,10 @@ impl Repair {
     }
 
     fn get_timeout(&self) -> Duration {
-        (self.response_time + (self.response_deviation * 3).max(MIN_TIMEOUT / 2))
-            .clamp(MIN_TIMEOUT, MAX_TIMEOUT)
+        (self.response_time + (self.response_deviation * 3).max(MIN_TIMEOUT / 2)).clamp(
+            self.round_trip.max(MIN_TIMEOUT),
+            self.round_trip + MAX_TIMEOUT_MARGIN,
+        )
     }
 
     fn count_outstanding(&self, is_selected: impl Fn(&PendingRequest) -> bool) -> usize {
@@ -131,6 +155,7 @@ impl Viewer {
             .min(session.receipt_delay)
             .max(MIN_ARRIVAL_DELAY);
         self.repair.arrival_delay = arrival_delay;
+        self.repair.round_trip = session.round_trip.unwrap_or_default() + PEER_DELAY;
         let mut due_blocks: Vec<_> = self
             .blocks
             .iterate_from(self.playout.current_block())
@@ -191,9 +216,10 @@ impl Viewer {
                 self.record_failure(now, source, block, failed_count);
             }
         }
-        self.repair.requests.retain(|pending| {
-            pending.remaining_count > 0 && now - pending.sent_at < MAX_TIMEOUT * 2
-        });
+        let retention = (self.repair.round_trip + MAX_TIMEOUT_MARGIN) * 2;
+        self.repair
+            .requests
+            .retain(|pending| pending.remaining_count > 0 && now - pending.sent_at < retention);
     }
 
     fn record_failure(
@@ -217,17 +243,30 @@ impl Viewer {
 
     fn request_block(&mut self, now: Time, id: BlockId) {
         let is_sealed = self.blocks.is_sealed(id);
+        let chunks_per_second = (self.blocks.count_recent_chunks(now) as f64 * CATCH_UP_FACTOR)
+            .max(MIN_CHUNKS_PER_SECOND);
         let Some(block) = self.blocks.get_block_mut(id) else {
             return;
         };
         // Without a manifest the mask is empty, and the one missing content is the manifest.
         let (deficit, missing_mask) = (block.get_deficit().unwrap_or(1), block.get_missing_mask());
         let timeout = self.repair.get_timeout();
-        let deadline = self
-            .playout
-            .get_deadline(block, millis(self.delivery.play_deadline_ms.into()));
+        let play_deadline = millis(self.delivery.play_deadline_ms.into());
+        let deadline = self.playout.get_deadline(block, play_deadline);
+        if deadline - now < self.repair.round_trip - PEER_DELAY {
+            return;
+        }
         let failed_round_count = block.failed_count / deficit;
-        let window = MAX_OUTSTANDING_CHUNKS.saturating_sub(self.repair.count_outstanding(|_| true));
+        let is_late = now - block.sealed_at >= play_deadline.mul_f64(DIRECT_FEED_DEADLINE_RATIO);
+        if is_late
+            && is_sealed
+            && deficit > MAX_SMALL_DEFICIT
+            && self.roster.is_settled(block.sealed_at)
+        {
+            self.repair.direct_feed_until = now + DIRECT_FEED_DURATION;
+        }
+        let window = ((chunks_per_second * self.repair.round_trip.as_secs_f64()) as usize)
+            .saturating_sub(self.repair.count_outstanding(|_| true));
         // A small deficit in a live block does not wait behind the fetch of a start point.
         let window = if deficit <= CHUNKS_PER_REQUEST {
             usize::MAX
@@ -239,24 +278,50 @@ impl Viewer {
             .session
             .as_ref()
             .is_some_and(|session| session.is_fed_directly);
-        let is_last_resort = failed_round_count > MAX_REDUNDANCY
+        // Without a manifest there are no receipts, and so no redispatch.
+        let max_round_count = if missing_mask == 0 { 1 } else { MAX_REDUNDANCY };
+        let is_last_resort = failed_round_count > max_round_count
             || (block.failed_count > 0 && deadline - now < timeout * LAST_RESORT_TIMEOUT_COUNT);
+        let splitter_count = if is_fed_directly && failed_round_count == 0
+            || self.roster.reachable_slots().is_empty()
+        {
+            deficit
+        } else {
+            deficit.min(MAX_SMALL_DEFICIT)
+        };
         if is_sealed
             && (is_fed_directly || is_last_resort)
-            && window >= deficit
+            && window >= splitter_count
             && block
                 .splitter_asked_at
                 .is_none_or(|asked_at| now - asked_at >= timeout)
         {
             block.splitter_asked_at = Some(now);
-            self.send_request(now, None, id, missing_mask, deficit);
+            // Where the whole team is short, different viewers get different chunks to pass on.
+            let indices =
+                iterate_mask(missing_mask).choose_multiple(&mut self.random, splitter_count);
+            self.send_request(
+                now,
+                None,
+                id,
+                indices.iter().map(|index| 1 << index).sum(),
+                splitter_count,
+            );
         }
         if !is_fed_directly || failed_round_count > 0 {
-            let redundancy = (1 + failed_round_count / 2).min(MAX_REDUNDANCY);
+            let is_last_round = deadline - now < self.repair.round_trip * 3;
+            let target_count = if deficit <= MAX_SMALL_DEFICIT {
+                deficit
+                    * (1 + failed_round_count / 2 + usize::from(is_last_round)).min(MAX_REDUNDANCY)
+            } else if is_last_round {
+                deficit + CHUNKS_PER_REQUEST
+            } else {
+                deficit
+            };
             let outstanding_count = self.repair.count_outstanding(|pending| {
                 pending.request.block == id && pending.source.is_some()
             });
-            let count = (deficit * redundancy)
+            let count = target_count
                 .saturating_sub(outstanding_count)
                 .min(window)
                 .min(deficit);

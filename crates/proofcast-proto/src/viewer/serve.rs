@@ -23,6 +23,10 @@ const REPAIR_UPLINK_SHARE: f64 = 0.3;
 
 /// However fast the uplink, a flood of requests adds no more than this to the upload.
 const MAX_REPAIR_KBPS: f64 = 3_000.0;
+
+/// Members behind a symmetric NAT pull most of the stream from the few teammates that they reach.
+/// They have a budget of their own.
+const MAX_OUTSIDE_MESH_KBPS: f64 = 15_000.0;
 const REPAIR_BURST_SECONDS: f64 = 0.25;
 
 /// Small replies take at most a fifth of a 1 Mb/s uplink. The burst answers a whole team at join.
@@ -34,6 +38,7 @@ const MAX_REMEMBERED_TURNS: usize = 512;
 
 pub(super) struct Service {
     repair_budget: FairBudget,
+    outside_mesh_budget: FairBudget,
     reply_budget: FairBudget,
     subscribers: Vec<Subscriber>,
     /// The digest and slice of the latest turns, newest first.
@@ -52,6 +57,7 @@ impl Service {
     pub fn new() -> Self {
         Self {
             repair_budget: FairBudget::new(0.0, 0.0),
+            outside_mesh_budget: FairBudget::new(0.0, 0.0),
             reply_budget: FairBudget::new(REPLIES_PER_SECOND, REPLY_BURST),
             subscribers: Vec::new(),
             turns: VecDeque::new(),
@@ -59,13 +65,18 @@ impl Service {
     }
 
     pub fn update_limits(&mut self, now: Time, uplink_kbps: u32) {
-        let repair_kbps = (f64::from(uplink_kbps) * REPAIR_UPLINK_SHARE).min(MAX_REPAIR_KBPS);
-        let chunks_per_second = repair_kbps * 125.0 / CHUNK_WIRE_SIZE as f64;
-        self.repair_budget.set_rate(
-            now,
-            chunks_per_second,
-            (chunks_per_second * REPAIR_BURST_SECONDS).ceil(),
-        );
+        for (budget, max_kbps) in [
+            (&mut self.repair_budget, MAX_REPAIR_KBPS),
+            (&mut self.outside_mesh_budget, MAX_OUTSIDE_MESH_KBPS),
+        ] {
+            let rate_kbps = (f64::from(uplink_kbps) * REPAIR_UPLINK_SHARE).min(max_kbps);
+            let chunks_per_second = rate_kbps * 125.0 / CHUNK_WIRE_SIZE as f64;
+            budget.set_rate(
+                now,
+                chunks_per_second,
+                (chunks_per_second * REPAIR_BURST_SECONDS).ceil(),
+            );
+        }
         self.subscribers
             .retain(|subscriber| now < subscriber.expires_at);
     }
@@ -199,11 +210,13 @@ impl Viewer {
         let epoch = &self.epochs.get_epoch(id.epoch())?.verified;
         let block = self.blocks.get_block_mut(id)?;
         let manifest = block.manifest.as_ref()?;
-        if !self
-            .service
-            .repair_budget
-            .try_take(now, &mut self.roster.get_peer_mut(slot)?.repair_usage)
-        {
+        let peer = self.roster.get_peer_mut(slot)?;
+        let budget = if peer.address == peer.entry.address {
+            &mut self.service.repair_budget
+        } else {
+            &mut self.service.outside_mesh_budget
+        };
+        if !budget.try_take(now, &mut peer.repair_usage) {
             return None;
         }
         let (content, signature) = match index {

@@ -53,6 +53,8 @@ pub(super) struct Session {
     pub is_sampled: bool,
     pub receipt_delay: Duration,
     pub ping_interval: Duration,
+    /// The shortest round trip to a splitter.
+    pub round_trip: Option<Duration>,
     /// When the newest manifest arrived.
     pub manifest_received_at: Time,
     /// Set when a roster delta has shown that an earlier one was lost.
@@ -124,6 +126,7 @@ impl Session {
             pong_awaited_since: Time::MAX,
             last_report: Ping::default(),
             ping_interval: MIN_PING_INTERVAL,
+            round_trip: None,
             manifest_received_at: now,
             is_roster_behind: false,
             udp_deadline: None,
@@ -269,6 +272,7 @@ impl Session {
             .paths
             .iter()
             .position(|path| path.address == ping.address)?;
+        self.round_trip = Some((now - ping.sent_at).min(self.round_trip.unwrap_or(Duration::MAX)));
         let is_from_active = index == 0
             && pong
                 .next_block

@@ -163,7 +163,8 @@ impl Viewer {
         } else {
             Some(0)
         };
-        session.report.needs_direct_feed = is_settled && self.roster.reachable_slots().is_empty();
+        session.report.needs_direct_feed = (is_settled && self.roster.reachable_slots().is_empty())
+            || (now < self.repair.direct_feed_until && !self.roster.is_in_mesh(now));
         session.report.errored_second_count = self.playout.errored_second_count();
         session.send_pings(now, &mut self.outbox);
         if session.is_healthy(now) {
