@@ -1,8 +1,14 @@
 //! Delivery settings. The splitter holds them and passes the viewers' part on at join.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+
+use crate::time::millis;
+
+/// Viewers keep a block for longer.
+const MAX_RECEIPT_WINDOW: Duration = millis(3_000);
 
 /// How blocks are formed and delivered. journal/delivery-layers.md measures each switch.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -83,6 +89,11 @@ impl Default for DeliveryConfig {
 }
 
 impl DeliveryConfig {
+    /// Returns for how long after its seal a block is reported in receipts and redispatched.
+    pub(crate) fn get_receipt_window(&self) -> Duration {
+        (millis(self.play_deadline_ms.into()) * 3 / 4).min(MAX_RECEIPT_WINDOW)
+    }
+
     pub fn validate(&self) -> Result<(), ConfigError> {
         check_range("play_deadline_ms", self.play_deadline_ms, 200..=10_000)?;
         check_range("block_chunk_count", self.block_chunk_count, 4..=56)?;

@@ -30,11 +30,17 @@ pub(super) fn falsify_signal(
         (Mode::AlternatingMtu, Signal::Ping(ping)) => {
             ping.needs_small_datagrams = ping.id.is_multiple_of(2)
         }
-        (Mode::MissingChunks, Signal::Receipt(receipt)) => deny_bursts(context, behavior, receipt),
-        (Mode::UnsentChunks, Signal::Receipt(receipt)) => {
-            let (chunk_mask, manifest_mask) = get_sent_masks(context, receipt);
-            receipt.chunk_mask |= !chunk_mask;
-            receipt.manifest_mask |= !manifest_mask;
+        (Mode::MissingChunks, Signal::Receipts(receipts)) => {
+            for receipt in receipts {
+                deny_bursts(context, behavior, receipt);
+            }
+        }
+        (Mode::UnsentChunks, Signal::Receipts(receipts)) => {
+            for receipt in receipts {
+                let (chunk_mask, manifest_mask) = get_sent_masks(context, receipt);
+                receipt.chunk_mask |= !chunk_mask;
+                receipt.manifest_mask |= !manifest_mask;
+            }
         }
         (Mode::SplitterFailed, Signal::LivenessReply { .. }) => falsified = create_failure_claim(),
         (

@@ -163,10 +163,12 @@ impl Attacker {
 
     fn alter_message(&mut self, recipient: Recipient, mut message: Message) -> Option<Transmit> {
         use BehaviorKind::{Delay, Forge, Withhold};
-        if let Message::Signal(Signal::Receipt(receipt)) = &mut message
+        if let Message::Signal(Signal::Receipts(receipts)) = &mut message
             && self.is_active(self.context.now, &[Forge, Withhold, Delay])
         {
-            misreport::claim_success(&self.context, receipt);
+            for receipt in receipts {
+                misreport::claim_success(&self.context, receipt);
+            }
         }
         self.strategies.iter_mut().try_fold(
             Transmit::Message(recipient, message),

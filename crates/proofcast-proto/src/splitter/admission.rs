@@ -161,7 +161,7 @@ impl Splitter {
         let placement_hash = self.compute_placement_hash(peer_id, account);
         if let Some(addresses) = self
             .select_other_group(now, placement_hash)
-            .filter(|_| !is_monitor || self.is_draining)
+            .filter(|_| !is_monitor || !self.has_room(now))
         {
             return Err(SplitterMessage::Redirect(addresses));
         }
@@ -197,6 +197,7 @@ impl Splitter {
             address: None,
             needs_small_datagrams: false,
             needs_direct_feed: false,
+            is_offline: false,
             uplink_kbps: None,
             standing: Standing::Unproven,
             demotion_level: 0,

@@ -30,6 +30,8 @@ pub(super) struct GroupRecord {
     published_at: Time,
     /// The active splitter's addresses first.
     addresses: Vec<SocketAddr>,
+    /// Unlike the counts in `status`, it leaves out crashed members.
+    has_room: bool,
     pub status: GroupStatus,
 }
 
@@ -81,6 +83,7 @@ impl Splitter {
         let record = encode_message(&GroupRecord {
             published_at: now,
             addresses,
+            has_room: self.has_room(now),
             status: self.get_group_status(now),
         });
         self.output.events.push_back(SplitterEvent::PublishGroup {
@@ -95,17 +98,24 @@ impl Splitter {
         now: Time,
         placement_hash: u64,
     ) -> Option<Vec<SocketAddr>> {
-        let compute_rank = |group: &GroupStatus| {
-            let has_room = !group.is_draining && group.viewer_count < group.viewer_capacity;
+        let compute_rank = |name: &str, has_room: bool| {
             has_room.then(|| {
-                self.compute_secret_hash(&[&placement_hash.to_be_bytes(), group.name.as_bytes()])
+                self.compute_secret_hash(&[&placement_hash.to_be_bytes(), name.as_bytes()])
             })
         };
         let (rank, record) = self
             .directory
             .list_live_groups(now)
-            .map(|record| (compute_rank(&record.status), record))
+            .map(|record| (compute_rank(&record.status.name, record.has_room), record))
             .max_by_key(|(rank, _)| *rank)?;
-        (rank > compute_rank(&self.get_group_status(now))).then(|| record.addresses.clone())
+        (rank > compute_rank(&self.config.group_name, self.has_room(now)))
+            .then(|| record.addresses.clone())
+    }
+
+    pub(super) fn has_room(&self, now: Time) -> bool {
+        let limits = &self.config.limits;
+        let capacity = (limits.team_capacity * limits.max_team_count) as usize;
+        !self.is_draining
+            && (self.members.count() < capacity || self.select_team(now, 0, false).is_some())
     }
 }

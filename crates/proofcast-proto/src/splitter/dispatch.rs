@@ -12,10 +12,10 @@ use crate::wire::{Message, Slice};
 use crate::{Content, DeliveryConfig, SealedBlock, Time};
 
 /// From the end of a burst to its last arrival, plus the path from the splitter to the relay.
-const PATH_ALLOWANCE: Duration = millis(120);
+const PATH_ALLOWANCE: Duration = millis(100);
 
 /// A burst may take this much longer than its member's measured uplink predicts.
-const BURST_ALLOWANCE: Duration = millis(100);
+const BURST_ALLOWANCE: Duration = millis(120);
 
 /// A relay drops turns that have waited longer.
 const MAX_RELAY_BACKLOG: Duration = millis(1_500);
@@ -25,7 +25,10 @@ const PROBE_BACKLOG_PER_CHUNK: usize = 24;
 const MAX_PROBE_CHUNK_COUNT: usize = 4;
 
 /// Filling in for relays leaves this part of the fallback budget to viewers that have no other path.
-const FILL_RESERVE_RATIO: f64 = 0.25;
+const FILL_RESERVE_RATIO: f64 = 0.45;
+
+/// A direct feed to a member of the mesh partly repeats its bursts, so it comes last.
+const MESH_MEMBER_RESERVE_RATIO: f64 = 0.55;
 
 /// A shortfall is reported once it has lasted this long, and its end likewise.
 const SHORTFALL_REPORT_DELAY: Duration = millis(3_000);
@@ -121,11 +124,10 @@ impl Dispatcher<'_> {
         let sent_count = (data_count + count_parity_chunks(&self.plan, delivery, data_count))
             .min(block.chunks.len());
         let (chunks, spare_chunks) = block.chunks.split_at(sent_count);
-        self.feed_direct_members(manifests.first(), chunks, data_count);
 
-        let receipt_delay = (self.plan.longest_burst + PATH_ALLOWANCE + BURST_ALLOWANCE)
+        let max_burst_delay = (self.plan.longest_burst + PATH_ALLOWANCE + BURST_ALLOWANCE)
             .min(millis(delivery.play_deadline_ms.into()) / 2);
-        self.team.receipt_delay_ms = receipt_delay.as_millis() as u16;
+        self.team.max_burst_delay_ms = max_burst_delay.as_millis() as u16;
         let count = self.plan.slice_count;
         let slices = (0..count).map(move |index| Slice { index, count });
         let mut assignments = Vec::new();
@@ -136,6 +138,7 @@ impl Dispatcher<'_> {
                     .filter_map(|slice| self.assign_turn(content, slice)),
             );
         }
+        self.feed_direct_members(manifests.first(), chunks, data_count);
         for content in spare_chunks.iter().take(count_probe_chunks(&self.plan)) {
             assignments.extend(slices.clone().filter_map(|slice| {
                 self.plan
@@ -144,18 +147,15 @@ impl Dispatcher<'_> {
                     .and_then(|slot| self.send_turn(slot, content, slice))
             }));
         }
-        for assignment in &mut assignments {
-            assignment.is_due = assignment.finish_at + PATH_ALLOWANCE + BURST_ALLOWANCE / 2
-                <= self.now + receipt_delay;
-        }
-        if !assignments.is_empty() {
-            self.team.dispatches.push_back(Dispatch::new(
-                block.header.block,
-                self.now + receipt_delay,
-                assignments,
-                sent_count - data_count,
-            ));
-        }
+        let expires_at = self.now + delivery.get_receipt_window();
+        let mut dispatch = Dispatch::new(
+            block.header.block,
+            expires_at,
+            count,
+            sent_count - data_count,
+        );
+        dispatch.add_assignments(assignments);
+        self.team.dispatches.push_back(dispatch);
     }
 
     /// Anyone can claim to need a direct feed. So the budget goes first to the members that have no
@@ -167,14 +167,21 @@ impl Dispatcher<'_> {
         data_count: usize,
     ) {
         let is_small_team = self.team.is_fed_directly;
-        let members = self.team.iterate_members().map(|(_, member)| member);
+        let is_alone = self.team.member_count() == 1;
+        let members = self.team.iterate_members_mut();
         let mut members: Vec<_> = members
             .filter(|member| {
                 !member.is_silent(self.now)
                     && (member.record.needs_direct_feed || (is_small_team && member.is_in_mesh()))
             })
             .collect();
-        members.sort_by_key(|member| (member.record.address.is_some(), member.entered_team_at));
+        members.sort_by_key(|member| {
+            (
+                member.record.address.is_some(),
+                member.is_in_mesh(),
+                member.entered_team_at,
+            )
+        });
         let mut direct_count = 0;
         for member in members {
             // TLS loses nothing, so it needs no parity.
@@ -183,12 +190,17 @@ impl Dispatcher<'_> {
             } else {
                 &chunks[..data_count]
             };
-            let is_exempt = member.is_in_mesh() || self.team.member_count() == 1;
-            if is_exempt
-                || self
+            let is_exempt = (is_small_team && member.is_in_mesh()) || is_alone;
+            let reserve_ratio = if member.is_in_mesh() {
+                MESH_MEMBER_RESERVE_RATIO
+            } else {
+                0.0
+            };
+            member.is_direct_feed_refused = !is_exempt
+                && !self
                     .output
-                    .take_fallback_budget(self.now, chunks.len() + 1, 0.0)
-            {
+                    .take_fallback_budget(self.now, chunks.len() + 1, reserve_ratio);
+            if !member.is_direct_feed_refused {
                 direct_count += 1;
                 manifest
                     .into_iter()
@@ -226,8 +238,7 @@ impl Dispatcher<'_> {
             kind: content.kind(),
             index: content.number().index(),
             slice,
-            finish_at: member.busy_until,
-            is_due: false,
+            due_at: member.busy_until + member.round_trip + BURST_ALLOWANCE,
             is_excused: member.is_new(self.now),
         })
     }

@@ -33,6 +33,13 @@ const RANK_DELAY: Duration = millis(150);
 /// A feed is dead when it has been silent this long while another feed ran.
 const FEED_TIMEOUT: Duration = millis(500);
 
+/// One for each block, so a feed aligns if it lags by up to 3 minutes at 3 Mb/s, or 25 s at 20 Mb/s.
+const MAX_ANCHOR_COUNT: usize = 1_024;
+
+/// Of the anchors beyond this count, only every one at a multiple of it is tried. A feed's buffer
+/// spans more blocks.
+const ANCHOR_STRIDE: usize = 16;
+
 /// The active splitter as its standby sees it.
 pub(super) struct Leader {
     pub epoch: VerifiedEpoch,
@@ -130,7 +137,7 @@ impl Leader {
             .anchor
             .filter(|anchor| self.anchors.front() != Some(anchor))
         {
-            self.anchors.truncate(31);
+            self.anchors.truncate(MAX_ANCHOR_COUNT - 1);
             self.anchors.push_front(anchor);
         }
         self.state = Some(state.clone());
@@ -246,7 +253,14 @@ impl Splitter {
         if let Some(point) = self.align_feed_by_manifest(leader, state) {
             return Some(point);
         }
-        let offset = self.feed.find_offset(&leader.anchors)?;
+        let older_anchors = leader.anchors.iter().step_by(ANCHOR_STRIDE).skip(1);
+        let offset = self.feed.find_offset(
+            leader
+                .anchors
+                .iter()
+                .take(ANCHOR_STRIDE)
+                .chain(older_anchors),
+        )?;
         // A process that started lately lacks the oldest bytes, and the subtraction wraps.
         let feed_position = (state.delivered_position.wrapping_sub(offset) as i64).max(0) as u64;
         Some(ResumePoint {

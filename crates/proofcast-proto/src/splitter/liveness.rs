@@ -40,14 +40,9 @@ impl LivenessCheck {
 }
 
 impl Team {
-    /// A member that sends receipts needs the current receipt delay, which pongs carry.
-    pub fn get_ping_interval(&self, is_sampled: bool) -> Duration {
-        let member_count = if is_sampled {
-            0
-        } else {
-            self.member_count() as u32
-        };
-        (PING_INTERVAL_PER_MEMBER * member_count).clamp(MIN_PING_INTERVAL, MAX_PING_INTERVAL)
+    pub fn get_ping_interval(&self) -> Duration {
+        (PING_INTERVAL_PER_MEMBER * self.member_count() as u32)
+            .clamp(MIN_PING_INTERVAL, MAX_PING_INTERVAL)
     }
 
     /// Silent members keep their slots but do not count, so a crashed viewer blocks no replacement.
@@ -76,7 +71,7 @@ impl Splitter {
         let indices: Vec<_> = (self
             .list_team_choices(placement_hash)
             .take(MAX_CHECKED_TEAM_COUNT))
-        .filter(|index| self.members.teams[*index].get_ping_interval(false) > MIN_PING_INTERVAL)
+        .filter(|index| self.members.teams[*index].get_ping_interval() > MIN_PING_INTERVAL)
         .collect();
         let next_indices = &mut self.liveness_check.next_team_indices;
         indices.first()?;

@@ -11,7 +11,7 @@ use super::roster::RosterCursor;
 use crate::rate_limit::{INITIAL_UPLINK_KBPS, TokenBucket, Usage};
 use crate::time::millis;
 use crate::wire::{Link, MIN_PING_INTERVAL, RosterEntry};
-use crate::{AccountId, ConnectionId, Epoch, PeerId, SessionId, Time};
+use crate::{AccountId, BlockId, ConnectionId, Epoch, PeerId, SessionId, Time};
 
 /// A viewer repeats an unanswered ping after 200 ms. One whose ping is later than this gets no
 /// turns and does not count toward the team's capacity.
@@ -22,6 +22,11 @@ const MESSAGES_PER_SECOND: f64 = 100.0;
 
 const FIRST_DEMOTION: Duration = millis(8_000);
 const MAX_DEMOTION_LEVEL: u8 = 8;
+
+/// In a team that lacks uplink, honest relays fail from overload, and each demotion overloads the
+/// rest. So demotions there last 1 to 8 s.
+const STRAINED_DEMOTION_DIVISOR: u32 = 8;
+const MAX_STRAINED_DEMOTION_LEVEL: u8 = 4;
 
 /// A failed turn adds this to the score and a delivered one subtracts 1. So a member is demoted
 /// after two failures in a row, or eventually when more than a quarter of its turns fail.
@@ -51,6 +56,8 @@ pub(super) struct Member {
     pub entered_team_at: Time,
     pub roster_cursor: RosterCursor,
     pub is_redirected: bool,
+    /// Whether the fallback budget did not cover the last block that the member needed directly.
+    pub is_direct_feed_refused: bool,
     pub is_sampled: bool,
     pub next_sample_draw_at: Time,
     pub errored_second_count: Option<u8>,
@@ -63,7 +70,11 @@ pub(super) struct Member {
     pub next_turn: u64,
     /// When the turns assigned so far should have left the member's uplink.
     pub busy_until: Time,
-    demoted_until: Time,
+    /// The member's own claim. A longer one gives its bursts more time and makes it a worse relay.
+    pub round_trip: Duration,
+    /// The newest block of which it has delivered a turn.
+    pub delivered_block: BlockId,
+    demoted_at: Time,
     failure_score: u8,
     delivered_turn_count: u32,
 }
@@ -83,6 +94,7 @@ pub(super) struct MemberRecord {
     pub address: Option<SocketAddr>,
     pub needs_small_datagrams: bool,
     pub needs_direct_feed: bool,
+    pub is_offline: bool,
     /// The member's own claim. Only receipts earn it turns.
     pub uplink_kbps: Option<u32>,
     pub standing: Standing,
@@ -119,6 +131,7 @@ impl Member {
             entered_team_at: now,
             roster_cursor: RosterCursor::default(),
             is_redirected: false,
+            is_direct_feed_refused: false,
             is_sampled: false,
             next_sample_draw_at: now,
             errored_second_count: None,
@@ -128,7 +141,9 @@ impl Member {
             reports: ReportQueue::default(),
             next_turn: 0,
             busy_until: now,
-            demoted_until: now + record.get_demotion_duration(),
+            round_trip: Duration::ZERO,
+            delivered_block: BlockId(0),
+            demoted_at: now,
             failure_score: 0,
             delivered_turn_count: 0,
             record,
@@ -138,7 +153,7 @@ impl Member {
     /// Takes over the active splitter's newer record.
     pub fn replace_record(&mut self, now: Time, record: MemberRecord) {
         if record.demotion_level > self.record.demotion_level {
-            self.demoted_until = now + record.get_demotion_duration();
+            self.demoted_at = now;
         }
         self.record = record;
     }
@@ -168,18 +183,26 @@ impl Member {
         self.record.uplink_kbps.is_none() || now - self.entered_team_at < SETTLING_TIME
     }
 
+    /// A member that relays stays in the mesh while it needs a direct feed too.
     pub fn is_in_mesh(&self) -> bool {
-        self.record.address.is_some() && !self.record.needs_direct_feed
+        self.record.address.is_some()
+            && !(self.record.needs_direct_feed && self.record.uplink_kbps == Some(0))
     }
 
     /// Returns whether a delivered probe would make the member a relay.
-    pub fn awaits_probe(&self, now: Time) -> bool {
-        self.record.standing != Standing::Proven && now >= self.demoted_until
+    pub fn awaits_probe(&self, now: Time, is_strained: bool) -> bool {
+        let divisor = if is_strained {
+            STRAINED_DEMOTION_DIVISOR
+        } else {
+            1
+        };
+        self.record.standing != Standing::Proven
+            && now - self.demoted_at >= self.record.get_demotion_duration() / divisor
     }
 
     /// Records the verdict on the member's turns in one block, and returns whether it was demoted.
-    pub fn record_turn(&mut self, now: Time, verdict: TurnVerdict) -> bool {
-        if now < self.demoted_until && self.record.standing == Standing::Demoted {
+    pub fn record_turn(&mut self, now: Time, verdict: TurnVerdict, is_strained: bool) -> bool {
+        if !self.awaits_probe(now, is_strained) && self.record.standing == Standing::Demoted {
             return false;
         }
         if verdict == TurnVerdict::Delivered {
@@ -200,8 +223,13 @@ impl Member {
         }
         self.failure_score = 0;
         self.record.standing = Standing::Demoted;
-        self.record.demotion_level = (self.record.demotion_level + 1).min(MAX_DEMOTION_LEVEL);
-        self.demoted_until = now + self.record.get_demotion_duration();
+        let max_level = if is_strained {
+            MAX_STRAINED_DEMOTION_LEVEL
+        } else {
+            MAX_DEMOTION_LEVEL
+        };
+        self.record.demotion_level += u8::from(self.record.demotion_level < max_level);
+        self.demoted_at = now;
         true
     }
 }
@@ -220,6 +248,7 @@ impl MemberRecord {
             nonce,
             revision,
             address: self.address?,
+            is_offline: self.is_offline,
             needs_small_datagrams,
         })
     }

@@ -18,6 +18,7 @@ mod members;
 mod output;
 mod placement;
 mod receipts;
+mod redispatch;
 mod replication;
 mod roster;
 mod schedule;

@@ -30,11 +30,17 @@ const AMPLE_CAPACITY_FACTOR: f64 = 2.2;
 /// fifth of a team holds under half of the turns wherever the others can carry the rest.
 const MAX_AMPLE_CONTRIBUTION: f64 = 5.0;
 
+/// Below this multiple, demotions are short.
+const STRAINED_CAPACITY_FACTOR: f64 = 1.8;
+
 /// Below this multiple, demoted members relay again and then the splitter fills in.
 const MIN_CAPACITY_FACTOR: f64 = 1.2;
 
 /// A member whose burst takes more than this part of the play deadline is only a reserve.
 const MAX_BURST_DEADLINE_RATIO: f64 = 0.4;
+
+/// The excess over this round trip counts as part of a burst.
+const ORDINARY_ROUND_TRIP: Duration = millis(100);
 
 /// New keys are free, so a member waits this long for its first probe unless the team needs it.
 const PROBATION: Duration = millis(4_000);
@@ -48,6 +54,9 @@ const BASE_PARITY_RATIO: f64 = 0.03;
 /// The share of unproven members' turns that is assumed to fail.
 const UNPROVEN_LOSS_RATIO: f64 = 0.25;
 const MAX_PARITY_RATIO: f64 = 0.3;
+
+/// The parity that [`TRAFFIC_FACTOR`] includes.
+const MIN_PARITY_LIMIT: f64 = 0.1;
 
 /// A turn advances its member's virtual time by this over its weight in kb/s.
 const STRIDE_SCALE: f64 = 1e9;
@@ -79,6 +88,8 @@ enum Tier {
     ProvenFast,
     UnprovenFast,
     Slow,
+    /// Its demotion has ended.
+    Retried,
     /// New or too slow. It gets the turns that the splitter's fallback budget does not cover.
     Reserve,
     Demoted,
@@ -93,10 +104,15 @@ impl Plan {
         stream_kbps: f64,
         random: &mut StdRng,
     ) -> Self {
-        let mesh_size = team
+        let mut round_trips: Vec<_> = team
             .iterate_members()
             .filter(|(_, member)| member.is_in_mesh() && !member.is_silent(now))
-            .count();
+            .map(|(_, member)| member.round_trip)
+            .collect();
+        let mesh_size = round_trips.len();
+        if mesh_size > 0 {
+            team.median_round_trip = *round_trips.select_nth_unstable(mesh_size / 2).1;
+        }
         team.is_fed_directly = mesh_size < MIN_MESH_SIZE;
         let slice_count = if team.is_fed_directly {
             0
@@ -126,17 +142,19 @@ impl Plan {
         }
         team.status.relay_count = plan.turns.len();
         team.status.parity_ratio = plan.parity_ratio;
-        team.status.demoted_count = team
-            .iterate_members()
-            .filter(|(_, member)| member.record.standing == Standing::Demoted)
-            .count();
+        let (mut demoted_count, mut silent_count) = (0, 0);
+        for (_, member) in team.iterate_members() {
+            demoted_count += usize::from(member.record.standing == Standing::Demoted);
+            silent_count += usize::from(member.is_silent(now));
+        }
+        (team.status.demoted_count, team.silent_count) = (demoted_count, silent_count);
         plan
     }
 
-    /// Keeps only the selected relays, unless there is none.
-    pub fn prefer_relays(&mut self, is_selected: impl Fn(Slot) -> bool) {
+    /// Keeps only the selected relays, unless they are no more than `min_count`.
+    pub fn prefer_relays(&mut self, min_count: usize, is_selected: impl Fn(Slot) -> bool) {
         let is_selected = |Reverse((_, slot, _)): &Reverse<(u64, Slot, u64)>| is_selected(*slot);
-        if self.turns.iter().any(is_selected) {
+        if self.turns.iter().filter(|turn| is_selected(turn)).count() > min_count {
             self.turns.retain(is_selected);
         }
     }
@@ -162,27 +180,25 @@ impl Plan {
     fn select_relays(
         &mut self,
         now: Time,
-        team: &Team,
+        team: &mut Team,
         delivery: &DeliveryConfig,
         member_need_kbps: f64,
         mesh_size: usize,
     ) -> Vec<Candidate> {
         let mut candidates: Vec<_> = team
             .iterate_members()
-            .filter_map(|(slot, member)| self.create_candidate(now, slot, member, delivery))
+            .filter_map(|(slot, member)| {
+                self.create_candidate(now, slot, member, delivery, team.is_strained)
+            })
             .collect();
         if delivery.schedule == Schedule::RoundRobin {
-            candidates.retain(|candidate| {
-                candidate.tier != Tier::Demoted
-                    || team
-                        .get_member(candidate.slot)
-                        .is_some_and(|member| member.awaits_probe(now))
-            });
+            candidates.retain(|candidate| candidate.tier != Tier::Demoted);
             return candidates;
         }
         candidates.sort_by_key(|candidate| (candidate.tier, candidate.burst_duration));
         let need_kbps = member_need_kbps * mesh_size as f64;
         let burst_budget = millis(delivery.burst_budget_ms.into());
+        let mut is_strained = true;
         let (mut capacity_kbps, mut ample_kbps, mut relay_count) = (0.0, 0.0, 0);
         candidates.retain_mut(|candidate| {
             // A narrow relay set would put the stream in the hands of the best-connected attackers.
@@ -193,12 +209,19 @@ impl Plan {
                 Tier::UnprovenFast | Tier::Slow => {
                     ample_kbps < need_kbps * AMPLE_CAPACITY_FACTOR || is_narrow
                 }
-                Tier::Reserve | Tier::Demoted => capacity_kbps < need_kbps * MIN_CAPACITY_FACTOR,
+                Tier::Retried => ample_kbps < need_kbps * STRAINED_CAPACITY_FACTOR,
+                Tier::Reserve
+                    if candidate.burst_duration <= millis(delivery.play_deadline_ms.into()) / 2 =>
+                {
+                    capacity_kbps < need_kbps * MIN_CAPACITY_FACTOR
+                }
+                // Their turns mostly fail, which costs more than a full uplink at the others.
+                Tier::Reserve | Tier::Demoted => capacity_kbps < need_kbps,
             };
             // No claim counts for much more than a few members' need, least of all a demoted member's.
             candidate.uplink_kbps = candidate.uplink_kbps.min(
                 member_need_kbps
-                    * if candidate.tier == Tier::Demoted {
+                    * if matches!(candidate.tier, Tier::Retried | Tier::Demoted) {
                         1.5
                     } else {
                         12.0
@@ -209,11 +232,11 @@ impl Plan {
                 ample_kbps +=
                     (candidate.uplink_kbps).min(member_need_kbps * MAX_AMPLE_CONTRIBUTION);
                 relay_count += 1;
-            } else if candidate.burst_duration <= burst_budget * 2
-                && !matches!(candidate.tier, Tier::Slow | Tier::Reserve)
-            {
+                is_strained &= candidate.tier > Tier::Slow
+                    || ample_kbps < need_kbps * STRAINED_CAPACITY_FACTOR;
+            } else if matches!(candidate.tier, Tier::UnprovenFast | Tier::Retried) {
                 let is_due = |member: &&Member| {
-                    member.awaits_probe(now)
+                    member.awaits_probe(now, false)
                         && now - member.entered_team_at >= PROBATION
                         && now - member.busy_until >= PROBE_INTERVAL
                 };
@@ -225,6 +248,7 @@ impl Plan {
             }
             is_needed
         });
+        team.is_strained = is_strained;
         candidates
     }
 
@@ -234,10 +258,12 @@ impl Plan {
         slot: Slot,
         member: &Member,
         delivery: &DeliveryConfig,
+        is_strained: bool,
     ) -> Option<Candidate> {
         let uplink_kbps =
             Some(member.estimate_uplink_kbps()).filter(|uplink_kbps| *uplink_kbps > 0)?;
-        let burst_duration = self.get_burst_duration(member);
+        let burst_duration =
+            self.get_burst_duration(member) + member.round_trip.saturating_sub(ORDINARY_ROUND_TRIP);
         let is_too_slow = delivery.schedule == Schedule::Weighted
             && burst_duration
                 > millis(delivery.play_deadline_ms.into()).mul_f64(MAX_BURST_DEADLINE_RATIO);
@@ -245,8 +271,9 @@ impl Plan {
             return None;
         }
         let tier = match member.record.standing {
-            Standing::Demoted => Tier::Demoted,
+            Standing::Demoted if !member.awaits_probe(now, is_strained) => Tier::Demoted,
             _ if is_too_slow || member.is_new(now) => Tier::Reserve,
+            Standing::Demoted => Tier::Retried,
             _ if burst_duration > millis(delivery.burst_budget_ms.into()) => Tier::Slow,
             Standing::Proven => Tier::ProvenFast,
             Standing::Unproven => Tier::UnprovenFast,
@@ -290,7 +317,7 @@ impl Plan {
                 .push(Reverse((member.next_turn, relay.slot, stride)));
             self.longest_burst = self.longest_burst.max(relay.burst_duration);
             total_weight += weight;
-            settled_weight += if relay.tier == Tier::Reserve {
+            settled_weight += if relay.tier >= Tier::Reserve {
                 0.0
             } else {
                 weight
@@ -298,12 +325,16 @@ impl Plan {
             unproven_weight += if relay.is_proven { 0.0 } else { weight };
             largest_weight = largest_weight.max(weight);
         }
+        // Parity that the uplinks cannot carry only delays the data.
+        let spare_ratio = relays.iter().map(|relay| relay.uplink_kbps).sum::<f64>() / need_kbps
+            - MIN_CAPACITY_FACTOR
+            + MIN_PARITY_LIMIT;
         let expected_loss = team
             .loss_ratio
             .max(unproven_weight / total_weight * UNPROVEN_LOSS_RATIO);
         self.parity_ratio = (expected_loss + BASE_PARITY_RATIO)
             .max(largest_weight / total_weight)
-            .min(MAX_PARITY_RATIO);
+            .min(spare_ratio.clamp(MIN_PARITY_LIMIT, MAX_PARITY_RATIO));
         if schedule == Schedule::Weighted {
             team.status.shortfall_ratio =
                 (1.0 - settled_weight / (need_kbps * MIN_CAPACITY_FACTOR)).max(0.0);

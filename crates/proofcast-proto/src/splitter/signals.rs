@@ -94,8 +94,8 @@ impl Splitter {
     ) -> Option<()> {
         match signal {
             Signal::Ping(ping) => self.handle_ping(now, source, location, &ping),
-            Signal::Receipt(receipt) => {
-                self.members.teams[location.team_index].add_receipt(now, location.slot, receipt)
+            Signal::Receipts(receipts) => {
+                self.members.teams[location.team_index].add_receipts(now, location.slot, &receipts)
             }
             Signal::RepairRequest(request) => self.serve_request(now, location, &request),
             Signal::LivenessReply {
@@ -144,17 +144,17 @@ impl Splitter {
         }
         let team = &mut self.members.teams[location.team_index];
         let member = team.get_member(location.slot)?;
-        let ping_interval = team.get_ping_interval(member.is_sampled);
-        let is_fed_directly = team.is_fed_directly || member.record.needs_direct_feed;
+        let ping_interval = team.get_ping_interval();
+        let is_fed_directly = team.feeds_directly(member);
         let pong = Pong {
             ping_id: ping.id,
             cookie: cookie.unwrap_or_default(),
             received_at: now,
             next_block: self.tenure.as_ref().map(|tenure| tenure.next_block),
-            receipt_delay_ms: team.receipt_delay_ms,
+            max_burst_delay_ms: team.max_burst_delay_ms,
             ping_interval_ms: ping_interval.as_millis() as u16,
 
-            is_sampled: member.is_sampled && !is_fed_directly,
+            is_sampled: member.is_sampled && !team.is_fed_directly,
             roster_update_count: member.connection.map(|_| member.roster_cursor.update_count),
             is_fed_directly,
             // Only a proven address gets a large reply, so a spoofed ping amplifies nothing.
@@ -180,6 +180,7 @@ impl Splitter {
         let member = team.get_member_mut(location.slot)?;
 
         member.ping_requested_at = Time::MAX;
+        member.round_trip = millis(ping.round_trip_ms.into());
         member
             .roster_cursor
             .acknowledge_version(ping.roster_version);
@@ -203,24 +204,16 @@ impl Splitter {
                 || (is_eligible && self.random.random_bool(sample_probability));
         }
 
-        let record = &mut member.record;
-        let previous = record.clone();
-        // Each change goes to the standbys.
-        if !ping.has_similar_uplink(record.uplink_kbps) {
-            record.uplink_kbps = ping.uplink_kbps;
-        }
-        record.needs_direct_feed = ping.needs_direct_feed || address.is_none();
-        record.needs_small_datagrams = ping.needs_small_datagrams;
-        record.address = address;
-        let is_record_changed = *record != previous;
-        if record.create_roster_entry() != previous.create_roster_entry() {
-            record.revision = revision;
-            let entry = record.create_roster_entry();
-            team.roster.set_entry(location.slot, entry);
-        }
-        team.unreplicated_slots
-            .extend(is_record_changed.then_some(location.slot));
-        Some(())
+        team.update_record(location.slot, revision, |record| {
+            // Each change goes to the standbys.
+            if !ping.has_similar_uplink(record.uplink_kbps) {
+                record.uplink_kbps = ping.uplink_kbps;
+            }
+            record.needs_direct_feed = ping.needs_direct_feed || address.is_none();
+            record.needs_small_datagrams = ping.needs_small_datagrams;
+            record.address = address;
+            record.is_offline = false;
+        })
     }
 
     fn serve_request(
@@ -233,7 +226,7 @@ impl Splitter {
         let team = &mut self.members.teams[location.team_index];
         let member = team.get_member(location.slot)?;
         let (session, mut usage) = (member.record.session, member.repair_usage);
-        let mut allowance = if team.is_fed_directly || member.record.needs_direct_feed {
+        let mut allowance = if team.feeds_directly(member) {
             member.startup_allowance
         } else {
             0

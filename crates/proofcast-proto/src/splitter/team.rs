@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::TeamStatus;
-use super::member::Member;
+use super::member::{Member, MemberRecord};
 use super::receipts::Dispatch;
 use super::roster::{Delivery, Roster};
 use crate::rate_limit::FairBudget;
@@ -35,7 +35,11 @@ pub(super) struct Team {
     pub dispatches: VecDeque<Dispatch>,
     /// The share of a block's bursts that a typical member misses.
     pub loss_ratio: f64,
-    pub receipt_delay_ms: u16,
+    pub max_burst_delay_ms: u16,
+    pub silent_count: usize,
+    pub median_round_trip: Duration,
+    /// Whether the members that are not demoted lack ample uplink.
+    pub is_strained: bool,
     pub is_fed_directly: bool,
     pub virtual_time: u64,
     /// The fraction of a turn that the splitter owes to a team with too little uplink.
@@ -59,7 +63,10 @@ impl Team {
             unreplicated_slots: BTreeSet::new(),
             dispatches: VecDeque::new(),
             loss_ratio: 0.0,
-            receipt_delay_ms: 0,
+            max_burst_delay_ms: 0,
+            median_round_trip: Duration::ZERO,
+            silent_count: 0,
+            is_strained: false,
             is_fed_directly: true,
             virtual_time: 1,
             fill_debt: 0.0,
@@ -104,6 +111,10 @@ impl Team {
         self.slots.iter_mut().flatten()
     }
 
+    pub fn feeds_directly(&self, member: &Member) -> bool {
+        self.is_fed_directly || (member.record.needs_direct_feed && !member.is_direct_feed_refused)
+    }
+
     /// Returns whether enough members have been here long enough to serve a newcomer's start point.
     pub fn can_serve_start_point(&self, now: Time) -> bool {
         let new_count = self
@@ -146,6 +157,25 @@ impl Team {
             .and_then(|member| member.record.create_roster_entry());
         self.roster.set_entry(slot, entry);
         previous
+    }
+
+    /// Applies `update`, and passes what it changed on to the team and the standbys. `revision` must be new.
+    pub fn update_record(
+        &mut self,
+        slot: Slot,
+        revision: u32,
+        update: impl FnOnce(&mut MemberRecord),
+    ) -> Option<()> {
+        let record = &mut self.slots.get_mut(usize::from(slot.0))?.as_mut()?.record;
+        let previous = record.clone();
+        update(record);
+        if record.create_roster_entry() != previous.create_roster_entry() {
+            record.revision = revision;
+            self.roster.set_entry(slot, record.create_roster_entry());
+        }
+        self.unreplicated_slots
+            .extend((*record != previous).then_some(slot));
+        Some(())
     }
 
     /// Returns the roster changes that the member in `slot` has not been sent.

@@ -21,6 +21,12 @@ const MAX_DELTAS_PER_TICK: usize = 200;
 /// Rides out a Wi-Fi roam or a short outage without a rejoin. It counts from when a ping was due.
 const MEMBER_TIMEOUT: Duration = millis(7_200);
 
+/// Bursts to a smaller share of silent members cost less than the roster changes that stop them.
+const OUTAGE_RATIO: f64 = 0.1;
+
+/// A member whose connection closed has answered the ping request by then.
+const OFFLINE_DELAY: Duration = millis(200);
+
 /// Exceeds the longest reconnect window after a takeover.
 const CONNECTION_TIMEOUT: Duration = millis(30_000);
 
@@ -49,6 +55,7 @@ impl Splitter {
                     team_index,
                     slot: Slot(team.upkeep_cursor as u16),
                 };
+                self.mark_offline(now, location);
                 delta_count += usize::from(self.visit_member(now, location).is_some());
                 if redirect_budget > 0 && self.redirect_member(now, location).is_some() {
                     redirect_budget -= 1;
@@ -87,6 +94,17 @@ impl Splitter {
             }
         }
         Some(())
+    }
+
+    fn mark_offline(&mut self, now: Time, location: Location) -> Option<()> {
+        let team = &self.members.teams[location.team_index];
+        let has_outage = team.silent_count as f64 > team.member_count() as f64 * OUTAGE_RATIO;
+        team.get_member(location.slot).filter(|member| {
+            has_outage && member.is_silent(now - OFFLINE_DELAY) && !member.record.is_offline
+        })?;
+        let revision = self.draw_revision();
+        self.members.teams[location.team_index]
+            .update_record(location.slot, revision, |record| record.is_offline = true)
     }
 
     fn redirect_member(&mut self, now: Time, location: Location) -> Option<()> {

@@ -31,7 +31,7 @@ pub(super) struct Block {
     pub present_mask: u64,
     pub burst_chunk_mask: u64,
     pub burst_manifest_mask: u64,
-    pub is_receipt_sent: bool,
+
     /// How many requested contents did not arrive.
     pub failed_count: usize,
     pub splitter_asked_at: Option<Time>,
@@ -95,10 +95,6 @@ impl Blocks {
 
     pub fn iterate_from(&self, first: BlockId) -> impl Iterator<Item = (BlockId, &Block)> {
         self.0.range(first..).map(|(id, block)| (*id, block))
-    }
-
-    pub fn iterate_mut(&mut self) -> impl Iterator<Item = (BlockId, &mut Block)> {
-        self.0.iter_mut().map(|(id, block)| (*id, block))
     }
 
     /// Counts the chunks of the blocks that were sealed in the last second.

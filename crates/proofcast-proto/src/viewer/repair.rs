@@ -28,16 +28,22 @@ const CHUNKS_PER_REQUEST: usize = 5;
 const MIN_CHUNKS_PER_SECOND: f64 = 1_000.0;
 const CATCH_UP_FACTOR: f64 = 2.5;
 
+/// A reply that arrives in part indicates an overflowing downlink, which silence does not. The
+/// request rate then falls by the factor, and each chunk that arrives raises it by the increase.
+const WINDOW_DECREASE_FACTOR: f64 = 0.85;
+const WINDOW_INCREASE: f64 = 0.003;
+const MIN_WINDOW_RATIO: f64 = 0.1;
+
 /// What a teammate's access link and send queue add to the round trip to the splitter.
 const PEER_DELAY: Duration = millis(70);
 
 /// A larger deficit is neither requested twice nor, as a whole, from the splitter.
 const MAX_SMALL_DEFICIT: usize = 8;
 
-/// A viewer outside the mesh asks for a direct feed when a block is incomplete after this part of
-/// the play deadline, and tries its teammates again after the duration.
-const DIRECT_FEED_DEADLINE_RATIO: f64 = 0.5;
-const DIRECT_FEED_DURATION: Duration = millis(15_000);
+/// A viewer that few bursts reach asks for a direct feed when a block is far from complete after
+/// this part of the play deadline, and tries its teammates again after the duration.
+const DIRECT_FEED_DEADLINE_RATIO: f64 = 0.4;
+const DIRECT_FEED_DURATION: Duration = millis(10_000);
 
 /// After repeated failures the same deficit is requested from this many sets of members at once.
 const MAX_REDUNDANCY: usize = 3;
@@ -56,6 +62,8 @@ pub(super) struct Repair {
     /// To a typical teammate, without queues.
     round_trip: Duration,
     requests: Vec<PendingRequest>,
+    /// The share of the full request rate that the downlink is believed to carry.
+    window_ratio: f64,
     next_id: u8,
     /// The time from sealing to the arrival of a late but ordinary burst.
     arrival_delay: Duration,
@@ -68,6 +76,7 @@ struct PendingRequest {
     source: Option<Slot>,
     request: RepairRequest,
     remaining_count: usize,
+    has_reply: bool,
     sent_at: Time,
     /// An expired request stays for a while, so that a late reply still lengthens the timeout.
     is_expired: bool,
@@ -79,6 +88,7 @@ impl Repair {
             direct_feed_until: Time::MIN,
             round_trip: PEER_DELAY,
             requests: Vec::new(),
+            window_ratio: 1.0,
             next_id: 0,
             arrival_delay: INITIAL_ARRIVAL_DELAY,
             response_time: INITIAL_RESPONSE_TIME,
@@ -119,6 +129,8 @@ impl Repair {
         };
         pending.request.chunk_mask &= !chunk_bit;
         pending.remaining_count -= 1;
+        pending.has_reply = true;
+        self.window_ratio = (self.window_ratio + WINDOW_INCREASE).min(1.0);
         let sample = (now - pending.sent_at).min(self.round_trip + MAX_TIMEOUT_MARGIN);
         self.response_deviation =
             (self.response_deviation * 15 + sample.abs_diff(self.response_time)) / 16;
@@ -152,7 +164,7 @@ impl Viewer {
         let arrival_delay = self
             .repair
             .arrival_delay
-            .min(session.receipt_delay)
+            .min(session.max_burst_delay)
             .max(MIN_ARRIVAL_DELAY);
         self.repair.arrival_delay = arrival_delay;
         self.repair.round_trip = session.round_trip.unwrap_or_default() + PEER_DELAY;
@@ -208,6 +220,10 @@ impl Viewer {
                 && now - pending.sent_at >= timeout
             {
                 pending.is_expired = true;
+                if pending.has_reply {
+                    self.repair.window_ratio =
+                        (self.repair.window_ratio * WINDOW_DECREASE_FACTOR).max(MIN_WINDOW_RATIO);
+                }
                 let (source, block, failed_count) = (
                     pending.source,
                     pending.request.block,
@@ -244,7 +260,8 @@ impl Viewer {
     fn request_block(&mut self, now: Time, id: BlockId) {
         let is_sealed = self.blocks.is_sealed(id);
         let chunks_per_second = (self.blocks.count_recent_chunks(now) as f64 * CATCH_UP_FACTOR)
-            .max(MIN_CHUNKS_PER_SECOND);
+            .max(MIN_CHUNKS_PER_SECOND)
+            * self.repair.window_ratio;
         let Some(block) = self.blocks.get_block_mut(id) else {
             return;
         };
@@ -258,7 +275,10 @@ impl Viewer {
         }
         let failed_round_count = block.failed_count / deficit;
         let is_late = now - block.sealed_at >= play_deadline.mul_f64(DIRECT_FEED_DEADLINE_RATIO);
+        let lacks_bursts = !self.roster.is_in_mesh(now)
+            || block.burst_chunk_mask.count_ones() as usize * 3 < block.chunks.len();
         if is_late
+            && lacks_bursts
             && is_sealed
             && deficit > MAX_SMALL_DEFICIT
             && self.roster.is_settled(block.sealed_at)
@@ -282,9 +302,7 @@ impl Viewer {
         let max_round_count = if missing_mask == 0 { 1 } else { MAX_REDUNDANCY };
         let is_last_resort = failed_round_count > max_round_count
             || (block.failed_count > 0 && deadline - now < timeout * LAST_RESORT_TIMEOUT_COUNT);
-        let splitter_count = if is_fed_directly && failed_round_count == 0
-            || self.roster.reachable_slots().is_empty()
-        {
+        let splitter_count = if is_fed_directly {
             deficit
         } else {
             deficit.min(MAX_SMALL_DEFICIT)
@@ -308,7 +326,12 @@ impl Viewer {
                 splitter_count,
             );
         }
-        if !is_fed_directly || failed_round_count > 0 {
+        if !is_fed_directly
+            || (failed_round_count > 0
+                && self.repair.count_outstanding(|pending| {
+                    pending.request.block == id && pending.source.is_none()
+                }) <= MAX_SMALL_DEFICIT)
+        {
             let is_last_round = deadline - now < self.repair.round_trip * 3;
             let target_count = if deficit <= MAX_SMALL_DEFICIT {
                 deficit
@@ -390,6 +413,7 @@ impl Viewer {
             source,
             request,
             remaining_count: count,
+            has_reply: false,
             sent_at: now,
             is_expired: false,
         });

@@ -194,8 +194,9 @@ impl Roster {
     }
 
     pub fn accepts_burst(&self, slot: Slot) -> bool {
-        self.get_peer(slot)
-            .is_some_and(|peer| peer.accepts_bursts && peer.heard_at.is_some())
+        self.get_peer(slot).is_some_and(|peer| {
+            peer.accepts_bursts && !peer.entry.is_offline && peer.heard_at.is_some()
+        })
     }
 
     pub fn is_subscriber(&self) -> bool {
@@ -355,7 +356,7 @@ impl Roster {
                 let slot = *self.reachable_slots.choose(random)?;
                 let peer = self.get_peer(slot)?;
                 let rank = (
-                    now >= peer.muted_until,
+                    now >= peer.muted_until && !peer.entry.is_offline,
                     now >= peer.penalized_until,
                     peer.serves_repair,
                     !is_busy(slot),

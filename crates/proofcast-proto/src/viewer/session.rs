@@ -51,7 +51,8 @@ pub(super) struct Session {
     pub report: Ping,
     pub is_fed_directly: bool,
     pub is_sampled: bool,
-    pub receipt_delay: Duration,
+    pub next_receipt_at: Time,
+    pub max_burst_delay: Duration,
     pub ping_interval: Duration,
     /// The shortest round trip to a splitter.
     pub round_trip: Option<Duration>,
@@ -118,7 +119,8 @@ impl Session {
             report: Ping::default(),
             is_fed_directly: false,
             is_sampled: false,
-            receipt_delay: millis(welcome.delivery.play_deadline_ms.into()) / 2,
+            next_receipt_at: now,
+            max_burst_delay: millis(welcome.delivery.play_deadline_ms.into()) / 2,
             paths: Vec::new(),
             pending_pings: VecDeque::new(),
             uplink_clock: ClockOffset::default(),
@@ -331,7 +333,10 @@ impl Session {
     /// Makes pings due before their interval ends if the media has stalled or the report has changed.
     fn advance_pings(&mut self, now: Time) {
         let stall_duration = now - self.manifest_received_at;
-        let is_report_changed = !self.report.is_equivalent(&self.last_report);
+        let is_report_changed = !self.report.has_similar_uplink(self.last_report.uplink_kbps);
+        if self.report.needs_direct_feed != self.last_report.needs_direct_feed {
+            self.request_ping();
+        }
         if stall_duration >= STALL_THRESHOLD || is_report_changed || self.is_roster_behind {
             self.paths[0].advance_ping(MIN_PING_INTERVAL);
         }
@@ -352,7 +357,7 @@ impl Session {
         self.heard_at = now;
         self.is_fed_directly = pong.is_fed_directly;
         self.is_sampled = pong.is_sampled;
-        self.receipt_delay = millis(pong.receipt_delay_ms.into());
+        self.max_burst_delay = millis(pong.max_burst_delay_ms.into());
         if pong
             .roster_update_count
             .is_some_and(|count| count.wrapping_sub(self.roster_update_count) as i8 <= 0)
@@ -402,6 +407,7 @@ impl Session {
         });
         Ping {
             cookie: path.cookie.unwrap_or_default(),
+            round_trip_ms: self.round_trip.unwrap_or_default().as_millis() as u16,
             needs_small_datagrams: self.needs_small_datagrams(),
             ..self.report
         }

@@ -1,16 +1,15 @@
 //! Dispatches authenticated datagrams, and exchanges state with the splitter.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use super::receive::{Arrival, Sender};
 use super::{Recipient, Viewer};
 use crate::time::millis;
-use crate::wire::{Message, Pong, Receipt, Signal};
-use crate::{DatagramOutcome, Slot, Time};
+use crate::wire::{Message, Pong, RECEIPT_INTERVAL, Receipt, Signal};
+use crate::{BlockId, DatagramOutcome, Slot, Time};
 
-/// The splitter has judged a block this long after its receipts were due.
-const RECEIPT_GRACE: Duration = millis(100);
+/// Keeps the datagram within the minimum MTU.
+const MAX_RECEIPT_COUNT: usize = 48;
 
 impl Viewer {
     pub(super) fn handle_peer_message(
@@ -164,7 +163,7 @@ impl Viewer {
             Some(0)
         };
         session.report.needs_direct_feed = (is_settled && self.roster.reachable_slots().is_empty())
-            || (now < self.repair.direct_feed_until && !self.roster.is_in_mesh(now));
+            || now < self.repair.direct_feed_until;
         session.report.errored_second_count = self.playout.errored_second_count();
         session.send_pings(now, &mut self.outbox);
         if session.is_healthy(now) {
@@ -176,27 +175,29 @@ impl Viewer {
     }
 
     pub(super) fn send_receipts(&mut self, now: Time) {
-        let Some(delay) = self
-            .session
-            .as_ref()
-            .and_then(|session| session.is_sampled.then_some(session.receipt_delay))
+        let Some(session) = (self.session.as_mut())
+            .filter(|session| session.is_sampled && now >= session.next_receipt_at)
         else {
             return;
         };
-        for (id, block) in self.blocks.iterate_mut() {
-            let due_at = block.sealed_at + delay;
-            let is_due = (due_at..due_at + RECEIPT_GRACE).contains(&now) && !block.is_receipt_sent;
-            if is_due && self.roster.expects_all_bursts(block.sealed_at) {
-                block.is_receipt_sent = true;
-                let receipt = Receipt {
-                    block: id,
-                    chunk_mask: block.burst_chunk_mask,
-                    manifest_mask: block.burst_manifest_mask as u8,
-                    is_short: !block.is_complete(),
-                };
-                self.outbox
-                    .push_signal(Recipient::Splitter, Signal::Receipt(receipt));
-            }
+        session.next_receipt_at =
+            (session.next_receipt_at + RECEIPT_INTERVAL).max(now + RECEIPT_INTERVAL / 2);
+        let window = now - self.delivery.get_receipt_window()..now;
+        let receipts: Vec<_> = (self.blocks.iterate_from(BlockId(0)))
+            .filter(|(_, block)| {
+                window.contains(&block.sealed_at) && self.roster.expects_all_bursts(block.sealed_at)
+            })
+            .map(|(id, block)| Receipt {
+                block: id,
+                chunk_mask: block.burst_chunk_mask,
+                manifest_mask: block.burst_manifest_mask as u8,
+                is_short: !block.is_complete(),
+            })
+            .take(MAX_RECEIPT_COUNT)
+            .collect();
+        if !receipts.is_empty() {
+            self.outbox
+                .push_signal(Recipient::Splitter, Signal::Receipts(receipts));
         }
     }
 

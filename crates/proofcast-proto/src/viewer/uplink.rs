@@ -55,6 +55,10 @@ pub(super) struct Uplink {
     /// The higher of the last two calibrations.
     calibrated_kbps: u32,
     media_sent_at: Time,
+    /// The rate of the last train of this calibration that was too short to be conclusive.
+    inconclusive_kbps: Option<u32>,
+    /// Lowered when samples are lost, as they are where the router's queue is short.
+    target_queue_delay: Duration,
     /// The mean queueing delay of pings on the idle uplink.
     idle_delay: Duration,
 }
@@ -91,6 +95,8 @@ impl Uplink {
             last_calibration_kbps: 0,
             calibrated_kbps: 0,
             media_sent_at: Time::MIN,
+            inconclusive_kbps: None,
+            target_queue_delay: TARGET_QUEUE_DELAY,
             idle_delay: Duration::ZERO,
         }
     }
@@ -159,6 +165,7 @@ impl Uplink {
             .take()
             .filter(|train| self.is_sample_due(now, train))?;
         if std::mem::replace(&mut self.is_sample_unanswered, true) && !train.is_calibration {
+            self.target_queue_delay /= 4;
             self.set_rate(now, self.rate_kbps - self.rate_kbps / 6);
         }
         self.next_sample_at = now + SAMPLE_TIMEOUT;
@@ -180,6 +187,15 @@ impl Uplink {
                     SAMPLE_TIMEOUT
                 }
         {
+            return 0;
+        }
+        // A longer train overflowed the router's queue, so the shorter one's result stands.
+        if let Some(measured_kbps) = self
+            .inconclusive_kbps
+            .take_if(|_| self.is_calibration_unanswered)
+        {
+            self.is_calibration_unanswered = false;
+            self.finish_calibration(now, measured_kbps);
             return 0;
         }
         self.next_calibration_at = now + SAMPLE_TIMEOUT;
@@ -216,9 +232,11 @@ impl Uplink {
         if train.is_calibration {
             return self.handle_calibration(now, train.byte_count, duration);
         }
+        self.target_queue_delay =
+            (self.target_queue_delay + TARGET_QUEUE_DELAY / 16).min(TARGET_QUEUE_DELAY);
         let target_kbps = self.compute_rate(
             train.byte_count,
-            duration.saturating_sub(TARGET_QUEUE_DELAY),
+            duration.saturating_sub(self.target_queue_delay),
         );
         // While the rate is steady, samples replace the regular pings and add none.
         if target_kbps.abs_diff(self.rate_kbps) <= self.rate_kbps / 4 {
@@ -239,6 +257,8 @@ impl Uplink {
     fn handle_calibration(&mut self, now: Time, byte_count: usize, duration: Duration) {
         self.is_calibration_unanswered = false;
         if duration < CONCLUSIVE_DURATION && self.calibration_index + 1 < CALIBRATION_TRAINS.len() {
+            self.inconclusive_kbps =
+                Some(self.compute_rate(byte_count, duration.max(MIN_TRAIN_DURATION / 2)));
             self.calibration_index += 1;
             self.next_calibration_at = now;
             // The link is at least this fast, whatever becomes of the longer train.
@@ -249,8 +269,13 @@ impl Uplink {
             }
             return;
         }
+        self.inconclusive_kbps = None;
+        self.finish_calibration(now, self.compute_rate(byte_count, duration));
+    }
+
+    fn finish_calibration(&mut self, now: Time, measured_kbps: u32) {
         // Noise only ever makes a link look slower, so a low result counts once it has repeated.
-        let measured_kbps = self.compute_rate(byte_count, duration);
+
         let previous_kbps = std::mem::replace(&mut self.last_calibration_kbps, measured_kbps);
         self.calibrated_kbps = measured_kbps.max(previous_kbps);
         self.rate_kbps = self.calibrated_kbps;

@@ -105,6 +105,8 @@ pub struct RosterEntry {
     pub revision: u32,
     pub address: SocketAddr,
     pub needs_small_datagrams: bool,
+    /// Set during an outage of many members, so that relays spend no uplink on them.
+    pub is_offline: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 use super::{EpochStart, RosterEntry};
 use crate::{BlockId, Epoch, EpochCertificate, PeerId, Slot, Time};
 
+/// About one block. A multiple of the viewer's tick.
+pub const RECEIPT_INTERVAL: Duration = Duration::from_millis(160);
+
 /// Detects a crashed relay in a small team, or a NAT rebinding, within the play deadline.
 pub const MIN_PING_INTERVAL: Duration = Duration::from_millis(800);
 
@@ -35,8 +38,8 @@ pub enum Signal {
     /// From a viewer to a splitter.
     Ping(Ping),
     Pong(Pong),
-    /// From a sampled viewer to the splitter.
-    Receipt(Receipt),
+    /// From a sampled viewer to the splitter, for the latest blocks.
+    Receipts(Vec<Receipt>),
     /// From the splitter: removes a member ahead of the roster update.
     Expel {
         peer_id: PeerId,
@@ -95,10 +98,12 @@ pub struct Ping {
     pub cookie: [u8; 8],
     pub epoch: Epoch,
     pub roster_version: u32,
+    /// The shortest round trip to a splitter.
+    pub round_trip_ms: u16,
     /// The measured uplink: `None` until measured, 0 if the viewer does not relay.
     pub uplink_kbps: Option<u32>,
     pub needs_small_datagrams: bool,
-    /// Set while the viewer reaches no teammate.
+    /// Set while the teammates that the viewer reaches do not supply the stream.
     pub needs_direct_feed: bool,
     pub is_padded: bool,
     pub needs_padded_reply: bool,
@@ -114,8 +119,8 @@ pub struct Pong {
     pub received_at: Time,
     /// The next block to be sealed. A standby sends `None`.
     pub next_block: Option<BlockId>,
-    /// How long after a block is sealed its bursts are late, and its receipt is due.
-    pub receipt_delay_ms: u16,
+    /// How long after a block is sealed its bursts are late.
+    pub max_burst_delay_ms: u16,
     /// When the splitter expects the next ping.
     pub ping_interval_ms: u16,
     /// Whether the viewer is to send receipts.
@@ -126,7 +131,7 @@ pub struct Pong {
     pub is_padded: bool,
 }
 
-/// Which bursts of a block arrived in time.
+/// Which bursts of a block have arrived.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Receipt {
     pub block: BlockId,
@@ -161,12 +166,6 @@ impl Ping {
             (Some(claimed), Some(known)) => claimed.abs_diff(known) <= known / 8,
             (claimed, known) => claimed == known,
         }
-    }
-
-    /// Returns whether the splitter would schedule the viewer as it does after `other`.
-    pub(crate) fn is_equivalent(&self, other: &Self) -> bool {
-        self.needs_direct_feed == other.needs_direct_feed
-            && self.has_similar_uplink(other.uplink_kbps)
     }
 }
 

@@ -300,7 +300,7 @@ fn extreme_times_from_the_wire_do_not_overflow() {
             .message
             .clone();
         if let Message::Signal(Signal::Pong(pong)) = &mut pong {
-            (pong.received_at, pong.receipt_delay_ms, pong.is_sampled) = (time, u16::MAX, true);
+            (pong.received_at, pong.max_burst_delay_ms, pong.is_sampled) = (time, u16::MAX, true);
         }
         assert_eq!(
             network.send_as_splitter(0, &pong),

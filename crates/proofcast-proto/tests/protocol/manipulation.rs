@@ -27,7 +27,11 @@ fn minority_that_claims_unsent_chunks_demotes_nobody() {
                 is_short: true,
             };
             for liar in 0..TEAM_SIZE / 3 {
-                network.send_to_splitter(liar, 0, &Message::Signal(Signal::Receipt(receipt)));
+                network.send_to_splitter(
+                    liar,
+                    0,
+                    &Message::Signal(Signal::Receipts(vec![receipt])),
+                );
             }
         }
         network.run_for(30);

@@ -114,6 +114,7 @@ impl Harness {
                 revision: 1,
                 address: get_address(index),
                 needs_small_datagrams: false,
+                is_offline: false,
             };
             (Slot(index), Some(entry))
         });

@@ -22,15 +22,14 @@ use proofcast_proto::{
 
 use super::measurements::Measurements;
 
-/// The production viewer's shortest timer toward the splitter, and less than the shortest time for
-/// which the splitter waits for receipts.
-const TICK_INTERVAL: Duration = Duration::from_millis(200);
+/// The production viewer's shortest timer toward the splitter.
+const TICK_INTERVAL: Duration = proofcast_proto::wire::RECEIPT_INTERVAL;
 
 /// A cable uplink, which is fast enough for the splitter to use every member as a relay.
 const CLAIMED_UPLINK_KBPS: u32 = 20_000;
 
-/// More blocks than are sealed in one tick at 8 Mb/s.
-const MAX_RECEIPTS_PER_TICK: u64 = 4;
+/// The blocks that a real viewer reports on at 3 Mb/s.
+const RECEIPT_COUNT: u64 = 9;
 
 pub struct LoadViewer {
     viewer: Viewer,
@@ -48,7 +47,7 @@ pub struct LoadViewer {
     /// The last ping that was sent before a cookie arrived.
     last_unproven_ping_id: Option<u16>,
     is_sampled: bool,
-    last_receipt_block: BlockId,
+
     receipts: Vec<Receipt>,
     events: VecDeque<ViewerEvent>,
     next_tick_at: Time,
@@ -75,7 +74,7 @@ impl LoadViewer {
             last_ping_id: 0,
             last_unproven_ping_id: None,
             is_sampled: false,
-            last_receipt_block: BlockId(0),
+
             receipts: Vec::new(),
             events: VecDeque::new(),
             next_tick_at: now + TICK_INTERVAL.mul_f64(rand::random()),
@@ -153,15 +152,12 @@ impl LoadViewer {
         }
     }
 
-    /// Confirms every burst of each block that any load viewer has seen since the previous call.
+    /// Confirms every burst of the latest blocks that any load viewer has seen.
     fn queue_receipts(&mut self) {
         let newest = self.measurements.get_newest_block();
-        let previous = std::mem::replace(&mut self.last_receipt_block, newest);
+
         if self.is_sampled {
-            let first = previous
-                .0
-                .max(newest.0.saturating_sub(MAX_RECEIPTS_PER_TICK))
-                + 1;
+            let first = (newest.0 + 1).saturating_sub(RECEIPT_COUNT);
             self.receipts
                 .extend((first..=newest.0).map(|block| Receipt {
                     block: BlockId(block),
@@ -263,10 +259,12 @@ impl ViewerProtocol for LoadViewer {
 
     fn poll_transmit(&mut self, now: Time, datagram: &mut Vec<u8>) -> Option<SocketAddr> {
         loop {
-            let (recipient, mut message) = match self.receipts.pop() {
-                Some(receipt) => (
+            let (recipient, mut message) = match Some(std::mem::take(&mut self.receipts))
+                .filter(|receipts| !receipts.is_empty())
+            {
+                Some(receipts) => (
                     Recipient::Splitter,
-                    Message::Signal(Signal::Receipt(receipt)),
+                    Message::Signal(Signal::Receipts(receipts)),
                 ),
                 None => self.viewer.poll_message(now)?,
             };

@@ -1,0 +1,142 @@
+//! Acts on judged turns: demotes the relays that failed, and sends their chunks through others.
+
+use std::collections::BTreeMap;
+
+use super::dispatch::Dispatcher;
+use super::member::TurnVerdict;
+use super::receipts::{Dispatch, SliceOutcome};
+use super::schedule::Plan;
+use super::{Splitter, SplitterEvent};
+use crate::{ContentKind, SessionId, Time};
+
+/// The weight of one turn in the team's loss estimate, which thus spans about six blocks.
+const LOSS_GAIN: f64 = 0.003;
+
+/// When more than this share of the judged relays fail, they have defected or crashed together.
+/// They are demoted without a second chance, because each further block would be short too.
+const MASS_FAILURE_RATIO: f64 = 0.3;
+const MIN_MASS_FAILURE_COUNT: usize = 4;
+
+impl Splitter {
+    pub(super) fn judge_blocks(&mut self, now: Time) {
+        for team_index in 0..self.members.teams.len() {
+            let team = &mut self.members.teams[team_index];
+            let covered_until = now - team.get_receipt_lag();
+            let mut dispatches = std::mem::take(&mut team.dispatches);
+            dispatches.retain_mut(|dispatch| {
+                let outcomes = dispatch.judge_turns(covered_until);
+                self.judge_relays(now, &outcomes);
+                for outcome in &outcomes {
+                    self.redispatch_chunks(now, team_index, dispatch, outcome);
+                }
+                !dispatch.is_finished(now)
+            });
+            self.members.teams[team_index].dispatches = dispatches;
+        }
+    }
+
+    /// A member's turns in one round share one verdict, because one outage can take them all.
+    fn judge_relays(&mut self, now: Time, outcomes: &[SliceOutcome]) {
+        let mut balances = BTreeMap::<SessionId, i32>::new();
+        let turns = outcomes.iter().flat_map(|outcome| &outcome.turns);
+        for (assignment, was_delivered) in turns.filter(|(assignment, _)| !assignment.is_excused) {
+            *balances.entry(assignment.session).or_default() += if *was_delivered { 1 } else { -2 };
+        }
+        let failed_count = balances.values().filter(|balance| **balance <= 0).count();
+        let is_mass_failure = failed_count >= MIN_MASS_FAILURE_COUNT
+            && failed_count as f64 > balances.len() as f64 * MASS_FAILURE_RATIO;
+        for (session, balance) in balances {
+            let verdict = match balance > 0 || !self.config.delivery.demotion {
+                true => TurnVerdict::Delivered,
+                false if is_mass_failure => TurnVerdict::FailedWithOthers,
+                false => TurnVerdict::Failed,
+            };
+            self.apply_verdict(now, session, verdict);
+        }
+    }
+
+    /// Notes the slice's failed chunks, and sends again those that parity does not cover.
+    fn redispatch_chunks(
+        &mut self,
+        now: Time,
+        team_index: usize,
+        dispatch: &mut Dispatch,
+        outcome: &SliceOutcome,
+    ) -> Option<()> {
+        let team = &mut self.members.teams[team_index];
+        let failed_indices = &mut dispatch.failed_indices[usize::from(outcome.slice.index)];
+        for (assignment, was_delivered) in &outcome.turns {
+            if let Some(member) = team
+                .get_member_mut(assignment.slot)
+                .filter(|_| *was_delivered)
+            {
+                member.delivered_block = member.delivered_block.max(dispatch.block);
+            }
+            if assignment.kind == ContentKind::Chunk {
+                team.loss_ratio += (f64::from(!was_delivered) - team.loss_ratio) * LOSS_GAIN;
+                failed_indices.extend((!was_delivered).then_some(assignment.index));
+            }
+        }
+        // One parity chunk is left for each viewer's own loss.
+        let covered_count = dispatch.parity_count.saturating_sub(1);
+        let is_short = outcome.is_short && failed_indices.len() > dispatch.parity_count;
+        let tenure = (self.tenure.as_ref()).filter(|_| self.config.delivery.redispatch)?;
+        let block = tenure.get_block(dispatch.block)?;
+        let contents: Vec<_> = if outcome.lacks_manifest {
+            (outcome.turns.iter())
+                .map(|(assignment, _)| {
+                    block.create_manifest_content(self.config.stream, assignment.index)
+                })
+                .collect()
+        } else if is_short {
+            (failed_indices.drain(covered_count..))
+                .map(|index| block.chunks[index].clone())
+                .collect()
+        } else {
+            Vec::new()
+        };
+        contents.first()?;
+        let mut plan = Plan::new(
+            now,
+            team,
+            &self.config.delivery,
+            self.feed.rate_kbps(),
+            &mut self.random,
+        );
+        // The relays that have delivered since the seal are not part of whatever failed.
+        plan.prefer_relays(contents.len() / 2, |slot| {
+            (team.get_member(slot)).is_some_and(|member| member.delivered_block >= dispatch.block)
+        });
+        self.output.counters.redispatched_chunk_count += contents.len() as u64;
+        let mut dispatcher = Dispatcher {
+            now,
+            key_prefix: tenure.epoch.get_key_prefix(),
+            team,
+            plan,
+            output: &mut self.output,
+        };
+        dispatch.add_assignments(
+            (contents.iter()).filter_map(|content| dispatcher.assign_turn(content, outcome.slice)),
+        );
+        Some(())
+    }
+
+    fn apply_verdict(&mut self, now: Time, session: SessionId, verdict: TurnVerdict) -> Option<()> {
+        let location = self.members.get_location(session)?;
+        let team = &mut self.members.teams[location.team_index];
+        let is_strained = team.is_strained;
+        let member = team.get_member_mut(location.slot)?;
+        let previous_standing = member.record.standing;
+        let is_demoted = member.record_turn(now, verdict, is_strained);
+        if is_demoted {
+            self.output.counters.demotion_count += 1;
+            self.output.events.push_back(SplitterEvent::Demoted {
+                peer_id: member.record.peer_id,
+            });
+        }
+        if is_demoted || member.record.standing != previous_standing {
+            team.unreplicated_slots.insert(location.slot);
+        }
+        Some(())
+    }
+}
