@@ -194,6 +194,7 @@ impl Viewer {
             && let Some(block) = self.blocks.get_block(number.block())
         {
             self.repair
+                .timing
                 .record_arrival_delay(received_at - block.sealed_at);
         }
         // Repeating old content earns a sender nothing.

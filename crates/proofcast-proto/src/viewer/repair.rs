@@ -4,38 +4,16 @@ use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 
+use super::blocks::Block;
+use super::repair_timing::RepairTiming;
 use super::{Recipient, Viewer};
 use crate::id::iterate_mask;
 use crate::time::millis;
 use crate::wire::{RepairRequest, Signal};
 use crate::{BlockId, ChunkNumber, ContentKind, Slot, Time};
 
-/// Repair starts when this share of a block's bursts has usually arrived. An earlier start fetches
-/// chunks that are still on their way.
-const ARRIVAL_QUANTILE: f64 = 0.98;
-const ARRIVAL_STEP: Duration = millis(3);
-const INITIAL_ARRIVAL_DELAY: Duration = millis(250);
-const MIN_ARRIVAL_DELAY: Duration = millis(30);
-
-/// Later arrivals do not move the estimate, so relays that delay on purpose cannot postpone repair.
-const MAX_ARRIVAL_EXCESS: Duration = millis(150);
-
 /// Small requests spread the load and limit what one silent member can cost.
 const CHUNKS_PER_REQUEST: usize = 5;
-
-/// The requests of one round trip add up to this rate, which fills a 12 Mb/s downlink, or to a
-/// multiple of the stream's rate, so that a viewer that has fallen behind catches up.
-const MIN_CHUNKS_PER_SECOND: f64 = 1_000.0;
-const CATCH_UP_FACTOR: f64 = 2.5;
-
-/// A reply that arrives in part indicates an overflowing downlink, which silence does not. The
-/// request rate then falls by the factor, and each chunk that arrives raises it by the increase.
-const WINDOW_DECREASE_FACTOR: f64 = 0.85;
-const WINDOW_INCREASE: f64 = 0.003;
-const MIN_WINDOW_RATIO: f64 = 0.1;
-
-/// What a teammate's access link and send queue add to the round trip to the splitter.
-const PEER_DELAY: Duration = millis(70);
 
 /// A larger deficit is neither requested twice nor, as a whole, from the splitter.
 const MAX_SMALL_DEFICIT: usize = 8;
@@ -43,32 +21,20 @@ const MAX_SMALL_DEFICIT: usize = 8;
 /// A viewer that few bursts reach asks for a direct feed when a block is far from complete after
 /// this part of the play deadline, and tries its teammates again after the duration.
 const DIRECT_FEED_DEADLINE_RATIO: f64 = 0.4;
+const DIRECT_FEED_BLOCK_COUNT: usize = 4;
 const DIRECT_FEED_DURATION: Duration = millis(10_000);
 
 /// After repeated failures the same deficit is requested from this many sets of members at once.
 const MAX_REDUNDANCY: usize = 3;
 
-const INITIAL_RESPONSE_TIME: Duration = millis(120);
-const MIN_TIMEOUT: Duration = millis(80);
-
-/// The longest timeout exceeds the path's round trip by this much.
-const MAX_TIMEOUT_MARGIN: Duration = millis(600);
-
 /// The splitter is asked when no more than this many timeouts remain before the deadline.
 const LAST_RESORT_TIMEOUT_COUNT: u32 = 3;
 
 pub(super) struct Repair {
+    pub timing: RepairTiming,
     pub direct_feed_until: Time,
-    /// To a typical teammate, without queues.
-    round_trip: Duration,
     requests: Vec<PendingRequest>,
-    /// The share of the full request rate that the downlink is believed to carry.
-    window_ratio: f64,
     next_id: u8,
-    /// The time from sealing to the arrival of a late but ordinary burst.
-    arrival_delay: Duration,
-    response_time: Duration,
-    response_deviation: Duration,
 }
 
 struct PendingRequest {
@@ -85,24 +51,10 @@ struct PendingRequest {
 impl Repair {
     pub fn new() -> Self {
         Self {
+            timing: RepairTiming::new(),
             direct_feed_until: Time::MIN,
-            round_trip: PEER_DELAY,
             requests: Vec::new(),
-            window_ratio: 1.0,
             next_id: 0,
-            arrival_delay: INITIAL_ARRIVAL_DELAY,
-            response_time: INITIAL_RESPONSE_TIME,
-            response_deviation: INITIAL_RESPONSE_TIME / 3,
-        }
-    }
-
-    pub fn record_arrival_delay(&mut self, delay: Duration) {
-        if delay <= self.arrival_delay {
-            self.arrival_delay = (self.arrival_delay
-                - ARRIVAL_STEP.mul_f64(1.0 - ARRIVAL_QUANTILE))
-            .max(MIN_ARRIVAL_DELAY);
-        } else if delay <= self.arrival_delay + MAX_ARRIVAL_EXCESS {
-            self.arrival_delay += ARRIVAL_STEP.mul_f64(ARRIVAL_QUANTILE);
         }
     }
 
@@ -130,19 +82,8 @@ impl Repair {
         pending.request.chunk_mask &= !chunk_bit;
         pending.remaining_count -= 1;
         pending.has_reply = true;
-        self.window_ratio = (self.window_ratio + WINDOW_INCREASE).min(1.0);
-        let sample = (now - pending.sent_at).min(self.round_trip + MAX_TIMEOUT_MARGIN);
-        self.response_deviation =
-            (self.response_deviation * 15 + sample.abs_diff(self.response_time)) / 16;
-        self.response_time = (self.response_time * 15 + sample) / 16;
+        self.timing.record_reply(now - pending.sent_at);
         true
-    }
-
-    fn get_timeout(&self) -> Duration {
-        (self.response_time + (self.response_deviation * 3).max(MIN_TIMEOUT / 2)).clamp(
-            self.round_trip.max(MIN_TIMEOUT),
-            self.round_trip + MAX_TIMEOUT_MARGIN,
-        )
     }
 
     fn count_outstanding(&self, is_selected: impl Fn(&PendingRequest) -> bool) -> usize {
@@ -160,14 +101,10 @@ impl Viewer {
         let Some(session) = self.session.as_ref().filter(|_| self.delivery.pull_repair) else {
             return;
         };
-        // Relays with graded delays could otherwise walk the estimate up step by step.
-        let arrival_delay = self
-            .repair
-            .arrival_delay
-            .min(session.max_burst_delay)
-            .max(MIN_ARRIVAL_DELAY);
-        self.repair.arrival_delay = arrival_delay;
-        self.repair.round_trip = session.round_trip.unwrap_or_default() + PEER_DELAY;
+        let arrival_delay = (self.repair.timing).update_limits(
+            session.max_burst_delay,
+            session.round_trip.unwrap_or_default(),
+        );
         let mut due_blocks: Vec<_> = self
             .blocks
             .iterate_from(self.playout.current_block())
@@ -186,6 +123,9 @@ impl Viewer {
             .collect();
         due_blocks.sort_unstable();
         for (_, id) in due_blocks {
+            if self.needs_direct_feed(now, id) {
+                self.repair.direct_feed_until = now + DIRECT_FEED_DURATION;
+            }
             self.request_block(now, id);
         }
     }
@@ -212,7 +152,7 @@ impl Viewer {
     }
 
     fn expire_requests(&mut self, now: Time) {
-        let timeout = self.repair.get_timeout();
+        let timeout = self.repair.timing.get_timeout();
         for index in 0..self.repair.requests.len() {
             let pending = &mut self.repair.requests[index];
             if !pending.is_expired
@@ -221,8 +161,7 @@ impl Viewer {
             {
                 pending.is_expired = true;
                 if pending.has_reply {
-                    self.repair.window_ratio =
-                        (self.repair.window_ratio * WINDOW_DECREASE_FACTOR).max(MIN_WINDOW_RATIO);
+                    self.repair.timing.record_partial_reply();
                 }
                 let (source, block, failed_count) = (
                     pending.source,
@@ -232,7 +171,7 @@ impl Viewer {
                 self.record_failure(now, source, block, failed_count);
             }
         }
-        let retention = (self.repair.round_trip + MAX_TIMEOUT_MARGIN) * 2;
+        let retention = self.repair.timing.get_max_timeout() * 2;
         self.repair
             .requests
             .retain(|pending| pending.remaining_count > 0 && now - pending.sent_at < retention);
@@ -257,99 +196,94 @@ impl Viewer {
         }
     }
 
-    fn request_block(&mut self, now: Time, id: BlockId) {
-        let is_sealed = self.blocks.is_sealed(id);
-        let chunks_per_second = (self.blocks.count_recent_chunks(now) as f64 * CATCH_UP_FACTOR)
-            .max(MIN_CHUNKS_PER_SECOND)
-            * self.repair.window_ratio;
-        let Some(block) = self.blocks.get_block_mut(id) else {
-            return;
-        };
+    fn request_block(&mut self, now: Time, id: BlockId) -> Option<()> {
+        let (block, timing) = (self.blocks.get_block(id)?, &self.repair.timing);
+        let play_deadline = millis(self.delivery.play_deadline_ms.into());
+        let remaining_time = Some(self.playout.get_deadline(block, play_deadline) - now)
+            .filter(|remaining_time| *remaining_time >= timing.splitter_round_trip)?;
         // Without a manifest the mask is empty, and the one missing content is the manifest.
         let (deficit, missing_mask) = (block.get_deficit().unwrap_or(1), block.get_missing_mask());
-        let timeout = self.repair.get_timeout();
-        let play_deadline = millis(self.delivery.play_deadline_ms.into());
-        let deadline = self.playout.get_deadline(block, play_deadline);
-        if deadline - now < self.repair.round_trip - PEER_DELAY {
-            return;
-        }
         let failed_round_count = block.failed_count / deficit;
-        let is_late = now - block.sealed_at >= play_deadline.mul_f64(DIRECT_FEED_DEADLINE_RATIO);
-        let lacks_bursts = !self.roster.is_in_mesh(now)
-            || block.burst_chunk_mask.count_ones() as usize * 3 < block.chunks.len();
-        if is_late
-            && lacks_bursts
-            && is_sealed
-            && deficit > MAX_SMALL_DEFICIT
-            && self.roster.is_settled(block.sealed_at)
-        {
-            self.repair.direct_feed_until = now + DIRECT_FEED_DURATION;
-        }
-        let window = ((chunks_per_second * self.repair.round_trip.as_secs_f64()) as usize)
-            .saturating_sub(self.repair.count_outstanding(|_| true));
         // A small deficit in a live block does not wait behind the fetch of a start point.
-        let window = if deficit <= CHUNKS_PER_REQUEST {
-            usize::MAX
-        } else {
-            window
+        let window = match deficit {
+            ..=CHUNKS_PER_REQUEST => usize::MAX,
+            _ => (timing.get_window(self.blocks.count_recent_chunks(now)))
+                .saturating_sub(self.repair.count_outstanding(|_| true)),
         };
+        let is_last_round = remaining_time < timing.get_round_trip() * 3;
 
-        let is_fed_directly = self
-            .session
-            .as_ref()
-            .is_some_and(|session| session.is_fed_directly);
-        // Without a manifest there are no receipts, and so no redispatch.
+        let is_fed_directly = self.session.as_ref()?.is_fed_directly;
+        // A manifest is cheap for the splitter, and nothing of a block is usable without it.
         let max_round_count = if missing_mask == 0 { 1 } else { MAX_REDUNDANCY };
         let is_last_resort = failed_round_count > max_round_count
-            || (block.failed_count > 0 && deadline - now < timeout * LAST_RESORT_TIMEOUT_COUNT);
+            || (block.failed_count > 0
+                && remaining_time < timing.get_timeout() * LAST_RESORT_TIMEOUT_COUNT);
         let splitter_count = if is_fed_directly {
             deficit
         } else {
             deficit.min(MAX_SMALL_DEFICIT)
         };
-        if is_sealed
-            && (is_fed_directly || is_last_resort)
-            && window >= splitter_count
-            && block
-                .splitter_asked_at
-                .is_none_or(|asked_at| now - asked_at >= timeout)
-        {
-            block.splitter_asked_at = Some(now);
-            // Where the whole team is short, different viewers get different chunks to pass on.
-            let indices =
-                iterate_mask(missing_mask).choose_multiple(&mut self.random, splitter_count);
-            self.send_request(
-                now,
-                None,
-                id,
-                indices.iter().map(|index| 1 << index).sum(),
-                splitter_count,
-            );
+        if (is_fed_directly || is_last_resort) && window >= splitter_count.min(CHUNKS_PER_REQUEST) {
+            self.request_from_splitter(now, id, splitter_count.min(window));
         }
+
+        let [splitter_outstanding_count, outstanding_count] = [false, true].map(|is_from_peer| {
+            (self.repair).count_outstanding(|pending| {
+                pending.request.block == id && pending.source.is_some() == is_from_peer
+            })
+        });
         if !is_fed_directly
-            || (failed_round_count > 0
-                && self.repair.count_outstanding(|pending| {
-                    pending.request.block == id && pending.source.is_none()
-                }) <= MAX_SMALL_DEFICIT)
+            || (failed_round_count > 0 && splitter_outstanding_count <= MAX_SMALL_DEFICIT)
         {
-            let is_last_round = deadline - now < self.repair.round_trip * 3;
-            let target_count = if deficit <= MAX_SMALL_DEFICIT {
-                deficit
-                    * (1 + failed_round_count / 2 + usize::from(is_last_round)).min(MAX_REDUNDANCY)
-            } else if is_last_round {
-                deficit + CHUNKS_PER_REQUEST
-            } else {
-                deficit
+            let target_count = match deficit {
+                ..=MAX_SMALL_DEFICIT => {
+                    deficit
+                        * (1 + failed_round_count / 2 + usize::from(is_last_round))
+                            .min(MAX_REDUNDANCY)
+                }
+                _ => deficit + CHUNKS_PER_REQUEST * usize::from(is_last_round),
             };
-            let outstanding_count = self.repair.count_outstanding(|pending| {
-                pending.request.block == id && pending.source.is_some()
-            });
-            let count = target_count
-                .saturating_sub(outstanding_count)
-                .min(window)
-                .min(deficit);
-            self.request_from_peers(now, id, missing_mask, count);
+            let count = target_count.saturating_sub(outstanding_count);
+            self.request_from_peers(now, id, missing_mask, count.min(window).min(deficit));
         }
+        Some(())
+    }
+
+    /// Returns whether the block is late and far from complete, and the bursts of the next ones do not
+    /// arrive either, which rules out a moment of loss.
+    fn needs_direct_feed(&self, now: Time, id: BlockId) -> bool {
+        let max_age =
+            millis(self.delivery.play_deadline_ms.into()).mul_f64(DIRECT_FEED_DEADLINE_RATIO);
+        let is_late = |block: &Block| {
+            now - block.sealed_at >= max_age
+                && block.get_deficit() > Some(MAX_SMALL_DEFICIT)
+                && self.roster.is_settled(block.sealed_at)
+        };
+        let lacks_bursts =
+            |block: &Block| block.burst_chunk_mask.count_ones() as usize * 3 <= block.chunks.len();
+        self.blocks.get_block(id).is_some_and(is_late)
+            && (!self.roster.is_in_mesh(now)
+                || (self.blocks.iterate_from(id).take(DIRECT_FEED_BLOCK_COUNT))
+                    .all(|(_, block)| lacks_bursts(block)))
+    }
+
+    fn request_from_splitter(&mut self, now: Time, id: BlockId, count: usize) -> Option<()> {
+        let (is_sealed, timeout) = (self.blocks.is_sealed(id), self.repair.timing.get_timeout());
+        let block = self.blocks.get_block_mut(id).filter(|block| {
+            is_sealed && (block.splitter_asked_at).is_none_or(|asked_at| now - asked_at >= timeout)
+        })?;
+        block.splitter_asked_at = Some(now);
+        // Where the whole team is short, different viewers get different chunks to pass on.
+        let indices =
+            iterate_mask(block.get_missing_mask()).choose_multiple(&mut self.random, count);
+        self.send_request(
+            now,
+            None,
+            id,
+            indices.iter().map(|index| 1 << index).sum(),
+            count,
+        );
+        Some(())
     }
 
     /// Deals the missing indices out to several members, so that no two send the same chunk.

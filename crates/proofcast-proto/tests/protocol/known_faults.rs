@@ -282,8 +282,18 @@ fn extreme_times_from_the_wire_do_not_overflow() {
             probe_sent_at: time,
             manifest: None,
         };
+        let reply = Message::Signal(reply);
         assert_eq!(
-            network.send_to_splitter(1, 1, &Message::Signal(reply)),
+            network.send_to_splitter(1, 1, &reply),
+            DatagramOutcome::Ignored
+        );
+        // Missed heartbeats make the standby probe the viewers, and only then does it read a reply.
+        network.is_dropped = |datagram| datagram.source == get_splitter_address(1);
+        network.active_index = 1;
+        network.run_for(150);
+        network.active_index = 0;
+        assert_eq!(
+            network.send_to_splitter(1, 1, &reply),
             DatagramOutcome::Accepted
         );
 
