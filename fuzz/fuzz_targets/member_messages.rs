@@ -6,7 +6,7 @@
 use proofcast_fuzz::network::{Network, STEP_MS, TEAM_SIZE, create_identity, get_viewer_address};
 use proofcast_fuzz::{route, split_records};
 use proofcast_proto::ConnectionId;
-use proofcast_proto::wire::Datagram;
+use proofcast_proto::wire::{Datagram, Message, Signal};
 
 const ATTACKER: usize = 0;
 const VICTIM: usize = 1;
@@ -28,7 +28,8 @@ fn send_record(network: &mut Network, route: u8, bytes: &[u8]) -> Option<()> {
     let now = network.now;
     let message = Datagram::parse(network.stream, bytes)
         .ok()
-        .map(|datagram| datagram.message);
+        .map(|datagram| datagram.message)
+        .filter(|message| !is_from_future_epoch(network, message));
     match route {
         route::TO_TEAMMATE => _ = network.send_to_viewer(ATTACKER, VICTIM, &message?),
         route::TO_SPLITTER => _ = network.send_to_splitter(ATTACKER, 0, &message?),
@@ -49,4 +50,12 @@ fn send_record(network: &mut Network, route: u8, bytes: &[u8]) -> Option<()> {
         _ => {}
     }
     Some(())
+}
+
+/// The keys are deterministic, so a seed has the certificate of an epoch that has not begun. No
+/// real member can hold one.
+fn is_from_future_epoch(network: &Network, message: &Message) -> bool {
+    matches!(message, Message::Signal(Signal::Superseded(certificate))
+        if certificate.epoch > network.splitters[1].get_status(network.now).epoch
+            && certificate.verify(network.stream).is_ok())
 }

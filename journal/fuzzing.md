@@ -1,0 +1,51 @@
+# Fuzzing: reaching the code behind the checks
+
+## Problem
+
+Five targets had run for 40 s each and found nothing. Reading them showed how little that meant:
+
+- `datagram` and `control_message` had no seeds.
+- A mutated PAT or PMT fails its CRC, so the table parsers saw only the seed's own sections.
+- `mpeg_ts` cut datagrams at one fixed size, and no seed had an RTP header.
+- No target got past a MAC into a state machine, and seven formats had no target at all.
+
+## Design
+
+| Choice | Reason |
+|---|---|
+| Seeds are generated from the fixtures and a recorded broadcast | The wire format changed during this work. A committed corpus would have gone stale unnoticed. |
+| Only Proofcast's crates are instrumented, by a compiler wrapper | Counters in signature code give no guidance, and it works on stable Rust. There is no sanitizer, because the fuzzed code has no `unsafe`. The cost: `ticket` and `config_file` get little guidance inside the JWT and TOML libraries. |
+| The target computes each CRC and MAC | A mutation then reaches the code behind it. |
+| `server_messages` drives one standby | The first version started a whole team for each input and ran 6 inputs a second. One standby runs 230 to 670. |
+| `member_messages` starts a whole team for each input | Its assertion is that the other viewers play everything and are not banned. It runs only 2 to 7 inputs a second, so the seeded robustness tests remain the larger sample. A team that outlived an input would make findings unrepeatable. |
+
+## Findings
+
+| Target | Finding | Outcome |
+|---|---|---|
+| `etcd_segment` | Unknown flag bits were ignored, so a damaged entry was read as valid and rewritten without them | Refused as corrupt; `entry_with_an_unknown_flag_is_refused` |
+| `input_url` | The output `-` is displayed as `stdout`, which does not parse | The target's assertion was wrong |
+| `member_messages` | A viewer's output differed from the source | The target was wrong. Its keys are deterministic, so an unmutated seed held the genuine certificate of an epoch that had not begun, and showed it to the active splitter. No member can hold one. The target now drops such a message, as the seeded tests do. |
+
+## A short run
+
+`fuzz/run.sh` builds and runs the targets. These runs had 60 s each (180 s for `server_messages`) at the lowest
+priority on a loaded 2-core machine, and found nothing more. `member_messages` was stopped early.
+
+| Target | Inputs | Edges |
+|---|---|---|
+| `certificate` | 7,648,589 | 188 |
+| `config_file` | 241,853 | 1,148 |
+| `control_message` | 2,961,324 | 1,315 |
+| `datagram` | 4,911,304 | 1,402 |
+| `etcd_segment` | 18,254,148 | 88 |
+| `input_url` | 4,460,023 | 450 |
+| `key_file` | 404,310 | 248 |
+| `member_messages` | 311 | 6,571 |
+| `mpeg_ts` | 326,743 | 423 |
+| `program_tables` | 391,142 | 314 |
+| `proof` | 2,455,994 | 354 |
+| `rtp` | 610,196 | 236 |
+| `server_messages` | 86,395 | 3,615 |
+| `stream_link` | 1,952,059 | 226 |
+| `ticket` | 1,839,275 | 185 |
