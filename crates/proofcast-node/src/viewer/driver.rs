@@ -129,11 +129,15 @@ impl<P: ViewerProtocol, N: Network> ViewerDriver<P, N> {
 
     async fn wait_for_input(&mut self) {
         let now = self.clock.now();
-        let wakes_per_datagram = self.wakeups.is_enabled(now);
+        let (timeout, wakes_per_datagram) = self.wakeups.select_wakeup(
+            now,
+            self.protocol.poll_timeout(),
+            self.protocol.poll_idle_timeout(),
+        );
         if !wakes_per_datagram {
             self.pump.socket.disable_wakeups();
         }
-        let deadline = self.protocol.poll_timeout().min(self.pump.poll_timeout());
+        let deadline = timeout.min(self.pump.poll_timeout());
         tokio::select! {
             biased;
             Some((id, update)) = self.updates.recv(), if self.protocol.is_reading_control(now) => {

@@ -15,7 +15,15 @@ const FLOOD_DATAGRAM_COUNT: usize = 90;
 /// Outlasts the pauses of a pulsed flood.
 const FLOOD_DURATION: Duration = Duration::from_secs(2);
 
+/// A shorter sleep saves fewer ticks than the two wakeups with which it ends.
+const MIN_IDLE_EXTENSION: Duration = Duration::from_millis(30);
+
+/// The splitter sends a relay all turns of a block within this time of the first.
+const FOLLOW_UP_DELAY: Duration = Duration::from_millis(4);
+
 pub struct WakeupPolicy {
+    is_idle: bool,
+    follow_up_at: Time,
     enabled_until: Time,
     window_ends_at: Time,
     window_datagram_count: usize,
@@ -24,6 +32,8 @@ pub struct WakeupPolicy {
 impl WakeupPolicy {
     pub fn new(is_always_enabled: bool) -> Self {
         Self {
+            is_idle: false,
+            follow_up_at: Time::MAX,
             enabled_until: if is_always_enabled {
                 Time::MAX
             } else {
@@ -34,7 +44,24 @@ impl WakeupPolicy {
         }
     }
 
-    pub fn is_enabled(&self, now: Time) -> bool {
+    /// Returns when to wake, and whether a datagram wakes the viewer earlier.
+    pub fn select_wakeup(
+        &mut self,
+        now: Time,
+        timeout: Time,
+        idle_timeout: Option<Time>,
+    ) -> (Time, bool) {
+        let idle_timeout =
+            idle_timeout.filter(|idle_timeout| *idle_timeout - timeout >= MIN_IDLE_EXTENSION);
+        self.is_idle = idle_timeout.is_some();
+        match idle_timeout {
+            Some(idle_timeout) => (idle_timeout, true),
+            None if self.is_enabled(now) => (timeout, true),
+            None => (timeout.min(self.follow_up_at), false),
+        }
+    }
+
+    fn is_enabled(&self, now: Time) -> bool {
         now < self.enabled_until
     }
 
@@ -43,6 +70,11 @@ impl WakeupPolicy {
     }
 
     pub fn record_datagrams(&mut self, now: Time, count: usize) {
+        self.follow_up_at = if self.is_idle && count > 0 {
+            now + FOLLOW_UP_DELAY
+        } else {
+            Time::MAX
+        };
         if now >= self.window_ends_at {
             self.window_ends_at = now + FLOOD_WINDOW;
             self.window_datagram_count = 0;
@@ -57,6 +89,25 @@ impl WakeupPolicy {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn idle_viewer_sleeps_until_a_datagram_and_then_returns_to_its_timer() {
+        let mut policy = WakeupPolicy::new(false);
+        let [now, tick_at, idle_until] =
+            [0, 20, 150].map(|ms| Time::ZERO + Duration::from_millis(ms));
+        assert_eq!(
+            policy.select_wakeup(now, tick_at, Some(Time::MIN)),
+            (tick_at, false)
+        );
+        assert_eq!(
+            policy.select_wakeup(now, tick_at, Some(idle_until)),
+            (idle_until, true)
+        );
+        for expected in [now + FOLLOW_UP_DELAY, tick_at] {
+            policy.record_datagrams(now, 1);
+            assert_eq!(policy.select_wakeup(now, tick_at, None), (expected, false));
+        }
+    }
 
     #[test]
     fn only_a_flood_enables_wakeups_and_only_for_a_limited_time() {

@@ -31,6 +31,11 @@ pub trait ViewerProtocol: Send {
     /// Returns when to call `handle_timeout` and `poll_transmit` again.
     fn poll_timeout(&self) -> Time;
 
+    /// Returns a time until which a driver may ignore `poll_timeout`, if each datagram wakes it.
+    fn poll_idle_timeout(&self) -> Option<Time> {
+        None
+    }
+
     /// Replaces `datagram` with the next datagram and returns its destination.
     fn poll_transmit(&mut self, now: Time, datagram: &mut Vec<u8>) -> Option<SocketAddr>;
 

@@ -72,6 +72,10 @@ impl Connector {
         self.current.is_some_and(|connection| connection.id == id)
     }
 
+    pub fn is_searching(&self) -> bool {
+        self.search.is_some()
+    }
+
     pub fn is_joining(&self, id: ConnectionId) -> bool {
         self.search
             .as_ref()

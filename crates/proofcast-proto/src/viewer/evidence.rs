@@ -47,6 +47,10 @@ impl Evidence {
         }
     }
 
+    pub fn has_reports(&self) -> bool {
+        !self.reports.is_empty()
+    }
+
     pub fn remove_report(&mut self, accused: PeerId) {
         self.reports.retain(|report| report.accused != accused);
     }

@@ -6,6 +6,7 @@ mod connector;
 mod control;
 mod epochs;
 mod evidence;
+mod idle;
 mod outbox;
 mod playout;
 mod receive;
@@ -273,6 +274,7 @@ impl Viewer {
         ))
     }
 
+    /// [`Self::get_idle_deadline`] must know each timer here that cannot wait for the next block.
     fn run_tick(&mut self, now: Time) {
         self.decode_blocks(now);
         self.update_session(now);
@@ -364,6 +366,10 @@ impl ViewerProtocol for Viewer {
         } else {
             self.next_tick_at
         }
+    }
+
+    fn poll_idle_timeout(&self) -> Option<Time> {
+        self.get_idle_deadline()
     }
 
     fn poll_transmit(&mut self, now: Time, datagram: &mut Vec<u8>) -> Option<SocketAddr> {

@@ -51,7 +51,7 @@ pub(super) struct Roster {
     reachable_slots: Vec<Slot>,
     settled_at: Time,
     /// No greeting is due before this time.
-    next_greeting_at: Time,
+    pub next_greeting_at: Time,
     is_subscriber: bool,
 }
 

@@ -213,6 +213,16 @@ impl Session {
         self.paths[0].advance_ping(PING_RETRY_INTERVAL / 4);
     }
 
+    /// Returns the earliest time at which a ping can be due.
+    pub fn get_next_ping_at(&self) -> Time {
+        let ping_times = self.paths.iter().map(|path| path.next_ping_at);
+        ping_times
+            .chain(self.udp_deadline)
+            .chain(self.is_roster_behind.then_some(Time::MIN))
+            .chain([self.manifest_received_at + STALL_THRESHOLD])
+            .fold(self.mtu.next_probe_at, Time::min)
+    }
+
     pub fn send_pings(&mut self, now: Time, outbox: &mut Outbox) {
         self.advance_pings(now);
         if self

@@ -47,7 +47,7 @@ pub(super) struct Uplink {
     train: Option<Train>,
     is_sample_unanswered: bool,
     next_sample_at: Time,
-    next_calibration_at: Time,
+    pub next_calibration_at: Time,
     calibration_index: usize,
     is_calibrating: bool,
     is_calibration_unanswered: bool,

@@ -1,0 +1,34 @@
+//! Finds the ticks that have no work, between a played block and the next one.
+
+use super::{TICK_INTERVAL, Viewer};
+use crate::{BlockId, Time};
+
+impl Viewer {
+    /// Returns when a tick has work if no input arrives, or `None` if every tick may have some.
+    pub(super) fn get_idle_deadline(&self) -> Option<Time> {
+        let session = self.session.as_ref()?;
+        let is_busy = self.outbox.has_media()
+            || !self.pending_chunks.is_empty()
+            || self.evidence.has_reports()
+            || self.connector.is_searching()
+            || self.roster.is_subscriber()
+            || session.is_tunneled();
+        let mut unplayed = self.blocks.iterate_from(self.playout.current_block());
+        let (false, Some((_, expected)), None) = (is_busy, unplayed.next(), unplayed.next()) else {
+            return None;
+        };
+        let receipt_times = self
+            .blocks
+            .iterate_from(BlockId::default())
+            .filter(|(_, block)| session.is_sampled && !block.is_receipt_sent)
+            .map(|(_, block)| block.sealed_at + session.receipt_delay)
+            .filter(|due_at| *due_at + TICK_INTERVAL > self.next_tick_at);
+        let other_times = [
+            expected.sealed_at + TICK_INTERVAL,
+            session.get_next_ping_at(),
+            self.roster.next_greeting_at,
+            self.uplink.next_calibration_at,
+        ];
+        receipt_times.chain(other_times).min()
+    }
+}
