@@ -68,10 +68,35 @@ Wrong guesses:
 - That `recvmmsg` and `sendmmsg` matter. The whole gain of batching comes from the timer.
 - That Tokio's 12% was the `select!` per event, or `block_on` waking itself. Removing either changed little.
 
-The 40 ms tick prices a wakeup at about 50 us, so 64 wakeups are a third of a viewer's CPU. Not tried:
-skipping the ticks between blocks, which should gain little where bursts arrive continuously, and
-postponing decoding to the end of a batch (6% of chunks are decoded with no loss at all, because parity
-overtakes data), which can gain 3% at most.
+The 40 ms tick prices a wakeup at about 50 us, so 64 wakeups are a third of a viewer's CPU.
+
+## Second pass: idle ticks and decoding
+
+On 2 cores beside compilers (load average 5 to 20), one build with temporary switches, runs in turn.
+
+| Variant | Team of 20, three runs | Its wakeups/s | Team of 9, one run | Its wakeups/s |
+|---|---|---|---|---|
+| Reference | 0.0110, 0.0113 | 23, 46 | | |
+| C: decode after the batch of datagrams | 0.0110, 0.0106, 0.0103 | 28, 51, 43 | 0.0143 | 61 |
+| C and D: no ticks between blocks | 0.0110, 0.0112, 0.0119 | 22, 27, 27 | 0.0122 | 43 |
+
+C: parity overtakes data within a batch, so 6% of chunks were decoded with no loss at all. The gain of about 3% is within
+the noise; erasure coding is now 1.5% of the profile.
+
+D: a viewer that has played everything sleeps until a datagram or its next timer (`viewer/idle.rs`), reads again 4 ms later
+for the rest of its turns, and then returns to the tick. The estimate was 13%. The team of 9 gained 15%. The team of 20 gained
+nothing or lost up to 15%: waiting for a core had already merged its ticks. A viewer's device runs one viewer, so D is kept,
+but on one run's evidence.
+
+Three teams of 9 at once, to give the variants equal noise, got too little CPU. All nine runs failed the output check.
+
+The profile after both, in a team of 20: kernel 45% (`sendmmsg` 24, `recvmmsg` 8, `writev` 5, `epoll_wait` 4), Ed25519 11%,
+Tokio 8%, allocator 8%, protocol logic 7%, SHA-256 4%, MACs 2%. The ratio to the forwarder on this machine stayed at 3.6 to 4.3.
+
+**The target of 1.5 is out of reach in a team of 20 while each datagram is sent separately.** The forwarder is a quarter of a
+viewer, so 1.5 allows 38% of the present cost. Sending and receiving take 32% and cryptography 17%. Not built: UDP segmentation
+offload, which could merge a relay's 2.7 datagrams a block to each teammate and save an estimated 15 to 20%. In a team of 500 a relay
+has at most about one turn a block, so it would gain nothing there.
 
 ## The forwarder's cost depends on the arrival pattern
 
@@ -87,7 +112,7 @@ In the team of 500 the forwarders received 9 to 13% fewer datagrams than the vie
 
 ## Memory
 
-Peak resident size, shared pages included: 17.0 to 17.4 MiB in a team of 20, and 18.4 to 18.5 MiB in a
+[viewer-memory.md](viewer-memory.md) has the later work. Peak resident size, shared pages included: 17.0 to 17.4 MiB in a team of 20, and 18.4 to 18.5 MiB in a
 team of 500. At 15 Mb/s a viewer takes 29 MiB and 0.030 to 0.033 core (two runs).
 
 ## Failures
