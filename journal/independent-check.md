@@ -91,7 +91,8 @@ load averages of 6 to 11. They failed at 39 and did not finish within 90 s at 45
 - Wrong guess: `--max-peers 4` seemed to play nothing. The minimum is 8, and the viewer had said so.
 - Wrong guess: `--max-peers 8` would never fill a table of 12 entries. One of two runs had 6 drops with
   intact output. The splitter takes two entries, and a teammate that rebinds leaves its old one. The
-  assertion of no drops was replaced by a weaker one, on the reachable peer count.
+  assertion of no drops was replaced by a weaker one, on the reachable peer count. The cause was a
+  fault, and the strict assertion is back: see [reachability.md](reachability.md).
 
 ## After the fixes
 On 32 cores with 30 viewers and etcd, seeds 9127 (170 s) and 5519 (100 s, the final protocol code) passed every check, with 0 of

@@ -13,8 +13,8 @@ the bytes. One run each at 3 Mb/s, on 2 cores beside compilers:
 | SRT, through `srt-live-transmit` | 235, 311 | 235, 313 | 239, 315 | 93 to 129 |
 | File | no send time | | | 100 to 155 |
 
-A packet waits 85 ms on average for its block to be sealed, which leaves about 20 ms for two hops. The outputs differ by at most
-6 ms, and so do the inputs, within a few more. SRT adds its default retransmission window of 120 ms, which `latency_ms` sets.
+A packet waits 85 ms on average for its block to be sealed, which leaves about 20 ms for two hops. The medians differ by at most
+9 ms. SRT adds its default retransmission window of 120 ms, which `latency_ms` sets.
 Nothing was changed.
 
 ## Failure at 20 Mb/s

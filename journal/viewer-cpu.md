@@ -85,10 +85,20 @@ the noise; erasure coding is now 1.5% of the profile.
 
 D: a viewer that has played everything sleeps until a datagram or its next timer (`viewer/idle.rs`), reads again 4 ms later
 for the rest of its turns, and then returns to the tick. The estimate was 13%. The team of 9 gained 15%. The team of 20 gained
-nothing or lost up to 15%: waiting for a core had already merged its ticks. A viewer's device runs one viewer, so D is kept,
-but on one run's evidence.
+nothing or lost up to 15%: waiting for a core had already merged its ticks.
 
-Three teams of 9 at once, to give the variants equal noise, got too little CPU. All nine runs failed the output check.
+Three teams of 9 at once, to give the variants equal noise, got too little CPU: all nine runs failed the output check. One team
+with a third of its viewers on each variant gave these, at load averages of 17 to 28. All four failed the output check too.
+
+| Team | Reference | C | C and D |
+|---|---|---|---|
+| 21 | 0.0125 | 0.0118 | 0.0113 |
+| 9 | 0.0139 | 0.0146 | 0.0143 |
+| 21 | 0.0121 | 0.0115 | 0.0120 |
+| 21 | 0.0080 | 0.0083 | 0.0072 |
+
+D has no clear gain, and each new timer must be added to it, so it is a switch that is off: `--skip-idle-ticks`. It needs a
+measurement on an idle machine.
 
 The profile after both, in a team of 20: kernel 45% (`sendmmsg` 24, `recvmmsg` 8, `writev` 5, `epoll_wait` 4), Ed25519 11%,
 Tokio 8%, allocator 8%, protocol logic 7%, SHA-256 4%, MACs 2%. The ratio to the forwarder on this machine stayed at 3.6 to 4.3.

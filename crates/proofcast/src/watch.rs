@@ -61,6 +61,9 @@ pub struct Arguments {
     /// Handle each datagram on arrival: less latency for more CPU
     #[arg(long)]
     wake_per_datagram: bool,
+    /// Sleep between blocks: fewer wakeups in a small team
+    #[arg(long)]
+    skip_idle_ticks: bool,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
@@ -75,7 +78,8 @@ async fn watch_stream(arguments: Arguments) -> anyhow::Result<()> {
     let http_address = listener.local_addr()?;
     let mut options = DriverOptions::new(Clock::default(), &config);
     options.wakes_per_datagram = arguments.wake_per_datagram;
-    let playback = Playback::with_options(config, options)?;
+    let mut playback = Playback::with_options(config, options)?;
+    playback.set_idle_tick_skipping(arguments.skip_idle_ticks);
 
     let status = playback.subscribe_status();
     tokio::spawn(serve_viewer_http(listener, playback.media(), move || {

@@ -35,6 +35,7 @@ pub struct ViewerDriver<P, N: Network> {
     tls: TlsClient,
     pump: DatagramPump<N::Socket>,
     wakeups: WakeupPolicy,
+    pub(super) skips_idle_ticks: bool,
     connections: HashMap<ConnectionId, MessageSender>,
     connection_tasks: JoinSet<()>,
     /// Bounded by each connection's inbound bound.
@@ -86,6 +87,7 @@ impl<P: ViewerProtocol, N: Network> ViewerDriver<P, N> {
             tls: options.tls,
             pump: DatagramPump::new(socket),
             wakeups: WakeupPolicy::new(options.wakes_per_datagram),
+            skips_idle_ticks: false,
             connections: HashMap::new(),
             connection_tasks: JoinSet::new(),
             updates,
@@ -132,7 +134,9 @@ impl<P: ViewerProtocol, N: Network> ViewerDriver<P, N> {
         let (timeout, wakes_per_datagram) = self.wakeups.select_wakeup(
             now,
             self.protocol.poll_timeout(),
-            self.protocol.poll_idle_timeout(),
+            self.skips_idle_ticks
+                .then(|| self.protocol.poll_idle_timeout())
+                .flatten(),
         );
         if !wakes_per_datagram {
             self.pump.socket.disable_wakeups();

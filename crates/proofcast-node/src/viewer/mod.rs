@@ -86,6 +86,13 @@ impl Playback {
         })
     }
 
+    /// Sleeps between blocks instead of ticking. It saves about a third of a small team's wakeups,
+    /// and is off because the measured CPU gain is within the noise. Turn it on where wakeups cost
+    /// battery. See journal/viewer-cpu.md.
+    pub fn set_idle_tick_skipping(&mut self, is_enabled: bool) {
+        self.driver.skips_idle_ticks = is_enabled;
+    }
+
     /// The verified MPEG-TS packets. Its readers end after [`Self::run`] has returned.
     pub fn media(&self) -> &MediaHub {
         &self.media

@@ -1,7 +1,7 @@
 //! Finds the ticks that have no work, between a played block and the next one.
 
 use super::{TICK_INTERVAL, Viewer};
-use crate::{BlockId, Time};
+use crate::Time;
 
 impl Viewer {
     /// Returns when a tick has work if no input arrives, or `None` if every tick may have some.
@@ -17,18 +17,13 @@ impl Viewer {
         let (false, Some((_, expected)), None) = (is_busy, unplayed.next(), unplayed.next()) else {
             return None;
         };
-        let receipt_times = self
-            .blocks
-            .iterate_from(BlockId::default())
-            .filter(|(_, block)| session.is_sampled && !block.is_receipt_sent)
-            .map(|(_, block)| block.sealed_at + session.receipt_delay)
-            .filter(|due_at| *due_at + TICK_INTERVAL > self.next_tick_at);
+        let receipt_time = session.is_sampled.then_some(session.next_receipt_at);
         let other_times = [
             expected.sealed_at + TICK_INTERVAL,
             session.get_next_ping_at(),
             self.roster.next_greeting_at,
             self.uplink.next_calibration_at,
         ];
-        receipt_times.chain(other_times).min()
+        other_times.into_iter().chain(receipt_time).min()
     }
 }
