@@ -100,6 +100,9 @@ with a third of its viewers on each variant gave these, at load averages of 17 t
 D has no clear gain, and each new timer must be added to it, so it is a switch that is off: `--skip-idle-ticks`. It needs a
 measurement on an idle machine.
 
+The build before this pass and the one with C, D and the shared ring, in turn in a team of 20, took 0.0116 and 0.0124 against
+0.0115 and 0.0114 core, and 18.1 and 17.5 against 16.4 MiB. Link-time optimization was not measured again.
+
 The profile after both, in a team of 20: kernel 45% (`sendmmsg` 24, `recvmmsg` 8, `writev` 5, `epoll_wait` 4), Ed25519 11%,
 Tokio 8%, allocator 8%, protocol logic 7%, SHA-256 4%, MACs 2%. The ratio to the forwarder on this machine stayed at 3.6 to 4.3.
 
