@@ -101,13 +101,17 @@ impl Viewer {
         let Some(session) = self.session.as_ref().filter(|_| self.delivery.pull_repair) else {
             return;
         };
-        let arrival_delay = (self.repair.timing).update_limits(
-            session.max_burst_delay,
-            session.round_trip.unwrap_or_default(),
-        );
+        let arrival_delay = (self.repair.timing).update_limits(session);
+        // Through the tunnel, the chunks follow their manifest in order.
+        let arriving_block = (self
+            .blocks
+            .get_newest_manifest()
+            .filter(|_| session.is_tunneled()))
+        .map(|manifest| manifest.header().block);
         let mut due_blocks: Vec<_> = self
             .blocks
             .iterate_from(self.playout.current_block())
+            .filter(|(id, _)| Some(*id) != arriving_block)
             .filter(|(_, block)| {
                 // The first of a manifest's copies arrives well before the last chunk.
                 let delay = if self.playout.precedes_bursts(block) {

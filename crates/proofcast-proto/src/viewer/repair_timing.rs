@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::session::Session;
 use crate::time::millis;
 
 /// Repair starts when this share of a block's bursts has usually arrived. An earlier start fetches
@@ -42,6 +43,7 @@ pub(super) struct RepairTiming {
     response_deviation: Duration,
     /// The share of the full request rate that the downlink is believed to carry.
     window_ratio: f64,
+    is_tunneled: bool,
 }
 
 impl RepairTiming {
@@ -52,20 +54,18 @@ impl RepairTiming {
             response_time: INITIAL_RESPONSE_TIME,
             response_deviation: INITIAL_RESPONSE_TIME / 3,
             window_ratio: 1.0,
+            is_tunneled: false,
         }
     }
 
     /// Returns how long after a block's seal its repair starts.
-    pub fn update_limits(
-        &mut self,
-        max_burst_delay: Duration,
-        splitter_round_trip: Duration,
-    ) -> Duration {
-        self.splitter_round_trip = splitter_round_trip;
+    pub fn update_limits(&mut self, session: &Session) -> Duration {
+        self.splitter_round_trip = session.round_trip.unwrap_or_default();
+        self.is_tunneled = session.is_tunneled();
         // Relays with graded delays could otherwise walk the estimate up step by step.
         self.arrival_delay = self
             .arrival_delay
-            .min(max_burst_delay)
+            .min(session.max_burst_delay)
             .max(MIN_ARRIVAL_DELAY);
         self.arrival_delay
     }
@@ -105,6 +105,10 @@ impl RepairTiming {
     }
 
     pub fn get_timeout(&self) -> Duration {
+        // A connection loses nothing, so a repeated request only lengthens its queue.
+        if self.is_tunneled {
+            return self.get_max_timeout();
+        }
         (self.response_time + (self.response_deviation * 3).max(MIN_TIMEOUT / 2)).clamp(
             self.get_round_trip().max(MIN_TIMEOUT),
             self.get_max_timeout(),
