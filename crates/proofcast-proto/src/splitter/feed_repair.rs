@@ -3,7 +3,7 @@
 //! A suspected gap holds back sealing while the bytes on both sides of it are looked up at the other
 //! process, which returns what it has between them. journal/feed-repair.md has the alternatives.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -24,12 +24,15 @@ use crate::{CHUNK_SIZE, PACKET_SIZE, Time};
 /// much would have arrived is checked too.
 const SILENCE_SIZE: usize = 12 * CHUNK_SIZE;
 
-/// Exceeds the frame interval at 50 Hz.
-const MIN_SILENCE: Duration = millis(25);
+/// A longer silence is always checked. It exceeds the frame interval at 15 Hz.
 const MAX_SILENCE: Duration = millis(80);
 
-/// Covers the round trip between two hosts plus the skew between their feeds.
-const GAP_TIMEOUT: Duration = millis(250);
+/// A shorter one is not checked if it is within a quarter of one that was checked this recently,
+/// because an encoder may write each frame at once.
+const USUAL_SILENCE_RETENTION: Duration = millis(500);
+
+/// Covers the skew between two feeds, plus the round trips of a reply in slow start.
+const GAP_TIMEOUT: Duration = millis(400);
 
 /// A request is repeated because the other feed may not have reached the gap's end yet.
 const REQUEST_INTERVAL: Duration = millis(40);
@@ -48,6 +51,8 @@ pub(super) struct FeedRepair {
     /// By PID, the continuity counter and the end position of its last packet.
     last_packets: BTreeMap<u16, (u8, u64)>,
     gap: Option<Gap>,
+    /// The last short silence that was checked, and when it ended.
+    usual_silence: (Duration, Time),
     unanswered_count: u32,
 }
 
@@ -73,10 +78,9 @@ impl FeedRepair {
     pub fn detect_gaps(&mut self, now: Time, feed: &Feed, packets: &[u8]) {
         let (first_position, last_arrival) =
             (feed.end_position(), feed.last_arrival().unwrap_or(now));
-        let max_silence = compute_send_duration(SILENCE_SIZE, feed.rate_kbps() as u32)
-            .clamp(MIN_SILENCE, MAX_SILENCE);
-        let mut range =
-            (now - last_arrival >= max_silence).then_some(first_position..first_position);
+        let mut range = self
+            .check_silence(now, now - last_arrival, feed.rate_kbps())
+            .then_some(first_position..first_position);
         let positions = (first_position..).step_by(PACKET_SIZE);
         for (position, packet) in positions.zip(split_packets(packets)) {
             let Some(counter) = packet.continuity_counter() else {
@@ -101,6 +105,26 @@ impl FeedRepair {
                 pending_request: None,
             });
         }
+    }
+
+    /// Returns whether the `silence` that ends `now` may hide a loss.
+    fn check_silence(&mut self, now: Time, silence: Duration, rate_kbps: f64) -> bool {
+        if silence >= MAX_SILENCE {
+            // An open gap has had its round trip, and the new one needs a timeout of its own.
+            self.unanswered_count = self
+                .unanswered_count
+                .saturating_add(self.gap.take().is_some().into());
+            return true;
+        }
+        let (usual_silence, ended_at) = self.usual_silence;
+        let is_usual = now - ended_at < USUAL_SILENCE_RETENTION && silence <= usual_silence * 5 / 4;
+        let is_suspect = self.gap.is_none()
+            && !is_usual
+            && silence >= compute_send_duration(SILENCE_SIZE, rate_kbps as u32);
+        if is_suspect {
+            self.usual_silence = (silence, now);
+        }
+        is_suspect
     }
 }
 
@@ -173,24 +197,34 @@ impl Splitter {
     pub(super) fn handle_gap_reply(&mut self, request: &GapRequest, packets: Bytes) -> Option<()> {
         let sealed_position = self.get_sealed_position();
         let (repair, range) = (&mut self.feed_repair, request.range.clone());
-        repair.gap.take_if(|gap| {
-            gap.pending_request
-                .as_ref()
-                .is_some_and(|(pending, _)| pending == request)
-        })?;
-        repair.unanswered_count = 0;
-        let length = range.end - range.start;
-        if range.start >= sealed_position.max(self.feed.find_position(Time::MIN))
-            && packets.len().is_multiple_of(PACKET_SIZE)
-            && packets != self.feed.copy_bytes(range.start, length as usize)
+        (repair.gap.as_ref()?.pending_request.as_ref())
+            .filter(|(pending, _)| pending == request)?;
+        if range.start < sealed_position.max(self.feed.find_position(Time::MIN))
+            || !packets.len().is_multiple_of(PACKET_SIZE)
         {
+            return None;
+        }
+        let own_packets = self
+            .feed
+            .copy_bytes(range.start, (range.end - range.start) as usize);
+        if packets != own_packets {
+            // The other feed may have a loss of its own here, so only duplicates may disappear.
+            let mut removed: HashSet<_> = own_packets.chunks(PACKET_SIZE).collect();
+            let earlier_packets = (self.feed.iterate_packets())
+                .map_while(|(end, packet)| (end <= range.start).then_some(packet));
+            (packets.chunks(PACKET_SIZE).chain(earlier_packets)).find(|packet| {
+                removed.remove(packet);
+                removed.is_empty()
+            })?;
             for (_, end) in repair.last_packets.values_mut() {
                 *end = shift_position(*end, &range, packets.len());
             }
             self.output.counters.repaired_feed_byte_count +=
-                (packets.len() as u64).saturating_sub(length);
+                packets.len().saturating_sub(own_packets.len()) as u64;
             self.feed.replace_bytes(range, packets);
         }
+        repair.gap = None;
+        repair.unanswered_count = 0;
         Some(())
     }
 

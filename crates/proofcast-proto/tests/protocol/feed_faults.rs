@@ -20,6 +20,17 @@ fn bytes_that_the_active_feed_lost_come_from_the_standby() {
 }
 
 #[test]
+fn datagrams_that_the_active_feed_swapped_are_played_once_and_in_order() {
+    let mut network = Network::start();
+    network.feed_lags[0] = None;
+    network.run_for(2 * CHUNK_INTERVAL_MS);
+    (0..2).for_each(|lag| network.feed_chunk(0, lag));
+    network.feed_lags[0] = Some(0);
+    network.run_for(1_500);
+    (0..TEAM_SIZE).for_each(|index| network.assert_playback(index));
+}
+
+#[test]
 fn standby_fills_its_own_gap_before_it_takes_over() {
     let mut network = Network::start();
     network.feed_lags[1] = None;

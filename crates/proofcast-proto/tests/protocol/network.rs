@@ -305,10 +305,17 @@ impl Network {
             self.source
                 .extend(self.random.random::<[u8; PACKET_SIZE - 4]>());
         }
-        for (splitter, lag) in self.splitters.iter_mut().zip(self.feed_lags) {
-            if let Some(chunk) = lag.and_then(|lag| self.source.rchunks(CHUNK_SIZE).nth(lag)) {
-                splitter.handle_media(self.now, Bytes::copy_from_slice(chunk), false);
+        for (index, lag) in self.feed_lags.into_iter().enumerate() {
+            if let Some(lag) = lag {
+                self.feed_chunk(index, lag);
             }
+        }
+    }
+
+    /// Gives a splitter the chunk that the source wrote `lag` chunks before its last.
+    pub fn feed_chunk(&mut self, index: usize, lag: usize) {
+        if let Some(chunk) = self.source.rchunks(CHUNK_SIZE).nth(lag) {
+            self.splitters[index].handle_media(self.now, Bytes::copy_from_slice(chunk), false);
         }
     }
 
