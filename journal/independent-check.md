@@ -136,7 +136,7 @@ the lag recognizes none of the successor's first bytes. It appeared once the run
 ### Scenarios from the format alone
 
 24 scenarios were written by hand, then variants that change one property each, then 266 drawn at random from every
-behavior but `select_team` and every fault but `clock_step` and `standby_replacement`. `scenarios/independent/` keeps 20.
+behavior but `select_team` and every fault but `clock_step` and `standby_replacement`. `scenarios/independent/` keeps 21.
 None played an invalid chunk, expelled an honest peer, admitted a banned one or reused a number. 9 random ones failed
 promise 4, and 10 were partial. Most failures came from a different mix of links, and several needed no attacker.
 
@@ -159,3 +159,28 @@ promise 4, and 10 were partial. Most failures came from a different mix of links
 
 No assertion became weaker between a1fbe2b and 55938f2. The campaign's exemption for short feed losses is narrower. Its team
 grew from 12 to 16 viewers, which changes each seed's workload and lowers the attackers' share from 19% to 15%.
+
+Three other changes were reviewed. `extreme_times_from_the_wire_do_not_overflow` keeps its inputs and gains a case. The
+`misreport` test now asserts the exact sequence. `missed_expulsion_count` now ignores blocks that were never sealed, which is
+the stated limit of promise 2.
+
+### After the first fixes
+
+Seed 60616 and a new one, 60619 (30 viewers, 277 s), passed every check with 0 of 11.8 million packets missed. Of 133 new
+random scenarios, one failed: a viewer behind a symmetric NAT lost 5 s after its own outage. The failing
+scenarios, or variants of them, passed when they were run again, except these:
+
+| Case | Worst class on time |
+|---|---|
+| `weak_uplinks` | 0.973 |
+| `long_paths` | 0.984 |
+| `fast_class_outage` with 20% attackers | 0.980 |
+| `isolated_minority` with 450 viewers | 0.973 |
+| Half of the team cut off from the other half, with 20% attackers | 0.879 |
+| A source stall of 5 s that drains at 10 times the rate | 0.982, from 0.990 |
+
+`household_traffic` stayed at 0.974 of the seconds error-free, and a stream of 8 Mb/s at 0.948.
+
+The fix for 16 lost datagrams caused a regression, found by reading. Its silence threshold fell below the frame interval at
+25 Hz, so each frame widened the open gap and invalidated its request. `feed_loss_between_frames` went from 0 to 1,332
+missed chunks. The fault run could not show it, because its encoder sends every 20 ms and its hosts share a loopback.
