@@ -3,6 +3,8 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
+# Saves 5% of a viewer's CPU and 1.2 MiB, for twice the build time (journal/viewer-cpu.md).
+export CARGO_PROFILE_RELEASE_LTO=true CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1
 cargo build --release --locked --bin proofcast --target-dir target
 name=$(target/release/proofcast --version | tr ' ' -)-$(rustc --print host-tuple)
 staging=$(mktemp -d)

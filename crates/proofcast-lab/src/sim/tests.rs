@@ -18,7 +18,7 @@ fn seed_gives_one_history_for_any_thread_count() {
             3 * MIN_PEERS_PER_THREAD
         ),
     ];
-    let plan = load_plan("home_networks", &overrides);
+    let plan = load_plan("small/home_networks", &overrides);
     let source = Source::new(&plan.scenario, plan.end_at);
     let histories = [1, 2, 3].map(|count| {
         simulate_plan(
@@ -39,22 +39,22 @@ fn seed_gives_one_history_for_any_thread_count() {
 
 #[test]
 fn team_of_1_passes() {
-    run_passing_scenario("team_of_1");
+    run_passing_scenario("small/team_of_1");
 }
 
 #[test]
 fn team_of_10_passes() {
-    run_passing_scenario("team_of_10");
+    run_passing_scenario("small/team_of_10");
 }
 
 #[test]
 fn high_bitrate_passes() {
-    run_passing_scenario("high_bitrate");
+    run_passing_scenario("small/high_bitrate");
 }
 
 #[test]
 fn home_networks_pass() {
-    run_passing_scenario("home_networks");
+    run_passing_scenario("small/home_networks");
 }
 
 #[test]
@@ -69,7 +69,7 @@ fn rejected_authentication_schemes_deliver_on_every_path() {
             "stream.bitrate_steps.0.bitrate_kbps=400".into(),
         ];
         let report = run_scenario(
-            &load_plan("home_networks", &overrides),
+            &load_plan("small/home_networks", &overrides),
             NonZeroUsize::MIN,
             |_| {},
         );
@@ -85,7 +85,7 @@ fn rejected_authentication_schemes_deliver_on_every_path() {
 
 #[test]
 fn teams_split_and_merge_without_a_missed_chunk() {
-    let records = run_passing_scenario("team_split_and_merge");
+    let records = run_passing_scenario("small/team_split_and_merge");
     let list_destinations = |is_merge: bool| -> BTreeSet<_> {
         (records.iter())
             .filter(|record| (record.at > convert_to_time(14.0)) == is_merge)
@@ -101,9 +101,9 @@ fn teams_split_and_merge_without_a_missed_chunk() {
 
 #[test]
 fn group_drains_without_a_missed_chunk() {
-    let plan = load_plan("group_drain", &[]);
+    let plan = load_plan("small/group_drain", &[]);
     let mut admitted = [BTreeSet::new(), BTreeSet::new()];
-    for record in run_passing_scenario("group_drain") {
+    for record in run_passing_scenario("small/group_drain") {
         if let Event::Admitted {
             peer_id,
             team_index,
@@ -114,6 +114,21 @@ fn group_drains_without_a_missed_chunk() {
         }
     }
     assert!(!admitted[1].is_empty() && admitted[1].is_subset(&admitted[0]));
+}
+
+#[test]
+fn symmetric_nat_quarter_passes() {
+    run_passing_scenario("independent/symmetric_nat_quarter");
+}
+
+#[test]
+fn fast_class_outage_passes() {
+    run_passing_scenario("independent/fast_class_outage");
+}
+
+#[test]
+fn feed_loss_between_frames_passes() {
+    run_passing_scenario("independent/feed_loss_between_frames");
 }
 
 #[test]
@@ -153,7 +168,7 @@ fn fault_schedules_are_valid_files_and_cover_every_server_fault() {
             crash_triggers.extend(trigger.map(|trigger| trigger as u8));
         }
     }
-    assert_eq!((kinds.len(), crash_triggers.len()), (12, 4), "{kinds:?}");
+    assert_eq!((kinds.len(), crash_triggers.len()), (15, 4), "{kinds:?}");
 }
 
 /// Asserts that the scenario passes, and returns its history.
@@ -167,7 +182,6 @@ fn run_passing_scenario(name: &str) -> Vec<Record> {
 }
 
 fn load_plan(name: &str, overrides: &[String]) -> Plan {
-    let path =
-        Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/small/{name}.toml"));
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
     Plan::new(Scenario::load_with_overrides(&path, overrides).unwrap())
 }

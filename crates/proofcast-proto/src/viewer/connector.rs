@@ -15,6 +15,12 @@ use crate::{ConnectionId, Time};
 /// A host without power answers nothing, so the next address is tried beside it after this long.
 const ATTEMPT_INTERVAL: Duration = millis(250);
 const ATTEMPT_TIMEOUT: Duration = millis(8_000);
+
+/// TCP waits ever longer between its SYNs. So a viewer that has lost its splitter, as in an outage
+/// of its own, opens another connection after this long, and starts a round every second.
+const ATTEMPT_REPEAT_DELAY: Duration = millis(2_000);
+const MAX_RECOVERY_RETRY_DELAY: Duration = millis(1_000);
+
 const JOIN_TIMEOUT: Duration = millis(3_000);
 const MIN_RETRY_DELAY: Duration = millis(300);
 const MAX_RETRY_DELAY: Duration = millis(5_000);
@@ -155,20 +161,24 @@ impl Connector {
             search.joining.take_if(|joining| now >= joining.expires_at),
             events,
         );
+        let (repeat_delay, max_retry_delay) = if search.is_optional {
+            (ATTEMPT_REPEAT_DELAY, MAX_RECOVERY_RETRY_DELAY)
+        } else {
+            (ATTEMPT_TIMEOUT, MAX_RETRY_DELAY)
+        };
         while search.joining.is_none() && now >= search.next_attempt_at {
             let Some(address) = search.queue.pop_front() else {
                 search.queue.extend(&search.addresses);
                 search.next_attempt_at =
                     now + search.retry_delay.mul_f64(random.random_range(0.5..1.0));
-                search.retry_delay = search.retry_delay.mul_f64(1.3).min(MAX_RETRY_DELAY);
+                search.retry_delay = search.retry_delay.mul_f64(1.3).min(max_retry_delay);
                 search.redirect_count = 0;
                 return;
             };
-            if search
-                .attempts
-                .iter()
-                .all(|attempt| attempt.address != address)
-            {
+            if search.attempts.iter().all(|attempt| {
+                attempt.address != address
+                    || attempt.expires_at - now <= ATTEMPT_TIMEOUT - repeat_delay
+            }) {
                 self.next_id.0 += 1;
                 search.attempts.push(Connection {
                     id: self.next_id,

@@ -60,7 +60,7 @@ pub(super) struct Session {
     pub manifest_received_at: Time,
     /// Set when a roster delta has shown that an earlier one was lost.
     pub is_roster_behind: bool,
-    /// The active splitter first.
+    /// The active splitter first, then its predecessors. A search for a successor starts at the end.
     paths: Vec<Path>,
     pending_pings: VecDeque<PendingPing>,
     uplink_clock: ClockOffset,
@@ -149,14 +149,14 @@ impl Session {
             self.add_path(now, *standby);
         }
         self.select_active(now, address, welcome.epoch.certificate.epoch);
-        self.udp_deadline = Some(now + UDP_TIMEOUT);
+        self.udp_deadline = (!self.is_tunneled()).then(|| now + UDP_TIMEOUT);
         self.roster_update_count = 0;
     }
 
     pub fn select_active(&mut self, now: Time, address: SocketAddr, epoch: Epoch) {
         let index = self.add_path(now, address);
         if index != 0 {
-            self.paths.swap(0, index);
+            self.paths[..=index].rotate_right(1);
             self.uplink_clock = ClockOffset::default();
         }
         self.paths[0].next_ping_at = now;
