@@ -102,7 +102,7 @@ impl Viewer {
             return;
         };
         let arrival_delay = (self.repair.timing).update_limits(session);
-        // Through the tunnel, the chunks follow their manifest in order.
+        // The tunnel keeps the order: the newest manifest's chunks are on their way, and older ones not.
         let arriving_block = (self
             .blocks
             .get_newest_manifest()
@@ -112,9 +112,9 @@ impl Viewer {
             .blocks
             .iterate_from(self.playout.current_block())
             .filter(|(id, _)| Some(*id) != arriving_block)
-            .filter(|(_, block)| {
+            .filter(|(id, block)| {
                 // The first of a manifest's copies arrives well before the last chunk.
-                let delay = if self.playout.precedes_bursts(block) {
+                let delay = if self.playout.precedes_bursts(block) || Some(*id) < arriving_block {
                     Duration::ZERO
                 } else if block.manifest.is_some() {
                     arrival_delay
