@@ -56,7 +56,11 @@ impl Splitter {
         self.request_epoch(now);
         let is_due = match &self.tenure {
             Some(tenure) => tenure.is_exhausted(),
-            None if self.leader.is_some() => self.is_takeover_due(now),
+            // A feed would align wrongly across a gap that is about to be filled.
+            None if self.leader.is_some() => {
+                self.is_takeover_due(now)
+                    && self.get_sealable_position() == self.feed.end_position()
+            }
             None => self.is_first_process(now),
         };
         if is_due && let Some(epoch) = self.get_usable_epoch() {

@@ -129,11 +129,12 @@ impl Dispatch {
             .map(|(slot, receipt, _)| (*slot, *receipt))
             .collect();
         witnesses.sort_by_key(|(_, receipt)| count_arrivals(receipt));
-        let upper_quartile = witnesses
-            .get(witnesses.len() * 3 / 4)
+        // Liars and the monitors that they serve can fill a quartile, but not a half.
+        let median = witnesses
+            .get(witnesses.len() / 2)
             .map_or(0, |(_, receipt)| count_arrivals(receipt));
-        witnesses.retain(|(_, receipt)| count_arrivals(receipt) * 3 >= upper_quartile);
-        (witnesses, upper_quartile == 0)
+        witnesses.retain(|(_, receipt)| count_arrivals(receipt) * 3 >= median);
+        (witnesses, median == 0)
     }
 
     fn get_first_due_time(&self) -> Time {

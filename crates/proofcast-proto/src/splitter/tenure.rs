@@ -20,7 +20,11 @@ use crate::{
 /// highest supported stream rate.
 const MAX_SEAL_RATE_KBPS: u32 = 20_000;
 
-/// Below that limit, a backlog is sealed at this multiple of the stream rate.
+/// A stream near that rate still needs a margin for its peaks. A flushed backlog inflates the
+/// measured rate, so the margin has its own limit.
+const PEAK_MARGIN_FACTOR: f64 = 1.4;
+
+/// Well below it, a backlog is sealed at this multiple of the stream rate.
 const CATCH_UP_FACTOR: f64 = 3.0;
 const MIN_SEAL_RATE_KBPS: u32 = 8_000;
 
@@ -192,7 +196,8 @@ impl Tenure {
         self.next_block = self.next_block.get_next();
         self.sealed_at = now;
         let seal_rate_kbps = ((feed.rate_kbps() * CATCH_UP_FACTOR) as u32)
-            .clamp(MIN_SEAL_RATE_KBPS, MAX_SEAL_RATE_KBPS);
+            .clamp(MIN_SEAL_RATE_KBPS, MAX_SEAL_RATE_KBPS)
+            .max((feed.rate_kbps().min(MAX_SEAL_RATE_KBPS.into()) * PEAK_MARGIN_FACTOR) as u32);
         self.earliest_seal_at = now + compute_send_duration(media.len(), seal_rate_kbps);
         self.anchor = Anchor::new(header.position, &media).or(self.anchor);
 
