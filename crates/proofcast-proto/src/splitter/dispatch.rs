@@ -238,7 +238,11 @@ impl Dispatcher<'_> {
             kind: content.kind(),
             index: content.number().index(),
             slice,
-            due_at: member.busy_until + member.round_trip + BURST_ALLOWANCE,
+            // Repair replies may take a third of the uplink during the burst.
+            due_at: member.busy_until
+                + (member.busy_until - self.now) / 2
+                + member.round_trip
+                + BURST_ALLOWANCE,
             is_excused: member.is_new(self.now),
         })
     }
