@@ -51,3 +51,8 @@ silent. Feeding newcomers from the splitter would cost an estimated 1.7 stream c
 chunks went to nobody, while everyone also asked for 2 s of backlog. Now unmeasured members relay as a reserve, a team that is mostly
 new starts at the live edge, and playback starts with a whole block. 500 joins in 1.5 s then gave 99.7% error-free seconds over
 the next 20 s.
+
+## Again, with churn
+All rows were repeated after the changes of judging-turns.md; docs/performance.md has the table. The order did not change.
+Fixed 32+32 parity with repair has the lowest p99, 289 ms, at 2.2 times the stream. Blocks of 16 give 403 ms, but add 2.8 points of
+traffic to the 1.185 without attack, and three times the signature checks. Round robin rose from 96.1% to 99.96% of error-free seconds.

@@ -49,3 +49,8 @@ priority on a loaded 2-core machine, and found nothing more. `member_messages` w
 | `server_messages` | 86,395 | 3,615 |
 | `stream_link` | 1,952,059 | 226 |
 | `ticket` | 1,839,275 | 185 |
+
+## A longer run
+All 15 targets ran for 10 minutes on 22 cores at 0c91d2b, with no crash, timeout or memory finding: 92 million datagrams, 69 million
+control messages, 63 million proofs, 88 million links, 3.0 million MPEG-TS inputs, 1.5 million server messages and 27,478 inputs of
+`member_messages`.

@@ -135,7 +135,7 @@ the lag recognizes none of the successor's first bytes. It appeared once the run
 
 ### Scenarios from the format alone
 
-24 scenarios were written by hand, then variants that change one property each, then 266 drawn at random from every
+24 scenarios were written one by one, then variants that change one property each, then 266 drawn at random from every
 behavior but `select_team` and every fault but `clock_step` and `standby_replacement`. `scenarios/independent/` keeps 21.
 None played an invalid chunk, expelled an honest peer, admitted a banned one or reused a number. 9 random ones failed
 promise 4, and 10 were partial. Most failures came from a different mix of links, and several needed no attacker.

@@ -22,3 +22,8 @@ The one run at 20 Mb/s failed the comparison 1.4 MB into a new viewer's output. 
 computed limit: a 2 s GOP is 5 MB, and 8 teammates that serve 3 Mb/s each need 1.7 s of the 3 s that a start point gets. The
 benchmark now prints the chunks skipped while catching up, and compares the bytes of the measured interval only. That separates
 two measurements and fixes nothing.
+
+## At 20 Mb/s, on 32 cores
+The median delay was 840 to 1,190 ms instead of about 110, and one of four runs skipped chunks. The splitter sealed at no more than 20 Mb/s,
+which is also the highest stream rate, so every peak stayed in the backlog. With a limit of 1.4 times the measured rate the median
+is 42 to 48 ms, and all outputs match.

@@ -1,7 +1,7 @@
 # Random fault schedules
 
 ## Problem
-The hand-written scenarios fail one thing at a time, and they passed. Faults that overlap each
+The fixed scenarios fail one thing at a time, and they passed. Faults that overlap each
 other, or a step of an expulsion, were untested.
 
 ## Design
@@ -30,7 +30,7 @@ a required criterion.
 A wrong guess: 3.4 s in seed 67 looked like an artefact, because the checker waited for the paused
 host's own expulsion event. Part of it was. The members' rosters showed the real fault behind it.
 
-## Not fixed
+## Not fixed at first
 - **A short gap in the active host's feed** (seeds 3, 52, 59, 63, 198: 0.26 to 0.50 s) reaches viewers,
   although the standby has the bytes. The feed returns before the 500 ms timeout. A shorter timeout
   would hand over, and reconnect every viewer, on ordinary SRT or HTTP jitter. Filling the gap from
@@ -60,3 +60,25 @@ Before the fixes above, 6 of 1,000 failed, three with a banned admission and one
   the feed or the link returned (2.2 s). Standbys now read the feed's state from the manifests that viewers show: 0.9 s and no missed chunk.
 
 999 pass now. Seed 859 misses chunks: two standbys take over in the same tick, and the one whose feed has a gap holds the higher epoch.
+
+## With hard NATs and viewer faults
+The team grew from 12 to 16 honest viewers, to add two behind symmetric NATs and two without UDP. That changes every seed's workload,
+and the three attackers are 15% instead of 19%. A third of the seeds gained a viewer fault. A short feed loss is now exempt only
+during a partition. 85 of 300 schedules then missed chunks.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 2, 4 | A restarted standby had no proven path through a symmetric NAT, and was pinged every 8 s | Such a viewer pings it when the media stalls |
+| 1, 9, and `every_fault.toml` | A restarted splitter's new cookie read as a NAT rebinding, which cancelled the direct feed | All splitters derive one cookie key |
+| 917, 661 | Closing a spare connection marked a live member silent until its next ping | The splitter asks for a ping |
+| 3 | A viewer without UDP was refused just before the takeover | The standby holds its join until the role is decided |
+| 10 | A backlog block spanned 1.1 s and was skipped at the deadline of its first byte | A block spans at most 1.5 intervals |
+| 10 | A waking splitter read manifests of an unknown epoch as silence, and took over | Viewers answer its probe with the later certificate |
+| 10, 395 | A tunneled viewer restarted its UDP timeout, tried the dead splitter first, and waited for chunks that had passed | Three small changes; seed 10 went from 15 missed pairs to 3 to 0 |
+| 859 | Not the simultaneous takeover, as first thought: the splitter in between failed before its first block and left no anchor | An epoch starts with one |
+| 15 | A viewer that never knew a forger ignored its expulsion, and a stale roster added it | `Expel` names the identity |
+
+A report also waited for its viewer's turn in the reconnect window, which is 6 s at 50,000 viewers. It now ends the wait.
+
+991 of 1,000 pass, and the worst misses 40 pairs. Those that were read are viewers outside the mesh in a double fault, viewers that had
+just joined, and chunks lost with a relay more than 450 ms before the splitter. Resending further back would slow every failover.

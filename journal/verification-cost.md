@@ -66,6 +66,9 @@ p50. Their 19.5 us in the first table did not repeat either: 38 to 41 at 48 a ba
 runs. Viewers rebuilt 1,912 trees, for 6% of their blocks. The manifest stays: it has the least traffic, fits the MTU, and
 is no slower. Merkle paths are the close second, at 10% more upload.
 
+The full `match_night.toml` (docs/performance.md) gave the same order. Simulating it took 138 s with the manifest, 230 s with Merkle
+paths, 475 s with batches and 645 s with single signatures. 5.5% of the batches were spoiled.
+
 ## Hash
 SHA-256 takes 1.09 us per chunk with SHA instructions, and BLAKE3 2.91 us: a 1,316 B input is too short for BLAKE3's
 parallel lanes. BLAKE3 stays for the MAC, where the input is the header plus the payload's digest. So a burst hashes its

@@ -140,3 +140,17 @@ team of 500. At 15 Mb/s a viewer takes 29 MiB and 0.030 to 0.033 core (two runs)
   check. They took 113 s instead of about 40, and the benchmark did not yet report where or why the output
   differed. No later run with 20 viewers failed it, so the cause is unknown.
 - One run failed because the benchmark probed a port for TCP and used it for UDP. It now probes both.
+
+## Against the baseline, on 32 idle cores
+Three alternating runs of 10 s at ba7d62d. The five teams of 20 of this build ran at the same time, the baseline's alone.
+
+| Build | Team of 20 | MiB | Team of 500 | MiB |
+|---|---|---|---|---|
+| `baseline` | 0.0089 to 0.0111 | 17.4 | 0.0096 to 0.0104 | 17.7 |
+| Now | 0.0094 to 0.0096 | 16.1 | 0.0095 to 0.0102 | 16.5 |
+| Link-time optimization, one codegen unit | 0.0087 to 0.0096 | 14.9 | 0.0087 to 0.0094 | 15.3 |
+| `--skip-idle-ticks` | 0.0089 to 0.0093 | 16.0 | | |
+| `--wake-per-datagram` | 0.0122 to 0.0132 | 16.1 | | |
+
+Viewer CPU has not improved on the baseline, which already had the manifest and timer batching. Link-time optimization saves 5% for
+more than twice the build time, so only the release archive uses it. Idle ticks save 6%, too little for a second list of timers to keep right.
