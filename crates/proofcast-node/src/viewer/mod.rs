@@ -87,8 +87,8 @@ impl Playback {
     }
 
     /// Sleeps between blocks instead of ticking. It saves about a third of a small team's wakeups,
-    /// and is off because the measured CPU gain is within the noise. Turn it on where wakeups cost
-    /// battery. See journal/viewer-cpu.md.
+    /// and is off because that is only 6% of the CPU and each timer needs a second definition. Turn it
+    /// on where wakeups cost battery. See journal/viewer-cpu.md.
     pub fn set_idle_tick_skipping(&mut self, is_enabled: bool) {
         self.driver.skips_idle_ticks = is_enabled;
     }

@@ -16,7 +16,6 @@ use super::alignment::Anchor;
 use super::feed::{Feed, shift_position};
 use super::replication::{MAX_SERVER_MESSAGE_SIZE, ServerMessage};
 use crate::rate_limit::compute_send_duration;
-
 use crate::time::millis;
 use crate::{CHUNK_SIZE, PACKET_SIZE, Time};
 

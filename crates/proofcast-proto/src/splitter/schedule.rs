@@ -33,7 +33,7 @@ const MAX_AMPLE_CONTRIBUTION: f64 = 5.0;
 /// Below this multiple, demotions are short.
 const STRAINED_CAPACITY_FACTOR: f64 = 1.8;
 
-/// Below this multiple, demoted members relay again and then the splitter fills in.
+/// Below this multiple, the splitter fills in and reserves relay.
 const MIN_CAPACITY_FACTOR: f64 = 1.2;
 
 /// A member whose burst takes more than this part of the play deadline is only a reserve.

@@ -16,17 +16,14 @@ use crate::{
     SecretKey, Time, VerifiedEpoch,
 };
 
-/// A backlog is sealed at this rate at most, so that relays are not flooded. It is also the
-/// highest supported stream rate.
-const MAX_SEAL_RATE_KBPS: u32 = 20_000;
-
-/// A stream near that rate still needs a margin for its peaks. A flushed backlog inflates the
-/// measured rate, so the margin has its own limit.
-const PEAK_MARGIN_FACTOR: f64 = 1.4;
-
-/// Well below it, a backlog is sealed at this multiple of the stream rate.
+/// A backlog is sealed at this multiple of the stream rate, within limits that keep it from flooding
+/// the relays. The upper one is also the highest supported stream rate.
 const CATCH_UP_FACTOR: f64 = 3.0;
 const MIN_SEAL_RATE_KBPS: u32 = 8_000;
+const MAX_SEAL_RATE_KBPS: u32 = 20_000;
+
+/// A stream near the upper limit may exceed it by this factor, or its peaks would accumulate.
+const PEAK_MARGIN_FACTOR: f64 = 1.4;
 
 const BLOCK_RETENTION: Duration = millis(4_500);
 
