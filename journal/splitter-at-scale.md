@@ -60,5 +60,6 @@ With the same load threads on both sides, three groups and three alternating run
 
 Every run of three groups is `partial`: when all three fail over at once, the host's timers are 30 to 50 ms late at p99. One run of
 the old build counted two banned admissions. Three earlier runs, one old and two new, failed a required criterion that was not recorded.
-`lab swarm` dates an admission or a resumption when the viewer reads the welcome, so a welcome in flight during the ban counts. That
-would explain it, but it is not confirmed. No run in which splitters record their own admissions has counted one.
+`lab swarm` dates an admission or a resumption when the viewer reads the welcome, so a welcome in flight during the ban counts. Six more
+runs logged every welcome and ban at the splitters. Four counted one banned admission each, and each of those welcomes had left 24 to
+145 ms before its ban. So the count is a false alarm of that mode, which is not fixed. Their real teams had 0.9917 to 1 error-free seconds.
