@@ -184,3 +184,16 @@ scenarios, or variants of them, passed when they were run again, except these:
 The fix for 16 lost datagrams caused a regression, found by reading. Its silence threshold fell below the frame interval at
 25 Hz, so each frame widened the open gap and invalidated its request. `feed_loss_between_frames` went from 0 to 1,332
 missed chunks. The fault run could not show it, because its encoder sends every 20 ms and its hosts share a loopback.
+
+### The repeat and the soak
+
+Seed 60631 (30 viewers, 300 s, cd48367) passed every check with 0 of 12.0 million packets missed.
+
+Two soaks ended after about 4 minutes, each while a `--mode net` run shared the host, whose ephemeral ports overlap the soak's.
+In one a splitter logged "Address already in use". In the other an etcd member did not return, presumably for the same reason.
+
+Seed 71933 then ran for 30 minutes with no other socket user (30 viewers, 9b4cad6), through 74 activations, 301 expulsions and 201
+feed losses. All five promises held, and 0 of 68.5 million packets were missed. Viewers stayed under 18 MiB, and descriptors and
+latency were flat. Two checks failed, and neither has been investigated:
+- One splitter's memory by quarter was 22.5, 26.0, 27.8 and 28.1 MiB.
+- One new viewer's output did not begin at the PAT before a keyframe.
