@@ -30,6 +30,26 @@ schedule, the viewer rescans its ring when the first PMT arrives and prepends a 
 The first demo clip had the AAC priming frame before its first keyframe, so outputs began at packet 5.
 The generator now delays the audio by that frame.
 
+## An output that began in mid-GOP
+One join of a 30-minute soak did not begin at a PAT. The record was lost, so the cause comes from reading the code. A viewer's
+first block is in mid-GOP whenever the splitter has no start point to offer, as just after an activation. The output must then wait,
+and it failed to in four ways. Each has a test that failed before the change. Which one the soak hit is unknown.
+
+| After a start in mid-GOP | What happened |
+|---|---|
+| The stream stalls, as in a failover | 1 s after the first packet, a timer declared the stream to have no tables and released it |
+| The next PAT is 1 s away, or is lost | The same conclusion without a stall. The soak's source has tables exactly once a second. |
+| A player connects after such a timeout | The false start point outlived the first tables, until the next keyframe |
+| The first packet is a PMT or its keyframe | The rescan put the next GOP's tables before that keyframe, so the output was not a slice |
+
+The timer is gone. The timeout counts only time in which packets arrive, and is 3 s. The first tables void earlier start points,
+and the rescan runs only if those tables begin no start point. A skipped block after the start point was a wrong guess: it makes
+a gap, but the output has begun correctly by then.
+
+A longer timer was rejected, because an outage can outlast any timer. The cost falls on streams without tables, which are not
+valid MPEG-TS: they start after 3 s instead of 1 s, a shorter one is never output, and above 11 Mb/s the ring has dropped their
+first packets by then. A flag from the splitter would be exact, but needs a change of the wire format.
+
 ## One ring for all players
 A queue for each player would grow with the number of slow players, and the cached GOP would be a
 further copy. With one 4 MiB ring, a player is only a position. In the test, 51 MB pass a stalled HTTP

@@ -25,7 +25,7 @@ pub fn check_packet_stages(packets: &[u8]) {
         segmenter.push(batch, now);
         buffer.push(batch.to_vec().into(), now);
         // The gate reads less than arrives, so it falls behind the ring.
-        let output = buffer.read(&mut gate, 2, now).unwrap_or_default();
+        let output = buffer.read(&mut gate, 2).unwrap_or_default();
         for packet in output.chunks(PACKET_SIZE) {
             assert!(packets.chunks(PACKET_SIZE).any(|source| source == packet));
         }

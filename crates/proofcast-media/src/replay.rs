@@ -6,7 +6,7 @@ use std::time::Instant;
 use bytes::Bytes;
 
 use crate::packet::{PACKET_SIZE, Packet, split_packets};
-use crate::start_point::{FALLBACK_INTERVAL, StartPointDetector};
+use crate::start_point::StartPointDetector;
 
 /// A fixed-size ring of packets that remembers the latest start point.
 ///
@@ -19,8 +19,8 @@ pub struct ReplayBuffer {
     /// The stream position of the oldest packet, in packets.
     first_position: u64,
     end_position: u64,
-    first_packet_time: Option<Instant>,
     detector: StartPointDetector,
+    has_seen_tables: bool,
     has_seen_video: bool,
     first_start: Option<StartPoint>,
     latest_start: Option<StartPoint>,
@@ -56,8 +56,8 @@ impl ReplayBuffer {
             max_packet_count,
             first_position: 0,
             end_position: 0,
-            first_packet_time: None,
             detector: StartPointDetector::default(),
+            has_seen_tables: false,
             has_seen_video: false,
             first_start: None,
             latest_start: None,
@@ -71,7 +71,6 @@ impl ReplayBuffer {
             return;
         }
         packets.truncate(packet_count * PACKET_SIZE);
-        self.first_packet_time.get_or_insert(now);
         self.segments
             .push_back((self.end_position, packets.clone()));
         for packet in split_packets(&packets) {
@@ -79,15 +78,19 @@ impl ReplayBuffer {
             self.first_position = self
                 .end_position
                 .saturating_sub(self.max_packet_count as u64);
-            self.inspect_packet(self.end_position - 1, packet, now);
-            if !self.has_seen_video && self.detector.tables().video().is_some() {
+            let is_start_point = self.inspect_packet(self.end_position - 1, packet, now);
+            if !self.has_seen_tables && self.detector.tables().is_complete() {
+                self.has_seen_tables = true;
+                // The start points so far assumed a stream without tables.
+                (self.first_start, self.latest_start) = (None, None);
+            }
+            if !self.has_seen_video
+                && self.detector.tables().video().is_some()
+                && self.detector.undecided_packet_count() == 0
+            {
                 self.has_seen_video = true;
-                // A keyframe that preceded the first PMT can be recognized only now.
-                let mut earlier_packets = Vec::new();
-                self.copy_packets(self.first_position, usize::MAX, &mut earlier_packets);
-                for (packet, position) in split_packets(&earlier_packets).zip(self.first_position..)
-                {
-                    self.inspect_packet(position, packet, now);
+                if !is_start_point {
+                    self.reinspect_packets(now);
                 }
             }
         }
@@ -109,18 +112,13 @@ impl ReplayBuffer {
     }
 
     /// Returns up to `max_packet_count` packets for `gate`, after the PAT and PMT if it needs them.
-    pub fn read(
-        &self,
-        gate: &mut StartGate,
-        max_packet_count: usize,
-        now: Instant,
-    ) -> Option<Bytes> {
+    pub fn read(&self, gate: &mut StartGate, max_packet_count: usize) -> Option<Bytes> {
         let (position, mut output) = match gate.0 {
             GateState::Open { position } if position >= self.first_position => {
                 (position, Vec::new())
             }
             state => self
-                .select_start(state, now)
+                .select_start(state)
                 .map(|start| (start.position, start.table_packets))?,
         };
         let packet_count = self.copy_packets(position, max_packet_count, &mut output);
@@ -130,23 +128,11 @@ impl ReplayBuffer {
         (!output.is_empty()).then(|| output.into())
     }
 
-    /// The time after `now` at which a gate may open even if no further packet arrives.
-    pub fn poll_timeout(&self, now: Instant) -> Option<Instant> {
-        Some(self.first_packet_time? + FALLBACK_INTERVAL).filter(|&deadline| deadline > now)
-    }
-
-    fn select_start(&self, state: GateState, now: Instant) -> Option<StartPoint> {
-        let mut first_start = None;
-        if matches!(state, GateState::AwaitingFirstStart) {
-            if !self.has_tables() && now >= self.first_packet_time? + FALLBACK_INTERVAL {
-                // Without tables no packet is a better start than the first.
-                return Some(StartPoint {
-                    position: self.first_position,
-                    table_packets: Vec::new(),
-                });
-            }
-            first_start = self.first_start.as_ref();
-        }
+    fn select_start(&self, state: GateState) -> Option<StartPoint> {
+        let first_start = match state {
+            GateState::AwaitingFirstStart => self.first_start.as_ref(),
+            _ => None,
+        };
         let mut starts = first_start.into_iter().chain(&self.latest_start);
         starts
             .find(|start| start.position >= self.first_position)
@@ -176,10 +162,27 @@ impl ReplayBuffer {
         packet_count
     }
 
-    fn inspect_packet(&mut self, position: u64, packet: Packet, now: Instant) {
+    /// Finds the keyframes that preceded the first PMT, without which they were not recognized.
+    fn reinspect_packets(&mut self, now: Instant) {
+        let mut packets = Vec::new();
+        self.copy_packets(self.first_position, usize::MAX, &mut packets);
+        for (packet, position) in split_packets(&packets).zip(self.first_position..) {
+            self.inspect_packet(position, packet, now);
+        }
+    }
+
+    /// Returns whether `packet` completes a start point.
+    fn inspect_packet(&mut self, position: u64, packet: Packet, now: Instant) -> bool {
         let Some(table_run) = self.detector.handle_packet(packet, now) else {
-            return;
+            return false;
         };
+        if !self.has_seen_tables {
+            // Without tables no packet is a better start than the first.
+            self.first_start.get_or_insert(StartPoint {
+                position: self.first_position,
+                table_packets: Vec::new(),
+            });
+        }
         let index = (position - self.first_position) as usize;
         let start = if table_run.has_pmt && table_run.packet_count <= index {
             StartPoint {
@@ -194,9 +197,6 @@ impl ReplayBuffer {
         };
         self.first_start.get_or_insert_with(|| start.clone());
         self.latest_start = Some(start);
-    }
-
-    fn has_tables(&self) -> bool {
-        self.detector.tables().is_complete()
+        true
     }
 }

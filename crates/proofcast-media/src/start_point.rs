@@ -5,9 +5,11 @@ use std::time::{Duration, Instant};
 use crate::packet::Packet;
 use crate::tables::{PAT_PID, ProgramTables};
 
-/// The spacing of start points where keyframes define none. It is also the time after which a
-/// stream counts as having no tables, which broadcast muxers repeat at least every 0.5 s.
-pub(crate) const FALLBACK_INTERVAL: Duration = Duration::from_secs(1);
+/// The spacing of start points where keyframes define none.
+const FALLBACK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The wait for a PAT and PMT. It allows for tables once a second, the loss of one copy and a stall.
+const TABLE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The wait for a first keyframe: above x264's default GOP of 250 frames at 24 frames/s.
 const FIRST_KEYFRAME_TIMEOUT: Duration = Duration::from_secs(12);
@@ -31,6 +33,7 @@ pub(crate) struct StartPointDetector {
     table_run: TableRun,
     has_seen_keyframe: bool,
     last_packet_time: Option<Instant>,
+    time_without_tables: Duration,
     time_without_keyframe: Duration,
     time_until_fallback: Duration,
 }
@@ -78,6 +81,11 @@ impl StartPointDetector {
     fn advance_time(&mut self, now: Instant) {
         let previous = self.last_packet_time.replace(now).unwrap_or(now);
         let elapsed = now.saturating_duration_since(previous).min(MAX_COUNTED_GAP);
+        self.time_without_tables = if self.tables.is_complete() {
+            Duration::ZERO
+        } else {
+            self.time_without_tables + elapsed
+        };
         self.time_without_keyframe += elapsed;
         self.time_until_fallback = self.time_until_fallback.saturating_sub(elapsed);
     }
@@ -102,7 +110,7 @@ impl StartPointDetector {
             return false;
         }
         if !self.tables.is_complete() {
-            return self.time_without_keyframe >= FALLBACK_INTERVAL;
+            return self.time_without_tables >= TABLE_TIMEOUT;
         }
         let Some(video) = self.tables.video() else {
             return table_run.packet_count > 0;

@@ -79,7 +79,7 @@ fn damaged_feeds_yield_only_whole_packets() {
             }
             segmenter.push(&packets, now);
             buffer.push(packets.clone(), now);
-            assert_whole_packets(&buffer.read(&mut gate, 4, now).unwrap_or_default(), seed);
+            assert_whole_packets(&buffer.read(&mut gate, 4).unwrap_or_default(), seed);
             framed.extend_from_slice(&packets);
         }
 

@@ -28,9 +28,16 @@ impl Replay {
     }
 
     fn read_all(&self, gate: &mut StartGate) -> Vec<u8> {
-        std::iter::from_fn(|| self.buffer.read(gate, 5, self.now))
+        std::iter::from_fn(|| self.buffer.read(gate, 5))
             .flatten()
             .collect()
+    }
+
+    fn assert_start_at_next_keyframe(&mut self, gate: &mut StartGate) {
+        assert_eq!(self.read_all(gate), []);
+        let start = [build_video_tables(H264), build_keyframe(0)].concat();
+        self.push(&start);
+        assert_eq!(self.read_all(gate), start);
     }
 }
 
@@ -217,12 +224,60 @@ fn audio_only_stream_starts_at_its_tables() {
 }
 
 #[test]
-fn stream_without_tables_is_released_whole_after_a_timeout() {
-    let stream: Vec<_> = (0..7).flat_map(build_delta_frame).collect();
+fn stream_without_tables_is_released_whole_after_3_seconds() {
+    let frames = Vec::from_iter((0..=3 * 25).map(build_delta_frame));
     let mut replay = Replay::new(100);
     let mut gate = replay.buffer.create_gate();
-    replay.push(&stream);
+    for frame in &frames {
+        assert_eq!(replay.read_all(&mut gate), []);
+        replay.push(frame);
+    }
+    assert_eq!(replay.read_all(&mut gate), frames.concat());
+}
+
+#[test]
+fn stall_after_a_join_in_mid_gop_does_not_start_the_output() {
+    let mut replay = Replay::new(100);
+    let mut gate = replay.buffer.create_gate();
+    (0..20).for_each(|index| replay.push(&build_delta_frame(index)));
+    replay.now += Duration::from_secs(600);
     assert_eq!(replay.read_all(&mut gate), []);
-    replay.now = replay.buffer.poll_timeout(replay.now).unwrap();
-    assert_eq!(replay.read_all(&mut gate), stream);
+    (20..24).for_each(|index| replay.push(&build_delta_frame(index)));
+    replay.assert_start_at_next_keyframe(&mut gate);
+}
+
+#[test]
+fn loss_of_the_first_tables_delays_the_start_to_the_next() {
+    let mut replay = Replay::new(100);
+    let mut gate = replay.buffer.create_gate();
+    (0..2 * 25).for_each(|index| replay.push(&build_delta_frame(index)));
+    replay.assert_start_at_next_keyframe(&mut gate);
+}
+
+#[test]
+fn first_tables_invalidate_the_start_points_without_tables() {
+    let mut replay = Replay::new(1_000);
+    let mut early_gate = replay.buffer.create_gate();
+    (0..5 * 25).for_each(|index| replay.push(&build_delta_frame(index)));
+    replay.push(&[build_video_tables(H264), build_delta_frame(125)].concat());
+    assert_eq!(replay.read_all(&mut early_gate), []);
+    replay.assert_start_at_next_keyframe(&mut replay.buffer.create_gate());
+}
+
+#[test]
+fn join_between_a_pat_and_its_keyframe_yields_a_contiguous_slice() {
+    let [first, second] = [0, 1].map(|index| {
+        [
+            build_video_tables(H264),
+            build_keyframe(index),
+            build_delta_frame(index),
+        ]
+        .concat()
+    });
+    for missed_count in [1, 2] {
+        let mut replay = Replay::new(100);
+        let mut gate = replay.buffer.create_gate();
+        replay.push(&[&first[missed_count * PACKET_SIZE..], &second].concat());
+        assert_eq!(replay.read_all(&mut gate), second);
+    }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use proofcast_media::{ReplayBuffer, StartGate};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
 /// Holds a 10 s GOP at 3 Mb/s. It is also how far a reader can lag before it skips ahead.
 const REPLAY_CAPACITY: usize = 4 * 1024 * 1024;
@@ -66,25 +66,15 @@ impl MediaReader {
     /// A reader that falls more than 4 MiB behind continues at the latest start point.
     pub async fn read(&mut self) -> Option<Bytes> {
         loop {
-            let now = Instant::now();
-            let has_ended = self.buffer.has_changed().is_err();
-            let gate_deadline = {
-                let buffer = self.buffer.borrow_and_update();
-                if let Some(packets) =
-                    buffer.read(&mut self.gate, MAX_READ_PACKET_COUNT, now.into_std())
-                {
-                    return Some(packets);
-                }
-                buffer.poll_timeout(now.into_std())
-            };
-            if has_ended {
-                return None;
+            let packets = self
+                .buffer
+                .borrow_and_update()
+                .read(&mut self.gate, MAX_READ_PACKET_COUNT);
+            if packets.is_some() {
+                return packets;
             }
-            // The next iteration tells new packets, the deadline and the end of the stream apart.
-            match gate_deadline {
-                Some(deadline) => _ = timeout_at(deadline.into(), self.buffer.changed()).await,
-                None => _ = self.buffer.changed().await,
-            }
+            // It fails only if the stream has ended and its last push has been seen.
+            self.buffer.changed().await.ok()?;
             // After the wait, not before it: a timer that finds no packets would waste a wakeup.
             if Instant::now() < self.earliest_wakeup {
                 sleep_until(self.earliest_wakeup).await;

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use proofcast_media::{DEMO_CLIP, PACKET_SIZE};
 use proofcast_node::output::MediaHub;
 use proofcast_proto::ViewerStatus;
@@ -58,7 +60,15 @@ async fn stream_without_tables_is_served_unchanged() {
     let mut response = request_stream(start_server(&hub, ViewerStatus::default()).await).await;
     let packets = &DEMO_CLIP[4 * PACKET_SIZE..][..DATAGRAM_SIZE];
     hub.push([packets.into()]);
-    assert_eq!(response.read_body(packets.len()).await, packets);
+    let later_packet = &packets[PACKET_SIZE..][..PACKET_SIZE];
+    tokio::spawn(async move {
+        loop {
+            hub.push([later_packet.into()]);
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    });
+    let expected = [packets, later_packet].concat();
+    assert_eq!(response.read_body(expected.len()).await, expected);
 }
 
 #[tokio::test]
