@@ -10,8 +10,20 @@ from pathlib import Path
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = os.environ.get("PROOFCAST_BINARY", str(REPOSITORY / "target/debug/proofcast"))
 
-# Below the ephemeral range, so that no outgoing connection takes a restarting server's port.
-CANDIDATE_PORTS = iter(random.sample(range(10_000, 32_000), 22_000))
+EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
+# Most services listen on lower ports.
+MIN_PORT = 10_000
+
+
+def list_candidate_ports(ephemeral_range: str) -> list[int]:
+    """Return the ports outside `ephemeral_range`, which is "FIRST LAST", in random order."""
+    first_port, last_port = map(int, ephemeral_range.split())
+    ports = [port for port in range(MIN_PORT, 65_536) if not first_port <= port <= last_port]
+    return random.sample(ports, len(ports))
+
+
+# Outside the ephemeral range, so that no outgoing connection takes a restarting server's port.
+CANDIDATE_PORTS = iter(list_candidate_ports(EPHEMERAL_RANGE_PATH.read_text()))
 
 
 def allocate_address() -> str:
@@ -24,7 +36,7 @@ def allocate_address() -> str:
         except OSError:
             continue
         return f"127.0.0.1:{port}"
-    raise OSError("no free port in CANDIDATE_PORTS")
+    raise OSError(f"no free port from {MIN_PORT} on is outside {EPHEMERAL_RANGE_PATH}")
 
 
 def parse_address(address: str) -> tuple[str, int]:

@@ -11,8 +11,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
 
-/// Below every system's ephemeral ports, so no outgoing connection takes a restarting node's port.
-const PORT_RANGE: Range<u16> = 12_000..32_000;
+/// Below the ephemeral ports, which start at 16,384 on some hosts, so that no outgoing connection
+/// takes a restarting node's port.
+const PORT_RANGE: Range<u16> = 10_000..16_384;
 
 /// Far above any promised time, so that reaching it means a failure and not a busy machine.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(30);
