@@ -60,6 +60,12 @@ With the same load threads on both sides, three groups and three alternating run
 
 Every run of three groups is `partial`: when all three fail over at once, the host's timers are 30 to 50 ms late at p99. One run of
 the old build counted two banned admissions. Three earlier runs, one old and two new, failed a required criterion that was not recorded.
-`lab swarm` dates an admission or a resumption when the viewer reads the welcome, so a welcome in flight during the ban counts. Six more
+`lab swarm` dated an admission or a resumption when the viewer read the welcome, so a welcome in flight during the ban counted. Six more
 runs logged every welcome and ban at the splitters. Four counted one banned admission each, and each of those welcomes had left 24 to
-145 ms before its ban. So the count is a false alarm of that mode, which is not fixed. Their real teams had 0.9917 to 1 error-free seconds.
+145 ms before its ban. So the count was a false alarm of that mode. Their real teams had 0.9917 to 1 error-free seconds.
+
+An admission is now dated when its join was sent, the latest time that certainly precedes the splitter's decision. The welcome's own
+timestamp is on the splitter's monotonic clock, which the checker cannot relate to a ban's wall time. The change exposed two blind spots.
+A ban bound these admissions only once a viewer had read its confirmation; now it binds the banning epoch at once. And the welcomes of
+an attacker's flood connections were not recorded. A wrong admission of a join that is in flight during the ban is no longer counted,
+and shows only in the expulsion latency.

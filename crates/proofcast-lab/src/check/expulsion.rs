@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use proofcast_proto::{PeerId, Proof, Time};
+use proofcast_proto::{Epoch, PeerId, Proof, Time};
 
 use super::audience::list_outages;
 use super::intersect_ranges;
@@ -37,6 +37,8 @@ struct Identity {
     /// The hosts whose current process has banned it.
     banning_hosts: BTreeSet<Node>,
     banned_at: Option<Time>,
+    /// The highest epoch that had sealed a block by `banned_at`.
+    banning_epoch: Option<Epoch>,
     expelled_at: Option<Time>,
     is_confirmed: bool,
     has_invalid_proof: bool,
@@ -49,7 +51,7 @@ impl Expulsions {
     pub fn new(plan: &Plan, records: &[Record]) -> Self {
         let mut result = Self::default();
         let mut identities = BTreeMap::<PeerId, Identity>::new();
-        let mut stored_bans = None;
+        let (mut stored_bans, mut highest_epoch) = (None, None);
         let sealed_blocks: BTreeSet<_> = records
             .iter()
             .filter_map(|record| match record.event {
@@ -75,6 +77,16 @@ impl Expulsions {
                         .is_some_and(|identity| identity.is_banned_at(record.node));
                     result.banned_admission_count += u64::from(is_banned);
                 }
+                Event::Welcomed { peer_id, epoch } => {
+                    // The host is unknown, but each epoch belongs to one process.
+                    let is_banned = identities.get(peer_id).is_some_and(|identity| {
+                        identity.is_banned_at(record.node) || identity.banning_epoch == Some(*epoch)
+                    });
+                    result.banned_admission_count += u64::from(is_banned);
+                }
+                Event::BlockSealed { block, .. } => {
+                    highest_epoch = highest_epoch.max(Some(block.epoch()))
+                }
                 // Nobody lacks a chunk that was never issued, and no manifest can contradict it.
                 Event::ForgeryReceived { block, .. } if !sealed_blocks.contains(block) => {}
                 Event::Started { peer_id }
@@ -86,7 +98,7 @@ impl Expulsions {
                 | Event::Expelled { peer_id } => identities
                     .entry(*peer_id)
                     .or_default()
-                    .apply_record(plan, record),
+                    .apply_record(plan, record, highest_epoch),
                 _ => {}
             }
         }
@@ -133,7 +145,7 @@ impl Expulsions {
 }
 
 impl Identity {
-    fn apply_record(&mut self, plan: &Plan, record: &Record) {
+    fn apply_record(&mut self, plan: &Plan, record: &Record, highest_epoch: Option<Epoch>) {
         let keep_first = |time: &mut Option<Time>| *time = time.or(Some(record.at));
         match (record.node, &record.event) {
             (Node::Peer(index), Event::Started { .. }) => self.peer_index = Some(index),
@@ -153,6 +165,7 @@ impl Identity {
             }
             (host, Event::Banned { peer_id, proof }) => {
                 keep_first(&mut self.banned_at);
+                self.banning_epoch = self.banning_epoch.or(highest_epoch);
                 self.banning_hosts.insert(host);
                 let verdict = Proof::from_bytes(proof).and_then(|proof| proof.verify(plan.stream));
                 self.has_invalid_proof |=

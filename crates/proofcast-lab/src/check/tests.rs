@@ -2,8 +2,9 @@
 
 use std::num::NonZeroUsize;
 use std::sync::LazyLock;
+use std::time::Duration;
 
-use proofcast_proto::{BlockId, ChunkNumber, PeerId, ViewerEvent};
+use proofcast_proto::{BlockId, ChunkNumber, Epoch, PeerId, ViewerEvent};
 
 use super::*;
 use crate::history::{Latency, ViewerRecorder};
@@ -147,6 +148,51 @@ fn promise_2_fails_if_a_standby_admits_the_forger() {
 }
 
 #[test]
+fn welcome_counts_only_if_its_join_was_sent_after_the_ban() {
+    let (banned_at, epoch) = get_ban();
+    let records = append_welcome(banned_at - Duration::from_micros(1), epoch);
+    assert_eq!(check_records(records).verdict, Verdict::Pass);
+    let records = append_welcome(banned_at + Duration::from_micros(1), epoch);
+    assert_eq!(get_failed_value(records, BannedAdmissionCount), 1.0);
+}
+
+#[test]
+fn unconfirmed_ban_binds_the_welcomes_of_its_own_epoch_only() {
+    let (banned_at, epoch) = get_ban();
+    let successor = Epoch(epoch.0 + 1);
+    let records = append_welcome(banned_at + SECOND, successor);
+    assert_eq!(get_failed_value(records, BannedAdmissionCount), 1.0);
+    for (epoch, expected) in [(epoch, 1.0), (successor, 0.0)] {
+        let mut records = append_welcome(banned_at + SECOND, epoch);
+        records.retain(|record| {
+            !matches!(
+                record.event,
+                Event::BanConfirmed { .. } | Event::Expelled { .. }
+            )
+        });
+        assert_eq!(
+            check_records(records).metrics[&BannedAdmissionCount],
+            expected
+        );
+    }
+}
+
+#[test]
+fn promise_2_fails_if_a_join_before_the_ban_restores_the_membership() {
+    let (banned_at, epoch) = get_ban();
+    let mut records = append_welcome(banned_at - Duration::from_millis(24), epoch);
+    records.push(Record {
+        at: banned_at + SECOND,
+        node: VIEWER,
+        event: Event::RosterChanged {
+            peer_id: get_forger(),
+            is_member: true,
+        },
+    });
+    assert!(get_failed_value(records, ExpulsionLatencyMaxMs) > 5000.0);
+}
+
+#[test]
 fn promise_2_fails_if_the_store_loses_a_confirmed_ban() {
     let records = append_event(
         STANDBY,
@@ -285,6 +331,30 @@ fn get_forger() -> PeerId {
     RUN.plan
         .create_identity(peer_index.unwrap(), 0)
         .public_key()
+}
+
+/// Returns when and in which epoch the forger was banned.
+fn get_ban() -> (Time, Epoch) {
+    let times = RUN
+        .records
+        .iter()
+        .filter_map(|record| matches!(record.event, Event::Banned { .. }).then_some(record.at));
+    let epochs = RUN.records.iter().filter_map(|record| match record.event {
+        Event::BlockSealed { block, .. } => Some(block.epoch()),
+        _ => None,
+    });
+    (times.min().unwrap(), epochs.min().unwrap())
+}
+
+/// Adds the forger's own record of a join that it sent `at` and that `epoch` welcomed.
+fn append_welcome(at: Time, epoch: Epoch) -> Vec<Record> {
+    let peer_id = get_forger();
+    let start = RUN
+        .records
+        .iter()
+        .find(|record| record.event == Event::Started { peer_id });
+    let (node, event) = (start.unwrap().node, Event::Welcomed { peer_id, epoch });
+    [RUN.records.clone(), vec![Record { at, node, event }]].concat()
 }
 
 fn append_event(node: Node, event: Event) -> Vec<Record> {

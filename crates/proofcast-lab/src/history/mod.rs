@@ -71,6 +71,11 @@ pub enum Event {
         peer_id: PeerId,
         team_index: usize,
     },
+    /// A splitter that keeps no history admitted the join that this peer sent at the record's time.
+    Welcomed {
+        peer_id: PeerId,
+        epoch: Epoch,
+    },
     Moved {
         peer_id: PeerId,
         team_index: usize,
@@ -183,6 +188,7 @@ impl Event {
                 peer_id,
                 team_index,
             } => Some((peer_id, team_index)),
+            Self::Welcomed { peer_id, .. } => Some((peer_id, 0)),
             _ => None,
         }
     }

@@ -2,6 +2,7 @@
 
 mod clock;
 mod history_file;
+mod joins;
 pub mod load;
 mod local;
 mod peer;

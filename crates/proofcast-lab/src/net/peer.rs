@@ -189,6 +189,7 @@ impl<'a, T: Transport> Peer<'a, T> {
             machine,
             recorder,
             events: Default::default(),
+            joins: Default::default(),
         };
         ViewerDriver::new(protocol, self.network.clone(), options)
     }

@@ -11,6 +11,7 @@ use proofcast_proto::{
 };
 
 use super::history_file::Entry;
+use super::joins::PendingJoins;
 use super::peer::PeerContext;
 use super::shaping::{AccessLink, Annotation};
 use crate::history::{Event, ViewerRecorder};
@@ -27,6 +28,8 @@ pub struct PeerProtocol<'a> {
     pub recorder: Option<ViewerRecorder<'a>>,
     /// Events that are recorded, and not yet passed to the driver.
     pub events: VecDeque<ViewerEvent>,
+    /// Empty if the lab runs the splitters, which then record their own admissions.
+    pub joins: PendingJoins,
 }
 
 impl PeerProtocol<'_> {
@@ -44,18 +47,9 @@ impl PeerProtocol<'_> {
             if let Some(recorder) = &mut self.recorder {
                 recorder.handle_event(self.context.clock.now(), &event);
             }
-            match event {
-                // A deferred fault may be waiting for these.
-                ViewerEvent::ForgeryRejected { .. } | ViewerEvent::PeerRemoved { .. } => {
-                    self.flush_records()
-                }
-                ViewerEvent::Joined { .. } if self.context.broadcast.is_some() => {
-                    self.write_event(Event::Admitted {
-                        peer_id: self.peer_id,
-                        team_index: 0,
-                    });
-                }
-                _ => {}
+            // A deferred fault may be waiting for these.
+            if let ViewerEvent::ForgeryRejected { .. } | ViewerEvent::PeerRemoved { .. } = event {
+                self.flush_records();
             }
             self.events.push_back(event);
         }
@@ -123,6 +117,10 @@ impl ViewerProtocol for PeerProtocol<'_> {
     }
 
     fn handle_control(&mut self, now: Time, connection: ConnectionId, event: ControlEvent) {
+        if let Some((sent_at, epoch)) = self.joins.handle_control(connection, &event) {
+            let (history, peer_id) = (&self.context.history, self.peer_id);
+            history.write_event(sent_at, self.node, Event::Welcomed { peer_id, epoch });
+        }
         self.machine
             .as_dyn_mut()
             .handle_control(now, connection, event);
@@ -157,7 +155,11 @@ impl ViewerProtocol for PeerProtocol<'_> {
 
     fn poll_event(&mut self) -> Option<ViewerEvent> {
         self.record_events();
-        self.events.pop_front()
+        let event = self.events.pop_front()?;
+        if self.context.broadcast.is_some() {
+            self.joins.handle_event(self.context.clock.now(), &event);
+        }
+        Some(event)
     }
 
     fn get_status(&self) -> ViewerStatus {

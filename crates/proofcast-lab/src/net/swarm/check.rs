@@ -229,8 +229,10 @@ fn read_bans(
     for start_index in (0..store.count_bans()?).step_by(BAN_PAGE_SIZE) {
         for entry in store.read_log(start_index, BAN_PAGE_SIZE)? {
             let peer_id = PublicKey(entry.key.peer_id);
+            // The store rounds down, which could put a ban before a join that preceded it.
             let at = convert_wall_time(
-                SystemTime::UNIX_EPOCH + Duration::from_millis(entry.key.banned_at_unix_ms),
+                SystemTime::UNIX_EPOCH
+                    + Duration::from_millis(entry.key.banned_at_unix_ms.saturating_add(1)),
                 stream_start,
             );
             if (Time::ZERO..plan.end_at).contains(&at) {

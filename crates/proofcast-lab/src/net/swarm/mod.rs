@@ -36,7 +36,7 @@ use crate::scenario::{FaultKind, NatKind, Scenario};
 use crate::time::SECOND;
 
 /// Raised with every change to the encoding of a history entry.
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 
 pub struct SwarmOptions<'a> {
     pub link: StreamLink,

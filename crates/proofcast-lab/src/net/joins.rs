@@ -1,0 +1,129 @@
+//! Observes admissions from the viewer's side, where the splitters keep no history.
+
+use std::collections::HashMap;
+
+use proofcast_proto::viewer::ControlEvent;
+use proofcast_proto::wire::{SplitterMessage, ViewerMessage, decode_message};
+use proofcast_proto::{ConnectionId, Epoch, Time, ViewerEvent};
+
+/// When each unanswered join was sent.
+///
+/// A splitter admits at some time between the join and the reading of its welcome. Only a ban before
+/// the join is certain to precede that time, so an admission is dated by its join.
+#[derive(Default)]
+pub struct PendingJoins(HashMap<ConnectionId, Time>);
+
+impl PendingJoins {
+    pub fn handle_event(&mut self, now: Time, event: &ViewerEvent) {
+        match event {
+            ViewerEvent::SendControl {
+                connection,
+                message,
+            } if matches!(decode_message(message), Ok(ViewerMessage::Join(_))) => {
+                self.0.insert(*connection, now);
+            }
+            ViewerEvent::Disconnect { connection } => _ = self.0.remove(connection),
+            _ => {}
+        }
+    }
+
+    /// If `event` is a welcome, returns the send time of its join and the epoch that admitted it.
+    pub fn handle_control(
+        &mut self,
+        connection: ConnectionId,
+        event: &ControlEvent,
+    ) -> Option<(Time, Epoch)> {
+        let sent_at = self.0.remove(&connection)?;
+        let ControlEvent::Message(message) = event else {
+            return None;
+        };
+        match decode_message(message) {
+            Ok(SplitterMessage::Welcome(welcome)) => {
+                Some((sent_at, welcome.epoch.certificate.epoch))
+            }
+            _ => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use proofcast_proto::wire::{EpochStart, Join, Refusal, Welcome, encode_message};
+    use proofcast_proto::*;
+
+    use super::PendingJoins;
+    use super::{ControlEvent, SplitterMessage, ViewerMessage};
+    use crate::time::convert_to_time;
+
+    const EPOCH: Epoch = Epoch(7);
+
+    #[test]
+    fn welcome_is_dated_by_the_join_of_its_own_connection() {
+        let mut joins = PendingJoins::default();
+        let [first, second, refused] = [1, 2, 3].map(|number| send_join(&mut joins, number));
+        let (refusal, welcome) = (SplitterMessage::Refusal(Refusal::Banned), encode_welcome());
+        let refusal = encode_message(&refusal);
+        assert_eq!(
+            joins.handle_control(refused.0, &ControlEvent::Message(&refusal)),
+            None
+        );
+        for (connection, sent_at) in [first, send_join(&mut joins, 4), second] {
+            assert_eq!(
+                joins.handle_control(connection, &ControlEvent::Message(&welcome)),
+                Some((sent_at, EPOCH))
+            );
+        }
+        assert!(joins.0.is_empty());
+    }
+
+    /// Sends a join on connection `number`, at `number` seconds.
+    fn send_join(joins: &mut PendingJoins, number: u8) -> (ConnectionId, Time) {
+        let (connection, now) = (ConnectionId(number.into()), convert_to_time(number.into()));
+        let message = encode_message(&ViewerMessage::Join(Join {
+            version: PROTOCOL_VERSION,
+            monitor_credential: None,
+            ticket: None,
+            resume: None,
+        }));
+        joins.handle_event(
+            now,
+            &ViewerEvent::SendControl {
+                connection,
+                message,
+            },
+        );
+        (connection, now)
+    }
+
+    fn encode_welcome() -> Bytes {
+        let key = SecretKey::from_bytes(&[1; 32]);
+        let (stream, block) = (StreamId(key.public_key()), BlockId::new(EPOCH, 0));
+        let splitter = Certificate::issue(&key, Role::Splitter, key.public_key());
+        encode_message(&SplitterMessage::Welcome(Box::new(Welcome {
+            session: SessionId(0),
+            session_key: [0; 32],
+            epoch: EpochStart {
+                certificate: EpochCertificate::issue(
+                    stream,
+                    &key,
+                    splitter,
+                    EPOCH,
+                    Epoch(1),
+                    key.public_key(),
+                ),
+                address: ([127, 0, 0, 1], 1).into(),
+                timeline: Epoch(1),
+                first_block: block,
+                first_position: 0,
+                sent_at: Time::ZERO,
+                reconnect_window_ms: 0,
+            },
+            standbys: Vec::new(),
+            delivery: DeliveryConfig::default(),
+            start_block: block,
+            start_block_sealed_at: Time::ZERO,
+            next_block: block,
+        })))
+    }
+}
