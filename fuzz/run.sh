@@ -8,7 +8,8 @@ cd "$(dirname "$0")"
 seconds=${1:-40}
 if [ $# -gt 1 ]; then shift; else set -- fuzz_targets/*.rs; fi
 
-RUSTC_WRAPPER="$PWD/instrument.sh" cargo build --bins --examples --target-dir target
+RUSTC_WRAPPER="$PWD/instrument.sh" cargo build --bins --examples --target-dir target \
+  --features targets,libfuzzer-sys/link_libfuzzer
 target/debug/examples/write_seeds
 mkdir -p artifacts
 for target in "$@"; do

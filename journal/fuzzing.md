@@ -54,3 +54,8 @@ priority on a loaded 2-core machine, and found nothing more. `member_messages` w
 All 15 targets ran for 10 minutes on 22 cores at 0c91d2b, with no crash, timeout or memory finding: 92 million datagrams, 69 million
 control messages, 63 million proofs, 88 million links, 3.0 million MPEG-TS inputs, 1.5 million server messages and 27,478 inputs of
 `member_messages`.
+
+## Checking the targets in CI
+As a workspace of its own, the package was never compiled by CI, and checking it there would have built the dependencies a second time.
+It is now a member of the main workspace. Its targets need the `targets` feature, so `cargo test` links none and the existing
+`cargo clippy --all-features` checks all. Only `run.sh` enables the C++ build of libFuzzer.

@@ -21,7 +21,7 @@ pub use ban::{BanCursor, BanKey, BanRecord, Id, LogEntry, MAX_PROOF_SIZE};
 #[cfg(feature = "backends")]
 pub use config::{StoreConfig, open_store};
 pub use error::StoreError;
-#[cfg(fuzzing)]
+#[cfg(feature = "fuzzing")]
 pub use etcd::segment;
 pub use memory::{Fault, MemoryBackup, MemoryStore};
 pub use store::{BAN_PAGE_SIZE, GroupRecord, NewestBans, Store};
