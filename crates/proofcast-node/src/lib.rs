@@ -9,6 +9,8 @@ pub mod admin;
 mod clock;
 pub mod config;
 mod connection;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+pub mod heap;
 pub mod key_file;
 pub mod network;
 pub mod splitter;

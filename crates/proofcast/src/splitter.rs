@@ -38,6 +38,8 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    proofcast_node::heap::spawn_heap_trimmer();
     let thread_count = std::thread::available_parallelism()?
         .get()
         .min(MAX_CONNECTION_THREAD_COUNT);

@@ -4,6 +4,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::mpsc::{Receiver, Sender, SyncSender, TrySendError, channel, sync_channel};
+use std::time::{Duration, Instant};
 
 use proofcast_proto::Time;
 use proofcast_proto::wire::Origin;
@@ -20,6 +21,10 @@ const MAX_QUEUED_BATCH_COUNT: usize = 32;
 /// Waking a thread costs more than sending fewer datagrams.
 const MIN_DELEGATED_BATCH_SIZE: usize = 16;
 
+/// One burst that fills the queues leaves 3 MB of spare batches. They are freed this often, which at
+/// scale costs about 2,000 allocations.
+const SPARE_RELEASE_INTERVAL: Duration = Duration::from_secs(2);
+
 /// [`SystemNetwork`] with sender threads for each UDP socket.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ParallelNetwork;
@@ -31,6 +36,7 @@ pub struct ParallelSocket {
     queues: Vec<SyncSender<Vec<Transmit>>>,
     /// Sent batches, whose buffers are used again.
     spare_batches: Receiver<Vec<Transmit>>,
+    next_release_at: Instant,
 }
 
 impl Network for ParallelNetwork {
@@ -54,6 +60,7 @@ impl Network for ParallelNetwork {
             socket,
             queues,
             spare_batches,
+            next_release_at: Instant::now(),
         })
     }
 
@@ -76,6 +83,11 @@ impl DatagramSocket for ParallelSocket {
     }
 
     fn send_batch(&mut self, transmits: &[Transmit]) -> usize {
+        let now = Instant::now();
+        if now >= self.next_release_at {
+            self.next_release_at = now + SPARE_RELEASE_INTERVAL;
+            self.spare_batches.try_iter().for_each(drop);
+        }
         if transmits.len() < MIN_DELEGATED_BATCH_SIZE {
             return self.socket.send_batch(transmits);
         }
@@ -124,5 +136,24 @@ fn send_batches(
         }
         // It fails only after the socket was dropped.
         let _ = spare_batches.send(batch);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn spare_batches_are_freed_although_no_large_batch_follows() {
+        let address = ([127, 0, 0, 1], 0).into();
+        let mut socket = ParallelNetwork.bind_socket(address, 65_536).unwrap();
+        let (spare_sender, spare_batches) = channel();
+        socket.spare_batches = spare_batches;
+        for (delay, expected_count) in [(Duration::from_secs(600), 3), (Duration::ZERO, 0)] {
+            (0..3).for_each(|_| spare_sender.send(Vec::new()).unwrap());
+            socket.next_release_at = Instant::now() + delay;
+            socket.send_batch(&[]);
+            assert_eq!(socket.spare_batches.try_iter().count(), expected_count);
+        }
     }
 }
