@@ -1,6 +1,7 @@
 //! The blocks of the last seconds: their manifests and verified chunks.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::id::create_mask;
@@ -15,6 +16,10 @@ const RETENTION: Duration = millis(4_500);
 
 /// The most blocks that a gap can add. Older ones are past their deadline at any supported bitrate.
 const MAX_GAP_LENGTH: u64 = 128;
+
+/// Blocks of these ages have had their bursts, which ordinarily bring more than this share of the data.
+const BURST_SAMPLE_AGES: Range<Duration> = millis(500)..millis(1_200);
+const MIN_BURST_RATIO: f64 = 0.75;
 
 /// The newest block of an epoch is always one that is expected but not yet known to exist.
 #[derive(Default)]
@@ -103,6 +108,22 @@ impl Blocks {
             .take_while(|block| now - block.sealed_at < millis(1_000))
             .map(|block| block.chunks.len())
             .sum()
+    }
+
+    /// Returns whether bursts brought clearly less than the data of the recent blocks.
+    pub fn lacks_bursts(&self, now: Time) -> bool {
+        let (mut burst_count, mut data_count) = (0, 0);
+        for block in (self.0.values().rev())
+            .skip_while(|block| now - block.sealed_at < BURST_SAMPLE_AGES.start)
+            .take_while(|block| now - block.sealed_at < BURST_SAMPLE_AGES.end)
+        {
+            burst_count += block.burst_chunk_mask.count_ones();
+            data_count += block
+                .manifest
+                .as_ref()
+                .map_or(0, |manifest| manifest.data_count());
+        }
+        f64::from(burst_count) < data_count as f64 * MIN_BURST_RATIO
     }
 
     pub fn get_newest_manifest(&self) -> Option<&VerifiedManifest> {

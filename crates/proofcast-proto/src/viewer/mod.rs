@@ -298,8 +298,11 @@ impl Viewer {
                 &mut self.outbox,
             );
         }
-        self.service
-            .update_limits(now, self.uplink.estimate_capacity_kbps());
+        self.service.update_limits(
+            now,
+            self.uplink.estimate_capacity_kbps(),
+            self.blocks.lacks_bursts(now),
+        );
         self.expire_pending_chunks(now);
         self.advance_playout(now);
         self.blocks

@@ -11,6 +11,7 @@ use crate::{ContentKind, Slot, Time};
 
 /// The recipients have repaired a chunk by then, so the rest of its burst would be waste.
 const BURST_TIMEOUT: Duration = millis(1_500);
+const MAX_BURST_WAIT: Duration = millis(100);
 const MAX_BURST_COUNT: usize = 256;
 const MAX_REPLY_COUNT: usize = 256;
 
@@ -33,7 +34,7 @@ struct Burst {
     /// The slots still to visit, to be taken modulo `slot_count`.
     indices: std::ops::Range<usize>,
     slot_count: usize,
-    expires_at: Time,
+    queued_at: Time,
 }
 
 impl Outbox {
@@ -58,7 +59,7 @@ impl Outbox {
             slice,
             indices: first_index..first_index + slot_count,
             slot_count,
-            expires_at: now + BURST_TIMEOUT,
+            queued_at: now,
         };
         self.bursts.truncate(MAX_BURST_COUNT - 1);
         // A whole block waits for its manifest.
@@ -80,6 +81,11 @@ impl Outbox {
 
     pub fn push_padding(&mut self, count: usize) {
         self.padding_count += count;
+    }
+
+    /// Returns whether a burst has waited so long behind another that its recipients will request it.
+    pub fn has_late_burst(&self, now: Time) -> bool {
+        (self.bursts.get(1)).is_some_and(|burst| now - burst.queued_at > MAX_BURST_WAIT)
     }
 
     pub fn has_media(&self) -> bool {
@@ -113,7 +119,7 @@ impl Outbox {
                 .indices
                 .by_ref()
                 .map(|index| Slot((index % burst.slot_count) as u16));
-            if now < burst.expires_at
+            if now - burst.queued_at < BURST_TIMEOUT
                 && let Some(slot) =
                     slots.find(|slot| burst.slice.contains(*slot) && roster.accepts_burst(*slot))
             {

@@ -169,8 +169,11 @@ impl Viewer {
         let RelayStatement { kind, number, .. } = statement;
         let slot = sender.map(|sender| sender.slot);
         let purpose = sender.map(|sender| sender.purpose);
-        let was_requested = matches!(purpose, None | Some(Purpose::Repair))
-            && self.repair.record_reply(now, slot, kind, number);
+        let is_timely_reply = match purpose {
+            None | Some(Purpose::Repair) => self.repair.record_reply(now, slot, kind, number),
+            _ => None,
+        };
+        let was_requested = is_timely_reply.is_some();
         self.counters.repaired_chunk_count +=
             u64::from(was_requested && is_new && kind == ContentKind::Chunk);
         let is_first = match sender {
@@ -197,8 +200,8 @@ impl Viewer {
                 .timing
                 .record_arrival_delay(received_at - block.sealed_at);
         }
-        // Repeating old content earns a sender nothing.
-        if (is_first || was_requested)
+        // Repeating old content or answering late earns a sender nothing.
+        if is_timely_reply.unwrap_or(is_first)
             && let Some(peer) = slot.and_then(|slot| self.roster.get_peer_mut(slot))
         {
             peer.record_delivery(received_at, was_requested);

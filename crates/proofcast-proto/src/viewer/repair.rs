@@ -7,7 +7,7 @@ use rand::seq::IteratorRandom;
 use super::blocks::Block;
 use super::repair_timing::RepairTiming;
 use super::{Recipient, Viewer};
-use crate::id::iterate_mask;
+use crate::id::{create_mask, iterate_mask};
 use crate::time::millis;
 use crate::wire::{RepairRequest, Signal};
 use crate::{BlockId, ChunkNumber, ContentKind, Slot, Time};
@@ -43,6 +43,7 @@ struct PendingRequest {
     request: RepairRequest,
     remaining_count: usize,
     has_reply: bool,
+    is_refused: bool,
     sent_at: Time,
     /// An expired request stays for a while, so that a late reply still lengthens the timeout.
     is_expired: bool,
@@ -58,32 +59,30 @@ impl Repair {
         }
     }
 
-    /// Returns whether the content answers a request.
+    /// Returns `None` unless the content answers a request, and otherwise whether it did so in time.
     pub fn record_reply(
         &mut self,
         now: Time,
         source: Option<Slot>,
         kind: ContentKind,
         number: ChunkNumber,
-    ) -> bool {
+    ) -> Option<bool> {
         let chunk_bit = if kind == ContentKind::Chunk {
             1 << number.index()
         } else {
             0
         };
-        let Some(pending) = self.requests.iter_mut().rev().find(|pending| {
+        let pending = self.requests.iter_mut().rev().find(|pending| {
             (pending.source, pending.request.block) == (source, number.block())
                 && pending.remaining_count > 0
                 && (pending.request.chunk_mask & chunk_bit != 0
                     || (pending.request.includes_manifest && chunk_bit == 0))
-        }) else {
-            return false;
-        };
+        })?;
         pending.request.chunk_mask &= !chunk_bit;
         pending.remaining_count -= 1;
         pending.has_reply = true;
         self.timing.record_reply(now - pending.sent_at);
-        true
+        Some(!pending.is_expired)
     }
 
     fn count_outstanding(&self, is_selected: impl Fn(&PendingRequest) -> bool) -> usize {
@@ -130,7 +129,7 @@ impl Viewer {
             if self.needs_direct_feed(now, id) {
                 self.repair.direct_feed_until = now + DIRECT_FEED_DURATION;
             }
-            self.request_block(now, id);
+            self.request_block(now, id, arrival_delay);
         }
     }
 
@@ -150,6 +149,7 @@ impl Viewer {
         if self.blocks.is_sealed(pending.request.block) {
             let failed_count = pending.remaining_count.min(missing_count.into());
             pending.remaining_count -= failed_count;
+            pending.is_refused = true;
             let block = pending.request.block;
             self.record_failure(now, source, block, failed_count);
         }
@@ -159,12 +159,20 @@ impl Viewer {
         let timeout = self.repair.timing.get_timeout();
         for index in 0..self.repair.requests.len() {
             let pending = &mut self.repair.requests[index];
-            if !pending.is_expired
-                && pending.remaining_count > 0
-                && now - pending.sent_at >= timeout
+
+            if pending.is_expired
+                || (pending.remaining_count > 0 && now - pending.sent_at < timeout)
             {
+                continue;
+            }
+            if pending.source.is_some() {
+                self.roster
+                    .record_request_outcome(!pending.has_reply && !pending.is_refused);
+            }
+            if pending.remaining_count > 0 {
                 pending.is_expired = true;
-                if pending.has_reply {
+                // One missing chunk is ordinary loss.
+                if pending.has_reply && pending.remaining_count > 1 {
                     self.repair.timing.record_partial_reply();
                 }
                 let (source, block, failed_count) = (
@@ -200,22 +208,67 @@ impl Viewer {
         }
     }
 
-    fn request_block(&mut self, now: Time, id: BlockId) -> Option<()> {
+    fn request_block(&mut self, now: Time, id: BlockId, arrival_delay: Duration) -> Option<()> {
+        let block = self.blocks.get_block(id)?;
+        if let Some(deficit) = block.get_deficit() {
+            return self.request_contents(now, id, block.get_missing_mask(), deficit);
+        }
+        let has_had_bursts = now >= block.sealed_at + arrival_delay;
+        self.request_contents(now, id, 0, 1)?;
+        // The manifest's round trip would leave no time for the chunks.
+        if has_had_bursts && self.has_long_path() {
+            let (missing_mask, deficit) = self.estimate_missing_chunks(id)?;
+            self.request_contents(now, id, missing_mask, deficit);
+        }
+        Some(())
+    }
+
+    /// Returns the mask and the deficit of a block without a manifest, if it has the previous one's size.
+    fn estimate_missing_chunks(&self, id: BlockId) -> Option<(u64, usize)> {
+        let pending_mask = (self
+            .pending_chunks
+            .iter()
+            .map(|arrival| arrival.content.number()))
+        .filter(|number| number.block() == id)
+        .fold(0u64, |mask, number| mask | 1 << number.index());
+        let manifest = self.blocks.get_newest_manifest()?;
+        let deficit = manifest
+            .data_count()
+            .saturating_sub(pending_mask.count_ones() as usize);
+        (pending_mask != 0 && deficit > 0)
+            .then(|| (create_mask(manifest.chunk_count()) & !pending_mask, deficit))
+    }
+
+    /// Returns whether the play deadline leaves time for only one round of repair.
+    fn has_long_path(&self) -> bool {
+        millis(self.delivery.play_deadline_ms.into()) < self.repair.timing.get_round_trip() * 4
+    }
+
+    /// Requests `deficit` of the chunks in `missing_mask`, or the manifest if the mask is empty.
+    fn request_contents(
+        &mut self,
+        now: Time,
+        id: BlockId,
+        missing_mask: u64,
+        deficit: usize,
+    ) -> Option<()> {
         let (block, timing) = (self.blocks.get_block(id)?, &self.repair.timing);
         let play_deadline = millis(self.delivery.play_deadline_ms.into());
         let remaining_time = Some(self.playout.get_deadline(block, play_deadline) - now)
             .filter(|remaining_time| *remaining_time >= timing.splitter_round_trip)?;
-        // Without a manifest the mask is empty, and the one missing content is the manifest.
-        let (deficit, missing_mask) = (block.get_deficit().unwrap_or(1), block.get_missing_mask());
         let failed_round_count = block.failed_count / deficit;
         // A small deficit in a live block does not wait behind the fetch of a start point.
         let window = match deficit {
             ..=CHUNKS_PER_REQUEST => usize::MAX,
-            _ => (timing.get_window(self.blocks.count_recent_chunks(now)))
-                .saturating_sub(self.repair.count_outstanding(|_| true)),
+            _ => (timing.get_window(
+                self.blocks.count_recent_chunks(now),
+                self.roster.is_cut_off(),
+            ))
+            .saturating_sub(self.repair.count_outstanding(|_| true)),
         };
         let is_last_round = remaining_time < timing.get_round_trip() * 3;
 
+        let is_startup = self.playout.precedes_bursts(block);
         let is_fed_directly = self.session.as_ref()?.is_fed_directly;
         // A manifest is cheap for the splitter, and nothing of a block is usable without it.
         let max_round_count = if missing_mask == 0 { 1 } else { MAX_REDUNDANCY };
@@ -233,18 +286,22 @@ impl Viewer {
 
         let [splitter_outstanding_count, outstanding_count] = [false, true].map(|is_from_peer| {
             (self.repair).count_outstanding(|pending| {
-                pending.request.block == id && pending.source.is_some() == is_from_peer
+                pending.request.block == id
+                    && pending.request.includes_manifest == (missing_mask == 0)
+                    && pending.source.is_some() == is_from_peer
             })
         });
         if !is_fed_directly
             || (failed_round_count > 0 && splitter_outstanding_count <= MAX_SMALL_DEFICIT)
         {
             let target_count = match deficit {
+                _ if self.has_long_path() && !is_startup => deficit * MAX_REDUNDANCY,
                 ..=MAX_SMALL_DEFICIT => {
                     deficit
                         * (1 + failed_round_count / 2 + usize::from(is_last_round))
                             .min(MAX_REDUNDANCY)
                 }
+
                 _ => deficit + CHUNKS_PER_REQUEST * usize::from(is_last_round),
             };
             let count = target_count.saturating_sub(outstanding_count);
@@ -352,6 +409,7 @@ impl Viewer {
             request,
             remaining_count: count,
             has_reply: false,
+            is_refused: false,
             sent_at: now,
             is_expired: false,
         });

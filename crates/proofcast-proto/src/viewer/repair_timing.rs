@@ -26,6 +26,9 @@ const WINDOW_DECREASE_FACTOR: f64 = 0.85;
 const WINDOW_INCREASE: f64 = 0.003;
 const MIN_WINDOW_RATIO: f64 = 0.1;
 
+/// Requests that time out occupy the window without using the downlink.
+const CUT_OFF_WINDOW_FACTOR: f64 = 1.5;
+
 /// What a teammate's access link and send queue add to the round trip to the splitter.
 const PEER_DELAY: Duration = millis(70);
 
@@ -93,10 +96,16 @@ impl RepairTiming {
     }
 
     /// Returns how many chunks may be outstanding.
-    pub fn get_window(&self, stream_chunks_per_second: usize) -> usize {
+    pub fn get_window(&self, stream_chunks_per_second: usize, is_cut_off: bool) -> usize {
         let chunks_per_second =
             (stream_chunks_per_second as f64 * CATCH_UP_FACTOR).max(MIN_CHUNKS_PER_SECOND);
-        (chunks_per_second * self.window_ratio * self.get_round_trip().as_secs_f64()) as usize
+        let ratio = self.window_ratio
+            * if is_cut_off {
+                CUT_OFF_WINDOW_FACTOR
+            } else {
+                1.0
+            };
+        (chunks_per_second * ratio * self.get_round_trip().as_secs_f64()) as usize
     }
 
     /// Returns the round trip to a typical teammate, without queues.

@@ -25,8 +25,9 @@ const REPAIR_UPLINK_SHARE: f64 = 0.3;
 const MAX_REPAIR_KBPS: f64 = 3_000.0;
 
 /// Members behind a symmetric NAT pull most of the stream from the few teammates that they reach.
-/// They have a budget of their own.
-const MAX_OUTSIDE_MESH_KBPS: f64 = 15_000.0;
+/// They have a larger budget of their own. It serves every member while this viewer lacks bursts
+/// itself, which no request can feign.
+const MAX_EXTENDED_REPAIR_KBPS: f64 = 15_000.0;
 const REPAIR_BURST_SECONDS: f64 = 0.25;
 
 /// Small replies take at most a fifth of a 1 Mb/s uplink. The burst answers a whole team at join.
@@ -38,7 +39,8 @@ const MAX_REMEMBERED_TURNS: usize = 512;
 
 pub(super) struct Service {
     repair_budget: FairBudget,
-    outside_mesh_budget: FairBudget,
+    extended_budget: FairBudget,
+    lacks_bursts: bool,
     reply_budget: FairBudget,
     subscribers: Vec<Subscriber>,
     /// The digest and slice of the latest turns, newest first.
@@ -57,17 +59,19 @@ impl Service {
     pub fn new() -> Self {
         Self {
             repair_budget: FairBudget::new(0.0, 0.0),
-            outside_mesh_budget: FairBudget::new(0.0, 0.0),
+            extended_budget: FairBudget::new(0.0, 0.0),
             reply_budget: FairBudget::new(REPLIES_PER_SECOND, REPLY_BURST),
+            lacks_bursts: false,
             subscribers: Vec::new(),
             turns: VecDeque::new(),
         }
     }
 
-    pub fn update_limits(&mut self, now: Time, uplink_kbps: u32) {
+    pub fn update_limits(&mut self, now: Time, uplink_kbps: u32, lacks_bursts: bool) {
+        self.lacks_bursts = lacks_bursts;
         for (budget, max_kbps) in [
             (&mut self.repair_budget, MAX_REPAIR_KBPS),
-            (&mut self.outside_mesh_budget, MAX_OUTSIDE_MESH_KBPS),
+            (&mut self.extended_budget, MAX_EXTENDED_REPAIR_KBPS),
         ] {
             let rate_kbps = (f64::from(uplink_kbps) * REPAIR_UPLINK_SHARE).min(max_kbps);
             let chunks_per_second = rate_kbps * 125.0 / CHUNK_WIRE_SIZE as f64;
@@ -170,6 +174,8 @@ impl Viewer {
         let available_mask = self
             .blocks
             .get_block(request.block)
+            // Replies would delay the bursts further, which causes yet more requests.
+            .filter(|_| !self.outbox.has_late_burst(now))
             .map_or(0, |block| block.present_mask);
         let sent_count = request
             .select_contents(available_mask)
@@ -211,10 +217,10 @@ impl Viewer {
         let block = self.blocks.get_block_mut(id)?;
         let manifest = block.manifest.as_ref()?;
         let peer = self.roster.get_peer_mut(slot)?;
-        let budget = if peer.address == peer.entry.address {
+        let budget = if peer.address == peer.entry.address && !self.service.lacks_bursts {
             &mut self.service.repair_budget
         } else {
-            &mut self.service.outside_mesh_budget
+            &mut self.service.extended_budget
         };
         if !budget.try_take(now, &mut peer.repair_usage) {
             return None;

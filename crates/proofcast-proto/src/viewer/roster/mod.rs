@@ -24,6 +24,13 @@ const MAX_PENALTY_EXPONENT: u32 = 6;
 /// Sampling a few members spreads the requests and still finds one that just delivered.
 const SOURCE_SAMPLE_SIZE: usize = 5;
 
+/// When more than this share of the requests go unanswered, much of the roster may be cut off. The
+/// sample is then large enough to find the few members that have delivered within the duration.
+const MAX_TIMEOUT_RATIO: f64 = 0.1;
+const TIMEOUT_RATIO_GAIN: f64 = 0.02;
+const WIDE_SOURCE_SAMPLE_SIZE: usize = 48;
+const RECENT_DELIVERY_DURATION: Duration = millis(2_000);
+
 pub(super) struct Roster {
     stream: StreamId,
     identity: SecretKey,
@@ -39,6 +46,8 @@ pub(super) struct Roster {
     /// No greeting is due before this time.
     pub next_greeting_at: Time,
     is_subscriber: bool,
+    /// The share of the latest repair requests that got no reply.
+    timeout_ratio: f64,
 }
 
 pub(super) struct Peer {
@@ -79,6 +88,7 @@ impl Roster {
             settled_at: Time::MAX,
             next_greeting_at: Time::MAX,
             is_subscriber: false,
+            timeout_ratio: 0.0,
         }
     }
 
@@ -213,12 +223,19 @@ impl Roster {
         random: &mut StdRng,
         is_busy: impl Fn(Slot) -> bool,
     ) -> Option<Slot> {
-        (0..SOURCE_SAMPLE_SIZE)
+        let is_cut_off = self.is_cut_off();
+        let sample_size = if is_cut_off {
+            WIDE_SOURCE_SAMPLE_SIZE
+        } else {
+            SOURCE_SAMPLE_SIZE
+        };
+        (0..sample_size)
             .filter_map(|_| {
                 let slot = *self.reachable_slots.choose(random)?;
                 let peer = self.get_peer(slot)?;
                 let rank = (
                     now >= peer.muted_until && !peer.entry.is_offline,
+                    is_cut_off && now - peer.delivered_at < RECENT_DELIVERY_DURATION,
                     now >= peer.penalized_until,
                     peer.serves_repair,
                     !is_busy(slot),
@@ -228,6 +245,15 @@ impl Roster {
             })
             .max_by_key(|(rank, _)| *rank)
             .map(|(_, slot)| slot)
+    }
+
+    /// Returns whether many members that count as reachable do not answer.
+    pub fn is_cut_off(&self) -> bool {
+        self.timeout_ratio > MAX_TIMEOUT_RATIO
+    }
+
+    pub fn record_request_outcome(&mut self, is_timeout: bool) {
+        self.timeout_ratio += (f64::from(is_timeout) - self.timeout_ratio) * TIMEOUT_RATIO_GAIN;
     }
 
     fn add_peer(&mut self, now: Time, slot: Slot, entry: RosterEntry, events: &mut Events) {
