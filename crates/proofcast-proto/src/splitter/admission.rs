@@ -42,6 +42,13 @@ pub(super) struct Admission {
     departures: VecDeque<(Time, PeerId)>,
 }
 
+/// A viewer whose credentials and rate limit have been checked.
+#[derive(Clone, Copy)]
+pub(super) struct Applicant {
+    pub placement_hash: u64,
+    account: Option<AccountId>,
+}
+
 impl Splitter {
     /// Takes a member off the roster, and tells it why if `refusal` is set.
     pub(super) fn dismiss_member(
@@ -114,12 +121,14 @@ impl Splitter {
     }
 
     /// Returns the viewer's new or resumed session, or the reply that turns it away.
+    /// `applicant` keeps the result of the checks that a deferred join need not repeat.
     pub(super) fn admit_viewer(
         &mut self,
         now: Time,
         peer_id: PeerId,
         address: SocketAddr,
         join: &Join,
+        applicant: &mut Option<Applicant>,
     ) -> Result<SessionId, SplitterMessage> {
         require(
             !self.bans.is_banned(BanKey {
@@ -157,18 +166,16 @@ impl Splitter {
         });
         require(!awaits_reports, Refusal::NotActive)?;
         let is_monitor = join.monitor_credential.is_some();
-        let account = self.check_credentials(peer_id, join)?;
-        let placement_hash = self.compute_placement_hash(peer_id, account);
-        if let Some(addresses) = self
-            .select_other_group(now, placement_hash)
-            .filter(|_| !is_monitor || !self.has_room(now))
-        {
-            return Err(SplitterMessage::Redirect(addresses));
-        }
-        let is_exempt = is_monitor || account.is_some() || self.find_ban_key(peer_id).is_some();
+        let Applicant {
+            placement_hash,
+            account,
+        } = match *applicant {
+            Some(applicant) => applicant,
+            None => *applicant.insert(self.check_applicant(now, peer_id, address, join)?),
+        };
         require(
-            is_exempt || self.take_prefix_token(now, address.ip()),
-            Refusal::RateLimited,
+            !self.bans.is_banned(BanKey { peer_id, account }),
+            Refusal::Banned,
         )?;
         if let Some(session) = previous_session {
             self.dismiss_member(now, session, Some(Refusal::Replaced));
@@ -179,7 +186,7 @@ impl Splitter {
         )?;
         self.resize_teams(self.members.count() + 1);
         let team_index = self
-            .select_team(now, placement_hash, is_monitor)
+            .select_team(placement_hash, is_monitor)
             .ok_or(SplitterMessage::Refusal(Refusal::AtCapacity))?;
         require(
             self.take_rejoin_token(now, placement_hash),
@@ -214,8 +221,35 @@ impl Splitter {
         Ok(session)
     }
 
+    fn check_applicant(
+        &mut self,
+        now: Time,
+        peer_id: PeerId,
+        address: SocketAddr,
+        join: &Join,
+    ) -> Result<Applicant, SplitterMessage> {
+        let is_monitor = join.monitor_credential.is_some();
+        let account = self.check_credentials(peer_id, join)?;
+        let placement_hash = self.compute_placement_hash(peer_id, account);
+        if let Some(addresses) = self
+            .select_other_group(now, placement_hash)
+            .filter(|_| !is_monitor || !self.has_room())
+        {
+            return Err(SplitterMessage::Redirect(addresses));
+        }
+        let is_exempt = is_monitor || account.is_some() || self.find_ban_key(peer_id).is_some();
+        require(
+            is_exempt || self.take_prefix_token(now, address.ip()),
+            Refusal::RateLimited,
+        )?;
+        Ok(Applicant {
+            placement_hash,
+            account,
+        })
+    }
+
     /// Returns the account of the viewer's ticket, where tickets are required.
-    pub(super) fn check_credentials(
+    fn check_credentials(
         &self,
         peer_id: PeerId,
         join: &Join,
@@ -237,10 +271,6 @@ impl Splitter {
             .as_deref()
             .and_then(|ticket| verify_ticket(ticket));
         require(account.is_some(), Refusal::InvalidTicket)?;
-        require(
-            !self.bans.is_banned(BanKey { peer_id, account }),
-            Refusal::Banned,
-        )?;
         Ok(account)
     }
 

@@ -1,13 +1,17 @@
 //! Finds another process's bytes in this process's feed. Byte counts differ between two copies of
 //! a feed, so only content can relate their positions.
 
+use std::collections::{BTreeMap, VecDeque};
+
 use bytes::Bytes;
 use proofcast_media::{Packet, split_packets};
 use serde::{Deserialize, Serialize};
 
 use super::feed::Feed;
 
-use crate::{CHUNK_SIZE, Content, ContentKind, PACKET_SIZE, StreamId, Time, VerifiedManifest};
+use crate::{
+    CHUNK_SIZE, Content, ContentKind, Epoch, PACKET_SIZE, StreamId, Time, VerifiedManifest,
+};
 
 /// Bounds the hashing when a block ends in padding, which matches at many offsets.
 const MAX_ALIGNMENT_CANDIDATES: usize = 2_000;
@@ -18,6 +22,18 @@ const MAX_BLOCK_SEARCH_OFFSETS: usize = 16_000;
 /// How far from a position its anchor may lie. A constant-bitrate stream pads between frames.
 const MAX_ANCHOR_DISTANCE: usize = 1_024 * PACKET_SIZE;
 
+/// One for each block, so a feed aligns if it lags by up to 3 minutes at 3 Mb/s, or 25 s at 20 Mb/s.
+const MAX_ANCHOR_COUNT: usize = 1_024;
+const PROBE_SIZE: usize = 32;
+
+/// The anchors of the current timeline, whichever process sealed their blocks.
+#[derive(Default)]
+pub(super) struct AnchorHistory {
+    timeline: Epoch,
+    /// Newest first.
+    anchors: VecDeque<Anchor>,
+}
+
 /// Identifies a run of bytes, so that another process can find them in its own feed.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Anchor {
@@ -25,30 +41,53 @@ pub(super) struct Anchor {
     end_position: u64,
     length: usize,
     /// The first bytes of the last packet, which rule out nearly every offset without hashing.
-    probe: [u8; 32],
+    probe: [u8; PROBE_SIZE],
     hash: [u8; 32],
+}
+
+impl AnchorHistory {
+    pub fn record_anchor(&mut self, timeline: Epoch, anchor: Option<Anchor>) {
+        if std::mem::replace(&mut self.timeline, timeline) != timeline {
+            self.anchors.clear();
+        }
+        if let Some(anchor) = anchor.filter(|anchor| self.anchors.front() != Some(anchor)) {
+            self.anchors.truncate(MAX_ANCHOR_COUNT - 1);
+            self.anchors.push_front(anchor);
+        }
+    }
+
+    /// Returns what to add (wrapping) to a position in `feed` to get the position in the timeline.
+    pub fn find_offset(&self, feed: &Feed) -> Option<u64> {
+        feed.find_offset(&self.anchors)
+    }
 }
 
 impl Feed {
     /// Returns what to add (wrapping) to a local position to get the creator's position, from the
     /// first of `anchors` whose bytes this feed holds exactly once.
-    pub fn find_offset<'a>(&self, anchors: impl IntoIterator<Item = &'a Anchor>) -> Option<u64> {
+    pub fn find_offset<'a>(
+        &self,
+        anchors: impl IntoIterator<Item = &'a Anchor> + Copy,
+    ) -> Option<u64> {
+        let mut ends_by_probe: BTreeMap<&[u8], Vec<u64>> = (anchors.into_iter())
+            .map(|anchor| (&anchor.probe[..], Vec::new()))
+            .collect();
+        for (end, packet) in self.iterate_packets() {
+            if let Some(ends) = ends_by_probe.get_mut(&packet[..PROBE_SIZE]) {
+                ends.push(end);
+            }
+        }
         let first_position = self.find_position(Time::MIN);
         let mut candidate_budget = 0..MAX_ALIGNMENT_CANDIDATES;
         anchors.into_iter().find_map(|anchor| {
-            let candidates: Vec<u64> = self
-                .iterate_packets()
-                .filter(|(end, packet)| {
-                    packet.starts_with(&anchor.probe)
-                        && end - first_position >= anchor.length as u64
-                })
-                .map(|(end, _)| end)
-                .collect();
+            let ends = &ends_by_probe[&anchor.probe[..]];
+            let candidates =
+                &ends[ends.partition_point(|end| end - first_position < anchor.length as u64)..];
             if candidates.len() > candidate_budget.len() / 2 {
                 return None;
             }
             candidate_budget.start += candidates.len();
-            let mut matches = candidates.into_iter().filter(|end| {
+            let mut matches = candidates.iter().copied().filter(|end| {
                 blake3::hash(&self.copy_bytes(end - anchor.length as u64, anchor.length))
                     == anchor.hash
             });

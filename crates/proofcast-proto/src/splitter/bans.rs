@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::time::Duration;
 
+use super::members::Location;
 use super::replication::ServerMessage;
 use super::team::Team;
 use super::{Ban, BanKey, Splitter, SplitterEvent};
 use crate::rate_limit::{FairBudget, Usage};
 use crate::time::millis;
-use crate::wire::{Refusal, Signal, SplitterMessage};
+use crate::wire::{Refusal, ReportHalf, Signal, SplitterMessage};
 use crate::{AccountId, PeerId, Proof, SessionId, Time};
 
 /// The reporter resubmits what does not fit.
@@ -73,6 +74,7 @@ struct PendingBan {
 #[derive(Default)]
 pub(super) struct ReportQueue {
     proofs: VecDeque<Proof>,
+    unpaired_half: Option<Box<ReportHalf>>,
     credibility: Credibility,
     stranger_usage: Usage,
 }
@@ -204,6 +206,27 @@ impl Splitter {
             self.bans.reporters[queue.credibility as usize].push_back(session);
         }
         queue.proofs.push_back(proof);
+    }
+
+    pub(super) fn queue_report_half(
+        &mut self,
+        now: Time,
+        location: Location,
+        half: ReportHalf,
+    ) -> Option<()> {
+        let member = self.members.get_member_at(location)?;
+        let (session, unpaired) = (member.record.session, &mut member.reports.unpaired_half);
+        let Some(other) = unpaired
+            .take_if(|other| other.accused == half.accused && other.is_second != half.is_second)
+        else {
+            *unpaired = Some(Box::new(half));
+            return Some(());
+        };
+        let mut halves = [half, *other];
+        halves.sort_by_key(|half| half.is_second);
+        let proof = halves.map(|half| half.bytes).concat();
+        self.queue_report(now, session, &proof);
+        Some(())
     }
 
     /// Checks queued reports, one per reporter in turn, and expels those whose commit is overdue.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rand::Rng;
 
+use super::admission::Applicant;
 use super::signals::Source;
 use super::{Splitter, SplitterEvent};
 use crate::time::millis;
@@ -37,6 +38,7 @@ struct Connection {
 struct DeferredJoin {
     connection: ConnectionId,
     join: Join,
+    applicant: Option<Applicant>,
     due_at: Time,
     awaits_takeover: bool,
 }
@@ -84,7 +86,7 @@ impl Splitter {
                 self.reject_join(now, id, &SplitterMessage::Refusal(refusal));
             }
             (Ok(ViewerMessage::Join(join)), None) if !self.connections.is_deferred(id) => {
-                self.answer_join(now, id, join, true);
+                self.answer_join(now, id, join, None, true);
             }
             (Ok(ViewerMessage::Report(proof)), Some(session)) => {
                 self.queue_report(now, session, &proof)
@@ -152,7 +154,13 @@ impl Splitter {
             .extract_if(.., is_due)
             .collect();
         for deferred in due {
-            self.answer_join(now, deferred.connection, deferred.join, false);
+            self.answer_join(
+                now,
+                deferred.connection,
+                deferred.join,
+                deferred.applicant,
+                false,
+            );
         }
     }
 
@@ -161,15 +169,22 @@ impl Splitter {
         now: Time,
         id: ConnectionId,
         join: Join,
+        mut applicant: Option<Applicant>,
         may_defer: bool,
     ) -> Option<()> {
         let connection = *self.connections.open.get(&id)?;
-        let reply = match self.admit_viewer(now, connection.peer_id, connection.address, &join) {
+        let reply = match self.admit_viewer(
+            now,
+            connection.peer_id,
+            connection.address,
+            &join,
+            &mut applicant,
+        ) {
             Ok(session) => return self.send_welcome(now, id, session, &join),
             Err(reply) => reply,
         };
         let Some(due_at) = may_defer
-            .then(|| self.get_deferral(now, connection.peer_id, &join, &reply))
+            .then(|| self.get_deferral(now, connection.peer_id, applicant, &reply))
             .flatten()
         else {
             self.reject_join(now, id, &reply);
@@ -178,6 +193,7 @@ impl Splitter {
         self.connections.deferred_joins.push(DeferredJoin {
             connection: id,
             join,
+            applicant,
             due_at,
             awaits_takeover: self.tenure.is_none(),
         });
@@ -190,14 +206,13 @@ impl Splitter {
         &mut self,
         now: Time,
         peer_id: PeerId,
-        join: &Join,
+        applicant: Option<Applicant>,
         reply: &SplitterMessage,
     ) -> Option<Time> {
         match reply {
             _ if self.connections.deferred_joins.len() >= MAX_DEFERRED_JOIN_COUNT => None,
             SplitterMessage::Refusal(Refusal::AtCapacity) => {
-                let account = self.check_credentials(peer_id, join).ok()?;
-                self.schedule_liveness_check(now, self.compute_placement_hash(peer_id, account))
+                self.schedule_liveness_check(now, applicant?.placement_hash)
             }
             // A member without UDP cannot be told of a takeover.
             SplitterMessage::Refusal(Refusal::NotActive) if self.tenure.is_none() => {

@@ -83,7 +83,7 @@ impl Splitter {
         let record = encode_message(&GroupRecord {
             published_at: now,
             addresses,
-            has_room: self.has_room(now),
+            has_room: self.has_room(),
             status: self.get_group_status(now),
         });
         self.output.events.push_back(SplitterEvent::PublishGroup {
@@ -108,14 +108,14 @@ impl Splitter {
             .list_live_groups(now)
             .map(|record| (compute_rank(&record.status.name, record.has_room), record))
             .max_by_key(|(rank, _)| *rank)?;
-        (rank > compute_rank(&self.config.group_name, self.has_room(now)))
+        (rank > compute_rank(&self.config.group_name, self.has_room()))
             .then(|| record.addresses.clone())
     }
 
-    pub(super) fn has_room(&self, now: Time) -> bool {
+    pub(super) fn has_room(&self) -> bool {
         let limits = &self.config.limits;
         let capacity = (limits.team_capacity * limits.max_team_count) as usize;
         !self.is_draining
-            && (self.members.count() < capacity || self.select_team(now, 0, false).is_some())
+            && (self.members.count() < capacity || self.select_team(0, false).is_some())
     }
 }

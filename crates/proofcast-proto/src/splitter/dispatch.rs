@@ -67,6 +67,8 @@ impl Splitter {
                 .max()
                 .unwrap_or(0)
         });
+        self.anchors
+            .record_anchor(tenure.resume_point.timeline, tenure.anchor);
         self.output.counters.sealed_block_count += 1;
         self.output.events.push_back(SplitterEvent::BlockSealed {
             block: block.header.block,
@@ -128,7 +130,7 @@ impl Dispatcher<'_> {
         let max_burst_delay = (self.plan.longest_burst + PATH_ALLOWANCE + BURST_ALLOWANCE)
             .min(millis(delivery.play_deadline_ms.into()) / 2);
         self.team.max_burst_delay_ms = max_burst_delay.as_millis() as u16;
-        let count = self.plan.slice_count;
+        let count = self.team.slice_count;
         let slices = (0..count).map(move |index| Slice { index, count });
         let mut assignments = Vec::new();
         for content in manifests.iter().chain(chunks) {
@@ -166,7 +168,7 @@ impl Dispatcher<'_> {
         chunks: &[Content],
         data_count: usize,
     ) {
-        let is_small_team = self.team.is_fed_directly;
+        let is_small_team = self.team.is_fed_directly();
         let is_alone = self.team.member_count() == 1;
         let members = self.team.iterate_members_mut();
         let mut members: Vec<_> = members

@@ -88,6 +88,7 @@ impl Splitter {
             .as_mut()
             .filter(|leader| *leader.epoch.certificate() == state.certificate)?
             .apply_heartbeat(now, state, heartbeat.feed_idle);
+        self.anchors.record_anchor(state.timeline, state.anchor);
         self.members.set_open_team_count(state.open_team_count);
         self.is_draining = state.is_draining;
         Some(())

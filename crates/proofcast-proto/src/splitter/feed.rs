@@ -17,6 +17,10 @@ const MAX_BUFFERED_BYTES: u64 = 32 << 20;
 
 const RATE_DECAY_SECONDS: f64 = 1.5;
 
+/// A backlog that is flushed within the play deadline leaves one of these windows at the stream rate.
+const RATE_WINDOW: Duration = millis(500);
+const RATE_WINDOW_COUNT: u32 = 3;
+
 /// Positions count this process's ingested bytes.
 #[derive(Default)]
 pub(super) struct Feed {
@@ -74,6 +78,24 @@ impl Feed {
 
     pub fn rate_kbps(&self) -> f64 {
         self.decayed_byte_count / RATE_DECAY_SECONDS / 125.0
+    }
+
+    /// Returns the rate that the input has kept up, which a flushed backlog does not raise.
+    pub fn get_sustained_rate_kbps(&self, now: Time) -> f64 {
+        let find_boundary = |index: u32| self.find_position(now - RATE_WINDOW * index);
+        let byte_counts =
+            (0..RATE_WINDOW_COUNT).map(|index| find_boundary(index) - find_boundary(index + 1));
+        compute_rate_kbps(byte_counts.min().unwrap_or(0), RATE_WINDOW)
+    }
+
+    /// Returns the lowest rate at which every byte from `position` is read within `max_age` of its arrival.
+    pub fn get_required_rate_kbps(&self, now: Time, position: u64, max_age: Duration) -> f64 {
+        self.iterate_segments(position)
+            .map(|segment| {
+                let byte_count = segment.position + segment.packets.len() as u64 - position;
+                compute_rate_kbps(byte_count, segment.arrived_at + max_age - now)
+            })
+            .fold(0.0, f64::max)
     }
 
     /// Returns the position of the first byte that arrived at or after `time`.
@@ -177,4 +199,8 @@ pub(super) fn shift_position(position: u64, range: &Range<u64>, length: usize) -
         .map_or(position.min(range.start), |distance| {
             range.start + length as u64 + distance
         })
+}
+
+fn compute_rate_kbps(byte_count: u64, duration: Duration) -> f64 {
+    byte_count as f64 / 125.0 / duration.as_secs_f64()
 }

@@ -1,13 +1,11 @@
 //! A standby's view of the active splitter: whether it has failed, and where it stopped.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rand::seq::IteratorRandom;
 
 use super::Splitter;
-use super::alignment::Anchor;
 use super::replication::ActiveState;
 use super::tenure::{DELIVERY_TIME, ResumePoint};
 use crate::clock::ClockOffset;
@@ -33,13 +31,6 @@ const RANK_DELAY: Duration = millis(150);
 /// A feed is dead when it has been silent this long while another feed ran.
 const FEED_TIMEOUT: Duration = millis(500);
 
-/// One for each block, so a feed aligns if it lags by up to 3 minutes at 3 Mb/s, or 25 s at 20 Mb/s.
-const MAX_ANCHOR_COUNT: usize = 1_024;
-
-/// Of the anchors beyond this count, only every one at a multiple of it is tried. A feed's buffer
-/// spans more blocks.
-const ANCHOR_STRIDE: usize = 16;
-
 /// The active splitter as its standby sees it.
 pub(super) struct Leader {
     pub epoch: VerifiedEpoch,
@@ -49,8 +40,7 @@ pub(super) struct Leader {
     state: Option<ActiveState>,
     /// When its feed last delivered, in local time.
     fed_at: Time,
-    /// Newest first.
-    anchors: VecDeque<Anchor>,
+
     clock: ClockOffset,
     /// The latest time at which it is known to have served viewers.
     alive_at: Time,
@@ -71,7 +61,7 @@ impl Leader {
             next_sequence: None,
             state: None,
             fed_at: Time::MAX,
-            anchors: VecDeque::new(),
+
             clock: ClockOffset::default(),
             alive_at: now,
             newest_block: BlockId(0),
@@ -133,13 +123,6 @@ impl Leader {
             self.record_alive(now);
         }
         self.fed_at = now - feed_idle;
-        if let Some(anchor) = state
-            .anchor
-            .filter(|anchor| self.anchors.front() != Some(anchor))
-        {
-            self.anchors.truncate(MAX_ANCHOR_COUNT - 1);
-            self.anchors.push_front(anchor);
-        }
         self.state = Some(state.clone());
     }
 }
@@ -253,14 +236,7 @@ impl Splitter {
         if let Some(point) = self.align_feed_by_manifest(leader, state) {
             return Some(point);
         }
-        let older_anchors = leader.anchors.iter().step_by(ANCHOR_STRIDE).skip(1);
-        let offset = self.feed.find_offset(
-            leader
-                .anchors
-                .iter()
-                .take(ANCHOR_STRIDE)
-                .chain(older_anchors),
-        )?;
+        let offset = self.anchors.find_offset(&self.feed)?;
         // A process that started lately lacks the oldest bytes, and the subtraction wraps.
         let feed_position = (state.delivered_position.wrapping_sub(offset) as i64).max(0) as u64;
         Some(ResumePoint {

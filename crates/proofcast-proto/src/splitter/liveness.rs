@@ -46,21 +46,28 @@ impl Team {
     }
 
     /// Silent members keep their slots but do not count, so a crashed viewer blocks no replacement.
-    pub fn has_room(&self, now: Time, capacity: usize) -> bool {
-        let is_present = |member: &Member| {
-            !member.is_silent(now) && now - member.ping_requested_at < CHECK_DURATION
-        };
-        self.member_count() < capacity
-            || (self.member_count() < capacity + capacity / 4 + 2
-                && self
-                    .iterate_members()
-                    .filter(|(_, member)| is_present(member))
-                    .count()
-                    < capacity)
+    pub fn has_room(&self, capacity: usize) -> bool {
+        self.member_count() < capacity + self.absent_count.min(capacity / 4 + 2)
     }
 }
 
 impl Splitter {
+    /// Runs once a tick, so that a surge of joins at a full group scans no members.
+    pub(super) fn count_absent_members(&mut self, now: Time) {
+        let is_absent = |member: &Member| {
+            member.is_silent(now) || now - member.ping_requested_at >= CHECK_DURATION
+        };
+        for team in &mut self.members.teams {
+            team.absent_count = if team.member_count() < self.config.limits.team_capacity as usize {
+                0
+            } else {
+                team.iterate_members()
+                    .filter(|(_, member)| is_absent(member))
+                    .count()
+            };
+        }
+    }
+
     /// Schedules a check of the full teams that a viewer would join, and returns when its result is
     /// in. Returns `None` if their members ping often anyway.
     pub(super) fn schedule_liveness_check(

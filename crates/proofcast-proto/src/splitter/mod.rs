@@ -57,6 +57,7 @@ pub struct Splitter {
     cookie_secret: [u8; 32],
     feed: feed::Feed,
     feed_repair: feed_repair::FeedRepair,
+    anchors: alignment::AnchorHistory,
     /// Set while this process is active.
     tenure: Option<tenure::Tenure>,
     /// Set while this process is a standby.
@@ -89,6 +90,7 @@ impl Splitter {
             cookie_secret: blake3::derive_key("proofcast 1 cookie", &config.placement_secret),
             feed: feed::Feed::default(),
             feed_repair: feed_repair::FeedRepair::default(),
+            anchors: alignment::AnchorHistory::default(),
             tenure: None,
             leader: None,
             reservation: failover::Reservation::default(),
@@ -138,6 +140,7 @@ impl Splitter {
             self.update_role(now);
             self.request_gap(now);
             self.check_reports(now);
+            self.count_absent_members(now);
             self.answer_deferred_joins(now);
             self.expire_connections(now);
             self.expire_admissions(now);

@@ -74,14 +74,9 @@ impl Splitter {
     }
 
     /// Returns the first choice with room. A monitor goes where monitors are fewest.
-    pub(super) fn select_team(
-        &self,
-        now: Time,
-        placement_hash: u64,
-        is_monitor: bool,
-    ) -> Option<usize> {
+    pub(super) fn select_team(&self, placement_hash: u64, is_monitor: bool) -> Option<usize> {
         let has_room = |index: &usize| {
-            self.members.teams[*index].has_room(now, self.config.limits.team_capacity as usize)
+            self.members.teams[*index].has_room(self.config.limits.team_capacity as usize)
         };
         let mut indices = self.list_team_choices(placement_hash).filter(has_room);
         if is_monitor {
@@ -93,7 +88,7 @@ impl Splitter {
 
     /// Moves the member if it belongs in another team that can take it now.
     pub(super) fn rebalance_member(&mut self, now: Time, location: Location) -> Option<()> {
-        let team_index = self.find_better_team(now, location)?;
+        let team_index = self.find_better_team(location)?;
         let team = &mut self.members.teams[team_index];
         while team
             .move_times
@@ -131,14 +126,14 @@ impl Splitter {
         self.random.random_range(1..1 << 28)
     }
 
-    fn find_better_team(&self, now: Time, location: Location) -> Option<usize> {
+    fn find_better_team(&self, location: Location) -> Option<usize> {
         let teams = &self.members.teams;
         let record = &teams[location.team_index].get_member(location.slot)?.record;
         let hashed_index = select_bucket(record.placement_hash, self.members.open_team_count);
         if hashed_index == location.team_index && !record.is_monitor {
             return None;
         }
-        let index = self.select_team(now, record.placement_hash, record.is_monitor)?;
+        let index = self.select_team(record.placement_hash, record.is_monitor)?;
         let is_better = if record.is_monitor {
             teams[index].monitor_count() + 1 < teams[location.team_index].monitor_count()
         } else {

@@ -18,6 +18,8 @@ pub(super) struct Dispatch {
     /// By slice index: the chunks that failed and were not sent again.
     pub failed_indices: Vec<Vec<usize>>,
     pub parity_count: usize,
+    /// Whether a slice lacked data in the last round.
+    pub is_short: bool,
     assignments: Vec<Assignment>,
     next_round_at: Time,
     /// Each member's latest receipt, with the latest sending time of the bursts that it covers.
@@ -55,6 +57,7 @@ impl Dispatch {
             expires_at,
             failed_indices: vec![Vec::new(); slice_count.into()],
             parity_count,
+            is_short: false,
             assignments: Vec::new(),
             next_round_at: Time::MAX,
             receipts: Vec::new(),
@@ -79,9 +82,10 @@ impl Dispatch {
             return Vec::new();
         }
         let count = self.failed_indices.len() as u8;
-        let outcomes = (0..count)
+        let outcomes: Vec<_> = (0..count)
             .map(|index| self.judge_slice(Slice { index, count }, covered_until))
             .collect();
+        self.is_short = outcomes.iter().any(|outcome| outcome.is_short);
         self.next_round_at = self
             .get_first_due_time()
             .max(covered_until + RECEIPT_INTERVAL);

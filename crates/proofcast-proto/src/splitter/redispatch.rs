@@ -6,8 +6,9 @@ use super::dispatch::Dispatcher;
 use super::member::TurnVerdict;
 use super::receipts::{Dispatch, SliceOutcome};
 use super::schedule::Plan;
+use super::team::Team;
 use super::{Splitter, SplitterEvent};
-use crate::{ContentKind, SessionId, Time};
+use crate::{BlockId, ContentKind, SessionId, Time};
 
 /// The weight of one turn in the team's loss estimate, which thus spans about six blocks.
 const LOSS_GAIN: f64 = 0.003;
@@ -27,12 +28,21 @@ impl Splitter {
                 let outcomes = dispatch.judge_turns(covered_until);
                 self.judge_relays(now, &outcomes);
                 for outcome in &outcomes {
+                    self.members.teams[team_index].record_outcome(now, dispatch, outcome);
                     self.redispatch_chunks(now, team_index, dispatch, outcome);
                 }
                 !dispatch.is_finished(now)
             });
             self.members.teams[team_index].dispatches = dispatches;
         }
+    }
+
+    /// Returns the oldest block that a team lacked at last report, and that has unjudged turns.
+    pub(super) fn find_short_block(&self) -> Option<BlockId> {
+        (self.members.teams.iter().flat_map(|team| &team.dispatches))
+            .filter(|dispatch| dispatch.is_short)
+            .map(|dispatch| dispatch.block)
+            .min()
     }
 
     /// A member's turns in one round share one verdict, because one outage can take them all.
@@ -55,7 +65,7 @@ impl Splitter {
         }
     }
 
-    /// Notes the slice's failed chunks, and sends again those that parity does not cover.
+    /// Sends again the slice's failed chunks that parity does not cover.
     fn redispatch_chunks(
         &mut self,
         now: Time,
@@ -65,18 +75,6 @@ impl Splitter {
     ) -> Option<()> {
         let team = &mut self.members.teams[team_index];
         let failed_indices = &mut dispatch.failed_indices[usize::from(outcome.slice.index)];
-        for (assignment, was_delivered) in &outcome.turns {
-            if let Some(member) = team
-                .get_member_mut(assignment.slot)
-                .filter(|_| *was_delivered)
-            {
-                member.delivered_block = member.delivered_block.max(dispatch.block);
-            }
-            if assignment.kind == ContentKind::Chunk {
-                team.loss_ratio += (f64::from(!was_delivered) - team.loss_ratio) * LOSS_GAIN;
-                failed_indices.extend((!was_delivered).then_some(assignment.index));
-            }
-        }
         // One parity chunk is left for each viewer's own loss.
         let covered_count = dispatch.parity_count.saturating_sub(1);
         let is_short = outcome.is_short && failed_indices.len() > dispatch.parity_count;
@@ -96,6 +94,7 @@ impl Splitter {
             Vec::new()
         };
         contents.first()?;
+
         let mut plan = Plan::new(
             now,
             team,
@@ -138,5 +137,27 @@ impl Splitter {
             team.unreplicated_slots.insert(location.slot);
         }
         Some(())
+    }
+}
+
+impl Team {
+    /// Notes the slice's failed chunks and delivering relays, and updates the loss estimate.
+    fn record_outcome(&mut self, now: Time, dispatch: &mut Dispatch, outcome: &SliceOutcome) {
+        let failed_indices = &mut dispatch.failed_indices[usize::from(outcome.slice.index)];
+        for (assignment, was_delivered) in &outcome.turns {
+            if let Some(member) = self
+                .get_member_mut(assignment.slot)
+                .filter(|member| *was_delivered && member.record.session == assignment.session)
+            {
+                member.delivered_block = member.delivered_block.max(dispatch.block);
+            }
+            if assignment.kind == ContentKind::Chunk {
+                self.loss_ratio += (f64::from(!was_delivered) - self.loss_ratio) * LOSS_GAIN;
+                failed_indices.extend((!was_delivered).then_some(assignment.index));
+            }
+        }
+        if outcome.is_short && failed_indices.len() > dispatch.parity_count {
+            self.lacked_data_at = now;
+        }
     }
 }

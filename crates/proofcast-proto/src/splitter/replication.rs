@@ -198,7 +198,7 @@ impl Splitter {
                 certificate: tenure.epoch.certificate().clone(),
                 sent_at: now,
                 timeline: tenure.resume_point.timeline,
-                delivered_position: tenure.get_delivered_position(now),
+                delivered_position: tenure.get_delivered_position(now, self.find_short_block()),
                 anchor: tenure.anchor,
                 open_team_count: self.members.open_team_count,
                 heard_viewer_count: self.count_heard_viewers(now),

@@ -39,6 +39,12 @@ const MIN_CAPACITY_FACTOR: f64 = 1.2;
 /// A member whose burst takes more than this part of the play deadline is only a reserve.
 const MAX_BURST_DEADLINE_RATIO: f64 = 0.4;
 
+/// A narrower relay set would put the stream in the hands of the best-connected attackers.
+const MIN_RELAY_RATIO: f64 = 0.4;
+
+/// Bursts are halved once they exceed their budget by this factor.
+const SLOW_BURST_FACTOR: f64 = 1.25;
+
 /// The excess over this round trip counts as part of a burst.
 const ORDINARY_ROUND_TRIP: Duration = millis(100);
 
@@ -63,8 +69,6 @@ const STRIDE_SCALE: f64 = 1e9;
 
 /// How one block is spread through one team.
 pub(super) struct Plan {
-    /// 0 if the splitter feeds the whole team.
-    pub slice_count: u8,
     pub burst_size: usize,
     pub longest_burst: Duration,
     pub parity_ratio: f64,
@@ -113,14 +117,13 @@ impl Plan {
         if mesh_size > 0 {
             team.median_round_trip = *round_trips.select_nth_unstable(mesh_size / 2).1;
         }
-        team.is_fed_directly = mesh_size < MIN_MESH_SIZE;
-        let slice_count = if team.is_fed_directly {
+        let slice_count = if mesh_size < MIN_MESH_SIZE {
             0
         } else {
-            mesh_size.div_ceil(delivery.max_burst_size as usize)
+            count_slices(team, delivery, mesh_size)
         };
+        team.slice_count = slice_count as u8;
         let mut plan = Self {
-            slice_count: slice_count as u8,
             burst_size: mesh_size.div_ceil(slice_count.max(1)),
             longest_burst: Duration::ZERO,
             parity_ratio: BASE_PARITY_RATIO,
@@ -128,7 +131,7 @@ impl Plan {
             turns: BinaryHeap::new(),
         };
         team.status.shortfall_ratio = 0.0;
-        if !team.is_fed_directly {
+        if !team.is_fed_directly() {
             let member_need_kbps = stream_kbps.max(1.0) * TRAFFIC_FACTOR;
             let relays = plan.select_relays(now, team, delivery, member_need_kbps, mesh_size);
             plan.assign_weights(
@@ -201,9 +204,8 @@ impl Plan {
         let mut is_strained = true;
         let (mut capacity_kbps, mut ample_kbps, mut relay_count) = (0.0, 0.0, 0);
         candidates.retain_mut(|candidate| {
-            // A narrow relay set would put the stream in the hands of the best-connected attackers.
-            let is_narrow =
-                relay_count * 5 < mesh_size * 2 && candidate.burst_duration <= burst_budget * 2;
+            let is_narrow = f64::from(relay_count) < mesh_size as f64 * MIN_RELAY_RATIO
+                && candidate.burst_duration <= burst_budget * 2;
             let is_needed = match candidate.tier {
                 Tier::ProvenFast => true,
                 Tier::UnprovenFast | Tier::Slow => {
@@ -339,6 +341,30 @@ impl Plan {
             team.status.shortfall_ratio =
                 (1.0 - settled_weight / (need_kbps * MIN_CAPACITY_FACTOR)).max(0.0);
         }
+    }
+}
+
+/// Returns how many relays share each chunk. Twice as many cost the splitter twice the turns, so they
+/// are used only where even the narrowest relay set would exceed the burst budget.
+fn count_slices(team: &Team, delivery: &DeliveryConfig, mesh_size: usize) -> usize {
+    let count = mesh_size.div_ceil(delivery.max_burst_size as usize);
+    let burst_bits = mesh_size.div_ceil(count) * CHUNK_WIRE_SIZE * 8;
+    let min_uplink_kbps =
+        burst_bits as f64 / f64::from(delivery.burst_budget_ms) / SLOW_BURST_FACTOR;
+    let (mut fast_count, mut measured_count) = (0.0, 0.0);
+    for (_, member) in team.iterate_members() {
+        if let Some(uplink_kbps @ 1..) = member.record.uplink_kbps
+            && member.record.standing != Standing::Demoted
+            && !member.record.is_offline
+        {
+            measured_count += 1.0;
+            fast_count += f64::from(f64::from(uplink_kbps) >= min_uplink_kbps);
+        }
+    }
+    if fast_count < measured_count * MIN_RELAY_RATIO {
+        (count * 2).min(u8::MAX.into())
+    } else {
+        count
     }
 }
 

@@ -12,9 +12,9 @@ use crate::time::millis;
 use crate::wire::{Datagram, Message, Origin, Ping, Pong, RepairRequest, Signal, compute_cookie};
 use crate::{DatagramOutcome, SessionId, Time};
 
-/// How many members of a team send receipts at a time, beside its monitors. With 20% liars, a
-/// majority of a half team's sample lies in fewer than one case in a thousand.
-const RECEIPT_SAMPLE_SIZE: f64 = 48.0;
+/// How many members send receipts at a time, beside the monitors; twice as many in a team of one
+/// slice. With 20% liars, the majority of a slice's sample lies in under one case in a thousand.
+const RECEIPTS_PER_SLICE: f64 = 24.0;
 const SAMPLE_PERIOD: Duration = millis(3_000);
 
 /// A padded ping draws a padded pong, so it takes more of the member's message budget.
@@ -111,6 +111,7 @@ impl Splitter {
                 );
                 Some(())
             }
+            Signal::ReportHalf(half) => self.queue_report_half(now, location, half),
             Signal::Superseded(certificate) => self.handle_superseded(now, &certificate),
             _ => None,
         }
@@ -154,7 +155,7 @@ impl Splitter {
             max_burst_delay_ms: team.max_burst_delay_ms,
             ping_interval_ms: ping_interval.as_millis() as u16,
 
-            is_sampled: member.is_sampled && !team.is_fed_directly,
+            is_sampled: member.is_sampled && !team.is_fed_directly(),
             roster_update_count: member.connection.map(|_| member.roster_cursor.update_count),
             is_fed_directly,
             // Only a proven address gets a large reply, so a spoofed ping amplifies nothing.
@@ -176,7 +177,9 @@ impl Splitter {
     ) -> Option<()> {
         let revision = self.draw_revision();
         let team = &mut self.members.teams[location.team_index];
-        let sample_probability = (RECEIPT_SAMPLE_SIZE / team.member_count() as f64).min(1.0);
+        let sample_probability = (RECEIPTS_PER_SLICE * f64::from(team.slice_count.max(2))
+            / team.member_count() as f64)
+            .min(1.0);
         let member = team.get_member_mut(location.slot)?;
 
         member.ping_requested_at = Time::MAX;
@@ -236,7 +239,7 @@ impl Splitter {
             for index in request.select_contents(create_mask(block.chunks.len())) {
                 if allowance > 0 && self.output.take_fallback_budget(now, 1, 0.0) {
                     allowance -= 1;
-                } else if !team.repair_budget.try_take(now, &mut usage) {
+                } else if !team.take_repair_token(now, &mut usage, &mut self.output) {
                     break;
                 }
                 match index {

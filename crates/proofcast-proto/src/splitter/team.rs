@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use super::TeamStatus;
 use super::member::{Member, MemberRecord};
+use super::output::Output;
 use super::receipts::Dispatch;
 use super::roster::{Delivery, Roster};
-use crate::rate_limit::FairBudget;
+use crate::rate_limit::{FairBudget, Usage};
 use crate::time::millis;
 use crate::wire::RosterUpdate;
 use crate::{Slot, Time};
@@ -15,6 +16,13 @@ use crate::{Slot, Time};
 /// The splitter repairs at most one 3 Mb/s stream's worth per team.
 const REPAIR_CHUNKS_PER_SECOND: f64 = 300.0;
 const REPAIR_BURST: f64 = 1_500.0;
+
+/// While most of a team lacks data, each part of it gets several copies of every chunk to pass on.
+const EXTENDED_REPAIR_CHUNKS_PER_SECOND: f64 = 4_000.0;
+const EXTENDED_REPAIR_DURATION: Duration = millis(2_000);
+
+/// That repair leaves this part of the fallback budget to viewers that have no other path.
+const EXTENDED_REPAIR_RESERVE_RATIO: f64 = 0.25;
 
 /// A new member is fetching its own start point for this long.
 const STARTUP_DURATION: Duration = millis(2_000);
@@ -37,18 +45,25 @@ pub(super) struct Team {
     pub loss_ratio: f64,
     pub max_burst_delay_ms: u16,
     pub silent_count: usize,
+    /// In a full team, the members that do not count toward its capacity.
+    pub absent_count: usize,
     pub median_round_trip: Duration,
     /// Whether the members that are not demoted lack ample uplink.
     pub is_strained: bool,
-    pub is_fed_directly: bool,
+    /// How many relays share each chunk, or 0 if the splitter feeds the whole team.
+    pub slice_count: u8,
     pub virtual_time: u64,
     /// The fraction of a turn that the splitter owes to a team with too little uplink.
     pub fill_debt: f64,
-    pub repair_budget: FairBudget,
+
+    /// When most witnesses last lacked data of a block whose bursts were due.
+    pub lacked_data_at: Time,
     /// The next slot that upkeep visits.
     pub upkeep_cursor: usize,
     /// When each of the latest members was moved here.
     pub move_times: VecDeque<Time>,
+    repair_budget: FairBudget,
+    extended_repair_budget: FairBudget,
     slots: Vec<Option<Member>>,
     member_count: usize,
     monitor_count: usize,
@@ -66,11 +81,17 @@ impl Team {
             max_burst_delay_ms: 0,
             median_round_trip: Duration::ZERO,
             silent_count: 0,
+            absent_count: 0,
             is_strained: false,
-            is_fed_directly: true,
+            slice_count: 0,
             virtual_time: 1,
             fill_debt: 0.0,
             repair_budget: FairBudget::new(REPAIR_CHUNKS_PER_SECOND, REPAIR_BURST),
+            extended_repair_budget: FairBudget::new(
+                EXTENDED_REPAIR_CHUNKS_PER_SECOND,
+                REPAIR_BURST,
+            ),
+            lacked_data_at: Time::MIN,
             upkeep_cursor: 0,
             move_times: VecDeque::new(),
             slots: Vec::new(),
@@ -111,8 +132,21 @@ impl Team {
         self.slots.iter_mut().flatten()
     }
 
+    pub fn is_fed_directly(&self) -> bool {
+        self.slice_count == 0
+    }
+
+    /// Returns whether the member that owns `usage` may be sent one more repair reply.
+    pub fn take_repair_token(&mut self, now: Time, usage: &mut Usage, output: &mut Output) -> bool {
+        (now - self.lacked_data_at < EXTENDED_REPAIR_DURATION
+            && self.extended_repair_budget.try_take(now, usage)
+            && output.take_fallback_budget(now, 1, EXTENDED_REPAIR_RESERVE_RATIO))
+            || self.repair_budget.try_take(now, usage)
+    }
+
     pub fn feeds_directly(&self, member: &Member) -> bool {
-        self.is_fed_directly || (member.record.needs_direct_feed && !member.is_direct_feed_refused)
+        self.is_fed_directly()
+            || (member.record.needs_direct_feed && !member.is_direct_feed_refused)
     }
 
     /// Returns whether enough members have been here long enough to serve a newcomer's start point.

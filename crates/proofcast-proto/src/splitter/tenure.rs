@@ -19,11 +19,15 @@ use crate::{
 /// A backlog is sealed at this multiple of the stream rate, within limits that keep it from flooding
 /// the relays. The upper one is also the highest supported stream rate.
 const CATCH_UP_FACTOR: f64 = 3.0;
-const MIN_SEAL_RATE_KBPS: u32 = 8_000;
-const MAX_SEAL_RATE_KBPS: u32 = 20_000;
+const MIN_SEAL_RATE_KBPS: f64 = 8_000.0;
+const MAX_SEAL_RATE_KBPS: f64 = 20_000.0;
 
 /// A stream near the upper limit may exceed it by this factor, or its peaks would accumulate.
 const PEAK_MARGIN_FACTOR: f64 = 1.4;
+
+/// A larger backlog is sealed just fast enough that no byte waits for more than this part of the
+/// play deadline. A higher rate would overflow narrow downlinks.
+const MAX_BACKLOG_DEADLINE_RATIO: f64 = 0.6;
 
 const BLOCK_RETENTION: Duration = millis(4_500);
 
@@ -36,6 +40,10 @@ const MOVE_OVERLAP: Duration = millis(1_200);
 /// A block sealed this long ago no longer needs its splitter: viewers have noticed what they lack,
 /// and redispatch or repair has answered.
 pub(super) const DELIVERY_TIME: Duration = millis(450);
+
+/// The same for a block that was reported short. Resending more would overload a team that is short
+/// of uplink.
+const SHORT_BLOCK_DELIVERY_TIME: Duration = millis(750);
 
 /// A viewer ignores turns of an epoch whose announcement has not reached it.
 const ANNOUNCEMENT_LEAD: Duration = millis(30);
@@ -192,9 +200,7 @@ impl Tenure {
         point.feed_position += media.len() as u64;
         self.next_block = self.next_block.get_next();
         self.sealed_at = now;
-        let seal_rate_kbps = ((feed.rate_kbps() * CATCH_UP_FACTOR) as u32)
-            .clamp(MIN_SEAL_RATE_KBPS, MAX_SEAL_RATE_KBPS)
-            .max((feed.rate_kbps().min(MAX_SEAL_RATE_KBPS.into()) * PEAK_MARGIN_FACTOR) as u32);
+        let seal_rate_kbps = select_seal_rate(now, feed, point.feed_position, delivery);
         self.earliest_seal_at = now + compute_send_duration(media.len(), seal_rate_kbps);
         self.anchor = Anchor::new(header.position, &media).or(self.anchor);
 
@@ -220,12 +226,18 @@ impl Tenure {
             .get(usize::try_from(id.0.checked_sub(self.blocks.front()?.header.block.0)?).ok()?)
     }
 
-    /// Returns the timeline position from which a successor must send again.
-    pub fn get_delivered_position(&self, now: Time) -> u64 {
-        let first_undelivered = self
-            .blocks
-            .iter()
-            .find(|block| now - block.header.sealed_at < DELIVERY_TIME);
+    /// Returns the timeline position from which a successor must send again. `short_block` is the oldest
+    /// one that a team may still lack.
+    pub fn get_delivered_position(&self, now: Time, short_block: Option<BlockId>) -> u64 {
+        let first_undelivered = self.blocks.iter().find(|block| {
+            let is_short = short_block.is_some_and(|id| id <= block.header.block);
+            now - block.header.sealed_at
+                < if is_short {
+                    SHORT_BLOCK_DELIVERY_TIME
+                } else {
+                    DELIVERY_TIME
+                }
+        });
         first_undelivered.map_or(self.resume_point.get_timeline_position(), |block| {
             block.header.position
         })
@@ -259,4 +271,18 @@ impl Tenure {
             (block.header.block, block.header.sealed_at)
         })
     }
+}
+
+/// Returns the rate in kb/s at which the bytes of `feed` from `position` are sealed.
+fn select_seal_rate(now: Time, feed: &Feed, position: u64, delivery: &DeliveryConfig) -> u32 {
+    let stream_kbps = feed.get_sustained_rate_kbps(now);
+    let max_age = millis(delivery.play_deadline_ms.into()).mul_f64(MAX_BACKLOG_DEADLINE_RATIO);
+    (stream_kbps * CATCH_UP_FACTOR)
+        .clamp(MIN_SEAL_RATE_KBPS, MAX_SEAL_RATE_KBPS)
+        .max(stream_kbps * PEAK_MARGIN_FACTOR)
+        .max(
+            feed.get_required_rate_kbps(now, position, max_age)
+                .min(feed.rate_kbps() * CATCH_UP_FACTOR),
+        )
+        .min(MAX_SEAL_RATE_KBPS * PEAK_MARGIN_FACTOR) as u32
 }

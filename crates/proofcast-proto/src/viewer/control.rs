@@ -93,6 +93,7 @@ impl Viewer {
             );
             self.connector.close_all(&mut self.events);
             self.reconnect_control(now + delay);
+            self.evidence.schedule_resubmission(now);
             // Behind a partition, the previous splitter keeps its tunneled members until it is told.
             if self.random.random_range(0..=self.roster.peer_count()) < SUPERSEDED_NOTICES_PER_TEAM
             {

@@ -6,10 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::receive::Sender;
-use super::{Viewer, ViewerEvent};
+use super::{Recipient, Viewer, ViewerEvent};
 use crate::rate_limit::FairBudget;
 use crate::time::millis;
-use crate::wire::{RosterUpdate, ViewerMessage};
+use crate::wire::{ReportHalf, RosterUpdate, Signal, ViewerMessage};
 use crate::{DatagramOutcome, PeerId, Proof, RelayStatement, Slot, Time};
 
 /// Signature checks of failed content cost at most about 0.5% of a core.
@@ -19,6 +19,10 @@ const SIGNATURE_CHECKS_PER_SECOND: f64 = 100.0;
 const MAX_REPORT_COUNT: usize = 256;
 const FIRST_RESUBMISSION_DELAY: Duration = millis(1_000);
 const MAX_RESUBMISSION_DELAY: Duration = millis(30_000);
+
+/// After a takeover, a new control connection takes three round trips. Until then the reports go by
+/// datagram, on average one in this time.
+const DATAGRAM_RESUBMISSION_DELAY: Duration = millis(200);
 
 pub(super) struct Evidence {
     signature_budget: FairBudget,
@@ -144,22 +148,37 @@ impl Viewer {
 
     /// Submits the newest report that is due. One a tick keeps a backlog from filling the uplink.
     pub(super) fn submit_reports(&mut self, now: Time) {
-        if !self.evidence.reports.is_empty() {
+        let report_count = self.evidence.reports.len() as u32;
+        if report_count > 0 {
             self.connector.skip_start_delay(now);
         }
-        if self.connector.current().is_some()
-            && let Some(report) = self
-                .evidence
-                .reports
-                .iter_mut()
-                .find(|report| now >= report.due_at)
-        {
+        let Some(report) = (self.evidence.reports.iter_mut()).find(|report| now >= report.due_at)
+        else {
+            return;
+        };
+        if self.connector.current().is_some() {
             self.connector.send_message(
                 &ViewerMessage::Report(report.proof.clone()),
                 &mut self.events,
             );
             report.due_at = now + report.delay;
             report.delay = (report.delay * 2).min(MAX_RESUBMISSION_DELAY);
+        } else {
+            let middle = report.proof.len() / 2;
+            for (is_second, bytes) in [
+                (false, report.proof.slice(..middle)),
+                (true, report.proof.slice(middle..)),
+            ] {
+                self.outbox.push_signal(
+                    Recipient::Splitter,
+                    Signal::ReportHalf(ReportHalf {
+                        accused: report.accused,
+                        is_second,
+                        bytes,
+                    }),
+                );
+            }
+            report.due_at = now + DATAGRAM_RESUBMISSION_DELAY * report_count;
         }
     }
 

@@ -61,6 +61,16 @@ pub enum Signal {
     Roster(RosterDelta),
     /// From the splitter: asks for a ping now, to learn whether the viewer has crashed.
     PingRequest,
+    /// From a viewer without a working control connection: one half of a proof.
+    ReportHalf(ReportHalf),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReportHalf {
+    /// Pairs the halves.
+    pub accused: PeerId,
+    pub is_second: bool,
+    pub bytes: Bytes,
 }
 
 /// Roster changes. They apply only to a roster at `base_version`.

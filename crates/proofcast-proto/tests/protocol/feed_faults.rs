@@ -53,3 +53,19 @@ fn successor_whose_feed_lags_by_seconds_repeats_nothing() {
     network.run_for(9_000);
     (0..TEAM_SIZE).for_each(|index| network.assert_playback(index));
 }
+
+#[test]
+fn new_viewer_does_not_rewind_when_the_successor_holds_only_a_second_of_a_lagging_feed() {
+    for lag_ms in [6_000, 6_900, 7_800] {
+        let mut network = Network::start();
+        network.feed_lags[1] = None;
+        network.run_for(lag_ms - 1_000);
+        network.add_viewers(1);
+        network.run_for(1_000);
+        network.feed_lags[1] = Some((lag_ms / CHUNK_INTERVAL_MS) as usize);
+        network.run_for(400);
+        network.active_index = 1;
+        network.run_for(lag_ms + 1_500);
+        network.assert_playback(TEAM_SIZE);
+    }
+}

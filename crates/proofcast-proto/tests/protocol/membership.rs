@@ -52,3 +52,53 @@ fn join_of_another_version_is_refused_whatever_its_layout() {
     let expected = SplitterMessage::Refusal(Refusal::IncompatibleVersion(PROTOCOL_VERSION));
     assert_eq!(message, encode_message(&expected));
 }
+
+#[test]
+fn successor_expels_forgers_before_their_reporter_reconnects() {
+    let mut network = Network::start();
+    network.active_index = 1;
+    network.drops_connection_attempts = true;
+    let number = network.list_blocks()[1].0.get_chunk_number(0);
+    for forger in [1, 2] {
+        let forgery = network.create_burst(forger, ContentKind::Chunk, number, b"forged");
+        network.send_to_viewer(forger, 0, &forgery);
+    }
+    network.run_for(800);
+    assert_eq!(network.list_banned_peers().len(), 2);
+    for node in &network.viewers[3..] {
+        assert_eq!(node.viewer.list_teammates().count(), TEAM_SIZE - 3);
+    }
+}
+
+#[test]
+fn join_at_a_full_team_waits_for_a_crashed_member_to_be_found() {
+    const CAPACITY: usize = 140;
+    let limits = splitter::Limits {
+        team_capacity: CAPACITY as u32,
+        max_team_count: 1,
+        prefix_join_burst: 1_000,
+        ..splitter::Limits::default()
+    };
+    let mut network = Network::create(1, 1, 0, &limits);
+    network.feed_lags = [None; 2];
+    network.is_dropped = |datagram| matches!(datagram.message, Message::Signal(Signal::Hello(_)));
+    network.add_viewers(CAPACITY - 1);
+    network.run_for(100);
+    // This member never pings.
+    assert!(
+        network
+            .try_join(CAPACITY + 1, get_viewer_address(CAPACITY + 1))
+            .is_some()
+    );
+    network.add_viewers(2);
+    network.run_for(400);
+    let [first_reply, second_reply] = [CAPACITY - 1, CAPACITY].map(|index| {
+        (network.viewers[index].events.iter())
+            .find(|event| matches!(event, ViewerEvent::Joined { .. } | ViewerEvent::Refused(_)))
+    });
+    assert!(matches!(first_reply, Some(ViewerEvent::Joined { .. })));
+    assert!(matches!(
+        second_reply,
+        Some(ViewerEvent::Refused(Refusal::AtCapacity))
+    ));
+}

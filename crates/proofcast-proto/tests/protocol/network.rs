@@ -35,6 +35,7 @@ pub struct Network {
     /// Every datagram that a state machine sent.
     pub datagrams: Vec<SentDatagram>,
     pub is_dropped: fn(&SentDatagram) -> bool,
+    pub drops_connection_attempts: bool,
     /// The viewer, its number for the connection and the splitter, by the splitter's number.
     pub connections: Vec<(usize, ConnectionId, usize)>,
     source: Vec<u8>,
@@ -64,6 +65,18 @@ impl Network {
 
     /// `root_seed` selects the stream, and `seed` the media and the epoch keys.
     pub fn start_with(root_seed: u8, seed: u64, first_block_sequence: u32) -> Self {
+        let limits = Limits {
+            prefix_join_burst: 100,
+            ..Limits::default()
+        };
+        let mut network = Self::create(root_seed, seed, first_block_sequence, &limits);
+        network.add_viewers(TEAM_SIZE);
+        network.run_for(3_000);
+        network
+    }
+
+    /// Returns a network without viewers.
+    pub fn create(root_seed: u8, seed: u64, first_block_sequence: u32, limits: &Limits) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
         let root = SecretKey::from_bytes(&[root_seed; 32]);
         let stream = StreamId(root.public_key());
@@ -79,10 +92,7 @@ impl Network {
                 server_index,
                 ticket_verifier: None,
                 first_block_sequence,
-                limits: Limits {
-                    prefix_join_burst: 100,
-                    ..Limits::default()
-                },
+                limits: limits.clone(),
                 delivery: DeliveryConfig::default(),
             };
             // The process that started first becomes active.
@@ -101,14 +111,13 @@ impl Network {
             splitter_events: Vec::new(),
             datagrams: Vec::new(),
             is_dropped: |_| false,
+            drops_connection_attempts: false,
             connections: Vec::new(),
             source: Vec::new(),
             random,
             last_epoch: Epoch(1_800_000_000),
         };
         network.run_for(100);
-        network.add_viewers(TEAM_SIZE);
-        network.run_for(3_000);
         network
     }
 
@@ -414,7 +423,7 @@ impl Network {
     }
 
     fn open_connection(&mut self, index: usize, connection: ConnectionId, splitter_index: usize) {
-        if (self.active_index..2).contains(&splitter_index) {
+        if (self.active_index..2).contains(&splitter_index) && !self.drops_connection_attempts {
             let id = ConnectionId(self.connections.len() as u64);
             self.connections.push((index, connection, splitter_index));
             self.splitters[splitter_index].handle_control_opened(
