@@ -58,7 +58,7 @@ impl Splitter {
             .iter_mut()
             .map(|team| Plan::new(now, team, delivery, self.feed.rate_kbps(), &mut self.random))
             .collect();
-        let block = tenure.seal_block(now, &self.feed, end_position, delivery, |data_count| {
+        let block = tenure.seal_block(now, &mut self.feed, end_position, delivery, |data_count| {
             plans
                 .iter()
                 .map(|plan| {

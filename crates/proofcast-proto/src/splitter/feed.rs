@@ -138,6 +138,22 @@ impl Feed {
         bytes
     }
 
+    /// Frees the segments that lie within `copy`, the bytes from `position` on, by making them slices
+    /// of it. An active splitter then holds its media once, as a standby does.
+    pub fn share_bytes(&mut self, position: u64, copy: &Bytes) {
+        let index = self
+            .segments
+            .partition_point(|segment| segment.position < position);
+        for segment in self.segments.range_mut(index..) {
+            let start = (segment.position - position) as usize;
+            let end = start + segment.packets.len();
+            if end > copy.len() {
+                break;
+            }
+            segment.packets = copy.slice(start..end);
+        }
+    }
+
     /// Puts `packets` in place of `range`, which must be buffered and precede the end.
     /// Their arrival times are spread between those of their neighbours.
     pub fn replace_bytes(&mut self, range: Range<u64>, packets: Bytes) {
@@ -203,4 +219,24 @@ pub(super) fn shift_position(position: u64, range: &Range<u64>, length: usize) -
 
 fn compute_rate_kbps(byte_count: u64, duration: Duration) -> f64 {
     byte_count as f64 / 125.0 / duration.as_secs_f64()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_segments_within_a_copy_share_its_memory() {
+        let source = Vec::from_iter((0..8).flat_map(|index| [index; PACKET_SIZE]));
+        let mut feed = Feed::default();
+        for packets in source.chunks(2 * PACKET_SIZE) {
+            feed.push_segment(Time::ZERO, Bytes::copy_from_slice(packets), false);
+        }
+        let copy = Bytes::from(feed.copy_bytes(PACKET_SIZE as u64, 6 * PACKET_SIZE));
+        feed.share_bytes(PACKET_SIZE as u64, &copy);
+        let is_shared = |segment: &Segment| copy.as_ptr_range().contains(&segment.packets.as_ptr());
+        let sharing = Vec::from_iter(feed.segments.iter().map(is_shared));
+        assert_eq!(sharing, [false, true, true, false]);
+        assert_eq!(feed.copy_bytes(0, usize::MAX), source);
+    }
 }

@@ -170,7 +170,7 @@ impl Tenure {
     pub fn seal_block(
         &mut self,
         now: Time,
-        feed: &Feed,
+        feed: &mut Feed,
         end_position: u64,
         delivery: &DeliveryConfig,
         count_parity: impl FnOnce(usize) -> usize,
@@ -212,6 +212,7 @@ impl Tenure {
             media.into(),
             parity_count,
         ));
+        feed.share_bytes(start, &block.media);
         while self
             .blocks
             .pop_front_if(|oldest| now - oldest.header.sealed_at > BLOCK_RETENTION)
