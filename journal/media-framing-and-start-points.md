@@ -50,6 +50,9 @@ A longer timer was rejected, because an outage can outlast any timer. The cost f
 valid MPEG-TS: they start after 3 s instead of 1 s, a shorter one is never output, and above 11 Mb/s the ring has dropped their
 first packets by then. A flag from the splitter would be exact, but needs a change of the wire format.
 
+One way remains: a viewer that misses every PAT of its first 3 s. In a fault run with so little CPU that 35% of the packets were
+missed, 2 of 51 outputs still began in mid-GOP. Both were full of gaps.
+
 ## One ring for all players
 A queue for each player would grow with the number of slow players, and the cached GOP would be a
 further copy. With one 4 MiB ring, a player is only a position. In the test, 51 MB pass a stalled HTTP
