@@ -13,6 +13,7 @@ use crate::wire::{ViewerMessage, encode_message};
 use crate::{ConnectionId, Time};
 
 /// A host without power answers nothing, so the next address is tried beside it after this long.
+/// A join gets the duration of its handshake on top.
 const ATTEMPT_INTERVAL: Duration = millis(250);
 const ATTEMPT_TIMEOUT: Duration = millis(8_000);
 
@@ -39,7 +40,13 @@ pub(super) struct Connector {
 pub(super) struct Connection {
     pub id: ConnectionId,
     pub address: SocketAddr,
-    expires_at: Time,
+    /// Whether the viewer sent another join while this one was unanswered. If both reached the same
+    /// splitter, the other one may replace this session.
+    pub has_concurrent_join: bool,
+    /// Whether a join awaits its answer.
+    is_joining: bool,
+    /// When the connection was started, or the join was sent.
+    started_at: Time,
 }
 
 #[derive(Default)]
@@ -48,8 +55,6 @@ struct Search {
     /// The addresses still to try in this round.
     queue: VecDeque<SocketAddr>,
     attempts: Vec<Connection>,
-    /// The one connection on which a join awaits its answer.
-    joining: Option<Connection>,
     start_at: Time,
     next_attempt_at: Time,
     retry_delay: Duration,
@@ -83,10 +88,8 @@ impl Connector {
     }
 
     pub fn is_joining(&self, id: ConnectionId) -> bool {
-        self.search
-            .as_ref()
-            .and_then(|search| search.joining)
-            .is_some_and(|connection| connection.id == id)
+        (self.search.iter().flat_map(|search| &search.attempts))
+            .any(|attempt| attempt.id == id && attempt.is_joining)
     }
 
     /// From `start_at`, tries `addresses` and then the link's. A running search continues instead.
@@ -123,10 +126,9 @@ impl Connector {
     }
 
     pub fn cancel_optional_search(&mut self, events: &mut Events) {
-        if let Some(search) = self
-            .search
-            .take_if(|search| search.is_optional && search.joining.is_none())
-        {
+        if let Some(search) = self.search.take_if(|search| {
+            search.is_optional && !search.attempts.iter().any(|attempt| attempt.is_joining)
+        }) {
             close_connections(search.attempts, events);
         }
     }
@@ -134,7 +136,7 @@ impl Connector {
     pub fn close_all(&mut self, events: &mut Events) {
         close_connections(self.current.take(), events);
         if let Some(search) = self.search.take() {
-            close_connections(search.attempts.into_iter().chain(search.joining), events);
+            close_connections(search.attempts, events);
         }
     }
 
@@ -152,21 +154,23 @@ impl Connector {
             return;
         };
         close_connections(
-            search
-                .attempts
-                .extract_if(.., |attempt| now >= attempt.expires_at),
+            search.attempts.extract_if(.., |attempt| {
+                now - attempt.started_at
+                    >= if attempt.is_joining {
+                        JOIN_TIMEOUT
+                    } else {
+                        ATTEMPT_TIMEOUT
+                    }
+            }),
             events,
         );
-        close_connections(
-            search.joining.take_if(|joining| now >= joining.expires_at),
-            events,
-        );
+
         let (repeat_delay, max_retry_delay) = if search.is_optional {
             (ATTEMPT_REPEAT_DELAY, MAX_RECOVERY_RETRY_DELAY)
         } else {
             (ATTEMPT_TIMEOUT, MAX_RETRY_DELAY)
         };
-        while search.joining.is_none() && now >= search.next_attempt_at {
+        while now >= search.next_attempt_at {
             let Some(address) = search.queue.pop_front() else {
                 search.queue.extend(&search.addresses);
                 search.next_attempt_at =
@@ -177,13 +181,15 @@ impl Connector {
             };
             if search.attempts.iter().all(|attempt| {
                 attempt.address != address
-                    || attempt.expires_at - now <= ATTEMPT_TIMEOUT - repeat_delay
+                    || (!attempt.is_joining && now - attempt.started_at >= repeat_delay)
             }) {
                 self.next_id.0 += 1;
                 search.attempts.push(Connection {
                     id: self.next_id,
                     address,
-                    expires_at: now + ATTEMPT_TIMEOUT,
+                    has_concurrent_join: false,
+                    is_joining: false,
+                    started_at: now,
                 });
                 search.next_attempt_at = now + ATTEMPT_INTERVAL;
                 events.push_back(ViewerEvent::Connect {
@@ -194,45 +200,60 @@ impl Connector {
         }
     }
 
-    /// Returns whether to send a join on the connection. The other attempts are closed.
+    /// Returns whether to send a join on the connection. Those that are not open yet are closed.
     pub fn handle_opened(&mut self, now: Time, id: ConnectionId, events: &mut Events) -> bool {
         let Some(search) = &mut self.search else {
             return false;
         };
-        let Some(index) = search.attempts.iter().position(|attempt| attempt.id == id) else {
+        let Some(attempt) = search.attempts.iter_mut().find(|attempt| attempt.id == id) else {
             return false;
         };
-        search.joining = Some(Connection {
-            expires_at: now + JOIN_TIMEOUT,
-            ..search.attempts.remove(index)
-        });
-        search.next_attempt_at = now;
-        close_connections(search.attempts.drain(..), events);
+        let handshake_duration = now - std::mem::replace(&mut attempt.started_at, now);
+        attempt.is_joining = true;
+        search.next_attempt_at = now + ATTEMPT_INTERVAL + handshake_duration;
+        close_connections(
+            search
+                .attempts
+                .extract_if(.., |attempt| !attempt.is_joining),
+            events,
+        );
+        if search.attempts.len() > 1 {
+            search
+                .attempts
+                .iter_mut()
+                .for_each(|attempt| attempt.has_concurrent_join = true);
+        }
         true
     }
 
     /// Forgets a connection that has ended.
     pub fn handle_closed(&mut self, now: Time, id: ConnectionId) {
         self.current.take_if(|connection| connection.id == id);
-        if let Some(search) = &mut self.search {
-            search.joining.take_if(|connection| connection.id == id);
-            if search
+        if let Some(search) = &mut self.search
+            && search
                 .attempts
                 .extract_if(.., |attempt| attempt.id == id)
                 .count()
                 > 0
-            {
-                search.next_attempt_at = now;
-            }
+        {
+            search.next_attempt_at = now;
         }
     }
 
-    /// Ends the pending join, which was refused or redirected to `addresses`.
-    pub fn abandon_join(&mut self, addresses: &[SocketAddr], events: &mut Events) {
+    /// Ends the join on the connection `id`, which was refused or redirected to `addresses`.
+    pub fn abandon_join(
+        &mut self,
+        now: Time,
+        id: ConnectionId,
+        addresses: &[SocketAddr],
+        events: &mut Events,
+    ) {
+        self.handle_closed(now, id);
+        events.push_back(ViewerEvent::Disconnect { connection: id });
         let Some(search) = &mut self.search else {
             return;
         };
-        close_connections(search.joining.take(), events);
+
         search.redirect_count += 1;
         if search.redirect_count <= MAX_REDIRECTS_PER_ROUND {
             search.queue.retain(|address| !addresses.contains(address));
@@ -250,9 +271,11 @@ impl Connector {
         }
     }
 
-    /// Makes the pending join's connection the current one and returns its address.
-    pub fn complete_join(&mut self, events: &mut Events) -> Option<SocketAddr> {
-        let connection = self.search.take()?.joining?;
+    /// Makes the connection `id` the current one and returns its address.
+    pub fn complete_join(&mut self, id: ConnectionId, events: &mut Events) -> Option<SocketAddr> {
+        let mut attempts = self.search.take()?.attempts;
+        let connection = attempts.extract_if(.., |attempt| attempt.id == id).next()?;
+        close_connections(attempts, events);
         close_connections(self.current.replace(connection), events);
         Some(connection.address)
     }

@@ -40,7 +40,7 @@ impl Viewer {
             }
             ControlEvent::Message(bytes) => match decode_message(bytes) {
                 Ok(message) if self.connector.is_joining(connection) => {
-                    self.handle_join_reply(now, message)
+                    self.handle_join_reply(now, connection, message)
                 }
                 Ok(message) if self.connector.is_current(connection) => {
                     self.handle_member_message(now, message)
@@ -163,14 +163,16 @@ impl Viewer {
         });
     }
 
-    fn handle_join_reply(&mut self, now: Time, message: SplitterMessage) {
+    fn handle_join_reply(&mut self, now: Time, connection: ConnectionId, message: SplitterMessage) {
         match message {
-            SplitterMessage::Welcome(welcome) => self.handle_welcome(now, &welcome),
+            SplitterMessage::Welcome(welcome) => self.handle_welcome(now, connection, &welcome),
             SplitterMessage::Redirect(addresses) => {
-                self.connector.abandon_join(&addresses, &mut self.events)
+                self.connector
+                    .abandon_join(now, connection, &addresses, &mut self.events)
             }
             SplitterMessage::Refusal(refusal) => {
-                self.connector.abandon_join(&[], &mut self.events);
+                self.connector
+                    .abandon_join(now, connection, &[], &mut self.events);
                 if refusal != Refusal::NotActive {
                     self.connector.end_round();
                 }
@@ -198,6 +200,10 @@ impl Viewer {
             SplitterMessage::Redirect(addresses) => {
                 self.connector.start_search(now, addresses, false)
             }
+            // The viewer has replaced itself. It joins again when the splitter closes the connection.
+            SplitterMessage::Refusal(Refusal::Replaced)
+                if (self.connector.current())
+                    .is_some_and(|current| current.has_concurrent_join) => {}
             SplitterMessage::Refusal(refusal) => self.handle_refusal(refusal),
             SplitterMessage::Welcome(_) => {}
         }
@@ -210,7 +216,7 @@ impl Viewer {
         self.events.push_back(ViewerEvent::Refused(refusal));
     }
 
-    fn handle_welcome(&mut self, now: Time, welcome: &Welcome) {
+    fn handle_welcome(&mut self, now: Time, connection: ConnectionId, welcome: &Welcome) {
         let offered = &welcome.epoch.certificate;
         let predecessor = self
             .epoch()
@@ -224,7 +230,9 @@ impl Viewer {
             .ok()
             .filter(|_| is_acceptable)
         else {
-            return self.connector.abandon_join(&[], &mut self.events);
+            return self
+                .connector
+                .abandon_join(now, connection, &[], &mut self.events);
         };
         if self
             .session
@@ -234,7 +242,7 @@ impl Viewer {
             self.connector
                 .send_message(&ViewerMessage::Leave, &mut self.events);
         }
-        let Some(address) = self.connector.complete_join(&mut self.events) else {
+        let Some(address) = self.connector.complete_join(connection, &mut self.events) else {
             return;
         };
         self.session
