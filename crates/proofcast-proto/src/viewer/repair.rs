@@ -151,12 +151,14 @@ impl Viewer {
             pending.remaining_count -= failed_count;
             pending.is_refused = true;
             let block = pending.request.block;
-            self.record_failure(now, source, block, failed_count);
+            self.record_failure(now, source, block, failed_count, self.roster.is_cut_off());
         }
     }
 
     fn expire_requests(&mut self, now: Time) {
         let timeout = self.repair.timing.get_timeout();
+        // Replies from a well-chosen few do not show that the others can be reached again.
+        let stays_cut_off = self.roster.is_cut_off() && self.blocks.lacks_bursts(now);
         for index in 0..self.repair.requests.len() {
             let pending = &mut self.repair.requests[index];
 
@@ -165,7 +167,7 @@ impl Viewer {
             {
                 continue;
             }
-            if pending.source.is_some() {
+            if pending.source.is_some() && !stays_cut_off {
                 self.roster
                     .record_request_outcome(!pending.has_reply && !pending.is_refused);
             }
@@ -180,7 +182,7 @@ impl Viewer {
                     pending.request.block,
                     pending.remaining_count,
                 );
-                self.record_failure(now, source, block, failed_count);
+                self.record_failure(now, source, block, failed_count, false);
             }
         }
         let retention = self.repair.timing.get_max_timeout() * 2;
@@ -195,6 +197,7 @@ impl Viewer {
         source: Option<Slot>,
         id: BlockId,
         failed_count: usize,
+        is_excused: bool,
     ) {
         if !self.blocks.is_sealed(id) {
             return;
@@ -204,7 +207,11 @@ impl Viewer {
             block.failed_count += failed_count;
         }
         if let Some(peer) = source.and_then(|slot| self.roster.get_peer_mut(slot)) {
-            peer.record_failure(now);
+            if is_excused {
+                peer.record_excused_refusal(now)
+            } else {
+                peer.record_failure(now)
+            }
         }
     }
 

@@ -21,6 +21,9 @@ const SUBSCRIPTION_LEASE: Duration = millis(1_700);
 /// The part of the uplink that repair may take from bursts and from the household.
 const REPAIR_UPLINK_SHARE: f64 = 0.3;
 
+/// The same while this viewer lacks bursts itself, so that repair has to carry the stream.
+const EXTENDED_UPLINK_SHARE: f64 = 0.6;
+
 /// However fast the uplink, a flood of requests adds no more than this to the upload.
 const MAX_REPAIR_KBPS: f64 = 3_000.0;
 
@@ -69,11 +72,16 @@ impl Service {
 
     pub fn update_limits(&mut self, now: Time, uplink_kbps: u32, lacks_bursts: bool) {
         self.lacks_bursts = lacks_bursts;
+        let share = if lacks_bursts {
+            EXTENDED_UPLINK_SHARE
+        } else {
+            REPAIR_UPLINK_SHARE
+        };
         for (budget, max_kbps) in [
             (&mut self.repair_budget, MAX_REPAIR_KBPS),
             (&mut self.extended_budget, MAX_EXTENDED_REPAIR_KBPS),
         ] {
-            let rate_kbps = (f64::from(uplink_kbps) * REPAIR_UPLINK_SHARE).min(max_kbps);
+            let rate_kbps = (f64::from(uplink_kbps) * share).min(max_kbps);
             let chunks_per_second = rate_kbps * 125.0 / CHUNK_WIRE_SIZE as f64;
             budget.set_rate(
                 now,

@@ -20,16 +20,17 @@ const SETTLING_TIME: Duration = millis(1_500);
 const MUTE_DURATION: Duration = millis(10_000);
 const FIRST_PENALTY: Duration = millis(500);
 const MAX_PENALTY_EXPONENT: u32 = 6;
+const EXCUSED_REFUSAL_PENALTY: Duration = millis(250);
 
 /// Sampling a few members spreads the requests and still finds one that just delivered.
 const SOURCE_SAMPLE_SIZE: usize = 5;
 
 /// When more than this share of the requests go unanswered, much of the roster may be cut off. The
-/// sample is then large enough to find the few members that have delivered within the duration.
+/// sample is then large enough to find the few members that were heard within the duration.
 const MAX_TIMEOUT_RATIO: f64 = 0.1;
 const TIMEOUT_RATIO_GAIN: f64 = 0.02;
 const WIDE_SOURCE_SAMPLE_SIZE: usize = 48;
-const RECENT_DELIVERY_DURATION: Duration = millis(2_000);
+const RECENT_CONTACT_DURATION: Duration = millis(2_000);
 
 pub(super) struct Roster {
     stream: StreamId,
@@ -235,7 +236,7 @@ impl Roster {
                 let peer = self.get_peer(slot)?;
                 let rank = (
                     now >= peer.muted_until && !peer.entry.is_offline,
-                    is_cut_off && now - peer.delivered_at < RECENT_DELIVERY_DURATION,
+                    is_cut_off && peer.heard_at > Some(now - RECENT_CONTACT_DURATION),
                     now >= peer.penalized_until,
                     peer.serves_repair,
                     !is_busy(slot),
@@ -302,6 +303,11 @@ impl Peer {
     /// Gives the member no credit in receipts and no requests for a while.
     pub fn mute(&mut self, now: Time) {
         self.muted_until = now + MUTE_DURATION;
+    }
+
+    /// Avoids a member that refused a request while many lack the same chunks.
+    pub fn record_excused_refusal(&mut self, now: Time) {
+        self.penalized_until = self.penalized_until.max(now + EXCUSED_REFUSAL_PENALTY);
     }
 
     /// Avoids the member as a source, for longer after each failure.
