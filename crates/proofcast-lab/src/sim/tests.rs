@@ -156,6 +156,15 @@ fn regression_schedules_pass_with_fast_expulsions() {
     }
 }
 
+/// The same journal entry describes these.
+#[test]
+fn schedules_with_a_second_fault_in_a_takeover_miss_no_chunk() {
+    for seed in [228, 319, 381, 847, 2355] {
+        let report = run_scenario(&Plan::new(create_scenario(seed)), NonZeroUsize::MIN, |_| {});
+        assert_eq!(report.verdict, Verdict::Pass, "{report}");
+    }
+}
+
 #[test]
 fn fault_schedules_are_valid_files_and_cover_every_server_fault() {
     let (mut kinds, mut crash_triggers) = (BTreeSet::new(), BTreeSet::new());
@@ -169,6 +178,21 @@ fn fault_schedules_are_valid_files_and_cover_every_server_fault() {
         }
     }
     assert_eq!((kinds.len(), crash_triggers.len()), (15, 4), "{kinds:?}");
+}
+
+#[test]
+fn team_that_is_split_in_two_keeps_the_promises() {
+    run_passing_scenario("independent/split_team");
+}
+
+#[test]
+fn flushed_stall_fits_narrow_downlinks() {
+    run_passing_scenario("independent/flushed_stall");
+}
+
+#[test]
+fn team_without_spare_uplink_recovers_from_a_defection() {
+    run_passing_scenario("independent/weak_uplinks");
 }
 
 /// Asserts that the scenario passes, and returns its history.

@@ -29,7 +29,7 @@ const PROBE_SIZE: usize = 32;
 /// The anchors of the current timeline, whichever process sealed their blocks.
 #[derive(Default)]
 pub(super) struct AnchorHistory {
-    timeline: Epoch,
+    pub timeline: Epoch,
     /// Newest first.
     anchors: VecDeque<Anchor>,
 }

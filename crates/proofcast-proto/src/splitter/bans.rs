@@ -43,11 +43,16 @@ const ANNOUNCEMENT_RETENTION: Duration = millis(3_000);
 /// Each costs two datagrams per teammate, at the busiest moment of a takeover.
 const MAX_ANNOUNCEMENT_COUNT: usize = 32;
 
+/// At ten bans a second, a process that was cut off for 100 s learns them all from the others.
+const MAX_RECENT_BAN_COUNT: usize = 1_024;
+
 pub(super) struct Bans {
     pub is_loaded: bool,
     peers: HashSet<PeerId>,
     accounts: HashSet<AccountId>,
     pending: BTreeMap<PeerId, PendingBan>,
+    /// The latest that became durable, newest first.
+    pub recent_keys: VecDeque<BanKey>,
     expulsion_deadlines: VecDeque<(Time, BanKey)>,
     /// Newest first.
     announcements: VecDeque<Announcement>,
@@ -97,6 +102,7 @@ impl Bans {
             peers: HashSet::new(),
             accounts: HashSet::new(),
             pending: BTreeMap::new(),
+            recent_keys: VecDeque::new(),
             expulsion_deadlines: VecDeque::new(),
             announcements: VecDeque::new(),
             repeated_announcements: VecDeque::new(),
@@ -143,7 +149,10 @@ impl Splitter {
                 .find_ban_key(key.peer_id)
                 .filter(|_| key.account.is_none())
                 .unwrap_or(key);
-            self.bans.insert_key(key);
+            if self.bans.insert_key(key) || self.bans.pending.contains_key(&key.peer_id) {
+                self.bans.recent_keys.truncate(MAX_RECENT_BAN_COUNT - 1);
+                self.bans.recent_keys.push_front(key);
+            }
             self.expel_members(now, key);
             for reporter in self
                 .bans

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use rand::Rng;
 
+use super::admission::BAN_ARRIVAL_TIME;
 use super::leader::{Leader, SILENCE_TIMEOUT};
 use super::replication::{ActiveState, Heartbeat};
 use super::tenure::{ResumePoint, Tenure};
@@ -15,7 +16,7 @@ use crate::time::millis;
 use crate::{Epoch, EpochCertificate, SecretKey, Time, VerifiedEpoch};
 
 /// A starting process listens this long for an active one that it cannot rule out.
-const DISCOVERY_TIMEOUT: Duration = millis(1_500);
+pub(super) const DISCOVERY_TIMEOUT: Duration = millis(1_500);
 
 /// A starting process waits this long for an older one to become active.
 const ELECTION_TIMEOUT: Duration = millis(5_000);
@@ -221,6 +222,11 @@ impl Splitter {
         .map(|anchor| anchor.add_offset(resume_point.offset));
         self.tenure = Some(tenure);
         self.resumed_at = now;
+        self.admits_from = if lineage == epoch {
+            now
+        } else {
+            now + BAN_ARRIVAL_TIME
+        };
         self.members
             .iterate_mut()
             .for_each(|member| member.heard_at = now);

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use rand::seq::IteratorRandom;
 
 use super::Splitter;
+use super::failover::DISCOVERY_TIMEOUT;
 use super::replication::ActiveState;
 use super::tenure::{DELIVERY_TIME, ResumePoint};
 use crate::clock::ClockOffset;
@@ -150,6 +151,12 @@ impl Splitter {
                 (heartbeat.feed_idle >= FEED_TIMEOUT / 2, *index) < own_rank
             })
             .count();
+        // A process that has just started lacks the oldest bytes, and may not hear the others yet.
+        let better_count = if now - self.started_at < DISCOVERY_TIMEOUT {
+            better_count + self.servers.len().saturating_sub(2)
+        } else {
+            better_count
+        };
         // A standby without the members can neither ask nor serve them, so it defers to one that can.
         let is_deferring = self.leader.as_ref().is_some_and(|leader| {
             self.members.count() == 0
@@ -232,15 +239,23 @@ impl Splitter {
 
     /// Finds the leader's last delivered byte in the own feed.
     pub(super) fn align_feed(&self, leader: &Leader) -> Option<ResumePoint> {
-        let state = leader.state.as_ref()?;
-        if let Some(point) = self.align_feed_by_manifest(leader, state) {
+        let state = leader.state.as_ref();
+        if let Some(point) = state.and_then(|state| self.align_feed_by_manifest(leader, state)) {
             return Some(point);
         }
         let offset = self.anchors.find_offset(&self.feed)?;
+        let delivered_position = match state {
+            Some(state) => state.delivered_position,
+            // Only viewers told of this leader. They drop the bytes that they have played.
+            None => {
+                let position = self.feed.find_position(leader.alive_at - DELIVERY_TIME);
+                (position.wrapping_add(offset) as i64).max(0) as u64
+            }
+        };
         // A process that started lately lacks the oldest bytes, and the subtraction wraps.
-        let feed_position = (state.delivered_position.wrapping_sub(offset) as i64).max(0) as u64;
+        let feed_position = (delivered_position.wrapping_sub(offset) as i64).max(0) as u64;
         Some(ResumePoint {
-            timeline: state.timeline,
+            timeline: self.anchors.timeline,
             feed_position,
             offset,
         })

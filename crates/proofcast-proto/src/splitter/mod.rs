@@ -74,6 +74,8 @@ pub struct Splitter {
     started_at: Time,
     /// When this process last became active or woke from a pause.
     resumed_at: Time,
+    /// No new session starts before this time, because a ban may be on its way.
+    admits_from: Time,
     next_tick_at: Time,
     next_heartbeat_at: Time,
     shutdown_started_at: Option<Time>,
@@ -108,6 +110,7 @@ impl Splitter {
             output: output::Output::new(&config.limits),
             started_at: now,
             resumed_at: now,
+            admits_from: now,
             next_tick_at: now,
             next_heartbeat_at: now,
             shutdown_started_at: None,
@@ -133,8 +136,9 @@ impl Splitter {
 
     pub fn handle_timeout(&mut self, now: Time) {
         if now >= self.next_tick_at {
-            if now - self.next_tick_at > PAUSE_THRESHOLD {
+            if self.was_paused(now) {
                 self.resumed_at = now;
+                self.admits_from = now + admission::BAN_ARRIVAL_TIME;
             }
             self.next_tick_at = now + TICK_INTERVAL;
             self.update_role(now);
@@ -172,5 +176,9 @@ impl Splitter {
 
     pub fn poll_event(&mut self) -> Option<SplitterEvent> {
         self.output.events.pop_front()
+    }
+
+    fn was_paused(&self, now: Time) -> bool {
+        now - self.next_tick_at > PAUSE_THRESHOLD
     }
 }

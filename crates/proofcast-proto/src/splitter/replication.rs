@@ -1,5 +1,6 @@
 //! What the processes of a group tell each other: heartbeats, members, bans and lost feed bytes.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -51,6 +52,8 @@ pub(super) enum ServerMessage {
         request: Box<GapRequest>,
         packets: Bytes,
     },
+    /// For a process that missed both the bans and the store for a while.
+    DurableBans(VecDeque<BanKey>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -107,12 +110,13 @@ impl Splitter {
         match decode_message(message) {
             Ok(ServerMessage::Heartbeat(heartbeat)) if server_index < self.servers.len() => {
                 if self.servers[server_index].get_heartbeat(now).is_none() {
-                    self.send_pending_bans(server_index);
+                    self.send_recent_bans(server_index);
                 }
                 self.handle_heartbeat(now, &heartbeat);
                 self.servers[server_index].heartbeat = Some((*heartbeat, now));
             }
             Ok(ServerMessage::Ban(ban)) => self.add_ban(now, ban),
+            Ok(ServerMessage::DurableBans(keys)) => self.handle_bans_stored(now, keys),
             Ok(ServerMessage::GapRequest(request)) => {
                 self.handle_gap_request(server_index, request);
             }
@@ -213,7 +217,11 @@ impl Splitter {
         );
     }
 
-    fn send_pending_bans(&mut self, server_index: usize) {
+    fn send_recent_bans(&mut self, server_index: usize) {
+        self.send_to_servers(
+            [server_index],
+            &ServerMessage::DurableBans(self.bans.recent_keys.clone()),
+        );
         for ban in self.bans.list_pending().cloned().collect::<Vec<_>>() {
             self.send_to_servers([server_index], &ServerMessage::Ban(ban));
         }
@@ -238,7 +246,7 @@ impl Splitter {
             if is_snapshot {
                 server.next_snapshot_at = now + SNAPSHOT_INTERVAL;
                 server.next_sequence = 0;
-                self.send_pending_bans(server_index);
+                self.send_recent_bans(server_index);
                 self.send_member_update(
                     server_index,
                     epoch,

@@ -79,16 +79,17 @@ impl Search {
     /// Returns the offset in `payload` at which playback continues, if it does.
     fn find_continuation(&mut self, payload: &[u8], block: &Block) -> Option<usize> {
         // A stream that lags by more than the margin shows played packets before the tail.
-        if block.get_produced_at() > self.ends_at {
-            let chunks = block.chunks.iter().flatten();
-            let known_count = chunks
-                .flat_map(|stored| list_fingerprints(stored.chunk.content().payload()))
-                .filter(|fingerprint| self.fingerprints.remove(fingerprint))
-                .count();
-            if known_count == 0 {
-                return Some(0);
-            }
-            self.ends_at = block.get_produced_at() + SEARCH_MARGIN;
+        let has_ended = block.get_produced_at() > self.ends_at;
+        let other_chunks = block.chunks.iter().flatten().filter(|_| has_ended);
+        let known_count = (other_chunks.map(|stored| &stored.chunk.content().payload()[..]))
+            .chain([payload])
+            .flat_map(list_fingerprints)
+            .filter(|fingerprint| self.fingerprints.remove(fingerprint))
+            .count();
+        if known_count > 0 {
+            self.ends_at = self.ends_at.max(block.get_produced_at() + SEARCH_MARGIN);
+        } else if has_ended {
+            return Some(0);
         }
         self.window
             .drain(..self.window.len().saturating_sub(self.tail.len()));

@@ -1,5 +1,7 @@
 //! One splitter's feed loses bytes or lags, while the other's is intact.
 
+use proofcast_proto::wire::{Message, Signal};
+
 use crate::network::*;
 
 #[test]
@@ -68,4 +70,33 @@ fn new_viewer_does_not_rewind_when_the_successor_holds_only_a_second_of_a_laggin
         network.run_for(lag_ms + 1_500);
         network.assert_playback(TEAM_SIZE);
     }
+}
+
+#[test]
+fn splitter_that_never_heard_its_successor_continues_the_timeline() {
+    let mut network = Network::start();
+    network.drops_server_messages = true;
+    network.is_dropped = |datagram| datagram.source == get_splitter_address(0);
+    network.run_for(800);
+    network.is_dropped = |datagram| datagram.source == get_splitter_address(1);
+    network.run_for(2_500);
+    let mut timelines =
+        Vec::from_iter(
+            network
+                .datagrams
+                .iter()
+                .filter_map(|datagram| match &datagram.message {
+                    Message::Signal(Signal::Takeover(start)) => {
+                        Some((datagram.source, start.timeline))
+                    }
+                    _ => None,
+                }),
+        );
+    timelines.sort();
+    timelines.dedup();
+    assert_eq!(
+        timelines,
+        [0, 1].map(|index| (get_splitter_address(index), timelines[1].1))
+    );
+    (0..TEAM_SIZE).for_each(|index| network.assert_playback(index));
 }

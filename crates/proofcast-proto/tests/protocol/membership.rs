@@ -102,3 +102,38 @@ fn join_at_a_full_team_waits_for_a_crashed_member_to_be_found() {
         Some(ViewerEvent::Refused(Refusal::AtCapacity))
     ));
 }
+
+#[test]
+fn standby_learns_a_durable_ban_that_it_missed_without_the_store() {
+    let mut network = Network::start();
+    network.drops_server_messages = true;
+    let number = network.list_blocks()[1].0.get_chunk_number(0);
+    network.send_to_viewer(
+        1,
+        0,
+        &network.create_burst(1, ContentKind::Chunk, number, b"forged"),
+    );
+    network.run_for(500);
+    let count_bans = |network: &Network| {
+        network
+            .splitters
+            .each_ref()
+            .map(|splitter| splitter.get_status(network.now).group.ban_count)
+    };
+    assert_eq!(count_bans(&network), [1, 0]);
+    network.drops_server_messages = false;
+    network.run_for(100);
+    assert_eq!(count_bans(&network), [1, 1]);
+}
+
+#[test]
+fn splitter_admits_nobody_right_after_a_pause() {
+    let mut network = Network::start();
+    let address = get_viewer_address(TEAM_SIZE);
+    network.now = network.now + std::time::Duration::from_millis(300);
+    assert!(network.try_join(TEAM_SIZE, address).is_none());
+    network.run_for(300);
+    assert!(network.try_join(TEAM_SIZE, address).is_none());
+    network.run_for(400);
+    assert!(network.try_join(TEAM_SIZE, address).is_some());
+}

@@ -36,6 +36,7 @@ pub struct Network {
     pub datagrams: Vec<SentDatagram>,
     pub is_dropped: fn(&SentDatagram) -> bool,
     pub drops_connection_attempts: bool,
+    pub drops_server_messages: bool,
     /// The viewer, its number for the connection and the splitter, by the splitter's number.
     pub connections: Vec<(usize, ConnectionId, usize)>,
     source: Vec<u8>,
@@ -112,6 +113,7 @@ impl Network {
             datagrams: Vec::new(),
             is_dropped: |_| false,
             drops_connection_attempts: false,
+            drops_server_messages: false,
             connections: Vec::new(),
             source: Vec::new(),
             random,
@@ -363,7 +365,9 @@ impl Network {
                 SplitterEvent::SendServer {
                     server_index,
                     message,
-                } => self.splitters[*server_index].handle_server_message(now, index, message),
+                } if !self.drops_server_messages => {
+                    self.splitters[*server_index].handle_server_message(now, index, message)
+                }
                 SplitterEvent::ReserveEpoch { .. } => {
                     self.last_epoch.0 += 1;
                     self.splitters[index].handle_epoch_reserved(self.last_epoch);
