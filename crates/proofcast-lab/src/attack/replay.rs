@@ -66,9 +66,7 @@ impl Archive {
         bytes: &[u8],
     ) {
         let category = match (message, is_between_peers) {
-            (Message::Signal(Signal::Expel { .. } | Signal::Takeover(_)), _) => {
-                Category::Announcement
-            }
+            (Message::Signal(Signal::Expel(_) | Signal::Takeover(_)), _) => Category::Announcement,
             (Message::Signal(_), true) => Category::PeerSignal,
             (Message::Signal(_), _) => Category::SplitterSignal,
             _ => Category::Content,

@@ -1,15 +1,14 @@
-//! Reports, bans and expulsions. Only [`Proof::verify`] and the store can add a ban.
+//! Reports and bans. Only [`Proof::verify`] and the store can add a ban.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::time::Duration;
 
 use super::members::Location;
 use super::replication::ServerMessage;
-use super::team::Team;
 use super::{Ban, BanKey, Splitter, SplitterEvent};
 use crate::rate_limit::{FairBudget, Usage};
 use crate::time::millis;
-use crate::wire::{Refusal, ReportHalf, Signal, SplitterMessage};
+use crate::wire::{ReportHalf, SplitterMessage};
 use crate::{AccountId, PeerId, Proof, SessionId, Time};
 
 /// The reporter resubmits what does not fit.
@@ -24,24 +23,10 @@ const SUSPECT_CHECK_COST: usize = 8;
 /// A member is expelled once its ban is durable, or after this long if the store is slow.
 const COMMIT_TIMEOUT: Duration = millis(200);
 
-/// Longer than a burst of loss on a wireless link.
-const ANNOUNCEMENT_REPEAT_DELAY: Duration = millis(200);
-
-/// After a takeover, members get no roster delta until they reconnect. They are sent this many
-/// copies of an expulsion, and the others two.
-const UNCONNECTED_COPY_COUNT: u8 = 6;
-const CONNECTED_COPY_COUNT: u8 = 2;
-
 /// Anyone can make keys and sign forgeries with them offline, so bans of identities that this
 /// group never admitted are rate-limited. Real ones follow a restart that forgot the rosters.
 const STRANGER_BANS_PER_SECOND: f64 = 1.0;
 const STRANGER_BAN_BURST: f64 = 1_000.0;
-
-/// A standby takes over within this time of its leader's failure.
-const ANNOUNCEMENT_RETENTION: Duration = millis(3_000);
-
-/// Each costs two datagrams per teammate, at the busiest moment of a takeover.
-const MAX_ANNOUNCEMENT_COUNT: usize = 32;
 
 /// At ten bans a second, a process that was cut off for 100 s learns them all from the others.
 const MAX_RECENT_BAN_COUNT: usize = 1_024;
@@ -54,20 +39,9 @@ pub(super) struct Bans {
     /// The latest that became durable, newest first.
     pub recent_keys: VecDeque<BanKey>,
     expulsion_deadlines: VecDeque<(Time, BanKey)>,
-    /// Newest first.
-    announcements: VecDeque<Announcement>,
-    /// When to announce an expulsion again, to which team, and the index of that copy.
-    repeated_announcements: VecDeque<(Time, usize, PeerId, u8)>,
     /// Members with queued reports, by [`Credibility`].
     reporters: [VecDeque<SessionId>; 3],
     stranger_budget: FairBudget,
-}
-
-/// An expulsion that this process has not told the team of.
-struct Announcement {
-    expires_at: Time,
-    peer_id: PeerId,
-    team_index: usize,
 }
 
 struct PendingBan {
@@ -104,8 +78,7 @@ impl Bans {
             pending: BTreeMap::new(),
             recent_keys: VecDeque::new(),
             expulsion_deadlines: VecDeque::new(),
-            announcements: VecDeque::new(),
-            repeated_announcements: VecDeque::new(),
+
             reporters: Default::default(),
             stranger_budget: FairBudget::new(STRANGER_BANS_PER_SECOND, STRANGER_BAN_BURST),
         }
@@ -164,6 +137,7 @@ impl Splitter {
                 self.confirm_ban(now, reporter, key.peer_id);
             }
         }
+        self.announce_expulsions(now);
     }
 
     /// Says that every stored ban has been passed in. The splitter admits nobody before this call.
@@ -240,7 +214,6 @@ impl Splitter {
 
     /// Checks queued reports, one per reporter in turn, and expels those whose commit is overdue.
     pub(super) fn check_reports(&mut self, now: Time) {
-        self.announce_expulsions(now);
         let mut check_count = 0;
         while check_count < PROOF_CHECKS_PER_TICK
             && let Some(session) = self.bans.reporters.iter_mut().find_map(VecDeque::pop_front)
@@ -282,13 +255,6 @@ impl Splitter {
             .pop_front_if(|(deadline, _)| now >= *deadline)
         {
             self.expel_members(now, key);
-        }
-        while let Some((_, team_index, peer_id, copy_index)) = self
-            .bans
-            .repeated_announcements
-            .pop_front_if(|(due_at, ..)| now >= *due_at)
-        {
-            self.send_expel_signals(now, team_index, peer_id, copy_index);
         }
     }
 
@@ -341,85 +307,6 @@ impl Splitter {
         {
             self.output
                 .send_control(now, connection, &SplitterMessage::BanConfirmed(peer_id));
-        }
-    }
-
-    fn expel_members(&mut self, now: Time, key: BanKey) {
-        let sessions: Vec<_> = self
-            .members
-            .list_account_sessions(key.account)
-            .iter()
-            .copied()
-            .chain(self.members.find_session(&key.peer_id))
-            .collect();
-        for session in sessions {
-            self.expel_member(now, session);
-        }
-    }
-
-    fn expel_member(&mut self, now: Time, session: SessionId) -> Option<()> {
-        let location = self.members.get_location(session)?;
-        let record = &self.members.get_member_at(location)?.record;
-        self.bans.announcements.truncate(MAX_ANNOUNCEMENT_COUNT - 1);
-        self.bans.announcements.push_front(Announcement {
-            expires_at: now + ANNOUNCEMENT_RETENTION,
-            peer_id: record.peer_id,
-            team_index: location.team_index,
-        });
-        self.output.counters.expulsion_count += u64::from(self.tenure.is_some());
-        self.announce_expulsions(now);
-        self.dismiss_member(now, session, Some(Refusal::Banned));
-        self.members.teams[location.team_index]
-            .roster
-            .mark_expulsion();
-        Some(())
-    }
-
-    /// A standby announces when it takes over. Its leader may have failed between a ban and the
-    /// expulsion, and roster deltas resume only as the members reconnect.
-    fn announce_expulsions(&mut self, now: Time) {
-        while self.tenure.is_some()
-            && let Some(Announcement {
-                peer_id,
-                team_index,
-                ..
-            }) =
-                (self.bans.announcements).pop_front_if(|announcement| now < announcement.expires_at)
-        {
-            self.output
-                .events
-                .push_back(SplitterEvent::Expelled { peer_id });
-            self.send_expel_signals(now, team_index, peer_id, 0);
-        }
-    }
-
-    /// Tells the team by datagram, ahead of the roster delta that makes it reliable.
-    fn send_expel_signals(
-        &mut self,
-        now: Time,
-        team_index: usize,
-        peer_id: PeerId,
-        copy_index: u8,
-    ) {
-        if copy_index + 1 < UNCONNECTED_COPY_COUNT {
-            let due_at = now + ANNOUNCEMENT_REPEAT_DELAY;
-            (self.bans.repeated_announcements).push_back((
-                due_at,
-                team_index,
-                peer_id,
-                copy_index + 1,
-            ));
-        }
-        for (_, teammate) in self
-            .members
-            .teams
-            .get(team_index)
-            .into_iter()
-            .flat_map(Team::iterate_members)
-            .filter(|(_, member)| copy_index < CONNECTED_COPY_COUNT || member.connection.is_none())
-        {
-            self.output
-                .send_signal(teammate.record.session, Signal::Expel { peer_id });
         }
     }
 }

@@ -8,6 +8,7 @@ mod bans;
 mod connections;
 mod directory;
 mod dispatch;
+mod expulsion;
 mod failover;
 mod feed;
 mod feed_repair;
@@ -69,6 +70,7 @@ pub struct Splitter {
     admission: admission::Admission,
     liveness_check: liveness::LivenessCheck,
     bans: bans::Bans,
+    expulsions: expulsion::Expulsions,
     directory: directory::Directory,
     output: output::Output,
     started_at: Time,
@@ -106,6 +108,7 @@ impl Splitter {
             admission: admission::Admission::default(),
             liveness_check: liveness::LivenessCheck::default(),
             bans: bans::Bans::new(),
+            expulsions: expulsion::Expulsions::default(),
             directory: directory::Directory::default(),
             output: output::Output::new(&config.limits),
             started_at: now,
@@ -144,6 +147,7 @@ impl Splitter {
             self.update_role(now);
             self.request_gap(now);
             self.check_reports(now);
+            self.announce_expulsions(now);
             self.count_absent_members(now);
             self.answer_deferred_joins(now);
             self.expire_connections(now);

@@ -129,19 +129,22 @@ impl Viewer {
         DatagramOutcome::Forged
     }
 
-    pub(super) fn handle_expulsion(&mut self, peer_id: PeerId) -> DatagramOutcome {
-        let expelled_peers = &mut self.evidence.expelled_peers;
-        if expelled_peers.contains(&peer_id) {
+    pub(super) fn handle_expulsions(&mut self, mut peer_ids: Vec<PeerId>) -> DatagramOutcome {
+        peer_ids.retain(|peer_id| !self.evidence.expelled_peers.contains(peer_id));
+        if peer_ids.is_empty() {
             return DatagramOutcome::Duplicate;
         }
-        expelled_peers.truncate(MAX_REPORT_COUNT - 1);
-        expelled_peers.push_front(peer_id);
-        let teammate = self
-            .list_teammates()
-            .find(|(_, entry)| entry.peer_id == peer_id);
-        if let Some((slot, _)) = teammate {
-            self.counters.expelled_peer_count += 1;
-            self.roster.remove_peer(slot, &mut self.events);
+        for peer_id in peer_ids {
+            let expelled_peers = &mut self.evidence.expelled_peers;
+            expelled_peers.truncate(MAX_REPORT_COUNT - 1);
+            expelled_peers.push_front(peer_id);
+            let teammate = self
+                .list_teammates()
+                .find(|(_, entry)| entry.peer_id == peer_id);
+            if let Some((slot, _)) = teammate {
+                self.counters.expelled_peer_count += 1;
+                self.roster.remove_peer(slot, &mut self.events);
+            }
         }
         DatagramOutcome::Accepted
     }

@@ -11,7 +11,7 @@ mod outbox;
 mod playout;
 mod receive;
 mod repair;
-mod repair_timing;
+
 mod roster;
 mod serve;
 mod session;

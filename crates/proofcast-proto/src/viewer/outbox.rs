@@ -11,7 +11,10 @@ use crate::{ContentKind, Slot, Time};
 
 /// The recipients have repaired a chunk by then, so the rest of its burst would be waste.
 const BURST_TIMEOUT: Duration = millis(1_500);
+
+/// Recipients start repair about this long after a burst usually arrives.
 const MAX_BURST_WAIT: Duration = millis(100);
+
 const MAX_BURST_COUNT: usize = 256;
 const MAX_REPLY_COUNT: usize = 256;
 

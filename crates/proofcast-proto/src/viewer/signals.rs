@@ -122,7 +122,7 @@ impl Viewer {
                 self.handle_unavailable(now, None, request_id, missing_count);
                 DatagramOutcome::Accepted
             }
-            Message::Signal(Signal::Expel { peer_id }) => self.handle_expulsion(peer_id),
+            Message::Signal(Signal::Expel(peer_ids)) => self.handle_expulsions(peer_ids),
             Message::Signal(Signal::PingRequest) => {
                 session.request_ping();
                 DatagramOutcome::Accepted

@@ -40,10 +40,8 @@ pub enum Signal {
     Pong(Pong),
     /// From a sampled viewer to the splitter, for the latest blocks.
     Receipts(Vec<Receipt>),
-    /// From the splitter: removes a member ahead of the roster update.
-    Expel {
-        peer_id: PeerId,
-    },
+    /// From the splitter: removes members ahead of the roster update.
+    Expel(Vec<PeerId>),
     /// From a standby that misses heartbeats: asks for the newest manifest of `epoch`.
     LivenessProbe {
         epoch: Epoch,

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use super::session::Session;
 use crate::time::millis;
+use crate::viewer::session::Session;
 
 /// Repair starts when this share of a block's bursts has usually arrived. An earlier start fetches
 /// chunks that are still on their way.
@@ -38,7 +38,7 @@ const MIN_TIMEOUT: Duration = millis(80);
 /// The longest timeout exceeds the path's round trip by this much.
 const MAX_TIMEOUT_MARGIN: Duration = millis(600);
 
-pub(super) struct RepairTiming {
+pub(in crate::viewer) struct RepairTiming {
     pub splitter_round_trip: Duration,
     /// The time from sealing to the arrival of a late but ordinary burst.
     arrival_delay: Duration,

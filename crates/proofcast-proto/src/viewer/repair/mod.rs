@@ -1,16 +1,19 @@
 //! Pull repair: asks teammates, and last the splitter, for what the bursts did not bring.
 
+mod requests;
+mod timing;
+
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 
+pub(super) use requests::Repair;
+
+use super::Viewer;
 use super::blocks::Block;
-use super::repair_timing::RepairTiming;
-use super::{Recipient, Viewer};
 use crate::id::{create_mask, iterate_mask};
 use crate::time::millis;
-use crate::wire::{RepairRequest, Signal};
-use crate::{BlockId, ChunkNumber, ContentKind, Slot, Time};
+use crate::{BlockId, Time};
 
 /// Small requests spread the load and limit what one silent member can cost.
 const CHUNKS_PER_REQUEST: usize = 5;
@@ -29,70 +32,6 @@ const MAX_REDUNDANCY: usize = 3;
 
 /// The splitter is asked when no more than this many timeouts remain before the deadline.
 const LAST_RESORT_TIMEOUT_COUNT: u32 = 3;
-
-pub(super) struct Repair {
-    pub timing: RepairTiming,
-    pub direct_feed_until: Time,
-    requests: Vec<PendingRequest>,
-    next_id: u8,
-}
-
-struct PendingRequest {
-    /// `None` for the splitter.
-    source: Option<Slot>,
-    request: RepairRequest,
-    remaining_count: usize,
-    has_reply: bool,
-    is_refused: bool,
-    sent_at: Time,
-    /// An expired request stays for a while, so that a late reply still lengthens the timeout.
-    is_expired: bool,
-}
-
-impl Repair {
-    pub fn new() -> Self {
-        Self {
-            timing: RepairTiming::new(),
-            direct_feed_until: Time::MIN,
-            requests: Vec::new(),
-            next_id: 0,
-        }
-    }
-
-    /// Returns `None` unless the content answers a request, and otherwise whether it did so in time.
-    pub fn record_reply(
-        &mut self,
-        now: Time,
-        source: Option<Slot>,
-        kind: ContentKind,
-        number: ChunkNumber,
-    ) -> Option<bool> {
-        let chunk_bit = if kind == ContentKind::Chunk {
-            1 << number.index()
-        } else {
-            0
-        };
-        let pending = self.requests.iter_mut().rev().find(|pending| {
-            (pending.source, pending.request.block) == (source, number.block())
-                && pending.remaining_count > 0
-                && (pending.request.chunk_mask & chunk_bit != 0
-                    || (pending.request.includes_manifest && chunk_bit == 0))
-        })?;
-        pending.request.chunk_mask &= !chunk_bit;
-        pending.remaining_count -= 1;
-        pending.has_reply = true;
-        self.timing.record_reply(now - pending.sent_at);
-        Some(!pending.is_expired)
-    }
-
-    fn count_outstanding(&self, is_selected: impl Fn(&PendingRequest) -> bool) -> usize {
-        self.requests
-            .iter()
-            .filter(|pending| !pending.is_expired && is_selected(pending))
-            .map(|pending| pending.remaining_count)
-            .sum()
-    }
-}
 
 impl Viewer {
     pub(super) fn request_repairs(&mut self, now: Time) {
@@ -130,88 +69,6 @@ impl Viewer {
                 self.repair.direct_feed_until = now + DIRECT_FEED_DURATION;
             }
             self.request_block(now, id, arrival_delay);
-        }
-    }
-
-    pub(super) fn handle_unavailable(
-        &mut self,
-        now: Time,
-        source: Option<Slot>,
-        request_id: u8,
-        missing_count: u8,
-    ) {
-        let Some(pending) = self.repair.requests.iter_mut().find(|pending| {
-            (pending.source, pending.request.id) == (source, request_id) && !pending.is_expired
-        }) else {
-            return;
-        };
-        // A block that may not exist yet is asked for again only after the timeout.
-        if self.blocks.is_sealed(pending.request.block) {
-            let failed_count = pending.remaining_count.min(missing_count.into());
-            pending.remaining_count -= failed_count;
-            pending.is_refused = true;
-            let block = pending.request.block;
-            self.record_failure(now, source, block, failed_count, self.roster.is_cut_off());
-        }
-    }
-
-    fn expire_requests(&mut self, now: Time) {
-        let timeout = self.repair.timing.get_timeout();
-        // Replies from a well-chosen few do not show that the others can be reached again.
-        let stays_cut_off = self.roster.is_cut_off() && self.blocks.lacks_bursts(now);
-        for index in 0..self.repair.requests.len() {
-            let pending = &mut self.repair.requests[index];
-
-            if pending.is_expired
-                || (pending.remaining_count > 0 && now - pending.sent_at < timeout)
-            {
-                continue;
-            }
-            if pending.source.is_some() && !stays_cut_off {
-                self.roster
-                    .record_request_outcome(!pending.has_reply && !pending.is_refused);
-            }
-            if pending.remaining_count > 0 {
-                pending.is_expired = true;
-                // One missing chunk is ordinary loss.
-                if pending.has_reply && pending.remaining_count > 1 {
-                    self.repair.timing.record_partial_reply();
-                }
-                let (source, block, failed_count) = (
-                    pending.source,
-                    pending.request.block,
-                    pending.remaining_count,
-                );
-                self.record_failure(now, source, block, failed_count, false);
-            }
-        }
-        let retention = self.repair.timing.get_max_timeout() * 2;
-        self.repair
-            .requests
-            .retain(|pending| pending.remaining_count > 0 && now - pending.sent_at < retention);
-    }
-
-    fn record_failure(
-        &mut self,
-        now: Time,
-        source: Option<Slot>,
-        id: BlockId,
-        failed_count: usize,
-        is_excused: bool,
-    ) {
-        if !self.blocks.is_sealed(id) {
-            return;
-        }
-        self.counters.failed_repair_request_count += 1;
-        if let Some(block) = self.blocks.get_block_mut(id) {
-            block.failed_count += failed_count;
-        }
-        if let Some(peer) = source.and_then(|slot| self.roster.get_peer_mut(slot)) {
-            if is_excused {
-                peer.record_excused_refusal(now)
-            } else {
-                peer.record_failure(now)
-            }
         }
     }
 
@@ -271,7 +128,7 @@ impl Viewer {
                 self.blocks.count_recent_chunks(now),
                 self.roster.is_cut_off(),
             ))
-            .saturating_sub(self.repair.count_outstanding(|_| true)),
+            .saturating_sub(self.repair.count_all_contents()),
         };
         let is_last_round = remaining_time < timing.get_round_trip() * 3;
 
@@ -292,11 +149,8 @@ impl Viewer {
         }
 
         let [splitter_outstanding_count, outstanding_count] = [false, true].map(|is_from_peer| {
-            (self.repair).count_outstanding(|pending| {
-                pending.request.block == id
-                    && pending.request.includes_manifest == (missing_mask == 0)
-                    && pending.source.is_some() == is_from_peer
-            })
+            self.repair
+                .count_block_contents(id, missing_mask == 0, is_from_peer)
         });
         if !is_fed_directly
             || (failed_round_count > 0 && splitter_outstanding_count <= MAX_SMALL_DEFICIT)
@@ -356,15 +210,7 @@ impl Viewer {
 
     /// Deals the missing indices out to several members, so that no two send the same chunk.
     fn request_from_peers(&mut self, now: Time, id: BlockId, missing_mask: u64, count: usize) {
-        let requested_mask = self
-            .repair
-            .requests
-            .iter()
-            .filter(|pending| {
-                pending.request.block == id && !pending.is_expired && pending.remaining_count > 0
-            })
-            .fold(0, |mask, pending| mask | pending.request.chunk_mask);
-        let unrequested_mask = missing_mask & !requested_mask;
+        let unrequested_mask = missing_mask & !self.repair.get_requested_mask(id);
         let mask = if unrequested_mask.count_ones() as usize >= count {
             unrequested_mask
         } else {
@@ -372,11 +218,7 @@ impl Viewer {
         };
         let request_count = count.div_ceil(CHUNKS_PER_REQUEST);
         for request_index in 0..request_count {
-            let is_busy = |slot| {
-                self.repair
-                    .count_outstanding(|pending| pending.source == Some(slot))
-                    > 0
-            };
+            let is_busy = |slot| self.repair.is_busy(slot);
             let Some(slot) = self.roster.select_source(now, &mut self.random, is_busy) else {
                 return;
             };
@@ -392,38 +234,5 @@ impl Viewer {
                 (count - request_index).div_ceil(request_count),
             );
         }
-    }
-
-    fn send_request(
-        &mut self,
-        now: Time,
-        source: Option<Slot>,
-        block: BlockId,
-        chunk_mask: u64,
-        count: usize,
-    ) {
-        let includes_manifest = chunk_mask == 0;
-        self.repair.next_id = self.repair.next_id.wrapping_add(1);
-        let request = RepairRequest {
-            id: self.repair.next_id,
-            block,
-            chunk_mask,
-            count: if includes_manifest { 0 } else { count as u8 },
-            includes_manifest,
-        };
-        self.repair.requests.push(PendingRequest {
-            source,
-            request,
-            remaining_count: count,
-            has_reply: false,
-            is_refused: false,
-            sent_at: now,
-            is_expired: false,
-        });
-        self.outbox.push_signal(
-            source.map_or(Recipient::Splitter, Recipient::Peer),
-            Signal::RepairRequest(request),
-        );
-        self.counters.repair_request_count += 1;
     }
 }
