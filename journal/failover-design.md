@@ -27,3 +27,15 @@ because delivery went on. The independent check found it in the logs.
 ## Not done
 A refused TCP connection shows that a killed process is gone, and would save about 450 ms. A firewall that rejects looks the
 same, and power loss gains nothing, so it is used only at first start.
+
+## Faults that only starved processes showed
+Real processes at a load average over 20 took over from each other every second or two, which no simulated schedule does.
+
+| Symptom | Cause, from the source | Fix |
+|---|---|---|
+| A new viewer's output went back 7 s | Only every 16th old anchor was tried, and a feed that had just resumed held fewer blocks | All anchors are tried, in one pass over the feed |
+| Output went back after several takeovers in a row | The anchors were dropped with each leader, and a process that knew its leader only from viewers could not align at all | One history per timeline, which includes the process's own blocks |
+| The same | A viewer ended its search for played bytes at one block that it had skipped | The search ends after 700 ms without any known packet |
+| A woken splitter admitted a durably banned peer | Only bans that were not yet durable were repeated on a restored link, and its store was slow | The last 1,024 durable keys are repeated too, and nobody is admitted for 600 ms after a pause |
+
+Waiting for the store before admitting would close the last case entirely, but a store outage would then stop all joins.

@@ -38,3 +38,13 @@ weigh trusted peers higher. Whoever can spoof a source address, or outnumber the
   at 1 a second with a burst of 1,000, shared fairly among reporters.
 - The identity is refused from the moment the proof checks. The member is removed when the ban is durable, or after 200 ms
   if the store is slow. Reporters resubmit until they hear that it is durable.
+
+## Expulsions during a takeover
+A report needed a new control connection, which takes three round trips: 2.1 s by satellite, and up to 4.3 s for the whole expulsion.
+Sending the report behind the join would have saved one. It now goes by datagram, in two halves, because the standby already has the
+session key. On the seed of `long_paths`, the slowest expulsion fell from 3,799 to 2,492 ms. Other seeds still reach 4.8 s. The one that
+was traced was a satellite viewer whose welcome was in flight when the splitter died, and that kept the forger listed until it had rejoined.
+
+A standby announced only the last 32 expulsions, in one datagram each. When 100 attackers forged at once (`sleepers`), the others waited
+for the reconnects: 2,158 ms, and longer in a larger group. With 36 identities in a datagram and 128 retained, it is 1,037 ms.
+8-byte prefixes would be smaller, but matching one of 500 honest keys would take only 2^55 attempts.

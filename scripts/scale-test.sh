@@ -19,7 +19,7 @@ and the other teams get load viewers. At the end of the peak the splitter is kil
   --bans N            bans in the store before the splitters start (0)
   --load-processes N  processes that share the load viewers (1)
   --threads N         threads of `lab load`, and of `lab swarm` (a third of the cores)
-  --port N            the first of four loopback ports (17000)
+  --port N            the first of four loopback ports (7100)
   --scenario FILE     for the real team; its faults are replaced (scenarios/match_night.toml)
   --set KEY=VALUE     replaces a field of that scenario; repeatable
   --program FILE      (target/release/proofcast)
@@ -35,7 +35,7 @@ root=$(dirname "$0")/..
 declare -A options=(
     [output]='' [teams]=100 [team-size]=500 [join-rate]=2000 [peak]=30 [recovery]=25 [bans]=0
     [load-processes]=1
-    [threads]=$((($(nproc) + 2) / 3)) [port]=17000
+    [threads]=$((($(nproc) + 2) / 3)) [port]=7100
     [scenario]=$root/scenarios/match_night.toml [program]=$root/target/release/proofcast
 )
 overrides=()
