@@ -14,6 +14,7 @@ from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM, Signals, default_int_handler, signal
 from typing import TypeVar
 
+from backup import restore_backup, save_backup
 from broadcast import Broadcast
 from feed import Feed
 from promises import report_results
@@ -49,6 +50,8 @@ FEED_LAGS_S = (0.4, 1.5, 4.5, 8)
 FAULTS_PER_FEED_LAG = 2
 # After this time splitter 0 is only ever paused, so that it lives long enough to show a leak.
 LONG_LIVED_START_S = 600
+# The time for splitters to write bans back to a restored store. docs/store.md states no limit.
+WRITE_BACK_TIMEOUT_S = 10
 
 
 class FaultRun:
@@ -63,6 +66,8 @@ class FaultRun:
         self.start_time = time.monotonic()
 
     def run_faults(self, duration_s: float) -> None:
+        backup_path = self.broadcast.directory / "store.backup"
+        save_backup(self.broadcast, backup_path)
         for _ in range(self.viewer_count // 2):
             self.broadcast.start_viewer("stable", next(self.identities))
         # With the current forger, attackers are 20% of a team of 12 or more honest viewers.
@@ -89,8 +94,26 @@ class FaultRun:
             wait_until(lambda: not any(map(Process.is_running, self.forgers.values())), "no forger")
         # The last ban needs to reach the store, and the last banned identity needs an answer.
         time.sleep(6)
+        # A failed loop can leave servers stopped.
+        if not any(future.exception() for future in futures):
+            self.inject_store_rollback(backup_path)
         self.broadcast.export_bans()
         self.supervisor.record_event("end")
+
+    def inject_store_rollback(self, backup_path: Path) -> None:
+        """Restore `backup_path`, restart both splitters, and retry each expelled identity."""
+        self.supervisor.record_event("store_rollback")
+        restore_backup(self.broadcast, backup_path)
+        time.sleep(WRITE_BACK_TIMEOUT_S)
+        signals = self.signal_splitters((SIGKILL, SIGKILL))
+        self.broadcast.restore_servers(self.broadcast.splitters, signals)
+        wait_until(self.broadcast.has_standby, "one active splitter and one standby")
+        self.supervisor.record_event("servers_recovered")
+        for identity, forger in self.forgers.items():
+            if not forger.is_running():
+                self.broadcast.start_viewer("banned", identity)
+                time.sleep(0.1)
+        time.sleep(6)
 
     def inject_server_faults(self, generator: random.Random) -> None:
         splitters, members = self.broadcast.splitters, self.broadcast.store_members
@@ -213,6 +236,25 @@ def cycle_shuffled(items: Sequence[T], generator: random.Random) -> Iterator[T]:
         yield from generator.sample(items, len(items))
 
 
+@contextlib.contextmanager
+def run_broadcast(binary: str, directory: Path, seed: int, store: str) -> Iterator[Broadcast]:
+    """Start the store, two splitters and their feeds, and kill every process on exit."""
+    source = Source(seed, PACKETS_PER_SECOND)
+    stop_event = threading.Event()
+    with contextlib.closing(Supervisor(directory)) as supervisor:
+        broadcast = Broadcast(binary, directory, source, supervisor)
+        if store == "etcd":
+            broadcast.start_etcd()
+        addresses = (allocate_address(), allocate_address())
+        broadcast.start_splitters({address: address for address in addresses})
+        start_thread(partial(broadcast.send_feed, stop_event))
+        for index in range(len(broadcast.splitters)):
+            start_thread(partial(broadcast.record_roles, index, stop_event))
+        wait_until(broadcast.has_standby, "one active splitter and one standby")
+        yield broadcast
+        stop_event.set()
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", required=True, help="the proofcast executable")
@@ -230,21 +272,9 @@ def main() -> int:
     directory.mkdir(parents=True)
     signal(SIGTERM, default_int_handler)
 
-    source = Source(arguments.seed, PACKETS_PER_SECOND)
-    stop_event = threading.Event()
-    with contextlib.closing(Supervisor(directory)) as supervisor:
-        broadcast = Broadcast(arguments.binary, directory, source, supervisor)
-        if arguments.store == "etcd":
-            broadcast.start_etcd()
-        addresses = (allocate_address(), allocate_address())
-        broadcast.start_splitters({address: address for address in addresses})
-        start_thread(partial(broadcast.send_feed, stop_event))
-        for index in range(len(broadcast.splitters)):
-            start_thread(partial(broadcast.record_roles, index, stop_event))
-        wait_until(broadcast.has_standby, "one active splitter and one standby")
+    with run_broadcast(arguments.binary, directory, arguments.seed, arguments.store) as broadcast:
         print(f"Recording {arguments.duration:.0f} s in {directory}", flush=True)
         FaultRun(broadcast, arguments.viewers, arguments.seed).run_faults(arguments.duration)
-        stop_event.set()
     return report_results(directory)
 
 

@@ -9,7 +9,7 @@ import math
 import statistics
 import sys
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 from proof_checker import InvalidProofError, parse_stream_key, verify_proof
@@ -264,13 +264,15 @@ CHECKS = (
 )
 
 
-def report_results(directory: Path) -> int:
+def report_results(
+    directory: Path, checks: Sequence[Callable[[Record], Iterator[str]]] = CHECKS
+) -> int:
     """Print the result of each check on the record in `directory`, and return an exit status."""
     record = Record.load_directory(directory)
     is_complete = bool(record.get_events("end"))
     print(f"Record up to {record.format_time(record.end_time)}, complete: {is_complete}")
     has_passed = is_complete
-    for check in CHECKS:
+    for check in checks:
         lines = list(check(record))
         has_violation = any(isinstance(line, Violation) for line in lines)
         has_passed &= not has_violation

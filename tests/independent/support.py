@@ -1,8 +1,10 @@
 """Paths, ports and polling for the tests and the fault run."""
 
+import fcntl
 import os
 import random
 import socket
+import tempfile
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -24,12 +26,17 @@ def list_candidate_ports(ephemeral_range: str) -> list[int]:
 
 # Outside the ephemeral range, so that no outgoing connection takes a restarting server's port.
 CANDIDATE_PORTS = iter(list_candidate_ports(EPHEMERAL_RANGE_PATH.read_text()))
+# A process locks the byte at each port's offset until it exits, so that concurrent runs of one user
+# never take the port of each other's killed servers.
+PORT_LOCK_PATH = Path(tempfile.gettempdir(), f"proofcast-test-ports-{os.getuid()}.lock")
+PORT_LOCK_FILE = PORT_LOCK_PATH.open("ab")
 
 
 def allocate_address() -> str:
     """Return a loopback HOST:PORT that is free for TCP and UDP and was not returned before."""
     for port in CANDIDATE_PORTS:
         try:
+            fcntl.lockf(PORT_LOCK_FILE, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, port)
             for socket_type in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
                 with socket.socket(type=socket_type) as probe:
                     probe.bind(("127.0.0.1", port))
