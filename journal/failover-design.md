@@ -36,6 +36,11 @@ Real processes at a load average over 20 took over from each other every second 
 | A new viewer's output went back 7 s | Only every 16th old anchor was tried, and a feed that had just resumed held fewer blocks | All anchors are tried, in one pass over the feed |
 | Output went back after several takeovers in a row | The anchors were dropped with each leader, and a process that knew its leader only from viewers could not align at all | One history per timeline, which includes the process's own blocks |
 | The same | A viewer ended its search for played bytes at one block that it had skipped | The search ends after 700 ms without any known packet |
-| A woken splitter admitted a durably banned peer | Only bans that were not yet durable were repeated on a restored link, and its store was slow | The last 1,024 durable keys are repeated too, and nobody is admitted for 600 ms after a pause |
+| A woken splitter admitted a durably banned peer | Only bans that were not yet durable were repeated on a restored link, and its store was slow | The last 1,024 durable keys are repeated too, and admission waits after a pause |
 
-Waiting for the store before admitting would close the last case entirely, but a store outage would then stop all joins.
+The independent check broke both first fixes within minutes, without any starvation. The wait after a pause was a 600 ms timer, but
+changing the etcd member takes 2 s. It now lasts until a poll that started after the pause has ended, or a current process has sent its
+bans. It ends after 8 s regardless, or a store outage would stop all joins. And a restarted standby had only anchors that its lagging
+feed had not reached, so the history now travels with the member snapshot.
+
+Left: a tenure that could not align starts a new history, so a lagging successor of it cannot align either. Viewers then rely on their own search.

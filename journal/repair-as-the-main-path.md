@@ -49,7 +49,10 @@ A second round used a full team with 30% cut off, under withholding (`limits/par
 45% of the starved blocks lacked their manifest after 500 ms, so the last idea looked certain. It gained nothing and was removed.
 With half of a full team cut off, no variant is better than the noise (0.94 to 1).
 
-This case still breaks promise 4, at about 98.3%. A 100 Mb/s splitter can seed about 17 copies, and 120 viewers must multiply them in
+A review found that recent contact outranked the penalty for timeouts, so an attacker that greets and never answers was preferred.
+The order is now reversed, and subscriptions also wait for late bursts. `split_team` then had every second error-free on its own seed.
+
+The full team still breaks promise 4, at about 98.3%. A 100 Mb/s splitter can seed about 17 copies, and 120 viewers must multiply them in
 1.4 s, at 250 ms a round. Not built: finding the sides from the receipts and giving each its own turns. Their relays would waste 70% of
 each burst unless they also learned quickly whom they reach.
 

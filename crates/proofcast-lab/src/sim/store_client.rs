@@ -103,7 +103,7 @@ pub(super) fn deliver_output(splitter: &mut Splitter, now: Time, output: &SyncOu
     });
     splitter.handle_bans_stored(now, keys);
     if output.is_loaded {
-        splitter.handle_bans_loaded();
+        splitter.handle_bans_loaded(now);
     }
     if let Some(epoch) = output.reserved_epoch {
         splitter.handle_epoch_reserved(Epoch(epoch));

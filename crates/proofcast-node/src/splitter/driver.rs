@@ -172,7 +172,7 @@ impl<N: Network> SplitterDriver<N> {
             clock,
             get_wall_time: options.get_wall_time,
             pump: DatagramPump::new(socket),
-            store: StoreWorker::spawn(options.store),
+            store: StoreWorker::spawn(options.store, clock),
             viewers: HashMap::new(),
             viewer_updates,
             servers: HashMap::new(),
@@ -374,7 +374,7 @@ impl<N: Network> SplitterDriver<N> {
         match update {
             StoreUpdate::EpochReserved(epoch) => self.splitter.handle_epoch_reserved(epoch),
             StoreUpdate::BansStored(keys) => self.splitter.handle_bans_stored(now, keys),
-            StoreUpdate::BansLoaded => self.splitter.handle_bans_loaded(),
+            StoreUpdate::BansLoaded(read_at) => self.splitter.handle_bans_loaded(read_at),
             StoreUpdate::Groups(groups) => groups
                 .iter()
                 .for_each(|group| self.splitter.handle_group_record(now, &group.record)),

@@ -4,9 +4,11 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::{Duration, SystemTime};
 
 use proofcast_proto::splitter::{Ban, BanKey};
-use proofcast_proto::{AccountId, Epoch, PublicKey};
+use proofcast_proto::{AccountId, Epoch, PublicKey, Time};
 use proofcast_store::{BanRecord, GroupRecord, Store, SyncOutput, Synchronizer};
 use tokio::sync::mpsc;
+
+use crate::Clock;
 
 /// A ban from another group takes effect here within this time.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -26,17 +28,20 @@ pub struct StoreWorker {
 pub enum StoreUpdate {
     EpochReserved(Epoch),
     BansStored(Vec<BanKey>),
-    BansLoaded,
+    /// Every ban that was durable at this time has been reported.
+    BansLoaded(Time),
     Groups(Vec<GroupRecord>),
 }
 
 type Request = Box<dyn FnOnce(&mut Synchronizer) + Send>;
 
 impl StoreWorker {
-    pub fn spawn(store: Box<dyn Store>) -> Self {
+    pub fn spawn(store: Box<dyn Store>, clock: Clock) -> Self {
         let (requests, request_receiver) = channel();
         let (update_sender, updates) = mpsc::channel(UPDATE_QUEUE_LENGTH);
-        std::thread::spawn(move || synchronize_store(store, &request_receiver, &update_sender));
+        std::thread::spawn(move || {
+            synchronize_store(store, clock, &request_receiver, &update_sender)
+        });
         Self { requests, updates }
     }
 
@@ -70,6 +75,7 @@ impl StoreWorker {
 
 fn synchronize_store(
     mut store: Box<dyn Store>,
+    clock: Clock,
     requests: &Receiver<Request>,
     updates: &mpsc::Sender<StoreUpdate>,
 ) {
@@ -79,6 +85,7 @@ fn synchronize_store(
         requests
             .try_iter()
             .for_each(|request| request(&mut synchronizer));
+        let started_at = clock.now();
         let output = synchronizer.run_once(&mut *store);
         match (
             &output.error,
@@ -98,7 +105,7 @@ fn synchronize_store(
         } else {
             POLL_INTERVAL
         };
-        if list_updates(&output).any(|update| updates.blocking_send(update).is_err()) {
+        if list_updates(&output, started_at).any(|update| updates.blocking_send(update).is_err()) {
             return;
         }
         match requests.recv_timeout(timeout) {
@@ -109,7 +116,7 @@ fn synchronize_store(
     }
 }
 
-fn list_updates(output: &SyncOutput) -> impl Iterator<Item = StoreUpdate> {
+fn list_updates(output: &SyncOutput, started_at: Time) -> impl Iterator<Item = StoreUpdate> {
     let convert_key = |key: &proofcast_store::BanKey| BanKey {
         peer_id: PublicKey(key.peer_id),
         account: key.account.map(AccountId),
@@ -118,7 +125,11 @@ fn list_updates(output: &SyncOutput) -> impl Iterator<Item = StoreUpdate> {
         .durable_bans
         .chunks(BAN_SLICE_LENGTH)
         .map(move |keys| StoreUpdate::BansStored(keys.iter().map(convert_key).collect()))
-        .chain(output.is_loaded.then_some(StoreUpdate::BansLoaded))
+        .chain(
+            output
+                .is_loaded
+                .then_some(StoreUpdate::BansLoaded(started_at)),
+        )
         .chain(
             output
                 .reserved_epoch

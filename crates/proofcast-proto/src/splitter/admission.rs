@@ -16,9 +16,8 @@ use crate::wire::{Join, Refusal, SplitterMessage};
 use crate::{AccountId, PeerId, Role, SessionId, Time};
 
 /// A ban that reached neither the store nor a standby survives only in its reporters. After a
-/// takeover they get this long to resubmit it before any new session is admitted. After a pause,
-/// the store and the other processes get as long.
-pub(super) const BAN_ARRIVAL_TIME: Duration = millis(600);
+/// takeover they get this long to resubmit it before any new session is admitted.
+const REPORT_WINDOW: Duration = millis(600);
 
 /// A household's devices. More would let one account crowd a team.
 const MAX_SESSIONS_PER_ACCOUNT: usize = 4;
@@ -148,6 +147,7 @@ impl Splitter {
                 }),
             );
         }
+        require(!self.has_stale_bans(now), Refusal::NotActive)?;
         let previous_session = self.members.find_session(&peer_id);
         if let Some(resume) = join
             .resume
@@ -161,10 +161,11 @@ impl Splitter {
             )?;
             return Ok(resume.session);
         }
-        require(
-            now >= self.admits_from && !self.was_paused(now),
-            Refusal::NotActive,
-        )?;
+        let awaits_reports = self.tenure.as_ref().is_some_and(|tenure| {
+            tenure.epoch.number() != tenure.epoch.certificate().lineage
+                && now - tenure.started_at < REPORT_WINDOW
+        });
+        require(!awaits_reports, Refusal::NotActive)?;
         let is_monitor = join.monitor_credential.is_some();
         let Applicant {
             placement_hash,

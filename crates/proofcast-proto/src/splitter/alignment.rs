@@ -27,7 +27,7 @@ const MAX_ANCHOR_COUNT: usize = 1_024;
 const PROBE_SIZE: usize = 32;
 
 /// The anchors of the current timeline, whichever process sealed their blocks.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct AnchorHistory {
     pub timeline: Epoch,
     /// Newest first.

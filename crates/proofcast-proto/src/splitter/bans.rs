@@ -28,11 +28,16 @@ const COMMIT_TIMEOUT: Duration = millis(200);
 const STRANGER_BANS_PER_SECOND: f64 = 1.0;
 const STRANGER_BAN_BURST: f64 = 1_000.0;
 
+/// Enough to pass over two unresponsive store members. Then joins resume without the store.
+const REFRESH_TIMEOUT: Duration = millis(8_000);
+
 /// At ten bans a second, a process that was cut off for 100 s learns them all from the others.
 const MAX_RECENT_BAN_COUNT: usize = 1_024;
 
 pub(super) struct Bans {
     pub is_loaded: bool,
+    /// When the process woke from a pause, until the store or another process has updated it.
+    pub stale_since: Option<Time>,
     peers: HashSet<PeerId>,
     accounts: HashSet<AccountId>,
     pending: BTreeMap<PeerId, PendingBan>,
@@ -73,6 +78,7 @@ impl Bans {
     pub fn new() -> Self {
         Self {
             is_loaded: false,
+            stale_since: None,
             peers: HashSet::new(),
             accounts: HashSet::new(),
             pending: BTreeMap::new(),
@@ -99,6 +105,11 @@ impl Bans {
         self.pending.values().map(|pending| &pending.ban)
     }
 
+    fn push_recent_key(&mut self, key: BanKey) {
+        self.recent_keys.truncate(MAX_RECENT_BAN_COUNT - 1);
+        self.recent_keys.push_front(key);
+    }
+
     /// Returns whether the identity was not banned before.
     fn insert_key(&mut self, key: BanKey) -> bool {
         self.accounts.extend(key.account);
@@ -115,6 +126,7 @@ impl Splitter {
         for key in keys {
             if is_loading {
                 self.bans.insert_key(key);
+                self.bans.push_recent_key(key);
                 continue;
             }
             // The ban may come from a group that never saw the forger's ticket.
@@ -123,8 +135,7 @@ impl Splitter {
                 .filter(|_| key.account.is_none())
                 .unwrap_or(key);
             if self.bans.insert_key(key) || self.bans.pending.contains_key(&key.peer_id) {
-                self.bans.recent_keys.truncate(MAX_RECENT_BAN_COUNT - 1);
-                self.bans.recent_keys.push_front(key);
+                self.bans.push_recent_key(key);
             }
             self.expel_members(now, key);
             for reporter in self
@@ -140,9 +151,20 @@ impl Splitter {
         self.announce_expulsions(now);
     }
 
-    /// Says that every stored ban has been passed in. The splitter admits nobody before this call.
-    pub fn handle_bans_loaded(&mut self) {
+    /// Says that every ban that was stored at `read_at` has been passed in. The splitter admits nobody
+    /// before the first call, and waits for another after a pause, so call it after each poll.
+    pub fn handle_bans_loaded(&mut self, read_at: Time) {
         self.bans.is_loaded = true;
+        self.bans.stale_since.take_if(|since| read_at >= *since);
+    }
+
+    /// Returns whether a pause may have hidden a ban from this process.
+    pub(super) fn has_stale_bans(&self, now: Time) -> bool {
+        self.was_paused(now)
+            || self
+                .bans
+                .stale_since
+                .is_some_and(|since| now - since < REFRESH_TIMEOUT)
     }
 
     /// Puts a proven ban in force, and sends it to the store and to the other processes.

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use rand::Rng;
 
-use super::admission::BAN_ARRIVAL_TIME;
 use super::leader::{Leader, SILENCE_TIMEOUT};
 use super::replication::{ActiveState, Heartbeat};
 use super::tenure::{ResumePoint, Tenure};
@@ -222,11 +221,6 @@ impl Splitter {
         .map(|anchor| anchor.add_offset(resume_point.offset));
         self.tenure = Some(tenure);
         self.resumed_at = now;
-        self.admits_from = if lineage == epoch {
-            now
-        } else {
-            now + BAN_ARRIVAL_TIME
-        };
         self.members
             .iterate_mut()
             .for_each(|member| member.heard_at = now);

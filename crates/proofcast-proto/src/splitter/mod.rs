@@ -76,8 +76,6 @@ pub struct Splitter {
     started_at: Time,
     /// When this process last became active or woke from a pause.
     resumed_at: Time,
-    /// No new session starts before this time, because a ban may be on its way.
-    admits_from: Time,
     next_tick_at: Time,
     next_heartbeat_at: Time,
     shutdown_started_at: Option<Time>,
@@ -113,7 +111,6 @@ impl Splitter {
             output: output::Output::new(&config.limits),
             started_at: now,
             resumed_at: now,
-            admits_from: now,
             next_tick_at: now,
             next_heartbeat_at: now,
             shutdown_started_at: None,
@@ -141,7 +138,7 @@ impl Splitter {
         if now >= self.next_tick_at {
             if self.was_paused(now) {
                 self.resumed_at = now;
-                self.admits_from = now + admission::BAN_ARRIVAL_TIME;
+                self.bans.stale_since = Some(now);
             }
             self.next_tick_at = now + TICK_INTERVAL;
             self.update_role(now);

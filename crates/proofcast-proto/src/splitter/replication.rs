@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::alignment::Anchor;
+use super::alignment::{Anchor, AnchorHistory};
 use super::api::MAX_TEAM_COUNT;
 use super::feed_repair::GapRequest;
 use super::member::{Member, MemberRecord};
@@ -53,7 +53,12 @@ pub(super) enum ServerMessage {
         packets: Bytes,
     },
     /// For a process that missed both the bans and the store for a while.
-    DurableBans(VecDeque<BanKey>),
+    DurableBans {
+        keys: VecDeque<BanKey>,
+        is_current: bool,
+    },
+    /// Precedes a snapshot, for a standby whose feed lags behind the anchors that it has heard.
+    Anchors(AnchorHistory),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -110,13 +115,17 @@ impl Splitter {
         match decode_message(message) {
             Ok(ServerMessage::Heartbeat(heartbeat)) if server_index < self.servers.len() => {
                 if self.servers[server_index].get_heartbeat(now).is_none() {
-                    self.send_recent_bans(server_index);
+                    self.send_recent_bans(now, server_index);
                 }
                 self.handle_heartbeat(now, &heartbeat);
                 self.servers[server_index].heartbeat = Some((*heartbeat, now));
             }
             Ok(ServerMessage::Ban(ban)) => self.add_ban(now, ban),
-            Ok(ServerMessage::DurableBans(keys)) => self.handle_bans_stored(now, keys),
+            Ok(ServerMessage::DurableBans { keys, is_current }) => {
+                self.handle_bans_stored(now, keys);
+                self.bans.stale_since.take_if(|_| is_current);
+            }
+            Ok(ServerMessage::Anchors(anchors)) if self.tenure.is_none() => self.anchors = anchors,
             Ok(ServerMessage::GapRequest(request)) => {
                 self.handle_gap_request(server_index, request);
             }
@@ -217,10 +226,13 @@ impl Splitter {
         );
     }
 
-    fn send_recent_bans(&mut self, server_index: usize) {
+    fn send_recent_bans(&mut self, now: Time, server_index: usize) {
         self.send_to_servers(
             [server_index],
-            &ServerMessage::DurableBans(self.bans.recent_keys.clone()),
+            &ServerMessage::DurableBans {
+                keys: self.bans.recent_keys.clone(),
+                is_current: self.bans.is_loaded && !self.has_stale_bans(now),
+            },
         );
         for ban in self.bans.list_pending().cloned().collect::<Vec<_>>() {
             self.send_to_servers([server_index], &ServerMessage::Ban(ban));
@@ -246,7 +258,11 @@ impl Splitter {
             if is_snapshot {
                 server.next_snapshot_at = now + SNAPSHOT_INTERVAL;
                 server.next_sequence = 0;
-                self.send_recent_bans(server_index);
+                self.send_to_servers(
+                    [server_index],
+                    &ServerMessage::Anchors(self.anchors.clone()),
+                );
+                self.send_recent_bans(now, server_index);
                 self.send_member_update(
                     server_index,
                     epoch,

@@ -42,7 +42,7 @@ pub(super) struct Connection {
     pub address: SocketAddr,
     /// Whether the viewer sent another join while this one was unanswered. If both reached the same
     /// splitter, the other one may replace this session.
-    pub has_concurrent_join: bool,
+    has_concurrent_join: bool,
     /// Whether a join awaits its answer.
     is_joining: bool,
     /// When the connection was started, or the join was sent.
@@ -81,6 +81,13 @@ impl Connector {
 
     pub fn is_current(&self, id: ConnectionId) -> bool {
         self.current.is_some_and(|connection| connection.id == id)
+    }
+
+    /// Returns whether another of the viewer's own joins may still end the current session.
+    pub fn may_replace_itself(&self, now: Time) -> bool {
+        self.current.is_some_and(|current| {
+            current.has_concurrent_join && now - current.started_at < ATTEMPT_TIMEOUT
+        })
     }
 
     pub fn is_searching(&self) -> bool {

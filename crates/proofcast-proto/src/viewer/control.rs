@@ -202,8 +202,7 @@ impl Viewer {
             }
             // The viewer has replaced itself. It joins again when the splitter closes the connection.
             SplitterMessage::Refusal(Refusal::Replaced)
-                if (self.connector.current())
-                    .is_some_and(|current| current.has_concurrent_join) => {}
+                if self.connector.may_replace_itself(now) => {}
             SplitterMessage::Refusal(refusal) => self.handle_refusal(refusal),
             SplitterMessage::Welcome(_) => {}
         }

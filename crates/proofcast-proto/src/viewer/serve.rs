@@ -182,8 +182,6 @@ impl Viewer {
         let available_mask = self
             .blocks
             .get_block(request.block)
-            // Replies would delay the bursts further, which causes yet more requests.
-            .filter(|_| !self.outbox.has_late_burst(now))
             .map_or(0, |block| block.present_mask);
         let sent_count = request
             .select_contents(available_mask)
@@ -212,7 +210,7 @@ impl Viewer {
         })
     }
 
-    /// Returns `None` if the content is absent or the member is over its share of the budget.
+    /// Returns `None` if the content is absent, the uplink is busy or the member is over its share.
     fn send_content(
         &mut self,
         now: Time,
@@ -221,6 +219,10 @@ impl Viewer {
         index: Option<usize>,
         purpose: Purpose,
     ) -> Option<()> {
+        // Chunks would delay the bursts further, which causes yet more requests.
+        if index.is_some() && self.outbox.has_late_burst(now) {
+            return None;
+        }
         let epoch = &self.epochs.get_epoch(id.epoch())?.verified;
         let block = self.blocks.get_block_mut(id)?;
         let manifest = block.manifest.as_ref()?;

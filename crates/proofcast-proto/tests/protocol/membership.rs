@@ -127,13 +127,14 @@ fn standby_learns_a_durable_ban_that_it_missed_without_the_store() {
 }
 
 #[test]
-fn splitter_admits_nobody_right_after_a_pause() {
+fn splitter_admits_nobody_after_a_pause_until_it_has_read_the_store() {
     let mut network = Network::start();
-    let address = get_viewer_address(TEAM_SIZE);
+    let (address, paused_at) = (get_viewer_address(TEAM_SIZE), network.now);
     network.now = network.now + std::time::Duration::from_millis(300);
     assert!(network.try_join(TEAM_SIZE, address).is_none());
-    network.run_for(300);
+    network.run_for(1_000);
+    network.splitters[0].handle_bans_loaded(paused_at);
     assert!(network.try_join(TEAM_SIZE, address).is_none());
-    network.run_for(400);
+    network.splitters[0].handle_bans_loaded(network.now);
     assert!(network.try_join(TEAM_SIZE, address).is_some());
 }

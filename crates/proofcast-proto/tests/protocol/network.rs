@@ -99,7 +99,7 @@ impl Network {
             // The process that started first becomes active.
             let started_at = Time::ZERO - Duration::from_secs(2 * (1 - server_index as u64));
             let mut splitter = Splitter::new(started_at, config, random.random()).unwrap();
-            splitter.handle_bans_loaded();
+            splitter.handle_bans_loaded(Time::ZERO + Duration::from_millis(STEP_MS));
             splitter
         });
         let mut network = Self {

@@ -35,7 +35,6 @@ pub(super) struct BanReplica {
     stored_proofs: ProofCache,
     cursor: BanCursor,
     is_at_log_end: bool,
-    is_loaded: bool,
 }
 
 impl BanReplica {
@@ -47,8 +46,8 @@ impl BanReplica {
         }
     }
 
-    pub fn is_loaded(&self) -> bool {
-        self.is_loaded
+    pub fn is_at_log_end(&self) -> bool {
+        self.is_at_log_end
     }
 
     pub fn has_more_work(&self) -> bool {
@@ -217,7 +216,6 @@ impl BanReplica {
 
     fn handle_log_end(&mut self, output: &mut SyncOutput) {
         self.is_at_log_end = true;
-        self.is_loaded = true;
         for index in std::mem::take(&mut self.unverified_indices) {
             if !self.bans.get_state_mut(index).is_in_log {
                 self.lost_indices.insert(index);

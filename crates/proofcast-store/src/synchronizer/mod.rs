@@ -45,7 +45,7 @@ pub struct SyncOutput {
     pub reserved_epoch: Option<u32>,
     /// Bans newly known to be durable, whichever process wrote them. Each is reported once.
     pub durable_bans: Vec<BanKey>,
-    /// Whether this run or an earlier one has read the ban log to its end.
+    /// Whether this run has read the ban log to its end.
     pub is_loaded: bool,
     /// The whole directory, or nothing if it could not be read.
     pub groups: Vec<GroupRecord>,
@@ -111,7 +111,7 @@ impl Synchronizer {
             .input_error
             .take()
             .or(results.into_iter().find_map(Result::err));
-        output.is_loaded = self.bans.is_loaded();
+        output.is_loaded = self.bans.is_at_log_end();
         output.has_more_work = output.error.is_none() && self.bans.has_more_work();
         output
     }

@@ -44,8 +44,9 @@ impl Roster {
                 let peer = self.get_peer(slot)?;
                 let rank = (
                     now >= peer.muted_until && !peer.entry.is_offline,
-                    is_cut_off && peer.heard_at > Some(now - RECENT_CONTACT_DURATION),
                     now >= peer.penalized_until,
+                    is_cut_off && peer.heard_at > Some(now - RECENT_CONTACT_DURATION),
+                    now - peer.refused_at >= EXCUSED_REFUSAL_PENALTY,
                     peer.serves_repair,
                     !is_busy(slot),
                     peer.delivered_at,
@@ -82,7 +83,7 @@ impl Peer {
 
     /// Avoids a member that refused a request while many lack the same chunks.
     pub fn record_excused_refusal(&mut self, now: Time) {
-        self.penalized_until = self.penalized_until.max(now + EXCUSED_REFUSAL_PENALTY);
+        self.refused_at = now;
     }
 
     /// Avoids the member as a source, for longer after each failure.
