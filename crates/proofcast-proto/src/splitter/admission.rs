@@ -147,7 +147,7 @@ impl Splitter {
                 }),
             );
         }
-        require(!self.has_stale_bans(now), Refusal::NotActive)?;
+
         let previous_session = self.members.find_session(&peer_id);
         if let Some(resume) = join
             .resume
@@ -165,7 +165,10 @@ impl Splitter {
             tenure.epoch.number() != tenure.epoch.certificate().lineage
                 && now - tenure.started_at < REPORT_WINDOW
         });
-        require(!awaits_reports, Refusal::NotActive)?;
+        require(
+            !awaits_reports && !self.has_stale_bans(now),
+            Refusal::NotActive,
+        )?;
         let is_monitor = join.monitor_credential.is_some();
         let Applicant {
             placement_hash,

@@ -27,8 +27,9 @@ const SILENCE_SIZE: usize = 12 * CHUNK_SIZE;
 const MAX_SILENCE: Duration = millis(80);
 
 /// A shorter one is not checked if it is within a quarter of one that was checked this recently,
-/// because an encoder may write each frame at once.
+/// because an encoder may write each frame at once. That one must have recurred, unlike a delay.
 const USUAL_SILENCE_RETENTION: Duration = millis(500);
+const MIN_USUAL_SILENCE_COUNT: u32 = 3;
 
 /// Covers the skew between two feeds, plus the round trips of a reply in slow start.
 const GAP_TIMEOUT: Duration = millis(400);
@@ -52,6 +53,8 @@ pub(super) struct FeedRepair {
     gap: Option<Gap>,
     /// The last short silence that was checked, and when it ended.
     usual_silence: (Duration, Time),
+    /// How many checked silences in a row were about that long.
+    usual_silence_count: u32,
     unanswered_count: u32,
 }
 
@@ -116,11 +119,20 @@ impl FeedRepair {
             return true;
         }
         let (usual_silence, ended_at) = self.usual_silence;
-        let is_usual = now - ended_at < USUAL_SILENCE_RETENTION && silence <= usual_silence * 5 / 4;
+        let is_usual = self.usual_silence_count >= MIN_USUAL_SILENCE_COUNT
+            && now - ended_at < USUAL_SILENCE_RETENTION
+            && silence <= usual_silence * 5 / 4;
         let is_suspect = self.gap.is_none()
             && !is_usual
             && silence >= compute_send_duration(SILENCE_SIZE, rate_kbps as u32);
         if is_suspect {
+            let is_similar = now - ended_at < USUAL_SILENCE_RETENTION * 2
+                && silence.abs_diff(usual_silence) <= usual_silence / 4;
+            self.usual_silence_count = if is_similar {
+                self.usual_silence_count.saturating_add(1)
+            } else {
+                1
+            };
             self.usual_silence = (silence, now);
         }
         is_suspect
@@ -229,5 +241,27 @@ impl Splitter {
 
     fn get_sealed_position(&self) -> u64 {
         (self.tenure.as_ref()).map_or(0, |tenure| tenure.resume_point.feed_position)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_recurring_silence_goes_unchecked() {
+        let mut repair = FeedRepair::default();
+        let silences = [
+            (100, 66),
+            (500, 60),
+            (2_000, 40),
+            (2_040, 40),
+            (2_080, 40),
+            (2_120, 40),
+        ];
+        let checks = silences.map(|(ended_ms, silence_ms)| {
+            repair.check_silence(Time::ZERO + millis(ended_ms), millis(silence_ms), 4_000.0)
+        });
+        assert_eq!(checks, [true, true, true, true, true, false]);
     }
 }
