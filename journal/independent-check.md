@@ -197,3 +197,72 @@ feed losses. All five promises held, and 0 of 68.5 million packets were missed. 
 latency were flat. Two checks failed, and neither has been investigated:
 - One splitter's memory by quarter was 22.5, 26.0, 27.8 and 28.1 MiB.
 - One new viewer's output did not begin at the PAT before a keyframe.
+
+## The third check
+
+A third model, which wrote none of the Rust, read the changes from 5d76143 to 1b1a4d4 and repeated the runs on 32 cores. The runs of
+each batch shared the host. Ports are now locked, so that no run takes the port of another's killed server.
+
+### New checks
+
+Each fault run now ends by restoring a backup that has no bans, with `etcdctl snapshot restore` or SQLite's backup API. After 10 s both
+splitters are killed, and every expelled identity retries. No run that reached this step lost a ban. The earlier list of what is not
+checked holds otherwise, including an etcd member that returns with an empty disk.
+
+Reading suggested that two recent fixes were incomplete. The random schedule waits for recovery between faults, so it reaches neither
+case without starvation. `compound_faults.py` has both. They take 23 and 36 s, so `scripts/test.sh` does not run them.
+
+| Case | 1b1a4d4, 2 of 2 runs | Cause | After the fix |
+|---|---|---|---|
+| `stale_standby` | A durably banned identity was admitted on 10 of 15 joins | The wait after a pause was 0.6 s, but changing the etcd member takes 2 s | 3 of 3 pass |
+| `restart_with_feed_lag` | A new viewer rewound about 7,000 packets | A restarted standby knew only anchors that were ahead of its feed | 3 of 3 pass |
+
+### Fault runs
+
+Each has 300 s of faults and 20 to 30 viewers. The second batch used a build of the fixes that became 1ad13f4. Its first attempt filled
+the disk within seconds and was discarded: each etcd run keeps 372 MB. Nothing later than that build was run.
+
+| Batch | Seeds | Result |
+|---|---|---|
+| First | 83101, 83103 (etcd), 83104-83106 (SQLite) | Pass, 0 of 57.1 million packets missed |
+| First | 83102 (etcd) | Findings 1 and 2 |
+| Second | 83102, 83201 (etcd) | Pass. Findings 1 and 2 depend on timing, and were not fixed in this build. |
+| Second | 83202 (etcd), 83203 (SQLite) | Findings 2 and 3, respectively |
+| Second | 83204 (SQLite) | A false alarm: the run's end shortened a wait, so a feed loss came before 3 viewers had reconnected after a group restart. That wait is now never shortened. |
+
+Starved runs pin processes to one core beside busy loops.
+
+| Pinned, busy loops | First batch: seed, packets missed or late | Second batch |
+|---|---|---|
+| Everything, 12 / 24 / 40 | 83111, 0 / 83112, 0.5% / not run | 40 only: 83212, 99% |
+| Every `proofcast`, 25 | Not run | 83211, 6% |
+| Every `proofcast`, 40 | 83113, 99.7% | 83113, 98% |
+| Every `proofcast`, 80 | 83114, 99%, **rewinds**; timed out before its bans were listed | 83114, 99% |
+| Splitters, 60 or 80 | 60: 83116, 11% | 80: 83216, 91%, **rewinds** |
+| Splitters, 150 or 100 | 150: 83115, 99%; no standby for 60 s, so no restore | 100: 83215, 97% |
+
+No starved run played an unsigned byte, admitted a banned peer or expelled an honest one. Expulsions took up to 124 s from the join.
+Some outputs began in mid-GOP, presumably by the documented fallback for a stream without tables. `check_epochs` failed in 83114 and
+83215 of the second batch because two status polls returned out of order. The logged epochs are unique and increasing.
+
+### Findings
+
+1. **A ban lapses if the store is down and then every splitter dies.** The identity was admitted after the restart, and banned again
+   40 ms later from a viewer's report. The ban had not been confirmed as durable.
+2. **One late write by the encoder hid a loss of 16 datagrams** within the next 0.5 s, because its silence counted as usual. 63c44b9
+   addresses it.
+3. **A loss of 5, 6 and 5 datagrams from three writes** left a silence of 41.6 ms, under the threshold of 42.1 ms. Every viewer
+   missed 112 packets. Open when reported.
+4. **Starved viewers still rewind** at a takeover with a lagging feed, by 2,933 to 13,727 packets. The inferred cause: feeds with many
+   gaps match no anchor, and a viewer that skipped the successor's first block does not recognize it as old.
+
+From reading only: subscriptions bypassed the late-burst refusal, and a cut-off viewer preferred an attacker that sends greetings but
+never answers. 1ad13f4 changes both. A viewer without bursts offers any teammate 60% of its uplink, and extended repair takes the
+fallback budget ahead of fill turns. Self-reported uplinks can double a marginal team's slices.
+
+### The changed tests
+
+The protocol and simulator tests only gained cases, and c8a829d changes only ports. The test of admission after a pause became stricter.
+8e297ae no longer counts a join that is in flight during its ban, whose order the viewer cannot know, and is stricter for the banning
+epoch. 4d8c5ab pins the new 3 s timeout exactly. It drops one assertion with its behavior: a stream without tables that stops within 3 s is
+no longer output.

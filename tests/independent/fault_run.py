@@ -164,7 +164,8 @@ class FaultRun:
 
     def inject_feed_losses(self, duration_s: float, loss_counts: Iterator[int]) -> None:
         """Drop datagrams of one feed at a time in the last 3 s of `duration_s`."""
-        self.stop_event.wait(duration_s - 3)
+        # The run's end does not shorten this: viewers may still be reconnecting after an outage.
+        time.sleep(duration_s - 3)
         for role in ("active", "active", "standby"):
             count = next(loss_counts)
             self.supervisor.record_event("feed_loss", role=role, datagram_count=count)
