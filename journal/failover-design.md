@@ -44,3 +44,7 @@ bans. It ends after 8 s regardless, or a store outage would stop all joins. And 
 feed had not reached, so the history now travels with the member snapshot.
 
 Left: a tenure that could not align starts a new history, so a lagging successor of it cannot align either. Viewers then rely on their own search.
+
+With 80 busy loops on the same core, 2 of 12 runs still went back at a lagging successor, probably because both feeds had holes in
+every block. Two cures were rejected on paper. Anchors of one packet could match wrongly on a still picture, and then stall the stream
+for minutes. Discarding while the PCR is behind would stall it when two independent encoders started a few seconds apart.

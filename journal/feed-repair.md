@@ -30,3 +30,8 @@ Left: a multiple of 16 packets lost inside one frame's burst, and a loss in a ra
 With 32 anchors, a lag above 5.4 s began a new timeline, and viewers replayed. The first fix gave viewers a fingerprint of each
 played chunk, so that they discard what they recognize. A viewer that had just joined recognized nothing and still rewound. Standbys
 now keep 1,024 anchors, so the timeline survives. The fingerprints remain for moves between groups, which share no anchors.
+
+## Two more hidden losses
+Real runs with an encoder that writes every 20 ms let 16 lost datagrams through twice more. Once, a single late write had made a
+60 ms silence look usual; a silence must now recur three times. Once, the loss took the ends of two writes and only one whole write,
+and its 41.6 ms were under the threshold of 12 chunks (42.1 ms). The threshold is now 8 chunks.

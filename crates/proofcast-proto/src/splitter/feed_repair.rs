@@ -19,9 +19,9 @@ use crate::rate_limit::compute_send_duration;
 use crate::time::millis;
 use crate::{CHUNK_SIZE, PACKET_SIZE, Time};
 
-/// A 4-bit continuity counter hides the loss of 16 datagrams, so a silence in which nearly that
-/// much would have arrived is checked too.
-const SILENCE_SIZE: usize = 12 * CHUNK_SIZE;
+/// A 4-bit continuity counter hides the loss of 16 datagrams, so a silence in which half as
+/// much would have arrived is checked too. The rest can be part of the writes around it.
+const SILENCE_SIZE: usize = 8 * CHUNK_SIZE;
 
 /// A longer silence is always checked. It exceeds the frame interval at 15 Hz.
 const MAX_SILENCE: Duration = millis(80);
