@@ -266,3 +266,20 @@ The protocol and simulator tests only gained cases, and c8a829d changes only por
 8e297ae no longer counts a join that is in flight during its ban, whose order the viewer cannot know, and is stricter for the banning
 epoch. 4d8c5ab pins the new 3 s timeout exactly. It drops one assertion with its behavior: a stream without tables that stops within 3 s is
 no longer output.
+
+### The final runs
+
+Three soaks of 6bce910 ran at once on 12 cores (30 viewers, 1,800 s), and both cases of `compound_faults.py` passed. Every output began
+at a start point, and each run's long-lived splitter grew by 0.3 to 0.6 MiB from the second quarter to the last.
+
+| Seed | Packets missed | Result |
+|---|---|---|
+| 90417 | 0 of 71.5 million | Every check passed |
+| 71933 | 406 of 70.5 million, at a viewer that started during a takeover | `check_expulsion` failed at 6.1 s. That forger joined 0.09 s before both splitters were stopped, and the check counts the time without any splitter. |
+| 90418, SQLite | 0 of 71.2 million | `check_growth` failed on one viewer's latency. Each of its four 20 s pauses added about 470 late reads. Between them it matched an unpaused viewer. |
+
+Both checks were left as they are.
+
+Of 500 generated scenarios, 481 passed and 14 were partial. Three of the five failures are in `scenarios/limits/`. In one, a viewer lost
+its slot in an exactly full team during its own 10 s outage. In the last, a forger's only forgery was never rejected. Its recipient takes
+datagrams as two fragments, so probably one was lost while the lab counted the other as an arrival; that was not confirmed.

@@ -28,7 +28,9 @@ Error-free seconds, one seed each. Each row adds to the one above, so a differen
 - **The upper quartile** of receipts was the reference for discarding witnesses. 20% liars plus the monitors that they serve fill a
   quartile, so honest receipts were discarded and attackers judged each other.
 
-## Not solved
+## Not solved here
+repair-as-the-main-path.md has the cure.
+
 `weak_uplinks` has 1.2 to 1.3 times the needed uplink once the attackers defect. It did best at step 4, probably because the liars also
 suppressed the demotion of honest relays that were merely late (220 demotions against 499). On six seeds, step 5 gives 0.72 to 0.88.
 Requiring 80% instead of 30% of failures for a mass demotion in a strained team gave 0.72 to 0.88 too, and was dropped. An allowance of

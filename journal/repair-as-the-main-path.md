@@ -51,6 +51,9 @@ With half of a full team cut off, no variant is better than the noise (0.94 to 1
 
 A review found that recent contact outranked the penalty for timeouts, so an attacker that greets and never answers was preferred.
 The order is now reversed, and subscriptions also wait for late bursts. `split_team` then had every second error-free on its own seed.
+After both changes, viewers behind symmetric NATs fall back to the splitter more often under a repair flood: `repair_drain` has an offload
+of 0.947 to 0.962 instead of 0.980 to 0.985, and one of three seeds has 0.9991 error-free seconds. `hard_nat_failover` rose from 0.945 to 0.964.
+The two changes were not measured singly.
 
 The full team still breaks promise 4, at about 98.3%. A 100 Mb/s splitter can seed about 17 copies, and 120 viewers must multiply them in
 1.4 s, at 250 ms a round. Not built: finding the sides from the receipts and giving each its own turns. Their relays would waste 70% of

@@ -69,3 +69,8 @@ timestamp is on the splitter's monotonic clock, which the checker cannot relate 
 A ban bound these admissions only once a viewer had read its confirmation; now it binds the banning epoch at once. And the welcomes of
 an attacker's flood connections were not recorded. A wrong admission of a join that is in flight during the ban is no longer counted,
 and shows only in the expulsion latency.
+
+## Heap trimming and the later delivery changes
+On a slower host, alternating with 9b4cad6: three groups took 3.12, 3.22 and 3.27 cores at peak against 3.09 and 2.97, so about 5% more.
+The host could not carry three takeovers at once. The real team had 0.929 to 0.937 error-free seconds against 0.941 and 0.982, so the
+new code may be somewhat worse when viewers lack CPU. With one group it had 1 and 1 against 0.9999.

@@ -29,7 +29,7 @@ With trimming, the resident size follows the live heap. That was about 2 MiB lar
 media in both the feed and the blocks. Sharing removes the 1.5 MB copy.
 
 Trimming locks one arena at a time. On a synthetic heap of 17,000 allocations of 13.5 kB, a call took 0.02 ms with none freed and 0.45 ms
-with 1% freed. With every second one freed it took 20 ms, and 5 ms the next time. It was not measured in the scale test.
+with 1% freed. With every second one freed it took 20 ms, and 5 ms the next time. splitter-at-scale.md has the scale test.
 
 ## Still open
 A last run of the chosen variant, a debug build with 10 viewers, had so little CPU that viewers missed 35% of the packets. It failed
