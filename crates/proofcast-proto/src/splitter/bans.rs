@@ -84,7 +84,6 @@ impl Bans {
             pending: BTreeMap::new(),
             recent_keys: VecDeque::new(),
             expulsion_deadlines: VecDeque::new(),
-
             reporters: Default::default(),
             stranger_budget: FairBudget::new(STRANGER_BANS_PER_SECOND, STRANGER_BAN_BURST),
         }

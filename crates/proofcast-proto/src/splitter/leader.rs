@@ -41,7 +41,6 @@ pub(super) struct Leader {
     state: Option<ActiveState>,
     /// When its feed last delivered, in local time.
     fed_at: Time,
-
     clock: ClockOffset,
     /// The latest time at which it is known to have served viewers.
     alive_at: Time,
@@ -62,7 +61,6 @@ impl Leader {
             next_sequence: None,
             state: None,
             fed_at: Time::MAX,
-
             clock: ClockOffset::default(),
             alive_at: now,
             newest_block: BlockId(0),

@@ -75,6 +75,12 @@ impl Dispatch {
         self.next_round_at == Time::MAX || now >= self.expires_at
     }
 
+    /// Returns whether the slice of `outcome` is short, with more failed chunks than parity covers.
+    pub fn exceeds_parity(&self, outcome: &SliceOutcome) -> bool {
+        outcome.is_short
+            && self.failed_indices[usize::from(outcome.slice.index)].len() > self.parity_count
+    }
+
     /// Judges the turns that were due by `covered_until`, which a typical member's latest receipt covers.
     /// So a fast relay's failure is known without waiting for the slowest burst of the block.
     pub fn judge_turns(&mut self, covered_until: Time) -> Vec<SliceOutcome> {

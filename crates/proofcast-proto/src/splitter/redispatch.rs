@@ -74,10 +74,10 @@ impl Splitter {
         outcome: &SliceOutcome,
     ) -> Option<()> {
         let team = &mut self.members.teams[team_index];
+        let is_short = dispatch.exceeds_parity(outcome);
         let failed_indices = &mut dispatch.failed_indices[usize::from(outcome.slice.index)];
         // One parity chunk is left for each viewer's own loss.
         let covered_count = dispatch.parity_count.saturating_sub(1);
-        let is_short = outcome.is_short && failed_indices.len() > dispatch.parity_count;
         let tenure = (self.tenure.as_ref()).filter(|_| self.config.delivery.redispatch)?;
         let block = tenure.get_block(dispatch.block)?;
         let contents: Vec<_> = if outcome.lacks_manifest {
@@ -156,7 +156,7 @@ impl Team {
                 failed_indices.extend((!was_delivered).then_some(assignment.index));
             }
         }
-        if outcome.is_short && failed_indices.len() > dispatch.parity_count {
+        if dispatch.exceeds_parity(outcome) {
             self.lacked_data_at = now;
         }
     }

@@ -55,7 +55,6 @@ pub(super) struct Team {
     pub virtual_time: u64,
     /// The fraction of a turn that the splitter owes to a team with too little uplink.
     pub fill_debt: f64,
-
     /// When most witnesses last lacked data of a block whose bursts were due.
     pub lacked_data_at: Time,
     /// The next slot that upkeep visits.

@@ -11,7 +11,6 @@ mod outbox;
 mod playout;
 mod receive;
 mod repair;
-
 mod roster;
 mod serve;
 mod session;
