@@ -48,16 +48,13 @@ pub mod heap;
 pub mod input;
 #[cfg(feature = "splitter")]
 #[allow(missing_docs)]
-pub mod match_store;
-#[cfg(feature = "splitter")]
-#[allow(missing_docs)]
 pub mod origin;
 #[cfg(feature = "splitter")]
 #[allow(missing_docs)]
-pub mod report;
+pub mod records;
 #[cfg(feature = "splitter")]
 #[allow(missing_docs)]
-pub mod revocation_store;
+pub mod report;
 #[cfg(feature = "splitter")]
 #[allow(missing_docs)]
 pub mod splitter;

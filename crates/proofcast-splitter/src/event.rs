@@ -61,24 +61,18 @@ pub enum ServerEvent<'a> {
 pub enum StoreEvent {
     /// The first epoch of the range that [`SplitterEvent::ReserveEpochs`] asked for.
     EpochsReserved(Epoch),
-    /// A ban that an earlier process left uncommitted, and that the driver has queued for the store
-    /// again. Pass it before any other input.
-    BanRecovered(Ban),
+    /// A record from the spool, which the driver has queued for the store again. Pass it before any
+    /// other input.
+    RecordRecovered(DurableRecord),
+    /// A stored record other than a ban.
+    RecordStored(DurableRecord),
     /// Bans that are durable, whichever process stored them.
     BansStored(Vec<BanKey>),
     /// The proof of a stored ban, for other processes that cannot reach the store.
-    ProofStored {
-        peer_id: PeerId,
-        proof: Bytes,
-    },
-    /// Every ban and revocation that was stored at `read_at` has been passed in. The splitter admits
+    ProofStored { peer_id: PeerId, proof: Bytes },
+    /// Every record that was stored at `read_at` has been passed in. The splitter admits
     /// nobody before the first such event, and waits for another after a pause, so send one after each poll.
-    BansLoaded {
-        read_at: Time,
-    },
-    Revocation(Revocation),
-    /// A lower state than the known one is ignored.
-    MatchState(MatchState),
+    BansLoaded { read_at: Time },
     /// One record of the directory, as published by [`SplitterEvent::PublishGroup`].
     GroupRecord(Bytes),
 }
@@ -122,7 +116,9 @@ pub enum SplitterEvent {
     NoSuccessor,
     /// Spool and store the ban, retrying until it is durable. Answer with [`StoreEvent::BansStored`].
     CommitBan(Ban),
-    /// As `CommitBan`, for a ban that the store probably has. Its proof may be empty.
+    /// Spool the record, and write it to the store whenever that lacks it.
+    MergeRecord(DurableRecord),
+    /// Repeats the ban of a `MergeRecord`, for the HTTP origin.
     MergeBan(Ban),
     /// Replace this group's record in the store's directory.
     PublishGroup {
@@ -188,6 +184,17 @@ pub enum Publication {
     },
 }
 
+/// A fact that must outlast every process. Records merge by union or by maximum.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum DurableRecord {
+    /// A ban or a pardon.
+    Ban(Ban),
+    Revocation(Revocation),
+    Match(MatchState),
+    /// Every epoch up to this one has been reserved.
+    Epoch(Epoch),
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ban {
     pub key: BanKey,
@@ -202,6 +209,12 @@ pub struct BanKey {
     /// Cancels the ban of `account` that rests on `peer_id`, which itself stays banned. A pardon is
     /// stored, spooled and replicated like a ban without a proof.
     pub is_pardon: bool,
+}
+
+impl From<BanKey> for DurableRecord {
+    fn from(key: BanKey) -> Self {
+        Self::Ban(key.into())
+    }
 }
 
 impl From<BanKey> for Ban {

@@ -8,6 +8,7 @@ mod cluster;
 mod config;
 mod coordinator;
 mod delivery_config;
+mod durable;
 mod epoch_range;
 mod event;
 mod experiments;
@@ -32,13 +33,14 @@ use proofcast_proto::{ConnectionId, DatagramOutcome, PACKET_SIZE, Time};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-pub use crate::admission::{BanSet, compute_team_index, decode_group_status, get_address_prefix};
+pub use crate::admission::{compute_team_index, decode_group_status, get_address_prefix};
 pub use crate::config::{ConfigError, Limits, MAX_STREAM_KBPS, SplitterConfig, TicketVerifier};
 use crate::coordinator::Coordinator;
 pub use crate::delivery_config::DeliveryConfig;
+pub use crate::durable::BanSet;
 pub use crate::event::{
-    Ban, BanKey, Command, ConnectionEvent, FeedEvent, Publication, ServerEvent, SplitterEvent,
-    StoreEvent,
+    Ban, BanKey, Command, ConnectionEvent, DurableRecord, FeedEvent, Publication, ServerEvent,
+    SplitterEvent, StoreEvent,
 };
 #[cfg(feature = "lab")]
 pub use crate::experiments::{Experiments, Schedule};

@@ -10,9 +10,8 @@ use proofcast_proto::{Epoch, EpochCertificate, Fingerprint, PeerId, Slot, Time};
 
 use crate::admission::DebtRecord;
 use crate::epoch_range::EpochRange;
-use crate::event::{Ban, BanKey};
+use crate::event::{Ban, DurableRecord};
 use crate::ingest::{FeedReport, PacketBatch};
-use crate::match_tracker::MatchState;
 use crate::record::MemberRecord;
 use crate::status::ProcessState;
 
@@ -22,7 +21,8 @@ pub const MAX_SERVER_MESSAGE_SIZE: usize = 1024 * 1024;
 #[derive(Serialize, Deserialize)]
 pub enum ServerMessage {
     Heartbeat(Box<Heartbeat>),
-    Ban(BanMessage),
+    Record(RecordMessage),
+    Debts(Vec<DebtRecord>),
     /// Sequence 0 starts a snapshot. A standby that sees a gap in the sequence asks for a new one.
     Update {
         epoch: Epoch,
@@ -40,26 +40,19 @@ pub enum MediaMessage {
     PayloadReply(Bytes),
 }
 
-/// What the processes of a group tell each other about bans.
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
-pub enum BanMessage {
+/// How the processes of a group exchange their durable records.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RecordMessage {
     /// A ban that the store has not confirmed yet.
-    Pending(Ban),
-    /// A new pardon, for a process that cannot reach the store.
-    Pardon(BanKey),
-    /// For a process that missed both the bans and the store for a while. See
-    /// `RecentBans::list_keys` for the order.
-    RecentKeys {
-        keys: Vec<BanKey>,
+    PendingBan(Ban),
+    Records {
+        records: Vec<DurableRecord>,
+        /// The banned peers whose proofs the sender may have, and has left out.
+        offered_proofs: Vec<PeerId>,
+        /// Whether this completes the records of a sender that is up to date itself.
         is_current: bool,
     },
     ProofRequest(Vec<PeerId>),
-    /// `has_more` says that the sender holds further requested proofs.
-    Proofs {
-        bans: Vec<Ban>,
-        has_more: bool,
-    },
-    Debts(Vec<DebtRecord>),
 }
 
 /// Follows each message. A connection that was replaced can still deliver, after its successor.
@@ -96,7 +89,6 @@ pub struct TeamUpdate {
 pub struct Heartbeat {
     pub candidacy: Candidacy,
     pub state: ProcessState,
-    pub match_state: MatchState,
     pub active: Option<ActiveState>,
 }
 

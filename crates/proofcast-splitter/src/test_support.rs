@@ -1,7 +1,8 @@
 //! Fixtures for unit tests.
 
 use proofcast_proto::{
-    BlockHeader, BlockId, CHUNK_SIZE, Certificate, Epoch, Role, SealedBlock, SecretKey, StreamId,
+    Accusation, BlockHeader, BlockId, CHUNK_SIZE, Certificate, Content, ContentKind, Epoch,
+    EpochCertificate, Evidence, Proof, RelayStatement, Role, SealedBlock, SecretKey, StreamId,
     Time,
 };
 
@@ -31,6 +32,39 @@ pub fn create_config(server_index: usize) -> SplitterConfig {
         limits: Limits::default(),
         delivery: DeliveryConfig::default(),
     }
+}
+
+/// Returns the proof that an identity signed a forged manifest in an epoch of process 0.
+pub fn create_proof(identity_seed: u8) -> Proof {
+    let (config, identity) = (
+        create_config(0),
+        SecretKey::from_bytes(&[identity_seed; 32]),
+    );
+    let SplitterConfig {
+        stream,
+        key,
+        certificate,
+        ..
+    } = config;
+    let epoch = EpochCertificate::issue(
+        stream,
+        &key,
+        certificate,
+        Epoch(1),
+        Epoch(1),
+        key.public_key(),
+    );
+    let epoch = epoch.verify(stream).unwrap();
+    let number = BlockId::new(Epoch(1), 0).get_chunk_number(0);
+    let forgery = bytes::Bytes::from_static(&[0x47; 93]);
+    let content = Content::new(stream, ContentKind::Manifest, number, forgery.clone());
+    let statement = RelayStatement::new(&content);
+    let accusation = Accusation {
+        accused: identity.public_key(),
+        statement,
+        signature: statement.sign(&epoch, &identity),
+    };
+    accusation.into_proof(&epoch, Evidence::Manifest(forgery))
 }
 
 pub fn create_block(sequence: u32, data_count: usize, parity_count: usize) -> SealedBlock {

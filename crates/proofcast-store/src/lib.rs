@@ -1,9 +1,9 @@
-//! The durable state of a broadcast: epochs, bans and the directory of splitter groups.
+//! The durable state of a broadcast: its [`Record`]s and the directory of splitter groups.
 //!
 //! [`Store`] is the blocking interface to one stream's state. `open_store` returns one for SQLite
 //! or etcd, and [`MemoryStore`] is a deterministic one with fault injection. A splitter does not
 //! call a store itself: it queues work in a [`Synchronizer`], which retries it and repairs a store
-//! that was restored from an older backup. A `BanSpool` keeps the queued bans across a restart.
+//! that was restored from an older backup. A `Spool` keeps the records across a restart.
 
 mod ban;
 #[cfg(feature = "backends")]
@@ -12,6 +12,7 @@ mod error;
 #[cfg(feature = "backends")]
 mod etcd;
 mod memory;
+mod record;
 #[cfg(feature = "backends")]
 mod spool;
 #[cfg(feature = "backends")]
@@ -26,8 +27,9 @@ pub use error::StoreError;
 #[cfg(feature = "fuzzing")]
 pub use etcd::segment;
 pub use memory::{Fault, MemoryBackup, MemoryStore};
+pub use record::{Record, read_state_records};
 #[cfg(feature = "backends")]
-pub use spool::BanSpool;
+pub use spool::Spool;
 #[cfg(feature = "fuzzing")]
 pub use spool::{decode_line, encode_line};
 pub use store::{BAN_PAGE_SIZE, GroupRecord, NewestBans, Scope, Store, Table};

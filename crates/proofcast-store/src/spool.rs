@@ -1,11 +1,11 @@
-//! Keeps bans on the local disk until the store has them.
+//! Keeps records on the local disk: bans until the store has them, and state records for good.
 //!
 //! Each batch of bans is one immutable file with a random name, so processes share a directory
 //! without a lock, and a torn write cannot damage an earlier batch. A file has one line per ban:
 //! the hexadecimal form of `peer_id (32) | banned_at_unix_ms (8) | flags (1) |
 //! account (0 or 32) | proof | checksum (8)`. The checksum is a prefix of the SHA-256 of the rest.
 //!
-//! An empty file is named after the highest reserved epoch, which a wiped store would forget.
+//! A state record is the name of an empty file. It is removed once a later one implies it.
 
 use std::collections::VecDeque;
 use std::fs;
@@ -16,27 +16,35 @@ use data_encoding::HEXLOWER;
 use sha2::{Digest, Sha256};
 use tempfile::NamedTempFile;
 
-use crate::{BanRecord, Scope};
+use crate::record::StateSet;
+use crate::{BanRecord, Record, Scope};
 
-/// Holds the format version, so that a release neither reads nor removes another version's files.
-const FILE_EXTENSION: &str = "bans1";
-const EPOCH_FILE_SUFFIX: &str = ".epoch1";
+// Each holds a format version, so that a release neither reads nor removes another version's files.
+const BAN_EXTENSION: &str = "bans1";
+const REVOCATION_EXTENSION: &str = "revocation1";
+const MATCH_EXTENSION: &str = "match1";
+const EPOCH_EXTENSION: &str = "epoch1";
+
+/// Follows the number of a match that has ended.
+const ENDED_SUFFIX: &str = "-ended";
+
 const CHECKSUM_SIZE: usize = 8;
 
 const HAS_ACCOUNT: u8 = 1;
 const IS_PARDON: u8 = 2;
 
-/// The durable queue of one process's uncommitted bans.
+/// One process's records on disk.
 ///
 /// Its bans are numbered from 0 in the order in which they are recovered or pushed. A driver gives
 /// them to [`crate::Synchronizer`] in the same order, and passes
 /// [`crate::SyncOutput::committed_ban_count`] to [`Self::release_bans`].
 #[derive(Debug)]
-pub struct BanSpool {
+pub struct Spool {
     directories: Vec<PathBuf>,
-    /// Contains the ID of a named stream, because streams share bans but not epochs.
-    epoch_file_suffix: String,
-    recovered_bans: Vec<BanRecord>,
+    /// The ID of a named stream after a dot. Streams share only their bans and revocations.
+    stream_suffix: String,
+    recovered_records: Vec<Record>,
+    unwritten_state: StateSet,
     /// Each file with the `ban_count` after its last ban.
     files: VecDeque<(u64, PathBuf)>,
     /// The last bans that were pushed.
@@ -44,8 +52,8 @@ pub struct BanSpool {
     ban_count: u64,
 }
 
-impl BanSpool {
-    /// Recovers the bans of `scope` that any process left in any of `directories`. New bans go
+impl Spool {
+    /// Recovers the records of `scope` that any process left in any of `directories`. New ones go
     /// to the first directory that accepts them. Unreadable data is logged and skipped.
     pub fn open(directories: &[PathBuf], scope: impl Into<Scope>) -> Self {
         let Scope {
@@ -53,36 +61,36 @@ impl BanSpool {
             stream_id,
         } = scope.into();
         let directory_name = HEXLOWER.encode(&broadcaster_id);
-        let epoch_file_suffix = if stream_id == broadcaster_id {
-            EPOCH_FILE_SUFFIX.to_owned()
+        let stream_suffix = if stream_id == broadcaster_id {
+            String::new()
         } else {
-            format!(".{}{EPOCH_FILE_SUFFIX}", HEXLOWER.encode(&stream_id))
+            format!(".{}", HEXLOWER.encode(&stream_id))
         };
         let mut spool = Self {
             directories: Vec::from_iter(directories.iter().map(|path| path.join(&directory_name))),
-            epoch_file_suffix,
-            recovered_bans: Vec::new(),
+            stream_suffix,
+            recovered_records: Vec::new(),
+            unwritten_state: StateSet::default(),
             files: VecDeque::new(),
             unwritten_bans: Vec::new(),
             ban_count: 0,
         };
-        for directory in spool.directories.clone() {
-            let entries = log_failure(&directory, fs::read_dir(&directory));
-            for entry in entries.into_iter().flatten().flatten() {
-                let path = entry.path();
-                if path.extension() == Some(FILE_EXTENSION.as_ref())
-                    && let Some(content) = log_failure(&path, fs::read(&path))
-                {
-                    spool.recover_file(path, &content);
-                }
+        for path in spool.list_files() {
+            if path.extension() == Some(BAN_EXTENSION.as_ref())
+                && let Some(content) = log_failure(&path, fs::read(&path))
+            {
+                spool.recover_file(path, &content);
             }
         }
+        let state_files = spool.list_state_files().into_iter();
+        let state = StateSet::from_iter(state_files.map(|(record, _)| record));
+        spool.recovered_records.extend_from_slice(state.records());
         spool
     }
 
-    /// Returns the bans that [`Self::open`] recovered.
-    pub fn take_recovered_bans(&mut self) -> Vec<BanRecord> {
-        std::mem::take(&mut self.recovered_bans)
+    /// Returns the records that [`Self::open`] recovered.
+    pub fn take_recovered_records(&mut self) -> Vec<Record> {
+        std::mem::take(&mut self.recovered_records)
     }
 
     /// Fails unless a file can be created in one of the directories.
@@ -90,20 +98,29 @@ impl BanSpool {
         self.try_directories(create_temporary_file).map(drop)
     }
 
-    /// Queues `record` for the next [`Self::write_bans`].
-    pub fn push_ban(&mut self, record: BanRecord) {
-        self.unwritten_bans.push(record);
-        self.ban_count += 1;
+    /// Queues `record` for the next [`Self::write_records`].
+    pub fn push_record(&mut self, record: Record) {
+        match record {
+            Record::Ban(ban) => {
+                self.unwritten_bans.push(ban);
+                self.ban_count += 1;
+            }
+            record => self.unwritten_state.insert_record(record),
+        }
     }
 
-    /// Makes the queued bans durable. After an error they stay queued.
-    pub fn write_bans(&mut self) -> io::Result<()> {
+    /// Makes the queued records durable. After an error they stay queued.
+    pub fn write_records(&mut self) -> io::Result<()> {
         if !self.unwritten_bans.is_empty() {
             let content: String = self.unwritten_bans.iter().map(encode_line).collect();
             let path = self.try_directories(|directory| write_file(directory, &content))?;
             self.files.push_back((self.ban_count, path));
             self.unwritten_bans.clear();
         }
+        for record in self.unwritten_state.records() {
+            self.write_state_file(record)?;
+        }
+        self.unwritten_state = StateSet::default();
         Ok(())
     }
 
@@ -119,47 +136,67 @@ impl BanSpool {
         self.unwritten_bans.drain(..released_count);
     }
 
-    /// Returns the highest epoch that any process has recorded, or 0.
-    pub fn find_highest_epoch(&self) -> u32 {
-        self.list_epoch_files()
-            .map(|(epoch, _)| epoch)
-            .max()
-            .unwrap_or(0)
-    }
-
-    /// A failure is only logged, because the store has the epoch too.
-    pub fn record_epoch(&self, epoch: u32) {
-        let result = self.try_directories(|directory| {
-            create_temporary_file(directory)?
-                .persist(directory.join(format!("{epoch}{}", self.epoch_file_suffix)))?;
+    fn write_state_file(&self, record: &Record) -> io::Result<()> {
+        let name = self.format_file_name(record);
+        self.try_directories(|directory| {
+            create_temporary_file(directory)?.persist(directory.join(&name))?;
             sync_directory(directory)
-        });
-        if let Err(error) = result {
-            return tracing::warn!("cannot record epoch {epoch} in the spool: {error}");
+        })?;
+        for (other, path) in self.list_state_files() {
+            if other != *record && record.implies(&other) {
+                log_failure(&path, fs::remove_file(&path));
+            }
         }
-        for (_, path) in self.list_epoch_files().filter(|(other, _)| *other < epoch) {
-            log_failure(&path, fs::remove_file(&path));
+        Ok(())
+    }
+
+    fn list_files(&self) -> Vec<PathBuf> {
+        let directories = self.directories.iter();
+        let entries = directories.filter_map(|path| log_failure(path, fs::read_dir(path)));
+        Vec::from_iter(entries.flatten().flatten().map(|entry| entry.path()))
+    }
+
+    fn list_state_files(&self) -> Vec<(Record, PathBuf)> {
+        (self.list_files().into_iter())
+            .filter_map(|path| Some((self.parse_file_name(path.file_name()?.to_str()?)?, path)))
+            .collect()
+    }
+
+    fn format_file_name(&self, record: &Record) -> String {
+        let stream = &self.stream_suffix;
+        match record {
+            Record::Ban(_) => unreachable!("push_record queues a ban in unwritten_bans"),
+            Record::Revocation(bytes) => {
+                format!("{}.{REVOCATION_EXTENSION}", HEXLOWER.encode(bytes))
+            }
+            Record::Match { number, has_ended } => {
+                let phase = if *has_ended { ENDED_SUFFIX } else { "" };
+                format!("{number}{phase}{stream}.{MATCH_EXTENSION}")
+            }
+            Record::Epoch(epoch) => format!("{epoch}{stream}.{EPOCH_EXTENSION}"),
         }
     }
 
-    fn list_epoch_files(&self) -> impl Iterator<Item = (u32, PathBuf)> {
-        let entries = self.directories.iter().flat_map(fs::read_dir).flatten();
-        entries.flatten().filter_map(|entry| {
-            let epoch = entry
-                .file_name()
-                .to_str()?
-                .strip_suffix(&self.epoch_file_suffix)?
-                .parse()
-                .ok()?;
-            Some((epoch, entry.path()))
-        })
+    /// Returns `None` unless `name` is that of a state record of this stream.
+    fn parse_file_name(&self, name: &str) -> Option<Record> {
+        let value = name.split_once('.')?.0;
+        let record = match name.rsplit_once('.')?.1 {
+            REVOCATION_EXTENSION => Record::Revocation(HEXLOWER.decode(value.as_bytes()).ok()?),
+            MATCH_EXTENSION => Record::Match {
+                number: value.trim_end_matches(ENDED_SUFFIX).parse().ok()?,
+                has_ended: value.ends_with(ENDED_SUFFIX),
+            },
+            EPOCH_EXTENSION => Record::Epoch(value.parse().ok()?),
+            _ => return None,
+        };
+        (self.format_file_name(&record) == name).then_some(record)
     }
 
     fn recover_file(&mut self, path: PathBuf, content: &[u8]) {
         let mut damaged_count = 0;
         for line in content.split_inclusive(|byte| *byte == b'\n') {
             match decode_line(line) {
-                Some(record) => self.recovered_bans.push(record),
+                Some(ban) => self.recovered_records.push(ban.into()),
                 None => damaged_count += 1,
             }
         }
@@ -167,7 +204,7 @@ impl BanSpool {
             let path = path.display();
             tracing::warn!("skipping {damaged_count} damaged lines of ban spool file {path}");
         }
-        self.ban_count = self.recovered_bans.len() as u64;
+        self.ban_count = self.recovered_records.len() as u64;
         self.files.push_back((self.ban_count, path));
     }
 
@@ -206,7 +243,7 @@ fn create_directory(directory: &Path) -> io::Result<()> {
 fn write_file(directory: &Path, content: &str) -> io::Result<PathBuf> {
     let mut file = create_temporary_file(directory)?;
     file.write_all(content.as_bytes())?;
-    let path = file.path().with_extension(FILE_EXTENSION);
+    let path = file.path().with_extension(BAN_EXTENSION);
     // The rename precedes the sync, so a process that is killed during a slow sync leaves the bans.
     if let Err(error) = file
         .persist(&path)?
@@ -231,7 +268,7 @@ fn sync_directory(directory: &Path) -> io::Result<()> {
 fn log_failure<T>(path: &Path, result: io::Result<T>) -> Option<T> {
     let log_error = |error: &io::Error| {
         if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) {
-            tracing::warn!("cannot access ban spool {}: {error}", path.display());
+            tracing::warn!("cannot access spool {}: {error}", path.display());
         }
     };
     result.inspect_err(log_error).ok()

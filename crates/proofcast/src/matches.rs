@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use proofcast_node::match_store::{merge_match_state, read_match_state};
+use proofcast_node::records::{read_match_state, write_record};
 use proofcast_proto::MatchNumber;
-use proofcast_splitter::{MatchState, decode_group_status};
+use proofcast_splitter::{DurableRecord, MatchState, decode_group_status};
 use proofcast_store::Store;
 
 use crate::stream_arguments::StreamArguments;
@@ -44,13 +44,11 @@ fn start_match(store: &mut dyn Store) -> anyhow::Result<()> {
         return Ok(());
     }
     let number = MatchNumber(state.number.0 + 1);
-    merge_match_state(
-        store,
-        MatchState {
-            number,
-            has_ended: false,
-        },
-    )?;
+    let state = MatchState {
+        number,
+        has_ended: false,
+    };
+    write_record(store, DurableRecord::Match(state))?;
     println!("match {} has started", number.0);
     Ok(())
 }
@@ -61,7 +59,7 @@ fn end_match(store: &mut dyn Store) -> anyhow::Result<()> {
         has_ended: true,
         ..read_match_state(store)?
     };
-    merge_match_state(store, state)?;
+    write_record(store, DurableRecord::Match(state))?;
     println!("match {} has ended", state.number.0);
     wait_for_groups(store, state).context("the end is stored, but not every group has confirmed it")
 }

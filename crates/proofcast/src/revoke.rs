@@ -9,8 +9,9 @@ use proofcast_node::config::ConfigFile;
 use proofcast_node::key_file::{
     KeyKind, load_certificate, load_key, load_revocation, write_revocation,
 };
-use proofcast_node::revocation_store::put_revocation;
+use proofcast_node::records::write_record;
 use proofcast_proto::{Proof, PublicKey, Revocation, StreamId};
+use proofcast_splitter::DurableRecord;
 use proofcast_store::{BAN_PAGE_SIZE, BanCursor, Store};
 
 #[derive(clap::Args)]
@@ -73,7 +74,7 @@ pub fn publish_revocation(arguments: PublishArguments) -> anyhow::Result<()> {
         arguments.config.display()
     );
     let mut store = config.open_store()?;
-    put_revocation(&mut *store, revocation)?;
+    write_record(&mut *store, DurableRecord::Revocation(revocation))?;
     eprintln!(
         "Key {subject} is revoked. Any peer listed below stays banned on a proof under that key."
     );

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use proofcast_proto::Time;
-use proofcast_splitter::SplitterEvent;
+use proofcast_splitter::{DurableRecord, SplitterEvent};
 use proofcast_viewer::ViewerEvent;
 
 use crate::history::Event;
@@ -172,7 +172,9 @@ impl OwnsBuffers for SplitterEvent {
             | Self::BlockSealed {
                 manifest: bytes, ..
             } => (Some(bytes), None),
-            Self::CommitBan(ban) | Self::MergeBan(ban) => (Some(&mut ban.proof), None),
+            Self::CommitBan(ban) | Self::MergeRecord(DurableRecord::Ban(ban)) => {
+                (Some(&mut ban.proof), None)
+            }
             Self::PublishGroup { name, record } => (Some(record), Some(name)),
             _ => (None, None),
         }

@@ -1,11 +1,10 @@
 //! One splitter machine: its process, its copy of the feed, and the faults that act on it alone.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use proofcast_proto::Time;
 use proofcast_splitter::{Command, FeedEvent, SplitterEvent};
-use proofcast_store::{BanRecord, MemoryStore};
+use proofcast_store::{MemoryStore, Record};
 
 use super::endpoint::Endpoint;
 use super::network::{Notice, Outbox};
@@ -28,8 +27,8 @@ pub(super) struct Host<'a> {
     index: usize,
     pub endpoint: Endpoint<'a>,
     pub process: Option<SplitterProcess<'a>>,
-    /// The spooled bans that the last process left for the next.
-    spool: VecDeque<BanRecord>,
+    /// The spooled records that the last process left for the next.
+    spool: Vec<Record>,
     /// When the next process starts, if none is running then.
     start_at: Time,
     paused_until: Time,
@@ -48,7 +47,7 @@ impl<'a> Host<'a> {
             index,
             endpoint,
             process: None,
-            spool: VecDeque::new(),
+            spool: Vec::new(),
             start_at: START_AT + context.plan.hosts[index].get_start_delay(),
             paused_until: Time::MIN,
             feed_lost_until: Time::MIN,

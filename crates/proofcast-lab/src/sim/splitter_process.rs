@@ -1,12 +1,12 @@
 //! The splitter driver in virtual time: one state machine on one [`Endpoint`].
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use proofcast_node::splitter::ban_records::convert_record;
+use proofcast_node::records::decode_record;
 use proofcast_proto::{ConnectionId, Epoch, PeerId, Time};
 use proofcast_splitter::{Command, ConnectionEvent, Splitter, SplitterEvent, StoreEvent};
-use proofcast_store::BanRecord;
+use proofcast_store::Record;
 
 use super::cache::Cache;
 use super::endpoint::Endpoint;
@@ -50,12 +50,7 @@ pub(super) struct SplitterProcess<'a> {
 }
 
 impl<'a> SplitterProcess<'a> {
-    pub fn new(
-        now: Time,
-        context: &'a Context<'a>,
-        host_index: usize,
-        spool: VecDeque<BanRecord>,
-    ) -> Self {
+    pub fn new(now: Time, context: &'a Context<'a>, host_index: usize, spool: Vec<Record>) -> Self {
         let plan = context.plan;
         let create_config = || {
             let mut config = plan.create_splitter_config(host_index);
@@ -76,9 +71,8 @@ impl<'a> SplitterProcess<'a> {
             splitter: Metered::new(context.heap_probe, || {
                 let mut splitter = Splitter::new(Time::ZERO, create_config(), seed)
                     .expect("a valid scenario gives a valid configuration");
-                for record in &spool {
-                    splitter
-                        .handle_store(Time::ZERO, StoreEvent::BanRecovered(convert_record(record)));
+                for record in spool.iter().filter_map(decode_record) {
+                    splitter.handle_store(Time::ZERO, StoreEvent::RecordRecovered(record));
                 }
                 if plan.scenario.deployment.cdn_delay_ms.is_some() {
                     splitter.handle_command(Time::ZERO, Command::EnablePublications);
@@ -190,7 +184,7 @@ impl<'a> SplitterProcess<'a> {
                 }
                 SplitterEvent::ReserveEpochs { .. }
                 | SplitterEvent::CommitBan(_)
-                | SplitterEvent::MergeBan(_)
+                | SplitterEvent::MergeRecord(_)
                 | SplitterEvent::PublishGroup { .. } => {
                     self.store.push_request(now, event, unix_seconds);
                 }

@@ -1,12 +1,11 @@
 //! The splitter driver's store and spool threads in virtual time.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use proofcast_node::splitter::ban_records::{create_record, list_event_batches};
+use proofcast_node::records::{encode_ban, encode_record, list_event_batches};
 use proofcast_proto::{PublicKey, Time};
-use proofcast_splitter::{Ban, Splitter, SplitterEvent};
-use proofcast_store::{BanRecord, MemoryStore, SyncOutput, Synchronizer};
+use proofcast_splitter::{Splitter, SplitterEvent};
+use proofcast_store::{MemoryStore, Record, SyncOutput, Synchronizer};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -17,9 +16,9 @@ pub(super) struct StoreClient {
     synchronizer: Synchronizer,
     /// The requests for the next run, each with the host's Unix time in seconds.
     requests: Vec<(SplitterEvent, f64)>,
-    /// The uncommitted bans on the host's disk. A write reaches the page cache at once, which a
+    /// The records on the host's disk. A write reaches the page cache at once, which a
     /// crash preserves, and a power loss destroys the disk. So the sync latency has no effect.
-    spool: VecDeque<BanRecord>,
+    spool: Vec<Record>,
     released_ban_count: u64,
     is_running: bool,
     /// When the current run ends, or the next one starts.
@@ -27,10 +26,10 @@ pub(super) struct StoreClient {
 }
 
 impl StoreClient {
-    pub fn new(now: Time, spool: VecDeque<BanRecord>) -> Self {
+    pub fn new(now: Time, spool: Vec<Record>) -> Self {
         let mut synchronizer = Synchronizer::new();
         for record in &spool {
-            synchronizer.merge_ban(record.clone());
+            synchronizer.merge_record(record.clone());
         }
         Self {
             synchronizer,
@@ -43,10 +42,12 @@ impl StoreClient {
     }
 
     pub fn push_request(&mut self, now: Time, request: SplitterEvent, unix_seconds: f64) {
-        if let SplitterEvent::CommitBan(ban) | SplitterEvent::MergeBan(ban) = &request {
-            self.spool
-                .push_back(create_timed_record(ban.clone(), unix_seconds));
-        }
+        let unix_ms = convert_to_ban_time(unix_seconds);
+        self.spool.extend(match &request {
+            SplitterEvent::CommitBan(ban) => Some(encode_ban(ban.clone(), unix_ms).into()),
+            SplitterEvent::MergeRecord(record) => Some(encode_record(record.clone(), unix_ms)),
+            _ => None,
+        });
         self.requests.push((request, unix_seconds));
         if !self.is_running {
             self.due_at = now;
@@ -54,7 +55,7 @@ impl StoreClient {
     }
 
     /// Returns what the process leaves on its host's disk.
-    pub fn into_spool(self) -> VecDeque<BanRecord> {
+    pub fn into_spool(self) -> Vec<Record> {
         self.spool
     }
 
@@ -81,7 +82,9 @@ impl StoreClient {
         if let Some(committed_count) = output.committed_ban_count {
             let previous_count = std::mem::replace(&mut self.released_ban_count, committed_count);
             self.spool
-                .drain(..(committed_count - previous_count) as usize);
+                .extract_if(.., |record| matches!(record, Record::Ban(_)))
+                .take((committed_count - previous_count) as usize)
+                .for_each(drop);
         }
         let has_work = output.has_more_work || !self.requests.is_empty();
         self.due_at = if has_work { now } else { now + POLL_INTERVAL };
@@ -105,11 +108,11 @@ impl StoreClient {
                 SplitterEvent::CommitBan(ban) => {
                     has_bans = true;
                     self.synchronizer
-                        .add_ban(create_timed_record(ban, unix_seconds));
+                        .add_ban(encode_ban(ban, convert_to_ban_time(unix_seconds)));
                 }
-                SplitterEvent::MergeBan(ban) => self
+                SplitterEvent::MergeRecord(record) => self
                     .synchronizer
-                    .merge_ban(create_timed_record(ban, unix_seconds)),
+                    .merge_record(encode_record(record, convert_to_ban_time(unix_seconds))),
                 SplitterEvent::PublishGroup { name, record } => {
                     has_group = true;
                     self.synchronizer.publish_group(name, record.into());
@@ -129,8 +132,8 @@ pub(super) fn deliver_output(splitter: &mut Splitter, now: Time, output: &SyncOu
 }
 
 /// The time is at least 1 ms, because 0 marks a preloaded ban.
-fn create_timed_record(ban: Ban, unix_seconds: f64) -> BanRecord {
-    create_record(ban, (unix_seconds * 1e3).max(1.0) as u64)
+fn convert_to_ban_time(unix_seconds: f64) -> u64 {
+    (unix_seconds * 1e3).max(1.0) as u64
 }
 
 /// Yields the peers that were banned during the run. Preloaded bans have no time.

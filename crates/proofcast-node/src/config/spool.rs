@@ -1,10 +1,10 @@
-//! Selects the directory of the ban spool.
+//! Selects the directory of the spool.
 
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use proofcast_proto::StreamId;
-use proofcast_store::BanSpool;
+use proofcast_store::Spool;
 
 const DIRECTORY_NAME: &str = "spool";
 
@@ -14,19 +14,19 @@ pub fn open_spool(
     config_path: &Path,
     configured_directory: Option<&Path>,
     stream: StreamId,
-) -> Result<BanSpool, String> {
+) -> Result<Spool, String> {
     let directories = match configured_directory {
         Some(directory) => vec![directory.to_owned()],
         None => list_default_directories(config_path, std::env::var_os),
     };
-    let spool = BanSpool::open(&directories, super::create_scope(stream));
+    let spool = Spool::open(&directories, super::create_scope(stream));
     match spool.check_writable() {
         Ok(()) => {}
         Err(error) if configured_directory.is_some() => {
             return Err(format!("spool_directory is not writable: {error}"));
         }
         Err(error) => tracing::warn!(
-            "no default ban spool is writable, so a restart during a store outage can lose bans; \
+            "no default spool is writable, so a restart during a store outage can lose bans; \
              set spool_directory: {error}"
         ),
     }

@@ -7,7 +7,7 @@ use proofcast_store::{Store, StoreError};
 use serde::Serialize;
 
 use super::record::{Counts, SAMPLE_INTERVAL_S, read_records};
-use crate::match_store::read_match_state;
+use crate::records::read_match_state;
 
 /// A match of more than 5.5 hours gets longer intervals.
 const MAX_TIMELINE_LENGTH: u64 = 2_000;

@@ -11,16 +11,15 @@ use futures_util::FutureExt;
 use proofcast_media::StartupHeader;
 use proofcast_proto::{ConnectionId, Time};
 use proofcast_splitter::{
-    BanKey, Command, ConfigError, ConnectionEvent, FeedEvent, ServerEvent, Splitter,
+    BanKey, Command, ConfigError, ConnectionEvent, DurableRecord, FeedEvent, ServerEvent, Splitter,
     SplitterConfig, SplitterEvent, SplitterStatus, StoreEvent,
 };
-use proofcast_store::{BanSpool, Store};
+use proofcast_store::{Spool, Store};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinSet, unconstrained};
 
 use super::acceptor::Acceptor;
-use super::ban_records::convert_record;
 use super::expiry_warning::ExpiryWarnings;
 use super::feed_warning::FeedWarnings;
 use super::refusal_log::RefusalLog;
@@ -32,6 +31,7 @@ use crate::connection::MessageSender;
 use crate::input::{Input, InputError, MediaSegment};
 use crate::network::{DatagramPump, DatagramSocket, Network};
 use crate::origin::{Origin, OriginUpdate};
+use crate::records::decode_record;
 use crate::tls::{TlsClient, TlsServer};
 use crate::trust::{TrustError, TrustStore};
 
@@ -84,7 +84,7 @@ pub struct SplitterOptions {
     /// The names of the processes in `config.servers`.
     pub server_names: Vec<ServerNames>,
     pub store: Box<dyn Store>,
-    pub spool: BanSpool,
+    pub spool: Spool,
     pub clock: Clock,
     /// Gives the lower bound of epochs and the timestamps of bans.
     pub get_wall_time: Box<dyn Fn() -> SystemTime + Send>,
@@ -138,12 +138,13 @@ impl<N: Network> SplitterDriver<N> {
         let trust = tls.trust().clone();
         (trust.check_certificate(&config.certificate, (options.get_wall_time)()))
             .map_err(SplitterError::Untrusted)?;
-        let recovered_bans = spool.take_recovered_bans();
-        for record in &recovered_bans {
-            splitter.handle_store(
-                clock.now(),
-                StoreEvent::BanRecovered(convert_record(record)),
-            );
+        let (recovered_records, mut recovered_ban_keys) =
+            (spool.take_recovered_records(), Vec::new());
+        for record in recovered_records.iter().filter_map(decode_record) {
+            if let DurableRecord::Ban(ban) = &record {
+                recovered_ban_keys.push(ban.key);
+            }
+            splitter.handle_store(clock.now(), StoreEvent::RecordRecovered(record));
         }
         let convert_error = |transport| {
             move |cause| SplitterError::Bind {
@@ -206,12 +207,8 @@ impl<N: Network> SplitterDriver<N> {
             get_wall_time: options.get_wall_time,
             pump: DatagramPump::new(socket),
             origin: None,
-            recovered_ban_keys: Vec::from_iter(
-                recovered_bans
-                    .iter()
-                    .map(|record| convert_record(record).key),
-            ),
-            store: StoreWorker::spawn(options.store, config.stream, spool, recovered_bans, clock),
+            recovered_ban_keys,
+            store: StoreWorker::spawn(options.store, spool, recovered_records, clock),
             viewers: HashMap::new(),
             viewer_updates,
             servers: HashMap::new(),
@@ -396,7 +393,10 @@ impl<N: Network> SplitterDriver<N> {
                     .request_epochs(minimum, count, (self.get_wall_time)())
             }
             SplitterEvent::CommitBan(ban) => self.store.commit_ban(ban, (self.get_wall_time)()),
-            SplitterEvent::MergeBan(ban) => self.store.merge_ban(ban, (self.get_wall_time)()),
+            SplitterEvent::MergeRecord(record) => {
+                self.store.merge_record(record, (self.get_wall_time)())
+            }
+            SplitterEvent::KeyRevoked(key) => self.trust.revoke_key(key),
             SplitterEvent::PublishGroup { name, record } => {
                 self.store.publish_group(name, record.into())
             }
@@ -478,9 +478,6 @@ impl<N: Network> SplitterDriver<N> {
         for event in events {
             if let Some(origin) = &self.origin {
                 origin.handle_store_event(&event);
-            }
-            if let StoreEvent::Revocation(revocation) = &event {
-                self.trust.revoke_key(revocation.subject);
             }
             self.splitter.handle_store(self.clock.now(), event);
         }

@@ -5,7 +5,6 @@
 //! handshakes nor a slow disk delays the media.
 
 mod acceptor;
-pub mod ban_records;
 mod driver;
 mod expiry_warning;
 mod feed_warning;

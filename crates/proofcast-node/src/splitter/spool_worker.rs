@@ -1,10 +1,10 @@
-//! Runs a [`BanSpool`] on its own thread, so that neither a hanging store call delays a spool write
+//! Runs a [`Spool`] on its own thread, so that neither a hanging store call delays a spool write
 //! nor a slow local disk a commit.
 
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::Duration;
 
-use proofcast_store::{BanRecord, BanSpool};
+use proofcast_store::{Record, Spool};
 
 /// The interval between attempts to write to a full or failing disk.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -16,24 +16,19 @@ pub struct SpoolWorker {
 }
 
 enum Request {
-    Push(BanRecord),
-    RecordEpoch(u32),
+    Push(Record),
     Release { committed_count: u64 },
 }
 
 impl SpoolWorker {
-    pub fn spawn(spool: BanSpool) -> Self {
+    pub fn spawn(spool: Spool) -> Self {
         let (requests, receiver) = channel();
         std::thread::spawn(move || serve_requests(spool, &receiver));
         Self { requests }
     }
 
-    pub fn push_ban(&self, record: BanRecord) {
+    pub fn push_record(&self, record: Record) {
         let _ = self.requests.send(Request::Push(record));
-    }
-
-    pub fn record_epoch(&self, epoch: u32) {
-        let _ = self.requests.send(Request::RecordEpoch(epoch));
     }
 
     pub fn release_bans(&self, committed_count: u64) {
@@ -41,7 +36,7 @@ impl SpoolWorker {
     }
 }
 
-fn serve_requests(mut spool: BanSpool, requests: &Receiver<Request>) {
+fn serve_requests(mut spool: Spool, requests: &Receiver<Request>) {
     let mut is_failing = false;
     loop {
         let first_request = match requests.recv_timeout(RETRY_INTERVAL) {
@@ -50,16 +45,15 @@ fn serve_requests(mut spool: BanSpool, requests: &Receiver<Request>) {
         };
         for request in first_request.into_iter().chain(requests.try_iter()) {
             match request {
-                Request::Push(record) => spool.push_ban(record),
-                Request::RecordEpoch(epoch) => spool.record_epoch(epoch),
+                Request::Push(record) => spool.push_record(record),
                 Request::Release { committed_count } => spool.release_bans(committed_count),
             }
         }
-        let result = spool.write_bans();
+        let result = spool.write_records();
         if !std::mem::replace(&mut is_failing, result.is_err())
             && let Err(error) = result
         {
-            tracing::warn!("cannot write to the ban spool, retrying: {error}");
+            tracing::warn!("cannot write to the spool, retrying: {error}");
         }
     }
 }

@@ -3,17 +3,15 @@
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::{Duration, SystemTime};
 
-use proofcast_proto::{Epoch, RevocationList, StreamId};
-use proofcast_splitter::{Ban, StoreEvent};
-use proofcast_store::{BanRecord, BanSpool, Store, Synchronizer};
+use proofcast_proto::Epoch;
+use proofcast_splitter::{Ban, DurableRecord, StoreEvent};
+use proofcast_store::{Record, Spool, Store, Synchronizer};
 use tokio::sync::mpsc;
 
-use super::ban_records::{create_record, list_event_batches};
 use super::spool_worker::SpoolWorker;
 use crate::Clock;
 use crate::clock::get_unix_time;
-use crate::match_store::merge_match_state;
-use crate::revocation_store::merge_revocations;
+use crate::records::{encode_ban, encode_record, list_event_batches};
 
 /// A ban from another group takes effect here within this time.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -31,21 +29,19 @@ pub struct StoreWorker {
 type Request = Box<dyn FnOnce(&mut Synchronizer) + Send>;
 
 impl StoreWorker {
-    /// `recovered_bans` must be those taken from `spool`.
+    /// `recovered_records` must be those taken from `spool`.
     pub fn spawn(
         store: Box<dyn Store>,
-        stream: StreamId,
-        spool: BanSpool,
-        recovered_bans: Vec<BanRecord>,
+        spool: Spool,
+        recovered_records: Vec<Record>,
         clock: Clock,
     ) -> Self {
         let (requests, request_receiver) = channel();
         let (update_sender, updates) = mpsc::channel(UPDATE_QUEUE_LENGTH);
         let mut synchronizer = Synchronizer::new();
-        for record in recovered_bans {
-            synchronizer.merge_ban(record);
+        for record in recovered_records {
+            synchronizer.merge_record(record);
         }
-        synchronizer.merge_epoch(spool.find_highest_epoch());
         let spool = SpoolWorker::spawn(spool);
         let worker = Self {
             requests,
@@ -56,7 +52,6 @@ impl StoreWorker {
             synchronize_store(
                 synchronizer,
                 store,
-                stream,
                 &spool,
                 clock,
                 &request_receiver,
@@ -74,23 +69,21 @@ impl StoreWorker {
         });
     }
 
+    /// The spool gets the ban first, so that its release cannot arrive before it.
     pub fn commit_ban(&self, ban: Ban, wall_time: SystemTime) {
-        self.queue_ban(ban, wall_time, Synchronizer::add_ban);
+        let ban = encode_ban(ban, get_unix_time(wall_time).as_millis() as u64);
+        self.spool.push_record(ban.clone().into());
+        self.send_request(|synchronizer| synchronizer.add_ban(ban));
     }
 
-    pub fn merge_ban(&self, ban: Ban, wall_time: SystemTime) {
-        self.queue_ban(ban, wall_time, Synchronizer::merge_ban);
+    pub fn merge_record(&self, record: DurableRecord, wall_time: SystemTime) {
+        let record = encode_record(record, get_unix_time(wall_time).as_millis() as u64);
+        self.spool.push_record(record.clone());
+        self.send_request(|synchronizer| synchronizer.merge_record(record));
     }
 
     pub fn publish_group(&self, name: String, record: Vec<u8>) {
         self.send_request(|synchronizer| synchronizer.publish_group(name, record));
-    }
-
-    /// The spool gets the ban first, so that its release cannot arrive before it.
-    fn queue_ban(&self, ban: Ban, wall_time: SystemTime, add: fn(&mut Synchronizer, BanRecord)) {
-        let record = create_record(ban, get_unix_time(wall_time).as_millis() as u64);
-        self.spool.push_ban(record.clone());
-        self.send_request(move |synchronizer| add(synchronizer, record));
     }
 
     fn send_request(&self, request: impl FnOnce(&mut Synchronizer) + Send + 'static) {
@@ -102,40 +95,18 @@ impl StoreWorker {
 fn synchronize_store(
     mut synchronizer: Synchronizer,
     mut store: Box<dyn Store>,
-    stream: StreamId,
     spool: &SpoolWorker,
     clock: Clock,
     requests: &Receiver<Request>,
     updates: &mpsc::Sender<Vec<StoreEvent>>,
 ) {
-    let (mut revocations, mut has_revocations) = (RevocationList::new(stream), false);
     let mut is_failing = false;
-    let mut match_state = None;
     loop {
         requests
             .try_iter()
             .for_each(|request| request(&mut synchronizer));
         let started_at = clock.now();
-        let mut output = synchronizer.run_once(&mut *store);
-        match merge_revocations(&mut *store, &mut revocations) {
-            Ok(()) => has_revocations = true,
-            Err(error) => output.error = output.error.or(Some(error)),
-        }
-        // A process serves once the bans are loaded, and by then it must know the revocations.
-        output.is_loaded &= has_revocations;
-        let update = revocations
-            .list_revocations()
-            .map(StoreEvent::Revocation)
-            .collect();
-        if has_revocations && updates.blocking_send(update).is_err() {
-            return;
-        }
-        match merge_match_state(&mut *store, match_state.unwrap_or_default()) {
-            Ok(state) => match_state = Some(state),
-            Err(error) => output.error = output.error.or(Some(error)),
-        }
-        // No viewer is admitted before the bans are loaded, and none may be before the match is known.
-        output.is_loaded &= match_state.is_some();
+        let output = synchronizer.run_once(&mut *store);
         match (
             &output.error,
             std::mem::replace(&mut is_failing, output.error.is_some()),
@@ -146,11 +117,8 @@ fn synchronize_store(
         }
         if output.is_restore_detected {
             tracing::warn!(
-                "the store has lost bans or epochs, as after a restore from a backup; writing them back"
+                "the store has lost records, as after a restore from a backup; writing them back"
             );
-        }
-        if output.reserved_epoch.is_some() {
-            spool.record_epoch(synchronizer.highest_epoch());
         }
         if let Some(committed_count) = output.committed_ban_count {
             spool.release_bans(committed_count);
@@ -160,11 +128,8 @@ fn synchronize_store(
         } else {
             POLL_INTERVAL
         };
-        if (match_state
-            .map(|state| vec![StoreEvent::MatchState(state)])
-            .into_iter())
-        .chain(list_event_batches(&output, started_at))
-        .any(|update| updates.blocking_send(update).is_err())
+        if list_event_batches(&output, started_at)
+            .any(|update| updates.blocking_send(update).is_err())
         {
             return;
         }

@@ -7,7 +7,7 @@ use proofcast_proto::rate_limit::TokenBucket;
 use proofcast_proto::wire::{Join, Refusal, TicketError};
 use proofcast_proto::{AccountId, PeerId, RevocationList, Role, SessionId, StreamId, Time};
 
-use super::bans::{Backoff, BanDebts, BanSet};
+use super::bans::{Backoff, BanDebts};
 use super::connection_table::Connection;
 use super::directory::Directory;
 use super::join_limiter::JoinLimiter;
@@ -15,6 +15,7 @@ use super::member_table::MemberTable;
 use super::placement::compute_placement_hash;
 use super::source_address::{SourceAddress, get_address_prefix};
 use crate::config::{SplitterConfig, TicketVerifier};
+use crate::durable::BanSet;
 use crate::group_addresses::GroupAddresses;
 use crate::match_tracker::MatchState;
 

@@ -16,7 +16,6 @@ mod prefix_table;
 mod source_address;
 #[cfg(test)]
 mod tests;
-mod trust;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -26,8 +25,8 @@ use proofcast_proto::{
     Accusation, ConnectionId, Proof, Revocation, SessionId, Time, TimerTable, millis,
 };
 
+pub use self::bans::DebtRecord;
 use self::bans::{BanEnforcer, ReportConditions};
-pub use self::bans::{BanInput, BanRegistry, BanSet, DebtRecord};
 use self::connection_table::Connection;
 use self::controller::JoinConditions;
 pub use self::controller::Service;
@@ -39,15 +38,15 @@ pub use self::member_table::MemberTable;
 use self::membership::{MaintenanceInput, Membership};
 pub use self::placement::compute_team_index;
 pub use self::source_address::{SourceAddress, get_address_prefix};
-pub use self::trust::TrustPolicy;
 use crate::config::SplitterConfig;
-use crate::event::{ConnectionEvent, SplitterEvent};
+use crate::durable::{RecordInput, RecordOutput, RecordSet, TrustPolicy};
+use crate::event::{ConnectionEvent, DurableRecord, SplitterEvent};
 use crate::group_addresses::GroupAddresses;
 use crate::match_tracker::{MatchState, MatchTracker, SealProgress};
 use crate::message::{MemberInput, Report, ShardInput};
 use crate::outbox::Outbox;
 use crate::record::MemberState;
-use crate::server_message::TeamUpdate;
+use crate::server_message::{ServerMessage, TeamUpdate};
 use crate::status::{GroupStatus, SplitterCounters};
 
 const PRUNE_INTERVAL: Duration = millis(10_000);
@@ -60,7 +59,7 @@ pub struct Admission {
     joins: JoinProcessor,
     membership: Membership,
     enforcer: BanEnforcer,
-    trust: TrustPolicy,
+    records: RecordSet,
     directory: Directory,
     addresses: GroupAddresses,
     matches: MatchTracker,
@@ -73,12 +72,11 @@ pub enum AdmissionInput {
     RoleChanged {
         is_active: bool,
     },
-    Ban(BanInput),
-    Revocation(Revocation),
+    Record(RecordInput),
+    Debts(Vec<DebtRecord>),
     UnixTime {
         seconds: u64,
     },
-    MatchState(MatchState),
     GroupRecord(bytes::Bytes),
     Draining(bool),
     ServerResolved {
@@ -112,8 +110,8 @@ impl Admission {
         Self {
             joins: JoinProcessor::new(config),
             membership: Membership::new(config, seed),
-            enforcer: BanEnforcer::new(config.stream),
-            trust: TrustPolicy::new(config),
+            enforcer: BanEnforcer::new(),
+            records: RecordSet::new(config),
             directory: Directory::new(config),
             addresses: GroupAddresses::new(config.servers.clone(), config.server_index),
             matches: MatchTracker::new(config.delivery.parameters().play_deadline()),
@@ -130,12 +128,12 @@ impl Admission {
         self.membership.placement().open_team_count()
     }
 
-    pub fn bans(&self) -> &BanRegistry {
-        self.enforcer.registry()
+    pub fn records(&self) -> &RecordSet {
+        &self.records
     }
 
     pub fn trust(&self) -> &TrustPolicy {
-        &self.trust
+        self.records.trust()
     }
 
     pub fn directory(&self) -> &Directory {
@@ -176,23 +174,15 @@ impl Admission {
                     false => membership.disconnect_members(now, outbox),
                 }
             }
-            AdmissionInput::Ban(input) => {
-                self.enforcer.handle_input(now, input);
-                self.enforcer
-                    .enforce_bans(now, self.is_active, membership, outbox);
-            }
-            AdmissionInput::Revocation(revocation) => {
-                self.handle_revocation(now, revocation, outbox)
-            }
-            AdmissionInput::UnixTime { seconds } => self.trust.set_unix_time(seconds),
-            AdmissionInput::MatchState(state) => {
-                if state.number > self.matches.state().number {
-                    outbox.send_to_shard(ShardInput::MatchStarted);
+            AdmissionInput::Record(input) => {
+                if let RecordInput::ServerConnected(server_index) = input {
+                    self.enforcer.send_debts(now, server_index, outbox);
                 }
-                if self.matches.merge_state(now, state) {
-                    outbox.push_event(SplitterEvent::MatchChanged(state));
-                }
+                self.records.handle_input(now, input);
+                self.drain_records(now, outbox);
             }
+            AdmissionInput::Debts(debts) => self.enforcer.merge_debts(now, debts),
+            AdmissionInput::UnixTime { seconds } => self.records.set_unix_time(seconds),
             AdmissionInput::GroupRecord(record) => self.directory.handle_record(now, &record),
             AdmissionInput::Draining(is_draining) => {
                 self.directory.set_draining(is_draining);
@@ -226,7 +216,7 @@ impl Admission {
                 }
             }
             AdmissionInput::TeamUpdate(mut update) => {
-                let bans = self.enforcer.registry().ban_set();
+                let bans = self.records.bans();
                 for (_, record) in &mut update.records {
                     record.take_if(|record| {
                         bans.check_viewer(record.peer_id, record.account).is_err()
@@ -300,7 +290,7 @@ impl Admission {
         let welcome = (welcome, self.addresses.version());
         self.membership
             .connect_member(now, join.connection, welcome, join.resume, outbox);
-        for revocation in self.trust.revocations().list_revocations() {
+        for revocation in self.records.trust().revocations().list_revocations() {
             outbox.send_control(join.connection.id, SplitterMessage::Revocation(revocation));
         }
     }
@@ -313,16 +303,13 @@ impl Admission {
         attest_accusation: &dyn Fn(Accusation) -> Option<Proof>,
         outbox: &mut Outbox,
     ) -> Vec<JoinOutcome> {
-        let has_other_groups = self.directory.list_live_groups(now).next().is_some();
         let conditions = ReportConditions {
             membership: &self.membership,
-            trust: &self.trust,
-            bans_unknown_peers: !(has_other_groups && self.joins.requires_tickets()),
             attest_accusation,
         };
-        self.enforcer.check_reports(now, conditions, outbox);
         self.enforcer
-            .enforce_bans(now, self.is_active, &mut self.membership, outbox);
+            .check_reports(now, conditions, &mut self.records, outbox);
+        self.drain_records(now, outbox);
         self.membership.expire_entries(now, outbox);
         if self.timers.poll_periodic(Timer::Prune, now, PRUNE_INTERVAL) {
             self.joins.prune_budgets(now);
@@ -398,19 +385,67 @@ impl Admission {
             service,
             match_state: self.matches.state(),
             has_vacancy: self.has_vacancy(),
-            bans: self.enforcer.registry().ban_set(),
-            ban_debts: self.enforcer.registry().debts(),
-            revocations: self.trust.revocations(),
+            bans: self.records.bans(),
+            ban_debts: self.enforcer.debts(),
+            revocations: self.records.trust().revocations(),
             directory: &self.directory,
             addresses: &self.addresses,
         };
         process(&mut self.joins, conditions, &mut self.membership)
     }
 
-    fn handle_revocation(&mut self, now: Time, revocation: Revocation, outbox: &mut Outbox) {
-        if !self.trust.insert_revocation(revocation) {
-            return;
+    fn drain_records(&mut self, now: Time, outbox: &mut Outbox) {
+        while let Some(output) = self.records.poll_output(now) {
+            match output {
+                RecordOutput::Apply(record) => self.apply_record(now, record, outbox),
+                RecordOutput::Confirm { reporter, peer_id } => {
+                    let message = SplitterMessage::BanConfirmed(peer_id);
+                    self.membership.send_message(reporter, message, outbox)
+                }
+                RecordOutput::Commit(ban) => outbox.push_event(SplitterEvent::CommitBan(ban)),
+                RecordOutput::Merge(record) => {
+                    if let DurableRecord::Ban(ban) = &record {
+                        outbox.push_event(SplitterEvent::MergeBan(ban.key.into()));
+                    }
+                    outbox.push_event(SplitterEvent::MergeRecord(record))
+                }
+                RecordOutput::SendToGroup(message) => {
+                    outbox.send_to_group(&ServerMessage::Record(message))
+                }
+                RecordOutput::SendToServer(index, message) => {
+                    outbox.send_to_servers([index], &ServerMessage::Record(message))
+                }
+            }
         }
+        let members = self.membership.members();
+        (self.enforcer).announce_expulsions(now, self.is_active, &self.records, members, outbox);
+    }
+
+    fn apply_record(&mut self, now: Time, record: DurableRecord, outbox: &mut Outbox) {
+        match record {
+            DurableRecord::Ban(ban) => self.enforcer.expel_members(
+                now,
+                ban.key,
+                self.is_active,
+                &mut self.records,
+                &mut self.membership,
+                outbox,
+            ),
+            DurableRecord::Revocation(revocation) => self.apply_revocation(now, revocation, outbox),
+            DurableRecord::Match(state) => {
+                if state.number > self.matches.state().number {
+                    outbox.send_to_shard(ShardInput::MatchStarted);
+                }
+                if self.matches.merge_state(now, state) {
+                    outbox.push_event(SplitterEvent::MatchChanged(state));
+                }
+            }
+            // It only raises the driver's next reservation.
+            DurableRecord::Epoch(_) => {}
+        }
+    }
+
+    fn apply_revocation(&mut self, now: Time, revocation: Revocation, outbox: &mut Outbox) {
         outbox.push_event(SplitterEvent::KeyRevoked(revocation.subject));
         outbox.send_to_shard(ShardInput::KeyRevoked(Box::new(revocation)));
         if let Some(record) = self

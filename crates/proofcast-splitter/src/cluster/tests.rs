@@ -1,7 +1,6 @@
 use proofcast_proto::Revocation;
 
 use super::*;
-use crate::match_tracker::MatchState;
 use crate::status::ProcessState;
 use crate::test_support::{create_config, create_root_key};
 
@@ -76,7 +75,6 @@ fn create_heartbeat(now: Time, cluster: &Cluster, local: LocalState) -> Heartbea
     Heartbeat {
         candidacy: cluster.create_candidacy(now, local),
         state: ProcessState::default(),
-        match_state: MatchState::default(),
         active: cluster.role().as_active().map(|active| ActiveState {
             certificate: active.epoch().certificate().clone(),
             sent_at: now,

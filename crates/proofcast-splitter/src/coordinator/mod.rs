@@ -17,10 +17,11 @@ use self::media_source::MediaSource;
 use self::publisher::Publisher;
 use self::seal_statistics::SealStatistics;
 use self::view::{CoordinatorView, create_local_state};
-use crate::admission::{Admission, AdmissionInput, BanInput, JoinOutcome};
+use crate::admission::{Admission, AdmissionInput, JoinOutcome};
 use crate::block_archive::BlockArchive;
 use crate::cluster::Cluster;
 use crate::config::SplitterConfig;
+use crate::durable::RecordInput;
 use crate::event::{Command, ConnectionEvent, FeedEvent, ServerEvent, SplitterEvent, StoreEvent};
 use crate::match_tracker::SealProgress;
 use crate::message::{Activation, ShardInput, ShardOutput, ShardStatus};
@@ -91,7 +92,7 @@ impl Coordinator {
 
     pub fn is_shutdown_complete(&self, now: Time) -> bool {
         self.cluster
-            .is_shutdown_complete(now, self.admission.bans().pending_count() > 0)
+            .is_shutdown_complete(now, self.admission.records().pending_ban_count() > 0)
     }
 
     pub fn is_own_key_revoked(&self) -> bool {
@@ -106,7 +107,7 @@ impl Coordinator {
     pub fn detect_pause(&mut self, now: Time) {
         if was_paused(now, self.timers.get_deadline(Timer::Tick)) {
             self.cluster.handle_interruption(now);
-            self.update_bans(now, BanInput::Paused);
+            self.update_records(now, RecordInput::Paused);
         }
     }
 
@@ -153,27 +154,23 @@ impl Coordinator {
             StoreEvent::EpochsReserved(first_epoch) => {
                 self.cluster.handle_epochs_reserved(first_epoch)
             }
-            StoreEvent::BanRecovered(ban) => self.update_bans(now, BanInput::Recovered(ban)),
+            StoreEvent::RecordRecovered(record) => {
+                self.update_records(now, RecordInput::Recovered(record))
+            }
+            StoreEvent::RecordStored(record) => {
+                self.update_records(now, RecordInput::Record(record))
+            }
             StoreEvent::BansStored(keys) => {
-                self.update_bans(now, BanInput::Stored { keys, has_members })
+                self.update_records(now, RecordInput::BansStored { keys, has_members })
             }
             StoreEvent::ProofStored { peer_id, proof } => {
-                self.update_bans(now, BanInput::ProofStored { peer_id, proof })
+                self.update_records(now, RecordInput::ProofStored { peer_id, proof })
             }
             StoreEvent::BansLoaded { read_at } => {
-                self.update_bans(now, BanInput::Loaded { read_at })
-            }
-            StoreEvent::MatchState(state) => {
-                self.update_admission(now, AdmissionInput::MatchState(state))
+                self.update_records(now, RecordInput::Loaded { read_at })
             }
             StoreEvent::GroupRecord(record) => {
                 self.update_admission(now, AdmissionInput::GroupRecord(record))
-            }
-            StoreEvent::Revocation(revocation) => {
-                self.update_admission(now, AdmissionInput::Revocation(revocation));
-                if self.is_own_key_revoked() {
-                    self.handle_command(now, Command::Shutdown);
-                }
             }
         }
     }
@@ -181,7 +178,9 @@ impl Coordinator {
     pub fn handle_server(&mut self, now: Time, server_index: usize, event: ServerEvent) {
         match event {
             _ if server_index >= self.config.servers.len() => {}
-            ServerEvent::Opened => self.update_bans(now, BanInput::ServerConnected(server_index)),
+            ServerEvent::Opened => {
+                self.update_records(now, RecordInput::ServerConnected(server_index))
+            }
             ServerEvent::Resolved(addresses) => self.update_admission(
                 now,
                 AdmissionInput::ServerResolved {
@@ -194,14 +193,7 @@ impl Coordinator {
                 self.source.handle_server_stopped(server_index);
             }
             ServerEvent::Message { key, bytes } => {
-                // Bans commute, so only other messages are dropped when a later one has overtaken them.
-                if self.check_server_key(now, key)
-                    && let Ok((message, id)) = decode_message(bytes)
-                    && (self.cluster.record_message(server_index, id)
-                        || matches!(message, ServerMessage::Ban(_)))
-                {
-                    self.handle_server_message(now, server_index, message);
-                }
+                self.screen_server_message(now, server_index, key, bytes)
             }
         }
     }
@@ -298,8 +290,11 @@ impl Coordinator {
         self.admission.handle_input(now, input, &mut self.outbox);
     }
 
-    fn update_bans(&mut self, now: Time, input: BanInput) {
-        self.update_admission(now, AdmissionInput::Ban(input));
+    fn update_records(&mut self, now: Time, input: RecordInput) {
+        self.update_admission(now, AdmissionInput::Record(input));
+        if self.is_own_key_revoked() {
+            self.handle_command(now, Command::Shutdown);
+        }
     }
 
     fn complete_join(&mut self, now: Time, outcome: JoinOutcome) {
@@ -391,32 +386,54 @@ impl Coordinator {
         self.cluster.send_updates(timeline, &mut self.outbox);
     }
 
-    /// Until the store has been read, any key but the own one may be revoked. Its messages are then
-    /// dropped, so its silence proves nothing.
-    fn check_server_key(&mut self, now: Time, key: PublicKey) -> bool {
-        if self.admission.trust().revocations().contains_key(key) {
-            return false;
+    fn screen_server_message(
+        &mut self,
+        now: Time,
+        server_index: usize,
+        sender: PublicKey,
+        bytes: &[u8],
+    ) {
+        let records = self.admission.records();
+        if records.trust().revocations().contains_key(sender) {
+            return;
         }
-        let is_verified =
-            self.admission.bans().is_loaded() || key == self.config.certificate.subject;
-        if !is_verified {
+        let Ok((message, id)) = decode_message(bytes) else {
+            return;
+        };
+        let is_accepted = if records.may_be_revoked(sender) {
+            // Its heartbeats are dropped, so its silence proves nothing.
             self.cluster.handle_interruption(now);
+            false
+        } else {
+            self.cluster.record_message(server_index, id)
+                || matches!(message, ServerMessage::Debts(_))
+        };
+        // Records and debts commute, so an overtaken one counts. `RecordSet` judges a record's sender.
+        if is_accepted || matches!(message, ServerMessage::Record(_)) {
+            self.handle_server_message(now, server_index, sender, message);
         }
-        is_verified
     }
 
-    fn handle_server_message(&mut self, now: Time, server_index: usize, message: ServerMessage) {
+    fn handle_server_message(
+        &mut self,
+        now: Time,
+        server_index: usize,
+        sender: PublicKey,
+        message: ServerMessage,
+    ) {
         match message {
             ServerMessage::Heartbeat(heartbeat) => {
                 self.handle_heartbeat(now, server_index, *heartbeat)
             }
-            ServerMessage::Ban(message) => self.update_bans(
+            ServerMessage::Record(message) => self.update_records(
                 now,
-                BanInput::Message {
+                RecordInput::Message {
                     server_index,
+                    sender,
                     message,
                 },
             ),
+            ServerMessage::Debts(debts) => self.update_admission(now, AdmissionInput::Debts(debts)),
             ServerMessage::Update {
                 epoch,
                 sequence,
@@ -457,10 +474,9 @@ impl Coordinator {
             .get_heartbeat(now, server_index)
             .is_none()
         {
-            self.update_bans(now, BanInput::ServerConnected(server_index));
+            self.update_records(now, RecordInput::ServerConnected(server_index));
             self.timers.set_deadline(Timer::StartupHeader, now);
         }
-        self.update_admission(now, AdmissionInput::MatchState(heartbeat.match_state));
         let local = create_local_state(&self.admission, self.source.ingest(), &self.shard_status);
         if let Some(epoch) = self.cluster.find_new_leader(now, &heartbeat, local) {
             self.become_standby(now, epoch);
@@ -517,7 +533,7 @@ impl Coordinator {
             .cluster
             .replicate_members(now, updates, create_snapshot)
         {
-            self.update_bans(now, BanInput::ServerConnected(server_index));
+            self.update_records(now, RecordInput::ServerConnected(server_index));
         }
     }
 

@@ -52,7 +52,7 @@ pub fn create_local_state<'a>(
 ) -> LocalState<'a> {
     let trust = admission.trust();
     LocalState {
-        has_bans: admission.bans().is_loaded(),
+        has_bans: admission.records().is_loaded(),
         is_certificate_expired: trust
             .get_certificate_remaining_s()
             .is_some_and(i64::is_negative),
@@ -73,7 +73,7 @@ impl CoordinatorView<'_> {
         let is_new_epoch = self.now - active.started_at() < REPORT_WINDOW;
         let is_takeover = active.epoch().number() != active.lineage();
         match is_new_epoch {
-            _ if self.admission.bans().is_stale(self.now) => Service::Members,
+            _ if self.admission.records().is_stale(self.now) => Service::Members,
             true if is_takeover => Service::Members,
             true => Service::MembersAndNewViewers,
             false => Service::Everyone,
@@ -158,7 +158,6 @@ impl CoordinatorView<'_> {
         Heartbeat {
             candidacy: cluster.create_candidacy(now, local),
             state: self.get_process_state(),
-            match_state: admission.match_state(),
             active: cluster.role().as_active().map(|active| ActiveState {
                 certificate: active.epoch().certificate().clone(),
                 sent_at: now,
@@ -262,8 +261,8 @@ impl CoordinatorView<'_> {
             standby_count: (servers.list_heartbeats(now))
                 .filter(|(_, heartbeat)| heartbeat.state.is_ready_standby())
                 .count(),
-            ban_count: admission.bans().ban_set().count_peers(),
-            pending_ban_count: admission.bans().pending_count(),
+            ban_count: admission.records().bans().count_peers(),
+            pending_ban_count: admission.records().pending_ban_count(),
             stream_kbps: active_state.sealed_kbps,
             counters: self.get_counters(),
             stream_idle_ms: active_state.sealed_idle_ms,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use proofcast_proto::*;
-use proofcast_splitter::{Ban, BanKey, Limits, SplitterEvent, StoreEvent};
+use proofcast_splitter::{Ban, BanKey, DurableRecord, Limits, SplitterEvent, StoreEvent};
 
 use crate::network::*;
 
@@ -33,7 +33,10 @@ fn standby_passes_replicated_bans_and_their_proofs_to_the_store_once() {
 fn account_and_proof_are_added_to_a_known_ban() {
     let mut network = Network::create(1, 1, 0, &Limits::default());
     let ban = create_ban(1);
-    network.splitters[0].handle_store(network.now, StoreEvent::BanRecovered(ban.clone()));
+    network.splitters[0].handle_store(
+        network.now,
+        StoreEvent::RecordRecovered(DurableRecord::Ban(ban.clone())),
+    );
     let key_without_account = BanKey {
         account: None,
         ..ban.key
@@ -93,7 +96,7 @@ fn collect_merged_bans(network: &mut Network) -> Vec<Ban> {
     network.run_for(200);
     let events = network.splitter_events.drain(..);
     let bans = events.filter_map(|event| match event {
-        SplitterEvent::MergeBan(ban) => Some(ban),
+        SplitterEvent::MergeRecord(DurableRecord::Ban(ban)) => Some(ban),
         _ => None,
     });
     bans.collect()

@@ -2,7 +2,7 @@
 
 use proofcast_proto::wire::{Refusal, SplitterMessage, encode_message};
 use proofcast_proto::*;
-use proofcast_splitter::{MatchState, StoreEvent};
+use proofcast_splitter::{DurableRecord, MatchState, StoreEvent};
 use proofcast_viewer::lab::ViewerHooks;
 use proofcast_viewer::{ControlEvent, ViewerEvent, ViewerProtocol, ViewerState};
 
@@ -12,7 +12,7 @@ fn set_match_state(network: &mut Network, number: u32, has_ended: bool) {
     let number = MatchNumber(number);
     network.splitters[network.active_index].handle_store(
         network.now,
-        StoreEvent::MatchState(MatchState { number, has_ended }),
+        StoreEvent::RecordStored(DurableRecord::Match(MatchState { number, has_ended })),
     );
 }
 

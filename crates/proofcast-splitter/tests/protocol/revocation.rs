@@ -10,7 +10,7 @@ use proofcast_proto::{
     BlockId, Certificate, Content, ContentKind, ControlStream, ControlStreamId, DatagramOutcome,
     Epoch, EpochCertificate, Revocation, Role, SecretKey, Urgency, VerifiedEpoch,
 };
-use proofcast_splitter::{Command, ConnectionEvent, SplitterRole, StoreEvent};
+use proofcast_splitter::{Command, ConnectionEvent, DurableRecord, SplitterRole, StoreEvent};
 use proofcast_viewer::ViewerEvent;
 use proofcast_viewer::lab::ViewerHooks;
 
@@ -27,7 +27,7 @@ fn viewers_leave_an_active_splitter_that_ignores_its_revocation() {
     network.drops_server_messages = true;
     network.splitters[1].handle_store(
         network.now,
-        StoreEvent::Revocation(Revocation::issue(&create_key(ROOT), key)),
+        create_store_event(Revocation::issue(&create_key(ROOT), key)),
     );
     network.run_for(2_000);
     network.active_index = 1;
@@ -197,9 +197,13 @@ fn session_key_obtains_no_relay_signature_under_an_honest_epoch() {
 fn revocation_of_an_ordinary_viewer_does_not_expel_it() {
     let mut network = Network::start();
     let revocation = Revocation::issue(&create_key(ROOT), create_identity(0).public_key());
-    network.splitters[0].handle_store(network.now, StoreEvent::Revocation(revocation));
+    network.splitters[0].handle_store(network.now, create_store_event(revocation));
     network.run_for(2_000);
     network.assert_playback(0);
+}
+
+fn create_store_event(revocation: Revocation) -> StoreEvent {
+    StoreEvent::RecordStored(DurableRecord::Revocation(revocation))
 }
 
 fn create_key(seed: u8) -> SecretKey {
@@ -231,6 +235,6 @@ fn create_stolen_epoch(network: &Network, expiry: Option<NonZeroU64>) -> Verifie
 fn revoke_stolen_key(network: &mut Network) {
     let revocation = Revocation::issue(&create_key(ROOT), create_key(STOLEN).public_key());
     for splitter in &mut network.splitters {
-        splitter.handle_store(network.now, StoreEvent::Revocation(revocation));
+        splitter.handle_store(network.now, create_store_event(revocation));
     }
 }

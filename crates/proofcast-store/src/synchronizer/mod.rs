@@ -3,9 +3,11 @@
 mod ban_replica;
 mod ban_table;
 mod proof_cache;
+mod state_replica;
 
 use self::ban_replica::BanReplica;
-use crate::{BanKey, BanRecord, GroupRecord, Id, Store, StoreError};
+use self::state_replica::StateReplica;
+use crate::{BanKey, BanRecord, GroupRecord, Id, Record, Store, StoreError};
 
 /// The bytes of proofs that a process keeps to repair a restored store: about 47,000 proofs.
 pub const DEFAULT_PROOF_CACHE_SIZE: usize = 64 << 20;
@@ -31,10 +33,9 @@ pub const DEFAULT_PROOF_CACHE_SIZE: usize = 64 << 20;
 #[derive(Clone, Debug)]
 pub struct Synchronizer {
     bans: BanReplica,
+    state: StateReplica,
     /// The minimum and the count of the epochs to reserve.
     epoch_request: Option<(u32, u32)>,
-    /// The highest value that the store's counter is known to have had, whichever process reserved it.
-    highest_epoch: u32,
     unpublished_group: Option<GroupRecord>,
     input_error: Option<StoreError>,
 }
@@ -46,16 +47,18 @@ pub struct SyncOutput {
     pub reserved_epoch: Option<u32>,
     /// Bans newly known to be durable, whichever process wrote them. Each is reported once.
     pub durable_bans: Vec<BanKey>,
-    /// Set when all bans passed to [`Synchronizer::add_ban`] and [`Synchronizer::merge_ban`] have
+    /// The state records that the store has gained since the last run.
+    pub state_records: Vec<Record>,
+    /// Set when all bans passed to [`Synchronizer::add_ban`] and [`Synchronizer::merge_record`] have
     /// become durable with their proofs: the count of those calls so far.
     pub committed_ban_count: Option<u64>,
     /// The proofs that this run read from the store, each with its peer ID.
     pub fetched_proofs: Vec<(Id, Vec<u8>)>,
-    /// Whether this run has read the ban log to its end.
+    /// Whether this run has read the state records, and the ban log to its end.
     pub is_loaded: bool,
     /// The whole directory, or nothing if it could not be read.
     pub groups: Vec<GroupRecord>,
-    /// Whether this run found that the store has lost bans or epochs. They are written back.
+    /// Whether this run found that the store has lost records. They are written back.
     pub is_restore_detected: bool,
     /// Whether the run succeeded but stopped at its work limit, so the next should start at once.
     pub has_more_work: bool,
@@ -73,20 +76,10 @@ impl Synchronizer {
         Self {
             bans: BanReplica::new(byte_count),
             epoch_request: None,
-            highest_epoch: 0,
+            state: StateReplica::default(),
             unpublished_group: None,
             input_error: None,
         }
-    }
-
-    /// The highest epoch that any process is known to have reserved.
-    pub fn highest_epoch(&self) -> u32 {
-        self.highest_epoch
-    }
-
-    /// Notes that `epoch` has been reserved, even if the store has since lost that.
-    pub fn merge_epoch(&mut self, epoch: u32) {
-        self.highest_epoch = self.highest_epoch.max(epoch);
     }
 
     /// Requests `count` consecutive epochs above `minimum`. Unanswered requests merge into one.
@@ -101,11 +94,16 @@ impl Synchronizer {
         self.bans.add_ban(record);
     }
 
-    /// As [`Self::add_ban`], for a ban that the store probably has. It waits until the log has been
-    /// read, so it delays no start, and a stored ban keeps its time and its rank in the proof cache.
-    pub fn merge_ban(&mut self, mut record: BanRecord) {
-        self.remove_oversized_proof(&mut record);
-        self.bans.merge_ban(record);
+    /// Notes a record that the store probably has, and writes it if not. A ban waits until the log has
+    /// been read, so it delays no start, and a stored one keeps its time and its rank in the proof cache.
+    pub fn merge_record(&mut self, record: Record) {
+        match record {
+            Record::Ban(mut ban) => {
+                self.remove_oversized_proof(&mut ban);
+                self.bans.merge_ban(ban);
+            }
+            record => self.state.merge_record(record),
+        }
     }
 
     /// Queues this process's directory record, replacing one that is still queued.
@@ -119,7 +117,7 @@ impl Synchronizer {
         let results = [
             self.bans.write_new_bans(store, &mut output),
             self.reserve_epoch(store, &mut output),
-            self.merge_epoch_counter(store, &mut output),
+            self.state.synchronize_records(store, &mut output),
             self.bans.read_log(store, &mut output),
             self.bans.write_lost_bans(store),
             self.write_group(store),
@@ -132,7 +130,7 @@ impl Synchronizer {
             .take()
             .or(results.into_iter().find_map(Result::err));
         output.committed_ban_count = self.bans.poll_committed_count();
-        output.is_loaded = self.bans.is_at_log_end();
+        output.is_loaded = self.state.is_current() && self.bans.is_at_log_end();
         output.has_more_work = output.error.is_none() && self.bans.has_more_work();
         output
     }
@@ -150,27 +148,13 @@ impl Synchronizer {
         output: &mut SyncOutput,
     ) -> Result<(), StoreError> {
         if let Some((minimum, count)) = self.epoch_request {
-            let epoch = store.reserve_epochs(minimum.max(self.highest_epoch), count)?;
-            self.highest_epoch = epoch + count.saturating_sub(1);
+            let epoch =
+                store.reserve_epochs(minimum.max(self.state.find_highest_epoch()), count)?;
+            let record = Record::Epoch(epoch + count.saturating_sub(1));
+            self.state.handle_stored_record(record, output);
             self.epoch_request = None;
             output.reserved_epoch = Some(epoch);
         }
-        Ok(())
-    }
-
-    /// Raises the counter of a restored store, so that a process that starts later, or belongs to
-    /// another group, does not depend on its clock to get an unused epoch.
-    fn merge_epoch_counter(
-        &mut self,
-        store: &mut dyn Store,
-        output: &mut SyncOutput,
-    ) -> Result<(), StoreError> {
-        let mut counter = store.get_epoch_counter()?;
-        if counter < self.highest_epoch {
-            counter = store.reserve_epoch(self.highest_epoch - 1)?;
-            output.is_restore_detected = true;
-        }
-        self.highest_epoch = counter;
         Ok(())
     }
 

@@ -1,7 +1,8 @@
 use std::collections::BTreeSet;
 
 use proofcast_store::{
-    Fault, MAX_PROOF_SIZE, MemoryBackup, MemoryStore, Store, StoreError, Synchronizer,
+    Fault, MAX_PROOF_SIZE, MemoryBackup, MemoryStore, Record, Store, StoreError, Synchronizer,
+    Table, read_state_records,
 };
 use rand::prelude::*;
 
@@ -74,6 +75,46 @@ fn epoch_of_another_process_is_written_back_to_a_restored_store() {
 }
 
 #[test]
+fn state_records_are_reported_once_and_the_highest_or_verified_are_written_back() {
+    let (store, mut synchronizer) = (&mut MemoryStore::new(), Synchronizer::new());
+    for (table, key) in [
+        (Table::Revocations, "01"),
+        (Table::Revocations, "02"),
+        (Table::Matches, "0000000009/1"),
+    ] {
+        store.put_record(table, key, &[]).unwrap();
+    }
+    let [verified, invalid] = [1, 2].map(|byte| Record::Revocation(vec![byte]));
+    let [older, stored, newer] = [(9, false), (9, true), (10, false)]
+        .map(|(number, has_ended)| Record::Match { number, has_ended });
+    synchronizer.merge_record(older);
+    let output = synchronizer.run_once(store);
+    assert_eq!(output.state_records, [verified.clone(), invalid, stored]);
+    assert!(!output.is_restore_detected);
+    assert_eq!(synchronizer.run_once(store).state_records, []);
+
+    let expected = [verified, newer, Record::Epoch(700)];
+    for record in expected.clone() {
+        synchronizer.merge_record(record);
+    }
+    synchronizer.run_once(store);
+    assert_eq!(store.list_records(Table::Matches, "", 9).unwrap().len(), 1);
+    store.restore_backup(&MemoryBackup::default());
+    assert!(synchronizer.run_once(store).is_restore_detected);
+    assert_eq!(read_state_records(store).unwrap(), expected);
+}
+
+#[test]
+fn reservation_from_a_wiped_store_exceeds_a_merged_epoch() {
+    let mut synchronizer = Synchronizer::new();
+    synchronizer.request_epochs(0, 5);
+    synchronizer.merge_record(Record::Epoch(700));
+    let output = synchronizer.run_once(&mut MemoryStore::new());
+    assert_eq!(output.reserved_epoch, Some(701));
+    assert_eq!(output.state_records, [Record::Epoch(705)]);
+}
+
+#[test]
 fn large_log_is_loaded_only_after_its_last_page() {
     let mut store = MemoryStore::new();
     let records =
@@ -138,7 +179,7 @@ fn merged_bans_complete_the_store_and_are_reported_committed_only_then() {
         remove_proof(2),
         records[2].clone(),
     ] {
-        synchronizer.merge_ban(record);
+        synchronizer.merge_record(record.into());
     }
     synchronizer.add_ban(records[3].clone());
     for (fault, expected_count) in [
@@ -170,7 +211,7 @@ fn merged_proof_of_a_known_ban_survives_a_restore_that_keeps_the_log() {
     let backup = store.create_backup();
     let mut synchronizer = Synchronizer::new();
     synchronizer.run_once(&mut store);
-    synchronizer.merge_ban(record.clone());
+    synchronizer.merge_record(record.clone().into());
     for _ in 0..2 {
         while synchronizer.run_once(&mut store).has_more_work {}
         assert_stored(&mut store, std::slice::from_ref(&record));

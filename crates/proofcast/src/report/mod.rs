@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use proofcast_lab::report::render_page;
-use proofcast_node::match_store::read_match_state;
+use proofcast_node::records::read_match_state;
 use proofcast_node::report::MatchReport;
 use proofcast_proto::{MatchNumber, StreamName};
 use serde::Serialize;

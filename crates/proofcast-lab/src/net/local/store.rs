@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use proofcast_store::{
-    BanRecord, BanSpool, Fault, GroupRecord, Id, LogEntry, Store, StoreConfig, StoreError, Table,
+    BanRecord, Fault, GroupRecord, Id, LogEntry, Spool, Store, StoreConfig, StoreError, Table,
 };
 
 use super::host_faults::HostFaults;
@@ -41,8 +41,8 @@ impl StoreFiles {
         )
     }
 
-    pub fn open_spool(&self, plan: &Plan, host_index: usize) -> BanSpool {
-        BanSpool::open(&[self.get_spool_path(host_index)], plan.stream.root_key().0)
+    pub fn open_spool(&self, plan: &Plan, host_index: usize) -> Spool {
+        Spool::open(&[self.get_spool_path(host_index)], plan.stream.root_key().0)
     }
 
     /// Emulates the loss of the host's disk.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use proofcast_proto::{PeerId, Time, millis};
 
-use super::ban_set::BanSet;
+use crate::durable::BanSet;
 
 /// A standby takes over within this time of its leader's failure.
 const RETENTION: Duration = millis(3_000);

@@ -2,28 +2,22 @@
 //! the group's other processes can add a ban.
 
 mod ban_debts;
-mod ban_set;
 mod expulsion_queue;
-mod recent_bans;
-mod registry;
 mod report_queue;
 
 use std::time::Duration;
 
 use proofcast_proto::rate_limit::FairBudget;
 use proofcast_proto::wire::SplitterMessage;
-use proofcast_proto::{Accusation, PeerId, Proof, SessionId, StreamId, Time, millis};
+use proofcast_proto::{Accusation, PeerId, Proof, SessionId, Time, millis};
 
 use self::ban_debts::Debtor;
 pub use self::ban_debts::{Backoff, BanDebts, DebtRecord};
-pub use self::ban_set::BanSet;
 use self::expulsion_queue::ExpulsionQueue;
-use self::registry::BanOutput;
-pub use self::registry::{BanInput, BanRegistry};
-use self::report_queue::{QueuedReport, ReportPriority, ReportQueue};
+use self::report_queue::{QueuedReport, ReportPriority, ReportQueue, ReporterId};
 use super::member_table::MemberTable;
 use super::membership::Membership;
-use super::trust::TrustPolicy;
+use crate::durable::{RecordInput, RecordSet};
 use crate::event::{Ban, BanKey, SplitterEvent};
 use crate::message::{Report, ShardInput};
 use crate::outbox::Outbox;
@@ -46,9 +40,11 @@ const UNKNOWN_PEER_BAN_BURST: f64 = 1_000.0;
 /// ten minutes and then have them all banned.
 const MAX_REPORT_DELAY: Duration = millis(30_000);
 
+/// A record takes less than 50 bytes, so a message stays within `MAX_SERVER_MESSAGE_SIZE`.
+const DEBTS_PER_MESSAGE: usize = 16_384;
+
 pub struct BanEnforcer {
-    stream: StreamId,
-    registry: BanRegistry,
+    debts: BanDebts,
     reports: ReportQueue,
     expulsions: ExpulsionQueue,
     unknown_peer_ban_limiter: FairBudget,
@@ -60,18 +56,14 @@ pub struct BanEnforcer {
 #[derive(Clone, Copy)]
 pub struct ReportConditions<'a> {
     pub membership: &'a Membership,
-    pub trust: &'a TrustPolicy,
-    /// False while another group may know a forger's account, which a ban from here would leave out.
-    pub bans_unknown_peers: bool,
     /// Returns an unverified proof, if this process can attest that the number was not issued.
     pub attest_accusation: &'a dyn Fn(Accusation) -> Option<Proof>,
 }
 
 impl BanEnforcer {
-    pub fn new(stream: StreamId) -> Self {
+    pub fn new() -> Self {
         Self {
-            stream,
-            registry: BanRegistry::default(),
+            debts: BanDebts::default(),
             reports: ReportQueue::default(),
             expulsions: ExpulsionQueue::default(),
             unknown_peer_ban_limiter: FairBudget::new(
@@ -83,8 +75,8 @@ impl BanEnforcer {
         }
     }
 
-    pub fn registry(&self) -> &BanRegistry {
-        &self.registry
+    pub fn debts(&self) -> &BanDebts {
+        &self.debts
     }
 
     pub fn rejected_report_count(&self) -> u64 {
@@ -95,9 +87,16 @@ impl BanEnforcer {
         self.expulsion_count
     }
 
-    /// Call [`Self::enforce_bans`] afterwards.
-    pub fn handle_input(&mut self, now: Time, input: BanInput) {
-        self.registry.handle_input(now, input);
+    pub fn merge_debts(&mut self, now: Time, debts: Vec<DebtRecord>) {
+        for debt in debts {
+            self.debts.merge_record(now, debt);
+        }
+    }
+
+    pub fn send_debts(&self, now: Time, server_index: usize, outbox: &mut Outbox) {
+        for debts in self.debts.list_records(now).chunks(DEBTS_PER_MESSAGE) {
+            outbox.send_to_servers([server_index], &ServerMessage::Debts(debts.to_vec()));
+        }
     }
 
     pub fn queue_report(&mut self, reporter: &MemberRecord, report: Report) {
@@ -109,22 +108,27 @@ impl BanEnforcer {
             },
         };
         self.reports
-            .push_report(reporter.session, reporter.is_monitor, report);
+            .push_report(reporter.into(), reporter.is_monitor, report);
     }
 
-    /// Checks one tick's share of the queued reports. Call [`Self::enforce_bans`] afterwards.
-    pub fn check_reports(&mut self, now: Time, conditions: ReportConditions, outbox: &mut Outbox) {
+    /// Checks one tick's share of the queued reports.
+    pub fn check_reports(
+        &mut self,
+        now: Time,
+        conditions: ReportConditions,
+        records: &mut RecordSet,
+        outbox: &mut Outbox,
+    ) {
         let membership = conditions.membership;
-        let is_member = |session| membership.members().get_location(session).is_some();
         let mut check_count = 0;
         while check_count < PROOF_CHECKS_PER_TICK
-            && let Some((session, mut priority, report)) = self.reports.pop_report(is_member)
+            && let Some((reporter, mut priority, report)) = self.reports.pop_report()
         {
             let (accused, is_accusation) = (
                 report.accused(),
                 matches!(report, QueuedReport::Accusation(_)),
             );
-            if !self.registry.ban_set().contains_peer(&accused) {
+            if !records.bans().contains_peer(&accused) {
                 let proof = match report {
                     QueuedReport::Proof(proof) => Some(*proof),
                     QueuedReport::Accusation(accusation) => {
@@ -138,15 +142,16 @@ impl BanEnforcer {
                         } else {
                             1
                         };
-                        priority = self.check_proof(now, session, &proof, conditions, outbox);
+                        priority =
+                            self.check_proof(now, reporter, &proof, conditions, records, outbox);
                     }
                     // The reporter keeps its priority: the number may have been issued in transit.
                     None => self.rejected_report_count += 1,
                 }
             }
+            let session = reporter.session;
             self.reports.finish_report(session, priority);
-            if let Some(proof) = self
-                .registry
+            if let Some(proof) = records
                 .add_reporter(accused, session)
                 .filter(|_| is_accusation)
             {
@@ -164,21 +169,20 @@ impl BanEnforcer {
     pub fn authorize_ban(
         &mut self,
         now: Time,
-        reporter: SessionId,
+        reporter: ReporterId,
         peer_id: PeerId,
         conditions: ReportConditions,
+        outbox: &mut Outbox,
     ) -> Option<(BanKey, ReportPriority)> {
         let members = conditions.membership.members();
-        if let Some(key) = self.authorize_member_ban(now, peer_id, members) {
+        if let Some(key) = self.authorize_member_ban(now, peer_id, members, outbox) {
             return Some((key, ReportPriority::High));
         }
-        let prefix = members.get_record(reporter)?.get_prefix();
-        let is_allowed = conditions.bans_unknown_peers
-            && prefix.is_none_or(|prefix| self.registry.debts().accepts_reporter(now, prefix))
-            && (self.reports).take_ban_token(now, reporter, &mut self.unknown_peer_ban_limiter);
+        let ReporterId { session, prefix } = reporter;
+        let is_allowed = prefix.is_none_or(|prefix| self.debts.accepts_reporter(now, prefix))
+            && (self.reports).take_ban_token(now, session, &mut self.unknown_peer_ban_limiter);
         if is_allowed && let Some(prefix) = prefix {
-            self.registry
-                .charge_ban(now, &[Debtor::ReporterPrefix(prefix)]);
+            self.charge_ban(now, &[Debtor::ReporterPrefix(prefix)], outbox);
         }
         let key = BanKey {
             peer_id,
@@ -189,52 +193,29 @@ impl BanEnforcer {
     }
 
     pub fn prune_debts(&mut self, now: Time) {
-        self.registry.prune_debts(now);
+        self.debts.prune_debts(now);
     }
 
-    /// Forgets the reporters that have left.
+    /// Forgets the reporters that have left and have no queued report.
     pub fn prune_reporters(&mut self, is_member: impl Fn(SessionId) -> bool) {
-        self.reports.retain_reporters(is_member);
+        self.reports.prune_reporters(is_member);
     }
 
-    /// Carries out what the registry has decided: expulsions, confirmations, commits and replication.
-    pub fn enforce_bans(
+    /// Tells the operator and the teams of the expulsions that are due.
+    pub fn announce_expulsions(
         &mut self,
         now: Time,
         is_active: bool,
-        membership: &mut Membership,
+        records: &RecordSet,
+        members: &MemberTable,
         outbox: &mut Outbox,
     ) {
-        let member_count = membership.members().member_count();
-        while let Some(output) = self.registry.poll_output(now) {
-            match output {
-                BanOutput::Enforce(key) => self.expel_members(now, key, membership, outbox),
-                BanOutput::Confirm { reporter, peer_id } => membership.send_message(
-                    reporter,
-                    SplitterMessage::BanConfirmed(peer_id),
-                    outbox,
-                ),
-                BanOutput::Commit(ban) => outbox.push_event(SplitterEvent::CommitBan(ban)),
-                BanOutput::Merge(ban) => outbox.push_event(SplitterEvent::MergeBan(ban)),
-                BanOutput::SendToGroup(message) => {
-                    outbox.send_to_group(&ServerMessage::Ban(message))
-                }
-                BanOutput::SendToServer(index, message) => {
-                    outbox.send_to_servers([index], &ServerMessage::Ban(message))
-                }
-            }
-        }
-        if is_active {
-            self.expulsion_count += (member_count - membership.members().member_count()) as u64;
-        }
-        let batch = self
-            .expulsions
-            .poll_batch(now, is_active, self.registry.ban_set());
+        let batch = self.expulsions.poll_batch(now, is_active, records.bans());
         for peer_id in batch.expelled_peers {
             outbox.push_event(SplitterEvent::Expelled { peer_id });
         }
         for (team_index, peer_ids) in batch.forgers_by_team {
-            if team_index < membership.members().teams().len() {
+            if team_index < members.teams().len() {
                 outbox.send_to_shard(ShardInput::AnnounceExpulsions {
                     team_index,
                     peer_ids,
@@ -247,26 +228,25 @@ impl BanEnforcer {
     fn check_proof(
         &mut self,
         now: Time,
-        reporter: SessionId,
+        reporter: ReporterId,
         proof: &Proof,
         conditions: ReportConditions,
+        records: &mut RecordSet,
         outbox: &mut Outbox,
     ) -> ReportPriority {
-        let result = (proof.verify(self.stream).ok())
-            .filter(|_| conditions.trust.accepts_epoch(&proof.epoch));
-        let Some(verdict) = result else {
+        let Some(verdict) = records.trust().verify_proof(proof) else {
             self.rejected_report_count += 1;
             return ReportPriority::Low;
         };
         let Some((key, priority)) =
-            self.authorize_ban(now, reporter, verdict.guilty_peer, conditions)
+            self.authorize_ban(now, reporter, verdict.guilty_peer, conditions, outbox)
         else {
             return ReportPriority::Low;
         };
         outbox.push_event(SplitterEvent::ForgeryProven(verdict));
-        self.registry.handle_input(
+        records.handle_input(
             now,
-            BanInput::Proven(Ban {
+            RecordInput::Proven(Ban {
                 key,
                 proof: proof.to_bytes().into(),
             }),
@@ -280,6 +260,7 @@ impl BanEnforcer {
         now: Time,
         peer_id: PeerId,
         members: &MemberTable,
+        outbox: &mut Outbox,
     ) -> Option<BanKey> {
         let (source, is_late) = match members.find_record(peer_id) {
             Some(record) => (record.source, false),
@@ -293,23 +274,29 @@ impl BanEnforcer {
         };
         if let Some(source) = source {
             let member_count = members.prefixes().count_members(source.prefix());
-            if is_late
-                && self.registry.debts().get_backoff(now, source, member_count) == Backoff::Blocked
-            {
+            if is_late && self.debts.get_backoff(now, source, member_count) == Backoff::Blocked {
                 return None;
             }
             let debtors = [Debtor::Address(source), Debtor::Prefix(source.prefix())];
-            self.registry.charge_ban(now, &debtors);
+            self.charge_ban(now, &debtors, outbox);
         }
         members.find_ban_key(peer_id)
     }
 
-    /// The ban may come from a group that never saw the forger's ticket, so it is extended to the
-    /// account that this group knows.
-    fn expel_members(
+    /// Adds one ban to the debt of each of `debtors`, here and at the other processes.
+    fn charge_ban(&mut self, now: Time, debtors: &[Debtor], outbox: &mut Outbox) {
+        let debts = (debtors.iter()).map(|debtor| self.debts.add_ban(now, *debtor));
+        outbox.send_to_group(&ServerMessage::Debts(debts.collect()));
+    }
+
+    /// Removes the members that `key` bans. The ban may come from a group that never saw the
+    /// forger's ticket, so it is extended to the account that this group knows.
+    pub fn expel_members(
         &mut self,
         now: Time,
         key: BanKey,
+        is_active: bool,
+        records: &mut RecordSet,
         membership: &mut Membership,
         outbox: &mut Outbox,
     ) {
@@ -318,8 +305,7 @@ impl BanEnforcer {
             .find_ban_key(key.peer_id)
             .filter(|_| key.account.is_none())
         {
-            self.registry
-                .handle_input(now, BanInput::Extended(known_key));
+            records.handle_input(now, RecordInput::Record(known_key.into()));
         }
         let mut sessions = members.list_account_sessions(key.account).to_vec();
         sessions.extend(
@@ -330,11 +316,9 @@ impl BanEnforcer {
         for session in sessions {
             if let Some(location) = membership.members().get_location(session)
                 && let Some(record) = membership.members().get_record_at(location)
-                && let Err(refusal) = self
-                    .registry
-                    .ban_set()
-                    .check_viewer(record.peer_id, record.account)
+                && let Err(refusal) = records.bans().check_viewer(record.peer_id, record.account)
             {
+                self.expulsion_count += u64::from(is_active);
                 self.expulsions
                     .record_expulsion(now, location.team_index, record.peer_id);
                 membership.remove_member(now, session, Some(refusal), outbox);

@@ -1,9 +1,12 @@
 //! Members' reports that await their check, one per reporter in turn and by priority.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::net::IpAddr;
 
 use proofcast_proto::rate_limit::{FairBudget, Usage};
 use proofcast_proto::{Accusation, PeerId, Proof, SessionId, Time};
+
+use crate::record::MemberRecord;
 
 /// The queued reports, divided among the members that have any. A sole victim of many forgers can
 /// queue them all at once. A reporter resubmits what does not fit.
@@ -15,6 +18,13 @@ pub struct ReportQueue {
     reporters: HashMap<SessionId, Reporter>,
     /// The reporters with queued reports, by [`ReportPriority`].
     queues: [VecDeque<SessionId>; 3],
+}
+
+/// What the check of a report needs to know of its sender, which may have left by then.
+#[derive(Clone, Copy)]
+pub struct ReporterId {
+    pub session: SessionId,
+    pub prefix: Option<IpAddr>,
 }
 
 pub enum QueuedReport {
@@ -35,9 +45,19 @@ pub enum ReportPriority {
 
 #[derive(Default)]
 struct Reporter {
+    prefix: Option<IpAddr>,
     reports: VecDeque<QueuedReport>,
     priority: ReportPriority,
     unknown_peer_usage: Usage,
+}
+
+impl From<&MemberRecord> for ReporterId {
+    fn from(record: &MemberRecord) -> Self {
+        Self {
+            session: record.session,
+            prefix: record.get_prefix(),
+        }
+    }
 }
 
 impl QueuedReport {
@@ -51,9 +71,11 @@ impl QueuedReport {
 
 impl ReportQueue {
     /// Drops `report` if the reporter's quota is used up.
-    pub fn push_report(&mut self, session: SessionId, is_monitor: bool, report: QueuedReport) {
+    pub fn push_report(&mut self, id: ReporterId, is_monitor: bool, report: QueuedReport) {
+        let ReporterId { session, prefix } = id;
         let reporter_count: usize = self.queues.iter().map(VecDeque::len).sum();
         let reporter = self.reporters.entry(session).or_default();
+        reporter.prefix = prefix;
         let quota = match reporter.priority {
             ReportPriority::Low => MIN_QUOTA,
             _ => (SHARED_CAPACITY / (reporter_count + 1)).max(MIN_QUOTA),
@@ -70,21 +92,15 @@ impl ReportQueue {
         reporter.reports.push_back(report);
     }
 
-    /// Returns the next report of a member. Pass its reporter to [`Self::finish_report`] next.
-    pub fn pop_report(
-        &mut self,
-        is_member: impl Fn(SessionId) -> bool,
-    ) -> Option<(SessionId, ReportPriority, QueuedReport)> {
-        loop {
-            let session = self.queues.iter_mut().find_map(VecDeque::pop_front)?;
-            if !is_member(session) {
-                self.reporters.remove(&session);
-            } else if let Some(reporter) = self.reporters.get_mut(&session)
-                && let Some(report) = reporter.reports.pop_front()
-            {
-                return Some((session, reporter.priority, report));
-            }
-        }
+    /// Returns the next report. Pass its reporter to [`Self::finish_report`] next.
+    pub fn pop_report(&mut self) -> Option<(ReporterId, ReportPriority, QueuedReport)> {
+        let session = self.queues.iter_mut().find_map(VecDeque::pop_front)?;
+        let reporter = self.reporters.get_mut(&session)?;
+        let id = ReporterId {
+            session,
+            prefix: reporter.prefix,
+        };
+        Some((id, reporter.priority, reporter.reports.pop_front()?))
     }
 
     /// Queues the reporter again under `priority`, if it has further reports.
@@ -107,8 +123,21 @@ impl ReportQueue {
         limiter.try_take(now, &mut reporter.unknown_peer_usage)
     }
 
-    pub fn retain_reporters(&mut self, is_member: impl Fn(SessionId) -> bool) {
-        self.reporters.retain(|session, _| is_member(*session));
+    /// A reporter that has left cannot resubmit, so its reports stay queued. Beyond
+    /// [`SHARED_CAPACITY`] of them, those that would be checked last are dropped.
+    pub fn prune_reporters(&mut self, is_member: impl Fn(SessionId) -> bool) {
+        let (mut retained_sessions, mut report_count) = (HashSet::new(), 0);
+        for session in self.queues.iter().flatten() {
+            if !is_member(*session) && report_count < SHARED_CAPACITY {
+                report_count += self.reporters[session].reports.len();
+                retained_sessions.insert(*session);
+            }
+        }
+        (self.reporters)
+            .retain(|session, _| is_member(*session) || retained_sessions.contains(session));
+        for queue in &mut self.queues {
+            queue.retain(|session| self.reporters.contains_key(session));
+        }
     }
 }
 
@@ -123,23 +152,37 @@ mod tests {
     fn push_reports(queue: &mut ReportQueue, session: u64, count: usize) {
         for _ in 0..count {
             let proof = Box::new(Proof::from_bytes(PROOF).unwrap());
-            queue.push_report(SessionId(session), false, QueuedReport::Proof(proof));
+            let id = ReporterId {
+                session: SessionId(session),
+                prefix: None,
+            };
+            queue.push_report(id, false, QueuedReport::Proof(proof));
         }
     }
 
-    /// Session 1 sends false reports, and session 9 has left.
+    /// Session 1 sends false reports.
     fn drain_reporters(queue: &mut ReportQueue) -> Vec<u64> {
         Vec::from_iter(std::iter::from_fn(|| {
-            let (session, ..) = queue.pop_report(|session| session.0 != 9)?;
+            let session = queue.pop_report()?.0.session;
             queue.finish_report(session, if session.0 == 1 { Low } else { High });
             Some(session.0)
         }))
     }
 
     #[test]
+    fn reports_of_departed_members_are_kept_up_to_the_shared_capacity() {
+        let (mut queue, capacity) = (ReportQueue::default(), SHARED_CAPACITY as u64);
+        let member = capacity + 9;
+        (0..=member).for_each(|session| push_reports(&mut queue, session, 1));
+        queue.prune_reporters(|session| session.0 == member);
+        let expected = Vec::from_iter((0..capacity).chain([member]));
+        assert_eq!(drain_reporters(&mut queue), expected);
+    }
+
+    #[test]
     fn one_false_report_moves_a_flood_behind_every_other_report_and_cuts_its_quota() {
         let mut queue = ReportQueue::default();
-        for (session, count) in [(9, 5), (1, 3), (2, 2), (3, 1)] {
+        for (session, count) in [(1, 3), (2, 2), (3, 1)] {
             push_reports(&mut queue, session, count);
         }
         assert_eq!(drain_reporters(&mut queue), [1, 2, 2, 3, 1, 1]);

@@ -14,8 +14,9 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::admission::bans::ReportConditions;
-use crate::admission::{Admission, AdmissionInput, BanInput, JoinOutcome, MemberTable, Service};
+use crate::admission::{Admission, AdmissionInput, JoinOutcome, MemberTable, Service};
 use crate::config::{Limits, SplitterConfig};
+use crate::durable::RecordInput;
 use crate::event::{Ban, ConnectionEvent, SplitterEvent};
 use crate::match_tracker::SealProgress;
 use crate::outbox::Outbox;
@@ -51,10 +52,13 @@ impl Group {
     }
 
     pub fn with_limits(limits: Limits) -> Self {
-        let config = SplitterConfig {
+        Self::with_config(SplitterConfig {
             limits,
             ..create_config(0)
-        };
+        })
+    }
+
+    pub fn with_config(config: SplitterConfig) -> Self {
         let mut group = Self {
             admission: Admission::new(Time::ZERO, &config, [0; 32]),
             outbox: Outbox::new(&config, 0),
@@ -81,7 +85,7 @@ impl Group {
     }
 
     pub fn count_bans(&self) -> usize {
-        self.admission.bans().ban_set().count_peers()
+        self.admission.records().bans().count_peers()
     }
 
     pub fn find_team(&self, peer_id: PeerId) -> Option<usize> {
@@ -133,7 +137,7 @@ impl Group {
         let join = encode_message(&ViewerMessage::Join(Join {
             version: PROTOCOL_VERSION,
             monitor_credential: None,
-            ticket: None,
+            ticket: (self.config.ticket_verifier.as_ref()).map(|_| peer_id.to_string()),
             resume: None,
             played: None,
         }));
@@ -213,21 +217,20 @@ impl Group {
         let Admission {
             enforcer,
             membership,
-            trust,
             ..
         } = &mut self.admission;
-        let reporter = membership.members().find_record(reporter).unwrap().session;
+        let reporter = membership.members().find_record(reporter).unwrap().into();
         let conditions = ReportConditions {
             membership,
-            trust,
-            bans_unknown_peers: true,
             attest_accusation: &|_| None,
         };
-        let Some((key, _)) = enforcer.authorize_ban(self.now, reporter, forger, conditions) else {
+        let Some((key, _)) =
+            enforcer.authorize_ban(self.now, reporter, forger, conditions, &mut self.outbox)
+        else {
             return false;
         };
-        self.handle_input(AdmissionInput::Ban(BanInput::Proven(Ban::from(key))));
-        self.handle_input(AdmissionInput::Ban(BanInput::Stored {
+        self.handle_input(AdmissionInput::Record(RecordInput::Proven(Ban::from(key))));
+        self.handle_input(AdmissionInput::Record(RecordInput::BansStored {
             keys: vec![key],
             has_members: true,
         }));
@@ -272,16 +275,13 @@ impl Group {
         inputs.extend(self.members().create_snapshot().map(|update| {
             AdmissionInput::TeamUpdate(decode_message(&encode_message(&update)).unwrap())
         }));
-        self.handle_input(AdmissionInput::Ban(BanInput::ServerConnected(1)));
+        self.handle_input(AdmissionInput::Record(RecordInput::ServerConnected(1)));
         while let Some(event) = self.outbox.poll_event() {
             if let SplitterEvent::SendServer { message, .. } = event
-                && let Ok((ServerMessage::Ban(message), MessageId { .. })) =
+                && let Ok((ServerMessage::Debts(debts), MessageId { .. })) =
                     decode_message(&message)
             {
-                inputs.push(AdmissionInput::Ban(BanInput::Message {
-                    server_index: 1,
-                    message,
-                }));
+                inputs.push(AdmissionInput::Debts(debts));
             }
         }
         inputs.push(AdmissionInput::RoleChanged { is_active: true });
@@ -293,7 +293,7 @@ impl Group {
             .for_each(|input| self.handle_input(input));
     }
 
-    fn handle_input(&mut self, input: AdmissionInput) {
+    pub fn handle_input(&mut self, input: AdmissionInput) {
         self.admission
             .handle_input(self.now, input, &mut self.outbox);
     }

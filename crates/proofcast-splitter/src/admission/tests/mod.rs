@@ -4,4 +4,5 @@
 mod ban_growth;
 mod capacity;
 mod group;
+mod reports;
 mod team_share;

@@ -1,11 +1,13 @@
 //! Which certificates a splitter accepts.
 
-use proofcast_proto::{Certificate, EpochCertificate, Revocation, RevocationList, StreamName};
+use proofcast_proto::{
+    Certificate, EpochCertificate, Proof, Revocation, RevocationList, StreamId, Verdict,
+};
 
 use crate::config::SplitterConfig;
 
 pub struct TrustPolicy {
-    stream_name: StreamName,
+    stream: StreamId,
     own_certificate: Certificate,
     revocations: RevocationList,
     /// `None` until the driver has supplied it.
@@ -15,7 +17,7 @@ pub struct TrustPolicy {
 impl TrustPolicy {
     pub fn new(config: &SplitterConfig) -> Self {
         Self {
-            stream_name: config.stream.name(),
+            stream: config.stream,
             own_certificate: config.certificate.clone(),
             revocations: RevocationList::new(config.stream),
             unix_time_s: None,
@@ -42,9 +44,14 @@ impl TrustPolicy {
             && self
                 .unix_time_s
                 .is_some_and(|time| epoch.splitter.is_expired(time));
-        epoch.stream_name == self.stream_name
+        epoch.stream_name == self.stream.name()
             && !is_expired
             && !self.revocations.contains_key(epoch.splitter.subject)
+    }
+
+    /// Returns `None` unless `proof` is valid and rests on a trusted key.
+    pub fn verify_proof(&self, proof: &Proof) -> Option<Verdict> {
+        (self.accepts_epoch(&proof.epoch)).then(|| proof.verify(self.stream).ok())?
     }
 
     pub fn set_unix_time(&mut self, unix_time_s: u64) {

@@ -8,13 +8,9 @@ use bytes::Bytes;
 use proofcast_proto::PeerId;
 
 use crate::event::{Ban, BanKey};
-use crate::server_message::BanMessage;
 
 /// At ten bans a second, a process that was cut off for 100 s learns them all from the others.
-const MAX_BAN_COUNT: usize = 1_024;
-
-/// About 45 kB, so a reply delays the heartbeats behind it by under 10 ms at 50 Mb/s.
-const MAX_PROOFS_PER_REPLY: usize = 32;
+pub const MAX_BAN_COUNT: usize = 1_024;
 
 #[derive(Default)]
 pub struct RecentBans {
@@ -53,13 +49,8 @@ impl RecentBans {
 
     /// Adds `keys`, which are ordered oldest first, without proofs.
     pub fn insert_keys(&mut self, keys: &[BanKey]) {
-        let (older_keys, newest_keys) = keys.split_at(keys.len().saturating_sub(MAX_BAN_COUNT));
-        for key in older_keys
-            .iter()
-            .filter(|key| key.is_pardon)
-            .chain(newest_keys)
-        {
-            self.insert_ban(&Ban::from(*key));
+        for key in select_recent_keys(keys) {
+            self.insert_ban(&Ban::from(key));
         }
     }
 
@@ -81,24 +72,8 @@ impl RecentBans {
         self.pardons.iter().copied().chain(bans).collect()
     }
 
-    /// Returns the request for the missing proofs, or `None` if none is missing.
-    pub fn create_proof_request(&self) -> Option<BanMessage> {
-        let peer_ids: Vec<_> = (self.bans.values())
-            .filter(|ban| ban.proof.is_empty())
-            .map(|ban| ban.key.peer_id)
-            .collect();
-        (!peer_ids.is_empty()).then_some(BanMessage::ProofRequest(peer_ids))
-    }
-
-    /// Returns the first proofs against `peer_ids`, or `None` if none is held.
-    pub fn create_proof_reply(&self, peer_ids: &[PeerId]) -> Option<BanMessage> {
-        let mut held_bans = (peer_ids.iter())
-            .filter_map(|peer_id| self.bans.get(peer_id))
-            .filter(|ban| !ban.proof.is_empty())
-            .cloned();
-        let bans: Vec<_> = held_bans.by_ref().take(MAX_PROOFS_PER_REPLY).collect();
-        let has_more = held_bans.next().is_some();
-        (!bans.is_empty()).then_some(BanMessage::Proofs { bans, has_more })
+    pub fn find_ban(&self, peer_id: &PeerId) -> Option<&Ban> {
+        self.bans.get(peer_id)
     }
 
     fn insert_pardon(&mut self, key: BanKey) {
@@ -109,6 +84,13 @@ impl RecentBans {
             self.pardons.pop_front();
         }
     }
+}
+
+/// Yields the pardons and the newest bans among `keys`, which are ordered oldest first.
+pub fn select_recent_keys(keys: &[BanKey]) -> impl Iterator<Item = BanKey> {
+    let (older_keys, newest_keys) = keys.split_at(keys.len().saturating_sub(MAX_BAN_COUNT));
+    let older_pardons = older_keys.iter().filter(|key| key.is_pardon);
+    older_pardons.chain(newest_keys).copied()
 }
 
 #[cfg(test)]
@@ -145,13 +127,6 @@ mod tests {
         assert!(recent.insert_ban(&ban) && !recent.insert_ban(&ban));
         ban.key.account = Some(AccountId([7; 32]));
         assert!(!recent.insert_ban(&ban.key.into()));
-        assert_eq!(recent.create_proof_request(), None);
-        assert_eq!(
-            recent.create_proof_reply(&[ban.key.peer_id]),
-            Some(BanMessage::Proofs {
-                bans: vec![ban],
-                has_more: false
-            })
-        );
+        assert_eq!(recent.find_ban(&ban.key.peer_id), Some(&ban));
     }
 }

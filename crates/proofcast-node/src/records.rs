@@ -1,0 +1,113 @@
+//! Converts durable records between the state machine's types and the store's.
+
+use proofcast_proto::{AccountId, Epoch, MatchNumber, PublicKey, Revocation, Time};
+use proofcast_splitter::{Ban, BanKey, DurableRecord, MatchState, StoreEvent};
+use proofcast_store::{BanRecord, Record, Store, StoreError, SyncOutput};
+
+/// The state machine takes about 1 ms for this many bans.
+const BAN_BATCH_SIZE: usize = 4_096;
+
+/// Converts the result of a synchronization that started at `read_at`. A driver may do other work
+/// between two batches.
+pub fn list_event_batches(
+    output: &SyncOutput,
+    read_at: Time,
+) -> impl Iterator<Item = Vec<StoreEvent>> {
+    let mut events = Vec::from_iter(
+        output
+            .is_loaded
+            .then_some(StoreEvent::BansLoaded { read_at }),
+    );
+    events.extend(
+        output
+            .reserved_epoch
+            .map(|epoch| StoreEvent::EpochsReserved(Epoch(epoch))),
+    );
+    for (peer_id, proof) in &output.fetched_proofs {
+        events.push(StoreEvent::ProofStored {
+            peer_id: PublicKey(*peer_id),
+            proof: proof.clone().into(),
+        });
+    }
+    events.extend(
+        output
+            .groups
+            .iter()
+            .map(|group| StoreEvent::GroupRecord(group.record.clone().into())),
+    );
+    let state_records = output.state_records.iter().filter_map(decode_record);
+    let bans = (output.durable_bans.chunks(BAN_BATCH_SIZE)).map(|keys| {
+        let keys = keys.iter().map(convert_key).collect();
+        vec![StoreEvent::BansStored(keys)]
+    });
+    // The state records come first, so that a reservation goes to the spool before it is used.
+    std::iter::once(state_records.map(StoreEvent::RecordStored).collect())
+        .chain(bans)
+        .chain([events])
+}
+
+/// Returns every record in `store` except the bans. The revocations are not verified.
+pub fn read_state_records(store: &mut dyn Store) -> Result<Vec<DurableRecord>, StoreError> {
+    let records = proofcast_store::read_state_records(store)?;
+    Ok(records.iter().filter_map(decode_record).collect())
+}
+
+pub fn read_match_state(store: &mut dyn Store) -> Result<MatchState, StoreError> {
+    let state = (read_state_records(store)?.into_iter()).find_map(|record| match record {
+        DurableRecord::Match(state) => Some(state),
+        _ => None,
+    });
+    Ok(state.unwrap_or_default())
+}
+
+pub fn write_record(store: &mut dyn Store, record: DurableRecord) -> Result<(), StoreError> {
+    let unix_time = crate::clock::get_unix_time(std::time::SystemTime::now());
+    encode_record(record, unix_time.as_millis() as u64).write_to(store)
+}
+
+/// `unix_ms` becomes the time of a ban.
+pub fn encode_record(record: DurableRecord, unix_ms: u64) -> Record {
+    match record {
+        DurableRecord::Ban(ban) => Record::Ban(encode_ban(ban, unix_ms)),
+        DurableRecord::Revocation(revocation) => Record::Revocation(revocation.to_bytes()),
+        DurableRecord::Match(state) => Record::Match {
+            number: state.number.0,
+            has_ended: state.has_ended,
+        },
+        DurableRecord::Epoch(epoch) => Record::Epoch(epoch.0),
+    }
+}
+
+pub fn encode_ban(ban: Ban, banned_at_unix_ms: u64) -> BanRecord {
+    BanRecord {
+        peer_id: ban.key.peer_id.0,
+        account: ban.key.account.map(|account| account.0),
+        proof: ban.proof.into(),
+        banned_at_unix_ms,
+        is_pardon: ban.key.is_pardon,
+    }
+}
+
+/// Returns `None` for a malformed revocation.
+pub fn decode_record(record: &Record) -> Option<DurableRecord> {
+    Some(match record {
+        Record::Ban(ban) => DurableRecord::Ban(Ban {
+            key: convert_key(&ban.key()),
+            proof: ban.proof.clone().into(),
+        }),
+        Record::Revocation(bytes) => DurableRecord::Revocation(Revocation::from_bytes(bytes).ok()?),
+        Record::Match { number, has_ended } => DurableRecord::Match(MatchState {
+            number: MatchNumber(*number),
+            has_ended: *has_ended,
+        }),
+        Record::Epoch(epoch) => DurableRecord::Epoch(Epoch(*epoch)),
+    })
+}
+
+fn convert_key(key: &proofcast_store::BanKey) -> BanKey {
+    BanKey {
+        peer_id: PublicKey(key.peer_id),
+        account: key.account.map(AccountId),
+        is_pardon: key.is_pardon,
+    }
+}

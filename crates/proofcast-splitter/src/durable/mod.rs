@@ -1,0 +1,425 @@
+//! The durable records that this process knows: bans, pardons, revocations, the match state and the
+//! highest epoch.
+//!
+//! Records merge by union or maximum, so the store, the spool and the other processes can supply them
+//! in any order. Each new one is applied, sent to the group, and given to the driver, which spools it
+//! and writes it back to a store that lacks it.
+
+mod ban_set;
+mod quarantine;
+mod recent_bans;
+#[cfg(test)]
+mod tests;
+mod trust;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use proofcast_proto::{Epoch, PeerId, PublicKey, SessionId, Time, millis};
+
+pub use self::ban_set::BanSet;
+use self::quarantine::Quarantine;
+use self::recent_bans::{RecentBans, select_recent_keys};
+pub use self::trust::TrustPolicy;
+use crate::config::SplitterConfig;
+use crate::event::{Ban, BanKey, DurableRecord};
+use crate::match_tracker::MatchState;
+use crate::server_message::RecordMessage;
+
+/// A member is expelled once its ban is durable, or after this long if the store is slow.
+const COMMIT_TIMEOUT: Duration = millis(200);
+
+/// Exceeds the time to pass over two unresponsive store members. Then joins resume without the store.
+const REFRESH_TIMEOUT: Duration = millis(8_000);
+
+/// About 45 kB, so a reply delays the heartbeats behind it by under 10 ms at 50 Mb/s.
+const MAX_PROOFS_PER_REPLY: usize = 32;
+
+pub struct RecordSet {
+    own_key: PublicKey,
+    bans: BanSet,
+    /// Holds the revocations.
+    trust: TrustPolicy,
+    match_state: MatchState,
+    highest_epoch: Epoch,
+    /// The bans that the store has not confirmed.
+    pending: BTreeMap<PeerId, PendingBan>,
+    recent: RecentBans,
+    quarantine: Quarantine,
+    /// Oldest first.
+    commit_deadlines: VecDeque<(Time, BanKey)>,
+    is_loaded: bool,
+    /// When the process resumed from a pause, until the store or another process has updated it.
+    stale_since: Option<Time>,
+    outputs: VecDeque<RecordOutput>,
+}
+
+pub enum RecordInput {
+    /// This process has verified the proof.
+    Proven(Ban),
+    /// From the store, or from this process's own knowledge.
+    Record(DurableRecord),
+    /// From the spool.
+    Recovered(DurableRecord),
+    /// From the store's log. `has_members` says whether anyone could be expelled.
+    BansStored {
+        keys: Vec<BanKey>,
+        has_members: bool,
+    },
+    ProofStored {
+        peer_id: PeerId,
+        proof: Bytes,
+    },
+    /// Every record that was stored at `read_at` has been passed in.
+    Loaded {
+        read_at: Time,
+    },
+    /// The process has resumed from a pause, in which it may have missed a record.
+    Paused,
+    /// The process at this index may have missed messages.
+    ServerConnected(usize),
+    /// `sender` is a certified splitter key that is not known to be revoked.
+    Message {
+        server_index: usize,
+        sender: PublicKey,
+        message: RecordMessage,
+    },
+}
+
+#[derive(Debug, PartialEq)]
+pub enum RecordOutput {
+    /// Act on the record. A ban can be applied more than once.
+    Apply(DurableRecord),
+    Confirm {
+        reporter: SessionId,
+        peer_id: PeerId,
+    },
+    Commit(Ban),
+    Merge(DurableRecord),
+    SendToGroup(RecordMessage),
+    SendToServer(usize, RecordMessage),
+}
+
+struct PendingBan {
+    ban: Ban,
+    reporters: BTreeSet<SessionId>,
+}
+
+impl RecordSet {
+    pub fn new(config: &SplitterConfig) -> Self {
+        Self {
+            own_key: config.certificate.subject,
+            bans: BanSet::default(),
+            trust: TrustPolicy::new(config),
+            match_state: MatchState::default(),
+            highest_epoch: Epoch::default(),
+            pending: BTreeMap::new(),
+            recent: RecentBans::default(),
+            quarantine: Quarantine::default(),
+            commit_deadlines: VecDeque::new(),
+            is_loaded: false,
+            stale_since: None,
+            outputs: VecDeque::new(),
+        }
+    }
+
+    pub fn bans(&self) -> &BanSet {
+        &self.bans
+    }
+
+    pub fn trust(&self) -> &TrustPolicy {
+        &self.trust
+    }
+
+    pub fn pending_ban_count(&self) -> usize {
+        self.pending.len()
+    }
+
+    pub fn is_loaded(&self) -> bool {
+        self.is_loaded
+    }
+
+    /// Returns whether a pause may have hidden a record from this process.
+    pub fn is_stale(&self, now: Time) -> bool {
+        self.stale_since
+            .is_some_and(|since| now - since < REFRESH_TIMEOUT)
+    }
+
+    /// Until the store has been read, any key but the own one may have been revoked unnoticed.
+    pub fn may_be_revoked(&self, key: PublicKey) -> bool {
+        !self.is_loaded && key != self.own_key
+    }
+
+    pub fn set_unix_time(&mut self, unix_time_s: u64) {
+        self.trust.set_unix_time(unix_time_s);
+    }
+
+    pub fn handle_input(&mut self, now: Time, input: RecordInput) {
+        match input {
+            RecordInput::Proven(ban) => self.add_pending_ban(now, ban),
+            RecordInput::Record(record) => self.merge_records([record]),
+            RecordInput::Recovered(record) => self.recover_record(record),
+            RecordInput::BansStored { keys, has_members } => {
+                self.insert_stored_keys(keys, has_members)
+            }
+            RecordInput::ProofStored { peer_id, proof } => {
+                _ = self.recent.insert_proof(peer_id, proof)
+            }
+            RecordInput::Loaded { read_at } => {
+                self.is_loaded = true;
+                self.stale_since.take_if(|since| read_at >= *since);
+                let records = self.quarantine.release_records(&self.trust);
+                self.merge_records(records);
+            }
+            RecordInput::Paused => self.stale_since = Some(now),
+            RecordInput::ServerConnected(server_index) => self.send_snapshot(now, server_index),
+            RecordInput::Message {
+                server_index,
+                sender,
+                message,
+            } => {
+                let reply = self.handle_message(now, sender, message);
+                self.outputs
+                    .extend(reply.map(|reply| RecordOutput::SendToServer(server_index, reply)));
+            }
+        }
+    }
+
+    /// Confirms a ban of `accused` to `reporter` once it is durable. Returns its proof while it is not.
+    pub fn add_reporter(&mut self, accused: PeerId, reporter: SessionId) -> Option<Bytes> {
+        if let Some(pending) = self.pending.get_mut(&accused) {
+            pending.reporters.insert(reporter);
+            return Some(pending.ban.proof.clone());
+        }
+        if self.bans.contains_peer(&accused) {
+            self.outputs.push_back(RecordOutput::Confirm {
+                reporter,
+                peer_id: accused,
+            });
+        }
+        None
+    }
+
+    pub fn poll_output(&mut self, now: Time) -> Option<RecordOutput> {
+        self.outputs.pop_front().or_else(|| {
+            let (_, key) = self
+                .commit_deadlines
+                .pop_front_if(|(deadline, _)| now >= *deadline)?;
+            Some(RecordOutput::Apply(key.into()))
+        })
+    }
+
+    /// Returns whether `record` is valid and adds anything to the set, be it only a proof.
+    fn insert_record(&mut self, record: &DurableRecord) -> bool {
+        match record {
+            DurableRecord::Ban(ban) => {
+                let is_new_key = self.bans.insert_key(ban.key);
+                let may_add_proof =
+                    !ban.proof.is_empty() && !self.pending.contains_key(&ban.key.peer_id);
+                let is_new_proof = (is_new_key || may_add_proof) && self.recent.insert_ban(ban);
+                is_new_key || is_new_proof
+            }
+            DurableRecord::Revocation(revocation) => self.trust.insert_revocation(*revocation),
+            DurableRecord::Match(state) => raise_maximum(&mut self.match_state, *state),
+            DurableRecord::Epoch(epoch) => raise_maximum(&mut self.highest_epoch, *epoch),
+        }
+    }
+
+    /// Spools, applies and announces those of `records` that are new.
+    fn merge_records(&mut self, records: impl IntoIterator<Item = DurableRecord>) {
+        let records = Vec::from_iter(
+            records
+                .into_iter()
+                .filter(|record| self.insert_record(record)),
+        );
+        for record in &records {
+            self.outputs.extend([
+                RecordOutput::Merge(record.clone()),
+                RecordOutput::Apply(record.clone()),
+            ]);
+        }
+        self.announce_records(records);
+    }
+
+    fn announce_records(&mut self, records: Vec<DurableRecord>) {
+        if !records.is_empty() {
+            let message = create_offer(records, false);
+            self.outputs.push_back(RecordOutput::SendToGroup(message));
+        }
+    }
+
+    fn recover_record(&mut self, record: DurableRecord) {
+        if self.insert_record(&record) {
+            self.outputs.push_back(RecordOutput::Apply(record.clone()));
+        }
+        // A ban without a proof was replicated after its commit, so no reporter waits for it.
+        if let DurableRecord::Ban(ban) = record
+            && !ban.proof.is_empty()
+        {
+            self.insert_pending(ban);
+        }
+    }
+
+    /// Puts a proven ban in force, and sends it to the store and to the other processes.
+    fn add_pending_ban(&mut self, now: Time, ban: Ban) {
+        if self.bans.contains_peer(&ban.key.peer_id) {
+            return self.merge_records([DurableRecord::Ban(ban)]);
+        }
+        self.insert_record(&DurableRecord::Ban(ban.clone()));
+        self.commit_deadlines
+            .push_back((now + COMMIT_TIMEOUT, ban.key));
+        self.outputs.extend([
+            RecordOutput::SendToGroup(RecordMessage::PendingBan(ban.clone())),
+            RecordOutput::Commit(ban.clone()),
+        ]);
+        self.insert_pending(ban);
+    }
+
+    fn insert_pending(&mut self, ban: Ban) {
+        let peer_id = ban.key.peer_id;
+        self.pending.entry(peer_id).or_insert(PendingBan {
+            ban,
+            reporters: BTreeSet::new(),
+        });
+    }
+
+    /// The driver keeps its own copy of the log, so these bans are not passed back to it.
+    fn insert_stored_keys(&mut self, keys: Vec<BanKey>, has_members: bool) {
+        // At start there is nobody to expel, and the lookups would double the time to load.
+        let is_loading = !self.is_loaded && !has_members && self.pending.is_empty();
+        let mut new_keys = Vec::new();
+        self.recent.insert_keys(&keys);
+        for key in keys {
+            if self.bans.insert_key(key) && self.is_loaded {
+                new_keys.push(key);
+            }
+            if !is_loading {
+                self.outputs.push_back(RecordOutput::Apply(key.into()));
+                self.confirm_ban(key);
+            }
+        }
+        self.announce_records(select_recent_keys(&new_keys).map(Into::into).collect());
+    }
+
+    fn confirm_ban(&mut self, key: BanKey) {
+        // A record without the account does not make the ban of that account durable.
+        let is_committed = |_: &PeerId, pending: &mut PendingBan| {
+            pending.ban.key == key || (pending.ban.key.account.is_none() && !key.is_pardon)
+        };
+        for (peer_id, pending) in self
+            .pending
+            .extract_if(key.peer_id..=key.peer_id, is_committed)
+        {
+            let reporters = pending.reporters.into_iter();
+            self.outputs
+                .extend(reporters.map(|reporter| RecordOutput::Confirm { reporter, peer_id }));
+        }
+    }
+
+    /// Returns the reply.
+    fn handle_message(
+        &mut self,
+        now: Time,
+        sender: PublicKey,
+        message: RecordMessage,
+    ) -> Option<RecordMessage> {
+        match message {
+            RecordMessage::PendingBan(ban) => {
+                if let DurableRecord::Ban(ban) =
+                    self.screen_record(sender, DurableRecord::Ban(ban))?
+                {
+                    self.add_pending_ban(now, ban);
+                }
+                None
+            }
+            RecordMessage::Records {
+                records,
+                mut offered_proofs,
+                is_current,
+            } => {
+                let records = Vec::from_iter(
+                    (records.into_iter()).filter_map(|record| self.screen_record(sender, record)),
+                );
+                self.merge_records(records);
+                if is_current && !self.may_be_revoked(sender) {
+                    self.stale_since = None;
+                }
+                offered_proofs.retain(|peer_id| self.needs_proof(peer_id));
+                (!offered_proofs.is_empty()).then_some(RecordMessage::ProofRequest(offered_proofs))
+            }
+            RecordMessage::ProofRequest(peer_ids) => self.create_proof_reply(&peer_ids),
+        }
+    }
+
+    /// Returns the part of `record` that can be accepted from `sender` now.
+    fn screen_record(&mut self, sender: PublicKey, record: DurableRecord) -> Option<DurableRecord> {
+        match self.may_be_revoked(sender) {
+            true => self.quarantine.hold_record(sender, record, &self.trust),
+            false => Some(record),
+        }
+    }
+
+    fn needs_proof(&self, peer_id: &PeerId) -> bool {
+        match self.recent.find_ban(peer_id) {
+            Some(ban) => ban.proof.is_empty(),
+            None => !self.bans.contains_peer(peer_id),
+        }
+    }
+
+    /// Returns the first proofs against `peer_ids` and offers the rest, or `None` if none is held.
+    fn create_proof_reply(&self, peer_ids: &[PeerId]) -> Option<RecordMessage> {
+        let mut bans = (peer_ids.iter())
+            .filter_map(|peer_id| self.recent.find_ban(peer_id))
+            .filter(|ban| !ban.proof.is_empty());
+        let first_bans = bans.by_ref().take(MAX_PROOFS_PER_REPLY);
+        let records = Vec::from_iter(first_bans.cloned().map(DurableRecord::Ban));
+        (!records.is_empty()).then(|| RecordMessage::Records {
+            records,
+            offered_proofs: bans.map(|ban| ban.key.peer_id).collect(),
+            is_current: false,
+        })
+    }
+
+    /// Revocations come first, so that the receiver accepts no proof under a revoked key. Pending
+    /// bans precede the recent ones, so that it does not take them for durable.
+    fn send_snapshot(&mut self, now: Time, server_index: usize) {
+        let revocations = self.trust.revocations().list_revocations();
+        let state_records = revocations.map(DurableRecord::Revocation).chain([
+            DurableRecord::Match(self.match_state),
+            DurableRecord::Epoch(self.highest_epoch),
+        ]);
+        let pending_bans =
+            (self.pending.values()).map(|pending| RecordMessage::PendingBan(pending.ban.clone()));
+        let recent_bans = self.recent.list_keys().into_iter().map(Into::into);
+        let is_current = self.is_loaded && !self.is_stale(now);
+        let messages = std::iter::once(create_offer(state_records.collect(), false))
+            .chain(pending_bans)
+            .chain([create_offer(recent_bans.collect(), is_current)]);
+        self.outputs
+            .extend(messages.map(|message| RecordOutput::SendToServer(server_index, message)));
+    }
+}
+
+/// Returns a message with `records`, whose proofs the receiver requests if it lacks them.
+fn create_offer(mut records: Vec<DurableRecord>, is_current: bool) -> RecordMessage {
+    let mut offered_proofs = Vec::new();
+    for record in &mut records {
+        if let DurableRecord::Ban(ban) = record
+            && !ban.key.is_pardon
+        {
+            ban.proof.clear();
+            offered_proofs.push(ban.key.peer_id);
+        }
+    }
+    RecordMessage::Records {
+        records,
+        offered_proofs,
+        is_current,
+    }
+}
+
+/// Returns whether `value` was higher.
+fn raise_maximum<T: Copy + Ord>(maximum: &mut T, value: T) -> bool {
+    value > std::mem::replace(maximum, value.max(*maximum))
+}

@@ -1,0 +1,63 @@
+//! Records whose sender may hold a revoked key, which only the store can rule out.
+
+use std::collections::BTreeMap;
+
+use proofcast_proto::{Proof, PublicKey};
+
+use super::recent_bans::MAX_BAN_COUNT;
+use super::trust::TrustPolicy;
+use crate::event::{Ban, BanKey, DurableRecord};
+
+/// Twice the recent bans and pardons that a process sends when it connects.
+const MAX_RECORDS_PER_SENDER: usize = 4 * MAX_BAN_COUNT;
+
+#[derive(Default)]
+pub struct Quarantine {
+    /// By the sender's certified key, oldest first, without proofs.
+    records: BTreeMap<PublicKey, Vec<DurableRecord>>,
+}
+
+impl Quarantine {
+    /// Holds `record`, and returns the part of it that needs no trust in `sender`.
+    pub fn hold_record(
+        &mut self,
+        sender: PublicKey,
+        record: DurableRecord,
+        trust: &TrustPolicy,
+    ) -> Option<DurableRecord> {
+        let (held, proven) = match record {
+            DurableRecord::Revocation(_) => return Some(record),
+            DurableRecord::Ban(ban) => (ban.key.into(), extract_proven_ban(ban, trust)),
+            DurableRecord::Match(_) | DurableRecord::Epoch(_) => (record, None),
+        };
+        let records = self.records.entry(sender).or_default();
+        if !records.contains(&held) {
+            records.push(held);
+        }
+        if records.len() > MAX_RECORDS_PER_SENDER {
+            let is_ban =
+                |record: &_| matches!(record, DurableRecord::Ban(ban) if !ban.key.is_pardon);
+            records.remove(records.iter().position(is_ban).unwrap_or(0));
+        }
+        proven.map(DurableRecord::Ban)
+    }
+
+    /// Returns the records of the senders that are not revoked, and drops the others.
+    pub fn release_records(&mut self, trust: &TrustPolicy) -> Vec<DurableRecord> {
+        (std::mem::take(&mut self.records).into_iter())
+            .filter(|(sender, _)| !trust.revocations().contains_key(*sender))
+            .flat_map(|(_, records)| records)
+            .collect()
+    }
+}
+
+/// A proof convicts an identity, but names no account.
+fn extract_proven_ban(ban: Ban, trust: &TrustPolicy) -> Option<Ban> {
+    let verdict = trust.verify_proof(&Proof::from_bytes(&ban.proof).ok()?)?;
+    let key = BanKey {
+        peer_id: verdict.guilty_peer,
+        account: None,
+        is_pardon: false,
+    };
+    Some(Ban { key, ..ban })
+}

@@ -1,0 +1,249 @@
+use proofcast_proto::{AccountId, MatchNumber, Revocation};
+
+use super::RecordOutput::{Apply, Commit, Confirm, Merge, SendToGroup, SendToServer};
+use super::*;
+use crate::test_support::{create_config, create_proof, create_root_key};
+
+/// Three processes with a key each, and what each has passed to its driver.
+struct Group {
+    sets: [RecordSet; 3],
+    spools: [Vec<DurableRecord>; 3],
+    /// The pairs of a sender and a receiver whose messages are lost.
+    broken_links: Vec<(usize, usize)>,
+}
+
+impl Group {
+    fn new(loaded_indices: &[usize]) -> Self {
+        let mut group = Self {
+            sets: [0, 1, 2].map(create_set),
+            spools: Default::default(),
+            broken_links: Vec::new(),
+        };
+        loaded_indices
+            .iter()
+            .for_each(|index| group.load_store(*index));
+        group
+    }
+
+    fn load_store(&mut self, index: usize) {
+        self.apply_input(
+            index,
+            RecordInput::Loaded {
+                read_at: Time::ZERO,
+            },
+        );
+    }
+
+    /// Delivers messages until none is left.
+    fn apply_input(&mut self, index: usize, input: RecordInput) {
+        let mut inputs = VecDeque::from([(index, input)]);
+        while let Some((index, input)) = inputs.pop_front() {
+            for output in apply_input(&mut self.sets[index], Time::ZERO, input) {
+                let (receivers, message) = match output {
+                    SendToGroup(message) => (vec![(index + 1) % 3, (index + 2) % 3], message),
+                    SendToServer(receiver, message) => (vec![receiver], message),
+                    Commit(ban) => {
+                        self.spools[index].push(DurableRecord::Ban(ban));
+                        continue;
+                    }
+                    Merge(record) => {
+                        self.spools[index].push(record);
+                        continue;
+                    }
+                    _ => continue,
+                };
+                for receiver in receivers {
+                    if !self.broken_links.contains(&(index, receiver)) {
+                        inputs.push_back((
+                            receiver,
+                            create_input(&self.sets[index], index, message.clone()),
+                        ));
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn create_set(server_index: usize) -> RecordSet {
+    RecordSet::new(&create_config(server_index))
+}
+
+fn create_input(sender: &RecordSet, server_index: usize, message: RecordMessage) -> RecordInput {
+    RecordInput::Message {
+        server_index,
+        sender: sender.own_key,
+        message,
+    }
+}
+
+fn apply_input(set: &mut RecordSet, now: Time, input: RecordInput) -> Vec<RecordOutput> {
+    set.handle_input(now, input);
+    std::iter::from_fn(|| set.poll_output(now)).collect()
+}
+
+fn create_ban(account: Option<AccountId>) -> Ban {
+    let proof = create_proof(1);
+    Ban {
+        key: BanKey {
+            peer_id: proof.accused,
+            account,
+            is_pardon: false,
+        },
+        proof: proof.to_bytes().into(),
+    }
+}
+
+fn create_account_ban() -> Ban {
+    create_ban(Some(AccountId([2; 32])))
+}
+
+fn create_revocation(key: PublicKey) -> DurableRecord {
+    DurableRecord::Revocation(Revocation::issue(&create_root_key(), key))
+}
+
+/// Returns one record of each kind. The revocation is first.
+fn list_records() -> [DurableRecord; 5] {
+    let pardon = BanKey {
+        peer_id: PublicKey([3; 32]),
+        account: Some(AccountId([3; 32])),
+        is_pardon: true,
+    };
+    [
+        create_revocation(PublicKey([9; 32])),
+        DurableRecord::Ban(create_account_ban()),
+        pardon.into(),
+        DurableRecord::Match(MatchState {
+            number: MatchNumber(2),
+            has_ended: true,
+        }),
+        DurableRecord::Epoch(Epoch(700)),
+    ]
+}
+
+#[test]
+fn every_kind_of_record_reaches_every_spool_around_a_broken_link() {
+    for record in list_records() {
+        let mut group = Group::new(&[0, 1, 2]);
+        group.broken_links = vec![(0, 2), (2, 0)];
+        group.apply_input(0, RecordInput::Record(record.clone()));
+        assert!(
+            group.spools.iter().all(|spool| spool.contains(&record)),
+            "{record:?}"
+        );
+    }
+}
+
+#[test]
+fn every_kind_of_recovered_record_reaches_a_process_that_connects_later_once() {
+    for record in list_records() {
+        let mut group = Group::new(&[1]);
+        group.apply_input(0, RecordInput::Recovered(record.clone()));
+        for expected in [Some(&record), None] {
+            group.spools[1].clear();
+            group.apply_input(0, RecordInput::ServerConnected(1));
+            assert_eq!(group.spools[1].last(), expected);
+        }
+    }
+}
+
+#[test]
+fn only_self_proving_records_are_accepted_until_the_store_clears_their_sender() {
+    for is_sender_revoked in [false, true] {
+        let (mut group, records) = (Group::new(&[0]), list_records());
+        group.broken_links = vec![(0, 2), (1, 2), (1, 0)];
+        let mut framed = create_ban(None);
+        framed.key.peer_id = PublicKey([4; 32]);
+        group.apply_input(0, RecordInput::Proven(framed.clone()));
+        for record in &records {
+            group.apply_input(0, RecordInput::Record(record.clone()));
+        }
+        assert_eq!(
+            group.spools[1],
+            [DurableRecord::Ban(create_ban(None)), records[0].clone()]
+        );
+
+        if is_sender_revoked {
+            group.apply_input(
+                1,
+                RecordInput::Record(create_revocation(group.sets[0].own_key)),
+            );
+        }
+        group.spools[1].clear();
+        group.load_store(1);
+        let held_bans = [framed.key.into(), create_account_ban().key.into()];
+        let expected = match is_sender_revoked {
+            true => Vec::new(),
+            false => [&held_bans, &records[2..]].concat(),
+        };
+        assert_eq!(group.spools[1], expected);
+    }
+}
+
+#[test]
+fn proof_under_a_key_that_the_spool_lists_as_revoked_bans_nobody() {
+    let mut group = Group::new(&[]);
+    group.apply_input(
+        1,
+        RecordInput::Recovered(create_revocation(group.sets[0].own_key)),
+    );
+    group.apply_input(2, RecordInput::Proven(create_ban(None)));
+    assert_eq!(group.sets.map(|set| set.bans().count_peers()), [1, 0, 1]);
+}
+
+#[test]
+fn slow_store_delays_the_confirmation_but_not_the_expulsion() {
+    let (mut set, reporter, ban) = (create_set(0), SessionId(5), create_account_ban());
+    let (key, peer_id) = (ban.key, ban.key.peer_id);
+    assert_eq!(
+        apply_input(&mut set, Time::ZERO, RecordInput::Proven(ban.clone())),
+        [
+            SendToGroup(RecordMessage::PendingBan(ban.clone())),
+            Commit(ban.clone())
+        ]
+    );
+    assert_eq!(set.add_reporter(peer_id, reporter), Some(ban.proof));
+    let now = Time::ZERO + COMMIT_TIMEOUT;
+    assert_eq!(set.poll_output(now), Some(Apply(key.into())));
+
+    let mut store_key = |key| {
+        let input = RecordInput::BansStored {
+            keys: vec![key],
+            has_members: true,
+        };
+        apply_input(&mut set, now, input)
+    };
+    let without_account = create_ban(None).key;
+    assert_eq!(store_key(without_account), [Apply(without_account.into())]);
+    assert_eq!(
+        store_key(key),
+        [Apply(key.into()), Confirm { reporter, peer_id }]
+    );
+}
+
+#[test]
+fn paused_process_is_stale_until_a_later_read_or_a_current_process_updates_it() {
+    let now = Time::ZERO + millis(1_000);
+    let [mut paused, mut other] = [0, 1].map(create_set);
+    apply_input(&mut other, now, RecordInput::Proven(create_account_ban()));
+    paused.handle_input(now, RecordInput::Paused);
+    paused.handle_input(
+        now,
+        RecordInput::Loaded {
+            read_at: Time::ZERO,
+        },
+    );
+    for expected_stale in [true, false] {
+        for output in apply_input(&mut other, now, RecordInput::ServerConnected(0)) {
+            let SendToServer(0, message) = output else {
+                panic!("{output:?}")
+            };
+            paused.handle_input(now, create_input(&other, 1, message));
+        }
+        assert_eq!(
+            (paused.is_stale(now), paused.pending_ban_count()),
+            (expected_stale, 1)
+        );
+        other.handle_input(now, RecordInput::Loaded { read_at: now });
+    }
+}

@@ -1,0 +1,121 @@
+//! The durable records: facts that only grow, and merge by union or by maximum.
+
+use data_encoding::HEXLOWER;
+
+use crate::{BanRecord, Store, StoreError, Table};
+
+/// Lists a whole table. etcd takes a signed limit.
+const NO_LIMIT: usize = i32::MAX as usize;
+
+/// What a splitter spools, and writes back to a store that has lost it.
+///
+/// There can be millions of bans, so they form a log that is read incrementally. The other kinds
+/// are the few *state records*, which are always read whole.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Record {
+    /// A ban or a pardon.
+    Ban(BanRecord),
+    /// An encoded revocation. The store does not verify it.
+    Revocation(Vec<u8>),
+    Match {
+        number: u32,
+        has_ended: bool,
+    },
+    /// Every epoch up to this one has been reserved.
+    Epoch(u32),
+}
+
+/// State records, of which none implies another.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct StateSet(Vec<Record>);
+
+impl Record {
+    /// Adds the record to `store`. No write can undo a concurrent one.
+    pub fn write_to(&self, store: &mut dyn Store) -> Result<(), StoreError> {
+        match self {
+            Self::Ban(ban) => store.insert_bans(std::slice::from_ref(ban)),
+            // The whole revocation is the key, so that no invalid one can replace it.
+            Self::Revocation(bytes) => {
+                store.put_record(Table::Revocations, &HEXLOWER.encode(bytes), &[])
+            }
+            Self::Match { number, has_ended } => {
+                store.put_record(Table::Matches, &format_match_key(*number, *has_ended), &[])?;
+                store.trim_records(Table::Matches, 1)
+            }
+            Self::Epoch(epoch) => store.reserve_epoch(epoch.saturating_sub(1)).map(drop),
+        }
+    }
+
+    /// Returns whether `other` adds nothing to this record.
+    pub(crate) fn implies(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Epoch(epoch), Self::Epoch(other_epoch)) => epoch >= other_epoch,
+            (
+                Self::Match { number, has_ended },
+                Self::Match {
+                    number: other_number,
+                    has_ended: has_other_ended,
+                },
+            ) => (number, has_ended) >= (other_number, has_other_ended),
+            _ => self == other,
+        }
+    }
+}
+
+impl From<BanRecord> for Record {
+    fn from(ban: BanRecord) -> Self {
+        Self::Ban(ban)
+    }
+}
+
+/// Returns every record in `store` except the bans.
+pub fn read_state_records(store: &mut dyn Store) -> Result<Vec<Record>, StoreError> {
+    let mut records = Vec::new();
+    for (key, _) in store.list_records(Table::Revocations, "", NO_LIMIT)? {
+        records.extend(HEXLOWER.decode(key.as_bytes()).map(Record::Revocation));
+    }
+    if let Some((key, _)) = store.list_records(Table::Matches, "", NO_LIMIT)?.pop() {
+        let create_error = || StoreError::Corrupt(format!("match key {key:?} is malformed"));
+        records.push(parse_match_key(&key).ok_or_else(create_error)?);
+    }
+    let epoch = store.get_epoch_counter()?;
+    records.extend((epoch > 0).then_some(Record::Epoch(epoch)));
+    Ok(records)
+}
+
+impl StateSet {
+    pub fn records(&self) -> &[Record] {
+        &self.0
+    }
+
+    pub fn implies(&self, record: &Record) -> bool {
+        self.0.iter().any(|known| known.implies(record))
+    }
+
+    pub fn insert_record(&mut self, record: Record) {
+        if !self.implies(&record) {
+            self.0.retain(|known| !record.implies(known));
+            self.0.push(record);
+        }
+    }
+}
+
+impl FromIterator<Record> for StateSet {
+    fn from_iter<I: IntoIterator<Item = Record>>(records: I) -> Self {
+        let mut set = Self::default();
+        for record in records {
+            set.insert_record(record);
+        }
+        set
+    }
+}
+
+fn format_match_key(number: u32, has_ended: bool) -> String {
+    format!("{number:010}/{}", u8::from(has_ended))
+}
+
+fn parse_match_key(key: &str) -> Option<Record> {
+    let (number, phase) = key.split_once('/')?;
+    let (number, has_ended) = (number.parse().ok()?, phase == "1");
+    (format_match_key(number, has_ended) == key).then_some(Record::Match { number, has_ended })
+}
