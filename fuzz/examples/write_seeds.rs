@@ -110,7 +110,7 @@ fn write_cache_seeds(certificate: &EpochCertificate, manifest: &[u8]) -> io::Res
         "cache_body",
         [
             CachePath::Block(header.block).to_path(LINK.stream).into(),
-            BlockObject::encode(certificate, &block),
+            BlockObject::encode(certificate, &block, None),
             document.sign(LINK.stream, &SecretKey::from_bytes(&[0xab; 32])),
         ],
     )

@@ -1,25 +1,32 @@
-//! No path or body from an HTTP cache causes a panic, and each resource has one path.
+//! No path or body from an HTTP cache causes a panic.
 
 #![no_main]
 
 use proofcast_fuzz::LINK;
 use proofcast_proto::RevocationList;
-use proofcast_proto::cache::{BlockObject, CachePath, VerifiedLiveDocument};
+use proofcast_proto::cache::{
+    BlockFetch, BlockKeySchedule, BlockObject, CachePath, VerifiedLiveDocument,
+};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let text = String::from_utf8_lossy(bytes);
     if let Some(path) = CachePath::parse(LINK.stream, &text) {
-        assert_eq!(path.to_path(LINK.stream), text);
-    }
-    if let Ok(object) = BlockObject::parse(&bytes.to_vec().into())
-        && let Ok(epoch) = object.certificate().verify(LINK.stream)
-    {
-        // The seed has a genuine manifest, but not its media.
-        assert!(
-            object
-                .verify(&epoch, object.manifest().header().block)
-                .is_err()
+        assert_eq!(
+            CachePath::parse(LINK.stream, &path.to_path(LINK.stream)),
+            Some(path)
         );
+    }
+    let body = bytes.to_vec().into();
+    let block = BlockObject::parse(&body)
+        .map(|object| object.manifest().header().block)
+        .unwrap_or_default();
+    let key = BlockKeySchedule::new(&[0; 32]).derive_key(LINK.stream.root_key(), block);
+    for chunks in [None, Some(0..1), Some(1..3)] {
+        let fetch = BlockFetch { block, chunks };
+        let _ = fetch.decode_response(LINK.stream, &body, None);
+        // Only a manifest decodes without a valid tag.
+        let contents = fetch.decode_response(LINK.stream, &body, Some(&key));
+        assert!(contents.unwrap_or_default().len() <= usize::from(fetch.chunks.is_none()));
     }
     // The seed has a genuine certificate, but another key's signature.
     assert!(VerifiedLiveDocument::verify(bytes, &RevocationList::new(LINK.stream), 0).is_err());

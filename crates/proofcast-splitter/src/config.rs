@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use proofcast_proto::cache::BlockKeySchedule;
 use proofcast_proto::wire::TicketError;
 use proofcast_proto::{AccountId, Certificate, OutOfRange, Role, SecretKey, StreamId, check_range};
 
@@ -131,6 +132,11 @@ impl SplitterConfig {
         )?;
         self.limits.validate()?;
         Ok(self.delivery.validate()?)
+    }
+
+    /// Returns `None` for a stream without tickets, whose blocks are public.
+    pub fn create_key_schedule(&self) -> Option<BlockKeySchedule> {
+        (self.ticket_verifier.as_ref()).map(|_| BlockKeySchedule::new(&self.placement_secret))
     }
 
     pub(crate) fn list_other_servers(&self) -> impl Iterator<Item = usize> + use<> {

@@ -11,6 +11,7 @@ use proofcast_proto::{
 };
 
 use crate::record::{Location, MemberRecord, MemberState};
+use crate::shard::SourceTotals;
 use crate::team::{ParityDemand, TeamSummary};
 
 /// From the coordinator to a shard.
@@ -135,5 +136,6 @@ pub struct ShardCounters {
     pub sent_control_byte_count: u64,
     pub viewer_second_count: u64,
     pub errored_viewer_second_count: u64,
+    pub sources: SourceTotals,
     pub datagrams: DatagramCounts,
 }

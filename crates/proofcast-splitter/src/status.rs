@@ -170,6 +170,12 @@ pub struct SplitterCounters {
     pub dropped_feed_byte_count: u64,
     /// Sealed media bytes times the viewer count: what the splitter would send without relays.
     pub due_media_byte_count: u64,
+    /// Bytes that viewers received from teammates, as they report them.
+    pub peer_byte_count: u64,
+    /// Bytes that viewers received from the HTTP cache, as they report them.
+    pub cache_byte_count: u64,
+    /// By [`proofcast_proto::wire::MediaPath::get_label`]. The rate of one is the audience on that path.
+    pub viewer_seconds_by_path: BTreeMap<String, u64>,
 }
 
 impl SplitterStatus {

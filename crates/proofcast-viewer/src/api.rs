@@ -1,12 +1,14 @@
 //! What a driver gives to a viewer and gets from it.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 
 use bytes::Bytes;
 use proofcast_media::StartupHeader;
 use serde::{Deserialize, Serialize};
 
 use proofcast_proto::cache::CdnUrl;
+pub use proofcast_proto::wire::MediaPath;
 use proofcast_proto::wire::{DatagramCounts, Refusal};
 use proofcast_proto::{
     Certificate, ChunkNumber, ConnectionId, DatagramOutcome, Epoch, PeerId, SecretKey, StreamId,
@@ -131,6 +133,8 @@ pub enum ViewerEvent {
         request: FetchId,
         /// Relative to the cache's base URL.
         path: String,
+        /// The bytes for a `Range` header. The whole body is an acceptable answer too.
+        range: Option<Range<usize>>,
     },
     /// A data chunk passed verification. Chunks are verified in any order.
     ChunkVerified {
@@ -192,6 +196,9 @@ pub struct ViewerStatus {
     pub peer_id: String,
     /// The state of the session and of playback.
     pub state: ViewerState,
+    /// Why no media plays, for display to the user. A driver fills it in.
+    #[serde(default)]
+    pub problem: Option<String>,
     /// How media reaches the viewer.
     pub path: MediaPath,
     /// The current epoch, or `None` before the first admission.
@@ -233,24 +240,6 @@ pub enum ViewerState {
     Ended,
 }
 
-/// How media reaches the viewer.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-#[non_exhaustive]
-pub enum MediaPath {
-    /// Teammates relay it in bursts.
-    #[default]
-    Mesh,
-    /// A few teammates forward it under subscriptions.
-    Subscription,
-    /// The splitter sends it by UDP.
-    Direct,
-    /// The splitter sends it through the control connection, because UDP is blocked.
-    Tls,
-    /// Whole blocks from the HTTP cache.
-    Cache,
-}
-
 /// Totals since a viewer was created.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[non_exhaustive]
@@ -283,6 +272,15 @@ pub struct ViewerCounters {
     pub uploaded_byte_count: u64,
     /// Bytes of the datagrams received, without UDP and IP headers.
     pub downloaded_byte_count: u64,
+    /// The part of `downloaded_byte_count` that came from teammates.
+    #[serde(default)]
+    pub peer_byte_count: u64,
+    /// The part of `downloaded_byte_count` that came from splitters.
+    #[serde(default)]
+    pub splitter_byte_count: u64,
+    /// Bytes of the bodies received from the HTTP cache.
+    #[serde(default)]
+    pub cache_byte_count: u64,
     /// The received datagrams by outcome.
     pub datagrams: DatagramCounts,
 }

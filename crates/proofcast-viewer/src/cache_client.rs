@@ -1,10 +1,12 @@
-//! Matches the driver's HTTP responses to their requests, and decides when to fetch the live document.
+//! Turns fetches into HTTP requests and responses into contents: paths, retry aliases, byte ranges and
+//! decryption. It also decides when to fetch the live document.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use proofcast_proto::cache::CachePath;
-use proofcast_proto::{Epoch, StreamId, Time, millis};
+use bytes::Bytes;
+use proofcast_proto::cache::{BlockFetch, BlockKey, BlockKeyPair, CachePath};
+use proofcast_proto::{BlockId, Content, Epoch, StreamId, Time, VerifiedManifest, millis};
 
 use crate::api::{FetchId, ViewerEvent};
 
@@ -17,12 +19,46 @@ const POLL_INTERVAL: Duration = millis(2_000);
 /// After this long without a block, the viewer accepts the live document of any lineage.
 const LINEAGE_TIMEOUT: Duration = millis(3_000);
 
+/// The previous, current and next period of the current epoch and of two predecessors.
+const MAX_KEY_COUNT: usize = 9;
+
+/// Exceeds the blocks of one play deadline at the highest stream rate.
+const MAX_TRACKED_BLOCK_COUNT: usize = 128;
+
+/// The aliases of a live document in one second; exceeds the polls of one viewer in that time.
+const LIVE_ALIAS_COUNT: u32 = 4;
+
 pub(crate) struct CacheClient {
     stream: StreamId,
-    requests: BTreeMap<FetchId, CachePath>,
+    requests: BTreeMap<FetchId, Request>,
     request_count: u64,
+    /// Newest first. Empty on a stream without tickets.
+    keys: VecDeque<BlockKey>,
+    blocks: BTreeMap<BlockId, BlockRecord>,
+    /// Set after a failed request for the live document.
+    live_retry_token: Option<u32>,
     live_requested_at: Option<Time>,
     block_received_at: Option<Time>,
+}
+
+/// A response that has been matched to its request.
+#[derive(Debug, PartialEq)]
+pub(crate) enum CacheResponse {
+    /// The unverified contents, or `None` after a failure.
+    Block(BlockFetch, Option<Vec<Content>>),
+    LiveDocument(CachePath, Bytes),
+}
+
+enum Request {
+    Block(BlockFetch),
+    LiveDocument(CachePath),
+}
+
+#[derive(Default)]
+struct BlockRecord {
+    failure_count: u32,
+    /// Bytes of the manifest's signature, which nobody knew before the block was sealed.
+    signature_bits: Option<u32>,
 }
 
 impl CacheClient {
@@ -31,18 +67,29 @@ impl CacheClient {
             stream,
             requests: BTreeMap::new(),
             request_count: 0,
+            keys: VecDeque::new(),
+            blocks: BTreeMap::new(),
+            live_retry_token: None,
             live_requested_at: None,
             block_received_at: None,
         }
     }
 
-    pub fn create_request(&mut self, path: CachePath) -> ViewerEvent {
-        let request = FetchId(self.request_count);
-        self.request_count += 1;
-        self.requests.insert(request, path);
+    pub fn insert_keys(&mut self, keys: BlockKeyPair) {
+        for key in keys {
+            if !self.keys.contains(&key) {
+                self.keys.truncate(MAX_KEY_COUNT - 1);
+                self.keys.push_front(key);
+            }
+        }
+    }
+
+    pub fn create_block_request(&mut self, fetch: BlockFetch) -> ViewerEvent {
+        let retry_token = self.select_retry_token(fetch.block);
         ViewerEvent::Fetch {
-            request,
-            path: path.to_path(self.stream),
+            path: CachePath::Block(fetch.block).to_retry_path(self.stream, retry_token),
+            range: fetch.get_byte_range(self.find_key(fetch.block)),
+            request: self.insert_request(Request::Block(fetch)),
         }
     }
 
@@ -60,7 +107,7 @@ impl CacheClient {
         let is_outstanding = self
             .requests
             .values()
-            .any(|path| !matches!(path, CachePath::Block(_)));
+            .any(|request| matches!(request, Request::LiveDocument(_)));
         if is_outstanding
             || self
                 .live_requested_at
@@ -70,25 +117,146 @@ impl CacheClient {
         }
         let lineage = lineage.filter(|_| has_block_within(LINEAGE_TIMEOUT));
         self.live_requested_at = Some(now);
-        Some(self.create_request(lineage.map_or(CachePath::Live, CachePath::LiveOfLineage)))
+        let path = lineage.map_or(CachePath::Live, CachePath::LiveOfLineage);
+        Some(ViewerEvent::Fetch {
+            path: path.to_retry_path(self.stream, self.live_retry_token),
+            range: None,
+            request: self.insert_request(Request::LiveDocument(path)),
+        })
     }
 
-    /// Returns what `request` asked for, unless it has been answered before.
-    pub fn finish_request(&mut self, request: FetchId) -> Option<CachePath> {
-        self.requests.remove(&request)
+    /// Returns `None` if `request` is not outstanding, or was a failed one for the live document.
+    pub fn handle_response(
+        &mut self,
+        request: FetchId,
+        body: Option<Bytes>,
+        unix_time_s: u64,
+    ) -> Option<CacheResponse> {
+        match self.requests.remove(&request)? {
+            Request::Block(fetch) => {
+                let key = self.find_key(fetch.block);
+                let contents =
+                    body.and_then(|body| fetch.decode_response(self.stream, &body, key).ok());
+                if contents.is_none() {
+                    self.record_mut(fetch.block).failure_count += 1;
+                }
+                Some(CacheResponse::Block(fetch, contents))
+            }
+            Request::LiveDocument(path) => {
+                let index = (self.live_retry_token)
+                    .map_or(0, |token| token.wrapping_add(1) % LIVE_ALIAS_COUNT);
+                let token = (unix_time_s as u32).wrapping_mul(LIVE_ALIAS_COUNT) + index;
+                self.live_retry_token = body.is_none().then_some(token);
+                Some(CacheResponse::LiveDocument(path, body?))
+            }
+        }
     }
 
     /// Notes a manifest from any source.
-    pub fn record_block(&mut self, now: Time) {
+    pub fn record_manifest(&mut self, now: Time, manifest: &VerifiedManifest) {
         self.block_received_at = Some(now);
+        let bits = manifest
+            .as_bytes()
+            .last_chunk()
+            .copied()
+            .map(u32::from_be_bytes);
+        self.record_mut(manifest.header().block).signature_bits = bits;
+    }
+
+    /// Forgets the blocks of a stream that the viewer has discarded, and ignores their responses.
+    pub fn discard_blocks(&mut self) {
+        self.requests.clear();
+        self.blocks.clear();
+        self.block_received_at = None;
+    }
+
+    /// Viewers in the same state select the same token, so the cache still merges their requests.
+    /// It depends on the nearest manifest, so nobody can have an error stored for it long in advance.
+    fn select_retry_token(&self, block: BlockId) -> Option<u32> {
+        let failure_count = self.blocks.get(&block)?.failure_count;
+        let mut records = self.blocks.range(..=block).rev();
+        let bits = records.find_map(|(_, record)| record.signature_bits);
+        (failure_count > 0).then(|| bits.unwrap_or(0).wrapping_add(failure_count))
+    }
+
+    fn find_key(&self, block: BlockId) -> Option<&BlockKey> {
+        self.keys.iter().find(|key| key.covers_block(block))
+    }
+
+    fn record_mut(&mut self, block: BlockId) -> &mut BlockRecord {
+        if self.blocks.len() > MAX_TRACKED_BLOCK_COUNT {
+            self.blocks.pop_first();
+        }
+        self.blocks.entry(block).or_default()
+    }
+
+    fn insert_request(&mut self, request: Request) -> FetchId {
+        let id = FetchId(self.request_count);
+        self.request_count += 1;
+        self.requests.insert(id, request);
+        id
     }
 }
 
 #[cfg(test)]
 mod tests {
     use proofcast_proto::PublicKey;
+    use proofcast_proto::cache::{BlockKeySchedule, BlockObject};
 
     use super::*;
+    use crate::test_support::*;
+
+    fn send_request(
+        client: &mut CacheClient,
+        fetch: &BlockFetch,
+    ) -> (FetchId, String, Option<std::ops::Range<usize>>) {
+        match client.create_block_request(fetch.clone()) {
+            ViewerEvent::Fetch {
+                request,
+                path,
+                range,
+            } => (request, path, range),
+            event => panic!("expected a fetch, got {event:?}"),
+        }
+    }
+
+    #[test]
+    fn range_of_an_encrypted_block_yields_its_chunks() {
+        let (block, certificate) = (create_block(300, 0), create_epoch_start(1).certificate);
+        let keys = BlockKeySchedule::new(&[1; 32]).derive_pair(certificate.key, get_block_id(0));
+        let body = BlockObject::encode(&certificate, &block, Some(&keys[1]));
+        let mut client = CacheClient::new(get_stream());
+        client.insert_keys(keys);
+        let fetch = BlockFetch {
+            block: block.header.block,
+            chunks: Some(3..5),
+        };
+        let (request, _, range) = send_request(&mut client, &fetch);
+        assert_eq!(
+            client.handle_response(request, Some(body.slice(range.unwrap())), 0),
+            Some(CacheResponse::Block(
+                fetch,
+                Some(block.chunks[3..5].to_vec())
+            ))
+        );
+    }
+
+    #[test]
+    fn retries_use_new_paths_that_viewers_share_and_that_depend_on_the_manifest() {
+        let list_paths = |sealed_at_ms| {
+            let mut client = CacheClient::new(get_stream());
+            client.record_manifest(Time::ZERO, &verify_manifest(&create_block(4, sealed_at_ms)));
+            [(); 3].map(|()| {
+                let fetch = BlockFetch::for_whole_block(get_block_id(5));
+                let (request, path, _) = send_request(&mut client, &fetch);
+                client.handle_response(request, None, 0);
+                path
+            })
+        };
+        let paths = list_paths(0);
+        assert_eq!(paths, list_paths(0));
+        assert!(paths[0] != paths[1] && paths[1] != paths[2] && paths[1] != list_paths(1)[1]);
+    }
 
     #[test]
     fn stall_shortens_the_poll_interval_and_then_abandons_the_lineage() {
@@ -98,17 +266,15 @@ mod tests {
         );
         for time_ms in (0..6_000).step_by(100) {
             let now = Time::ZERO + millis(time_ms);
-            if let Some(ViewerEvent::Fetch { request, .. }) =
+            if let Some(ViewerEvent::Fetch { request, path, .. }) =
                 client.poll_live_request(now, Some(Epoch(7)))
             {
                 assert_eq!(client.poll_live_request(now + POLL_INTERVAL, None), None);
-                polls.push((
-                    time_ms,
-                    client.finish_request(request) == Some(CachePath::Live),
-                ));
+                client.handle_response(request, None, 0);
+                polls.push((time_ms, path.contains("/any")));
             }
             if time_ms <= 2_500 {
-                client.record_block(now);
+                client.record_manifest(now, &verify_manifest(&create_block(0, 0)));
             }
         }
         assert_eq!(

@@ -2,15 +2,20 @@
 
 use bytes::Bytes;
 use proofcast_proto::cache::{BlockObject, CachePath, LiveDocument};
-use proofcast_proto::{DeliveryParameters, MatchNumber};
+use proofcast_proto::wire::{Refusal, SplitterMessage, encode_message};
+use proofcast_proto::{DeliveryParameters, MatchNumber, Revocation};
 
 use crate::test_support::*;
-use crate::{MediaPath, Viewer, ViewerEvent, ViewerProtocol, ViewerState, ViewerStatus};
+use crate::{
+    ControlEvent, MediaPath, Viewer, ViewerEvent, ViewerProtocol, ViewerState, ViewerStatus,
+};
 
 /// Shorter than the round trip, so a viewer that fetched one block at a time would fall behind.
 const BLOCK_INTERVAL_MS: u64 = 100;
 const ROUND_TRIP_MS: u64 = 240;
 const BLOCK_COUNT: u32 = 80;
+/// By then the cache has supplied several blocks.
+const JOIN_REPLY_TIME_MS: u64 = 900;
 const UNIX_TIME_S: u64 = 1_000;
 
 struct Run {
@@ -23,7 +28,7 @@ struct Run {
 
 fn encode_block(sequence: u32) -> Bytes {
     let block = create_block(sequence, u64::from(sequence) * BLOCK_INTERVAL_MS);
-    BlockObject::encode(create_epoch(1).certificate(), &block)
+    BlockObject::encode(create_epoch(1).certificate(), &block, None)
 }
 
 fn encode_live_document(time_ms: u64) -> Bytes {
@@ -46,8 +51,22 @@ fn encode_live_document(time_ms: u64) -> Bytes {
     document.sign(get_stream(), &create_key(EPOCH_KEY))
 }
 
-/// The cache answers each request for block 40 with `faulty_body`. Asserts that only genuine bytes play.
+/// The cache answers each request for block 40 with `faulty_body`, and the splitter's port is closed.
 fn run_viewer(faulty_body: Option<Bytes>, unix_time_s: u64) -> Run {
+    let alter_body = |path: &str, body| match CachePath::parse(get_stream(), path) {
+        Some(CachePath::Block(id)) if id.sequence() == 40 => faulty_body.clone(),
+        _ => body,
+    };
+    run_script(alter_body, None, unix_time_s)
+}
+
+/// `join_reply` answers the first join. With `None`, every connection fails. Asserts that only genuine bytes play.
+fn run_script(
+    alter_body: impl Fn(&str, Option<Bytes>) -> Option<Bytes>,
+    join_reply: Option<&[SplitterMessage]>,
+    unix_time_s: u64,
+) -> Run {
+    let mut first_connection = None;
     let mut config = create_config();
     config.has_cache = true;
     let mut viewer = Viewer::new(get_time(0), config, [0; 32]);
@@ -56,6 +75,14 @@ fn run_viewer(faulty_body: Option<Bytes>, unix_time_s: u64) -> Run {
     for time_ms in (0..14_000).step_by(20) {
         for (_, request, body) in responses.extract_if(.., |(due_ms, ..)| *due_ms <= time_ms) {
             viewer.handle_fetch(get_time(time_ms), request, body, unix_time_s);
+        }
+        if let (JOIN_REPLY_TIME_MS, Some(id), Some(messages)) =
+            (time_ms, first_connection, join_reply)
+        {
+            viewer.handle_control(get_time(time_ms), id, ControlEvent::Opened);
+            for bytes in messages.iter().map(encode_message) {
+                viewer.handle_control(get_time(time_ms), id, ControlEvent::Message(&bytes));
+            }
         }
         viewer.handle_timeout(get_time(time_ms));
         while let Some(event) = viewer.poll_event() {
@@ -66,16 +93,17 @@ fn run_viewer(faulty_body: Option<Bytes>, unix_time_s: u64) -> Run {
                     create_block(sequence, 0).chunks[number.index()].payload()
                 );
                 played_sequences.push(sequence);
-            } else if let ViewerEvent::Fetch { request, path } = event {
+            } else if let ViewerEvent::Connect { connection, .. } = event {
+                first_connection.get_or_insert(connection);
+                if join_reply.is_none() {
+                    viewer.handle_control(get_time(time_ms), connection, ControlEvent::Closed);
+                }
+            } else if let ViewerEvent::Fetch { request, path, .. } = event {
                 let (ready_ms, body) = match CachePath::parse(get_stream(), &path).unwrap() {
                     CachePath::Block(id) if id.sequence() >= BLOCK_COUNT => (time_ms + 900, None),
                     CachePath::Block(id) => {
                         block_request_count += 1;
-                        let body = if id.sequence() == 40 {
-                            faulty_body.clone()
-                        } else {
-                            Some(encode_block(id.sequence()))
-                        };
+                        let body = Some(encode_block(id.sequence()));
                         (
                             time_ms.max(u64::from(id.sequence()) * BLOCK_INTERVAL_MS),
                             body,
@@ -83,7 +111,7 @@ fn run_viewer(faulty_body: Option<Bytes>, unix_time_s: u64) -> Run {
                     }
                     _ => (time_ms, Some(encode_live_document(time_ms))),
                 };
-                responses.push((ready_ms + ROUND_TRIP_MS, request, body));
+                responses.push((ready_ms + ROUND_TRIP_MS, request, alter_body(&path, body)));
             }
         }
         if time_ms == 1_000 {
@@ -121,7 +149,7 @@ fn viewer_plays_a_whole_match_with_one_request_per_block() {
 fn missing_stale_truncated_or_forged_block_is_skipped_and_counted() {
     let genuine = encode_block(40);
     let mut forged = genuine.to_vec();
-    *forged.last_mut().unwrap() ^= 1;
+    forged[genuine.len() - BLOCK_SIZE] ^= 1;
     for body in [
         None,
         Some(encode_block(39)),
@@ -146,4 +174,53 @@ fn replayed_live_document_starts_no_playback() {
         (run.block_request_count, run.final_status.state),
         (0, ViewerState::Connecting)
     );
+}
+
+#[test]
+fn viewer_gets_past_stored_errors() {
+    let alter_body = |path: &str, body: Option<Bytes>| {
+        body.filter(|_| !path.ends_with("/40.block.bin") && !path.ends_with("/any.live.bin"))
+    };
+    let run = run_script(alter_body, None, UNIX_TIME_S);
+    assert_eq!(run.played_sequences, Vec::from_iter(0..BLOCK_COUNT));
+    assert!(
+        run.final_status.counters.cache_byte_count > u64::from(BLOCK_COUNT) * BLOCK_SIZE as u64
+    );
+}
+
+#[test]
+fn revoked_key_or_ended_match_plays_nothing_although_the_cache_answers_first() {
+    let revocation =
+        Revocation::issue(&create_key(ROOT_KEY), create_key(SPLITTER_KEY).public_key());
+    for (message, refusal) in [
+        (SplitterMessage::Revocation(revocation), Refusal::AtCapacity),
+        (
+            SplitterMessage::LastEndedMatch(MatchNumber(1)),
+            Refusal::NoMatch,
+        ),
+        (
+            SplitterMessage::LastEndedMatch(MatchNumber(1)),
+            Refusal::Overloaded,
+        ),
+    ] {
+        let run = run_script(
+            |_, body| body,
+            Some(&[message, refusal.into()]),
+            UNIX_TIME_S,
+        );
+        assert!(run.played_sequences.is_empty(), "{refusal:?}");
+        assert_eq!(run.final_status.state, ViewerState::Connecting);
+    }
+}
+
+#[test]
+fn held_media_plays_after_a_temporary_refusal_or_the_timeout() {
+    for (reply, expected_state) in [
+        (&[Refusal::AtCapacity.into()][..], ViewerState::Watching),
+        (&[], ViewerState::Connecting),
+    ] {
+        let run = run_script(|_, body| body, Some(reply), UNIX_TIME_S);
+        assert_eq!(run.early_status.state, expected_state);
+        assert_eq!(run.played_sequences, Vec::from_iter(0..BLOCK_COUNT));
+    }
 }

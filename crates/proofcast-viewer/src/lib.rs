@@ -34,6 +34,7 @@ mod cache_client;
 mod cache_tests;
 mod egress;
 mod epoch_table;
+mod event_queue;
 #[cfg(feature = "lab")]
 pub mod lab;
 mod messages;

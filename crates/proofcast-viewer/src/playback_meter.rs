@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use proofcast_proto::wire::PlaybackReport;
+use proofcast_proto::wire::{MediaPath, PlaybackReport};
 use proofcast_proto::{Time, millis};
 
 /// Joining and fetching the first picture may take this long before seconds count.
@@ -29,6 +29,7 @@ pub(crate) struct PlaybackMeter {
     has_gap: bool,
     /// The part of `totals` that has gone into reports.
     reported: SecondCounts,
+    reported_sources: Sources,
     /// It is repeated unchanged until a splitter acknowledges it.
     pending_report: Option<PlaybackReport>,
     next_sequence: u16,
@@ -40,6 +41,14 @@ pub(crate) struct PlaybackMeter {
 pub(crate) struct SecondCounts {
     pub error_free: u64,
     pub errored: u64,
+}
+
+/// The current path, and the total bytes received from the sources that the splitter cannot count.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Sources {
+    pub path: MediaPath,
+    pub peer_byte_count: u64,
+    pub cache_byte_count: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -61,6 +70,7 @@ impl PlaybackMeter {
             played_at: None,
             has_gap: false,
             reported: SecondCounts::default(),
+            reported_sources: Sources::default(),
             pending_report: None,
             next_sequence: 0,
             has_match_ended: false,
@@ -122,7 +132,7 @@ impl PlaybackMeter {
 
     /// Returns the unacknowledged report, or else a new one. Errored seconds go first, because a
     /// viewer may leave before its backlog is reported.
-    pub fn poll_report(&mut self) -> Option<PlaybackReport> {
+    pub fn poll_report(&mut self, sources: Sources) -> Option<PlaybackReport> {
         if self.pending_report.is_none()
             && self.phase == StreamPhase::Live
             && self.reported != self.totals
@@ -133,10 +143,26 @@ impl PlaybackMeter {
                 (self.totals.error_free - self.reported.error_free).min(max_count - errored);
             self.reported.errored += errored;
             self.reported.error_free += error_free;
-            self.pending_report = Some(PlaybackReport {
+            let report = PlaybackReport {
                 sequence: self.next_sequence,
                 error_free_second_count: error_free as u8,
                 errored_second_count: errored as u8,
+                path: sources.path,
+                ..PlaybackReport::default()
+            };
+            let take_bytes = |total: u64, reported: &mut u64| {
+                let count = report.limit_byte_count(total - *reported);
+                *reported += count;
+                count as u32
+            };
+            let reported = &mut self.reported_sources;
+            self.pending_report = Some(PlaybackReport {
+                peer_byte_count: take_bytes(sources.peer_byte_count, &mut reported.peer_byte_count),
+                cache_byte_count: take_bytes(
+                    sources.cache_byte_count,
+                    &mut reported.cache_byte_count,
+                ),
+                ..report
             });
             self.next_sequence = self.next_sequence.wrapping_add(1);
         }
@@ -231,10 +257,29 @@ mod tests {
         for (has_started, expected_count) in [(true, 28), (false, 0)] {
             let mut meter = PlaybackMeter::new(Time::ZERO);
             meter.handle_timeout(get_time(20_000), PLAY_DEADLINE);
-            assert_eq!(meter.poll_report(), None);
+            assert_eq!(meter.poll_report(Sources::default()), None);
             meter.handle_stream_state(get_time(20_000), has_started);
             play_media(&mut meter, 30_500..40_000, 0);
             assert_eq!(meter.totals().errored, expected_count);
+        }
+    }
+
+    #[test]
+    fn each_byte_is_reported_once() {
+        let mut meter = PlaybackMeter::new(Time::ZERO);
+        for (range_ms, total, expected) in [(0..5_000, 700, 700), (5_000..7_000, 900, 200)] {
+            play_media(&mut meter, range_ms, 0);
+            let sources = Sources {
+                path: MediaPath::Cache,
+                peer_byte_count: 0,
+                cache_byte_count: total,
+            };
+            let report = meter.poll_report(sources).unwrap();
+            assert_eq!(
+                (report.path, report.cache_byte_count),
+                (MediaPath::Cache, expected)
+            );
+            meter.acknowledge_report(report.sequence);
         }
     }
 
@@ -244,9 +289,9 @@ mod tests {
         play_media(&mut meter, 0..5_500, 0);
         play_media(&mut meter, 3_604_500..3_610_100, 0);
         let mut sums = (0, 0);
-        while let Some(report) = meter.poll_report() {
+        while let Some(report) = meter.poll_report(Sources::default()) {
             meter.acknowledge_report(report.sequence.wrapping_sub(1));
-            assert_eq!(meter.poll_report(), Some(report));
+            assert_eq!(meter.poll_report(Sources::default()), Some(report));
             meter.acknowledge_report(report.sequence);
             sums.0 += u64::from(report.error_free_second_count);
             sums.1 += u64::from(report.errored_second_count);

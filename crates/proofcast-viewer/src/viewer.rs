@@ -1,6 +1,5 @@
 //! Routes the driver's inputs to the viewer's parts, and each part's outputs to the others.
 
-use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -10,19 +9,19 @@ use rand::{Rng, SeedableRng};
 
 use proofcast_proto::cache::{CachePath, VerifiedLiveDocument};
 use proofcast_proto::wire::{Datagram, Message, Origin, PendingFragment, Signal};
-use proofcast_proto::{
-    ConnectionId, DatagramOutcome, PeerId, Slot, StreamId, Time, TimerTable, millis,
-};
+use proofcast_proto::{ConnectionId, DatagramOutcome, PeerId, Slot, Time, TimerTable, millis};
 
 use crate::api::{
     ControlEvent, FetchId, MediaPath, ViewerConfig, ViewerCounters, ViewerEvent, ViewerProtocol,
     ViewerStatus,
 };
-use crate::cache_client::CacheClient;
+use crate::cache_client::{CacheClient, CacheResponse};
 use crate::egress::{EgressScheduler, Transmit};
+use crate::event_queue::EventQueue;
 use crate::messages::{Arrival, PingUrgency, Recipient, StreamUpdate};
 use crate::peers::{HelloOutcome, PeerChange, PeerTable};
 use crate::pipeline::{MediaPipeline, PipelineEvent};
+use crate::playback_meter::Sources;
 use crate::reporter::ForgeryReporter;
 use crate::session::{PingReport, ResumeState, SessionEvent, SplitterPaths, SplitterSession};
 use crate::stream_view::StreamView;
@@ -33,9 +32,12 @@ const TICK_INTERVAL: Duration = millis(20);
 /// Exceeds the three round trips of a join on an ordinary link.
 const ADMISSION_TIMEOUT: Duration = millis(500);
 
+/// Covers a join that loses its first SYN, at the last of a link's addresses.
+const CACHE_CHECK_TIMEOUT: Duration = millis(3_000);
+
 /// One viewer: it joins a team, verifies and plays chunks, relays its turns and reports forgers.
 pub struct Viewer {
-    stream: StreamId,
+    config: ViewerConfig,
     peer_id: PeerId,
     session: SplitterSession,
     peers: PeerTable,
@@ -48,7 +50,7 @@ pub struct Viewer {
     timers: TimerTable<Timer>,
     /// The counts of datagrams, bytes and expulsions. `media` keeps the others.
     counters: ViewerCounters,
-    events: VecDeque<ViewerEvent>,
+    events: EventQueue,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -58,6 +60,8 @@ enum Timer {
     Leave,
     /// Once it has expired, a viewer without a session takes every block from the cache.
     Admission,
+    /// Once it has expired, a viewer that no splitter has answered plays what its cache supplies.
+    CacheCheck,
 }
 
 impl Viewer {
@@ -67,8 +71,8 @@ impl Viewer {
         let mut timers = TimerTable::default();
         timers.set_deadline(Timer::Tick, now);
         timers.set_deadline(Timer::Admission, now + ADMISSION_TIMEOUT);
+        timers.set_deadline(Timer::CacheCheck, now + CACHE_CHECK_TIMEOUT);
         Self {
-            stream: config.stream,
             peer_id: config.identity.public_key(),
             session: SplitterSession::new(now, &config),
             peers: PeerTable::new(&config, random.random()),
@@ -80,7 +84,8 @@ impl Viewer {
             random,
             timers,
             counters: ViewerCounters::default(),
-            events: VecDeque::new(),
+            events: EventQueue::new(config.has_cache),
+            config,
         }
     }
 
@@ -166,12 +171,19 @@ impl Viewer {
         bytes: &[u8],
     ) -> Result<(Origin, Message), DatagramOutcome> {
         self.counters.downloaded_byte_count += bytes.len() as u64;
-        let parsed = Datagram::parse(self.stream, bytes).or(Err(DatagramOutcome::Malformed));
+        let parsed = Datagram::parse(self.config.stream, bytes).or(Err(DatagramOutcome::Malformed));
+        let origin = parsed.as_ref().ok().map(|datagram| datagram.origin);
         let opened = parsed.and_then(|datagram| match datagram.origin {
             origin @ Origin::Peer(slot) => Ok((origin, self.peers.open_datagram(slot, datagram)?)),
             origin @ Origin::Splitter => Ok((origin, self.session.open_datagram(datagram)?)),
             Origin::Viewer(_) => Err(DatagramOutcome::Unauthenticated),
         });
+        // The first fragment of a datagram is accepted without a message.
+        match origin.filter(|_| matches!(opened, Ok(_) | Err(DatagramOutcome::Accepted))) {
+            Some(Origin::Splitter) => self.counters.splitter_byte_count += bytes.len() as u64,
+            Some(_) => self.counters.peer_byte_count += bytes.len() as u64,
+            None => {}
+        }
         opened.map_err(|outcome| self.counters.datagrams.record_outcome(outcome))
     }
 
@@ -286,6 +298,9 @@ impl Viewer {
         if let Some(report) = self.create_ping_report(now) {
             self.session.handle_tick(now, report);
         }
+        if self.timers.poll_expired(Timer::CacheCheck, now) {
+            self.session.finish_cache_check();
+        }
         self.session.advance_search(now, &mut self.random);
         self.route_session_events(now);
         let paths = self.session.paths();
@@ -332,9 +347,26 @@ impl Viewer {
             || self.media.requests().needs_direct_feed(now)
     }
 
+    fn get_media_path(&self, now: Time) -> MediaPath {
+        match self.session.paths().map(SplitterPaths::get_status) {
+            _ if self.lacks_team(now) && self.media.requests().has_reliable_cache() => {
+                MediaPath::Cache
+            }
+            Some(path) if path.is_tunneled => MediaPath::Tls,
+            Some(path) if path.is_fed_directly => MediaPath::Direct,
+            _ if self.peers.is_subscriber() => MediaPath::Subscription,
+            _ => MediaPath::Mesh,
+        }
+    }
+
     fn create_ping_report(&mut self, now: Time) -> Option<PingReport> {
         let is_ping_due = now >= self.session.paths()?.get_next_ping_at();
         let is_settled = self.peers.is_settled(now);
+        let sources = Sources {
+            path: self.get_media_path(now),
+            peer_byte_count: self.counters.peer_byte_count,
+            cache_byte_count: self.counters.cache_byte_count,
+        };
         Some(PingReport {
             uplink_kbps: if is_settled && !self.peers.is_in_mesh(now) {
                 Some(0)
@@ -343,7 +375,8 @@ impl Viewer {
             },
             needs_direct_feed: self.lacks_team(now),
             has_cache: self.media.requests().has_reliable_cache(),
-            playback_report: self.media.poll_playback_report(is_ping_due),
+            needs_block_keys: self.cache.is_some(),
+            playback_report: self.media.poll_playback_report(is_ping_due, sources),
         })
     }
 
@@ -377,17 +410,19 @@ impl Viewer {
                     self.session.record_manifest(now);
                     self.cache
                         .iter_mut()
-                        .for_each(|cache| cache.record_block(now));
+                        .for_each(|cache| cache.record_manifest(now, &manifest));
                 }
                 PipelineEvent::ForgeryDetected(forgery) => {
                     if (self.reporter).handle_forgery(now, *forgery, self.session.epochs()) {
                         self.submit_reports(now);
                     }
                 }
-                PipelineEvent::FetchRequested(id) => {
-                    let path = CachePath::Block(id);
-                    self.events
-                        .extend(self.cache.as_mut().map(|cache| cache.create_request(path)));
+                PipelineEvent::FetchRequested(fetch) => {
+                    self.events.extend(
+                        self.cache
+                            .as_mut()
+                            .map(|cache| cache.create_block_request(fetch)),
+                    );
                 }
                 PipelineEvent::PingRequested(urgency) => self.session.request_ping(urgency),
             }
@@ -437,6 +472,16 @@ impl Viewer {
             SessionEvent::Admitted => {
                 self.reporter.schedule_resubmission(now);
                 self.timers.set_deadline(Timer::Tick, now);
+            }
+            SessionEvent::CacheCheckFinished => self.events.release_media(),
+            SessionEvent::CachedStreamRejected => {
+                self.events.discard_held_media();
+                self.timers.stop_timer(Timer::Leave);
+                self.media = MediaPipeline::new(now, &self.config);
+                self.cache.iter_mut().for_each(CacheClient::discard_blocks);
+            }
+            SessionEvent::BlockKeys(keys) => {
+                (self.cache.iter_mut()).for_each(|cache| cache.insert_keys(keys))
             }
             // The viewer's network is unchanged, and detecting its limits again would take seconds.
             SessionEvent::SessionReplaced { needed_direct_feed } => {
@@ -493,15 +538,15 @@ impl ViewerProtocol for Viewer {
     }
 
     fn handle_fetch(&mut self, now: Time, request: FetchId, body: Option<Bytes>, unix_time_s: u64) {
-        let path = self
-            .cache
-            .as_mut()
-            .and_then(|cache| cache.finish_request(request));
-        match (path.filter(|_| !self.is_stopped()), body) {
-            (Some(CachePath::Block(id)), body) => self.run_pipeline(now, |media, view, _| {
-                media.handle_fetched_block(view, id, body)
-            }),
-            (Some(path), Some(body)) => {
+        self.counters.cache_byte_count += body.as_ref().map_or(0, Bytes::len) as u64;
+        let response = (self.cache.as_mut())
+            .and_then(|cache| cache.handle_response(request, body, unix_time_s));
+        match response.filter(|_| !self.is_stopped()) {
+            Some(CacheResponse::Block(fetch, contents)) => self
+                .run_pipeline(now, |media, view, _| {
+                    media.handle_fetched_block(view, fetch, contents)
+                }),
+            Some(CacheResponse::LiveDocument(path, body)) => {
                 let revocations = self.session.epochs().revocations();
                 if let Ok(live) = VerifiedLiveDocument::verify(&body, revocations, unix_time_s) {
                     self.session
@@ -516,7 +561,7 @@ impl ViewerProtocol for Viewer {
     fn handle_timeout(&mut self, now: Time) {
         if !self.is_stopped() && self.timers.poll_periodic(Timer::Tick, now, TICK_INTERVAL) {
             self.run_tick(now);
-            if self.timers.is_expired(Timer::Leave, now) {
+            if self.timers.is_expired(Timer::Leave, now) && !self.events.is_holding_media() {
                 self.session.finish_match(now);
                 self.route_session_events(now);
             }
@@ -565,20 +610,12 @@ impl ViewerProtocol for Viewer {
         let (paths, meter) = (self.session.paths(), self.media.meter());
         let tick_at = self.timers.get_deadline(Timer::Tick);
         let last_tick_at = tick_at.expect("the tick timer always runs") - TICK_INTERVAL;
+        let is_playing = meter.is_playing(last_tick_at) && !self.events.is_holding_media();
         ViewerStatus {
             peer_id: self.peer_id.to_string(),
-            state: (self.session).get_state(last_tick_at, meter.is_playing(last_tick_at)),
-            path: match paths.map(SplitterPaths::get_status) {
-                _ if self.lacks_team(last_tick_at)
-                    && self.media.requests().has_reliable_cache() =>
-                {
-                    MediaPath::Cache
-                }
-                Some(path) if path.is_tunneled => MediaPath::Tls,
-                Some(path) if path.is_fed_directly => MediaPath::Direct,
-                _ if self.peers.is_subscriber() => MediaPath::Subscription,
-                _ => MediaPath::Mesh,
-            },
+            state: (self.session).get_state(last_tick_at, is_playing),
+            problem: None,
+            path: self.get_media_path(last_tick_at),
             epoch: self.session.epochs().current().map(|epoch| epoch.number()),
             team_size: self.peers.peer_count() + usize::from(paths.is_some()),
             reachable_peer_count: self.peers.reachable_slots().len(),

@@ -147,7 +147,9 @@ async fn create_config(arguments: &Arguments) -> anyhow::Result<ViewerConfig> {
         Some(path) => load_or_create_key(path, KeyKind::Identity)?,
         None => generate_key(),
     };
-    let mut config = resolve_link(&link, identity).await?;
+    // Name resolution may start to work later, as at boot or behind a captive portal.
+    let mut config = (resolve_link(&link, identity.clone()).await)
+        .unwrap_or_else(|_| proofcast_node::viewer::create_config(&link, identity));
     config.max_upload_kbps = arguments.max_upload_kbps;
     config.max_peer_count = arguments.max_peer_count.map(usize::from);
     config.ticket = load_ticket(

@@ -51,7 +51,7 @@ impl Cache {
         let (path, body) = match publication {
             Publication::Block { certificate, block } => (
                 CachePath::Block(block.header.block),
-                BlockObject::encode(&certificate, &block),
+                BlockObject::encode(&certificate, &block, None),
             ),
             Publication::LiveDocument { lineage, body, .. } => {
                 (CachePath::LiveOfLineage(lineage), body)

@@ -1,6 +1,7 @@
 //! Both ends of one peer's HTTPS connections to the cache. Each carries one request at a time.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -40,13 +41,20 @@ struct Connection {
     client: Stream<Item>,
     server: Stream<Item>,
     /// The client's request, with its deadline.
-    request: Option<(FetchId, CachePath, Time)>,
+    request: Option<(FetchId, Request, Time)>,
     waiter: Option<Waiter>,
+}
+
+#[derive(Clone, Copy)]
+struct Request {
+    path: CachePath,
+    /// The start and the end of the requested bytes. The end may lie after the body.
+    byte_range: (usize, usize),
 }
 
 /// A request that the cache holds.
 struct Waiter {
-    path: CachePath,
+    request: Request,
     poll_at: Time,
     expires_at: Time,
 }
@@ -55,7 +63,7 @@ struct Waiter {
 enum Item {
     Syn,
     Hello,
-    Request(CachePath),
+    Request(Request),
     Response(Option<Bytes>),
 }
 
@@ -75,15 +83,23 @@ impl CacheConnections {
         }
     }
 
-    pub fn send_request(&mut self, now: Time, id: FetchId, path: CachePath) {
-        let request = Some((id, path, now + REQUEST_TIMEOUT));
+    pub fn send_request(
+        &mut self,
+        now: Time,
+        id: FetchId,
+        path: CachePath,
+        range: Option<Range<usize>>,
+    ) {
+        let byte_range = range.map_or((0, usize::MAX), |range| (range.start, range.end));
+        let item = Request { path, byte_range };
+        let request = Some((id, item, now + REQUEST_TIMEOUT));
         if let Some(idle) = self
             .connections
             .values_mut()
             .find(|connection| connection.request.is_none())
         {
             idle.request = request;
-            return idle.client.write_item(Item::Request(path), HEADER_SIZE);
+            return idle.client.write_item(Item::Request(item), HEADER_SIZE);
         }
         let [mut client, server] = [self.max_segment_size; 2].map(Stream::new);
         client.write_item(Item::Syn, 0);
@@ -164,10 +180,10 @@ impl CacheConnections {
 impl Connection {
     fn run_client(&mut self, now: Time) -> Option<(FetchId, Option<Bytes>)> {
         self.client.handle_timeout(now);
-        let (id, path, _) = self.request?;
+        let (id, request, _) = self.request?;
         match self.client.read_item()? {
             Item::Syn => self.client.write_item(Item::Hello, CLIENT_HELLO_SIZE),
-            Item::Hello => self.client.write_item(Item::Request(path), HEADER_SIZE),
+            Item::Hello => self.client.write_item(Item::Request(request), HEADER_SIZE),
             Item::Response(body) => return self.request.take().map(|_| (id, body)),
             Item::Request(_) => {}
         }
@@ -179,9 +195,9 @@ impl Connection {
         match self.server.read_item() {
             Some(Item::Syn) => self.server.write_item(Item::Syn, 0),
             Some(Item::Hello) => self.server.write_item(Item::Hello, SERVER_HELLO_SIZE),
-            Some(Item::Request(path)) => {
+            Some(Item::Request(request)) => {
                 self.waiter = Some(Waiter {
-                    path,
+                    request,
                     poll_at: now,
                     expires_at: now + MAX_WAIT,
                 })
@@ -191,7 +207,11 @@ impl Connection {
         let Some(waiter) = self.waiter.take_if(|waiter| now >= waiter.poll_at) else {
             return;
         };
-        match (cache.read_body(now, waiter.path), waiter.path) {
+        let Request {
+            path,
+            byte_range: (start, end),
+        } = waiter.request;
+        match (cache.read_body(now, path), path) {
             (None, CachePath::Block(_)) if now < waiter.expires_at => {
                 self.waiter = Some(Waiter {
                     poll_at: now + POLL_INTERVAL,
@@ -199,6 +219,8 @@ impl Connection {
                 })
             }
             (body, _) => {
+                let body = (body.filter(|body| start < body.len()))
+                    .map(|body| body.slice(start..end.min(body.len())));
                 let size = HEADER_SIZE + body.as_ref().map_or(0, Bytes::len);
                 self.server.write_item(Item::Response(body), size);
             }

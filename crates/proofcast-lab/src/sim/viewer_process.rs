@@ -296,10 +296,14 @@ impl<'a> ViewerProcess<'a> {
                         endpoint.tcp.close_connection(now, key);
                     }
                 }
-                ViewerEvent::Fetch { request, path } => {
+                ViewerEvent::Fetch {
+                    request,
+                    path,
+                    range,
+                } => {
                     let path = CachePath::parse(self.plan.stream, &path)
                         .expect("a viewer requests only valid paths");
-                    endpoint.cache.send_request(now, request, path);
+                    endpoint.cache.send_request(now, request, path, range);
                 }
                 ViewerEvent::Joined { .. } => self.wakes_per_datagram_until = now + WAKEUP_DURATION,
                 ViewerEvent::ChunkVerified { .. } | ViewerEvent::Play { .. } => {}

@@ -29,13 +29,15 @@ async function openStream(signal) {
 }
 
 async function updateStatus() {
-  if (player.hasMatchEnded) return;
   try {
     const response = await fetchResponse("api/status", AbortSignal.timeout(REQUEST_TIMEOUT_MS));
     const status = await response.json();
-    player.hasMatchEnded ||= status.state === "ended";
+    // A viewer that is started for the next match serves the same address.
+    player.setMatchEnded(status.state === "ended");
+    overlay.problem = status.problem;
     statusPanel.showStatus(status);
   } catch {
+    overlay.problem = null;
     if (!player.hasMatchEnded) statusPanel.showOffline();
   }
 }

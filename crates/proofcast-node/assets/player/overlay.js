@@ -7,6 +7,8 @@ const LIVE_THRESHOLD_SECONDS = 4;
 const NOTICES = { waiting: "Waiting for the stream…", reconnecting: "Reconnecting…" };
 
 export class Overlay {
+  /** Why the viewer has no media, or null. */
+  problem = null;
   #video;
   #codecAdvice;
   #element = document.getElementById("overlay");
@@ -39,6 +41,7 @@ export class Overlay {
 
   #createNotice({ condition, codecs, unsupportedCodecs }) {
     if (condition === "ended") return "The match has ended.";
+    if (this.problem && condition in NOTICES) return `Nothing is playing: ${this.problem}.`;
     const isOutage = condition in NOTICES && unsupportedCodecs.length < codecs.length;
     if (unsupportedCodecs.length > 0 && !isOutage) {
       return `This browser cannot play ${unsupportedCodecs.join(" or ")}. ${this.#codecAdvice}`;

@@ -18,7 +18,7 @@ const MAX_DELAY_SECONDS = 8;
  */
 
 export class LivePlayer {
-  /** Once set, the player finishes its buffer and opens no further stream. */
+  /** While set, the player finishes its buffer and opens no further stream. */
   hasMatchEnded = false;
   #video;
   #openStream;
@@ -47,6 +47,12 @@ export class LivePlayer {
     });
     this.#restartSession();
     setInterval(() => onUpdate(this.#checkPlayback()), CHECK_INTERVAL_MS);
+  }
+
+  setMatchEnded(hasMatchEnded) {
+    const isNextMatch = this.hasMatchEnded && !hasMatchEnded;
+    this.hasMatchEnded = hasMatchEnded;
+    if (isNextMatch && this.#session) this.#restartSession();
   }
 
   returnToLive() {

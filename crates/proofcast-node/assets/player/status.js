@@ -13,7 +13,13 @@ const COUNT_FIELDS = [
   "expelled_peer_count",
   "team_size",
 ];
-const TRAFFIC_FIELDS = ["downloaded_byte_count", "uploaded_byte_count"];
+const TRAFFIC_FIELDS = [
+  "downloaded_byte_count",
+  "peer_byte_count",
+  "splitter_byte_count",
+  "cache_byte_count",
+  "uploaded_byte_count",
+];
 // These describe the present, so they have no value while the viewer is offline.
 const NETWORK_FIELDS = ["path", "team_size", "uplink_kbps", ...TRAFFIC_FIELDS];
 const PATH_LABELS = {
@@ -29,7 +35,10 @@ export class StatusPanel {
   #viewerState = "connecting";
   #hasPlayback = false;
 
-  showStatus(status) {
+  showStatus(viewerStatus) {
+    // The viewer counts only datagrams as downloaded.
+    const downloaded_byte_count = viewerStatus.downloaded_byte_count + viewerStatus.cache_byte_count;
+    const status = { ...viewerStatus, downloaded_byte_count };
     this.#viewerState = status.state;
     this.#showState();
     setText("peer_id", status.peer_id);

@@ -218,14 +218,6 @@ impl ConfigFile {
             }
             StreamLink::new(self.stream, vec![private_address.clone()])?;
         }
-        if self.tickets.is_some()
-            && self
-                .cdn_url
-                .as_ref()
-                .is_some_and(|url| !url.is_confidential())
-        {
-            return Err("with [tickets], cdn_url must be https://, because viewers send their tickets to it".into());
-        }
         self.store.validate()?;
         self.limits.validate()?;
         Ok(self.delivery.validate()?)

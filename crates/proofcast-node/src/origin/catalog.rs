@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use proofcast_proto::cache::{BlockObject, CachePath};
+use proofcast_proto::cache::{BlockKeySchedule, BlockObject, CachePath};
 use proofcast_proto::{BlockId, Epoch};
 use proofcast_splitter::Publication;
 
@@ -20,6 +20,8 @@ const LOOKAHEAD_BLOCK_COUNT: u64 = 4;
 
 #[derive(Default)]
 pub(super) struct Catalog {
+    /// `None` for a stream without tickets.
+    key_schedule: Option<BlockKeySchedule>,
     /// Each body with the time of its publication.
     blocks: BTreeMap<BlockId, (Bytes, Instant)>,
     live_edge: Option<LiveEdge>,
@@ -41,12 +43,21 @@ struct LiveEdge {
 }
 
 impl Catalog {
+    pub(super) fn new(key_schedule: Option<BlockKeySchedule>) -> Self {
+        Self {
+            key_schedule,
+            ..Self::default()
+        }
+    }
+
     pub(super) fn insert_publication(&mut self, now: Instant, publication: Publication) {
         match publication {
             Publication::Block { certificate, block } => {
                 self.blocks
                     .retain(|_, (_, published_at)| now - *published_at < BLOCK_RETENTION);
-                let body = BlockObject::encode(&certificate, &block);
+                let key = (self.key_schedule)
+                    .map(|schedule| schedule.derive_key(certificate.key, block.header.block));
+                let body = BlockObject::encode(&certificate, &block, key.as_ref());
                 self.blocks.insert(block.header.block, (body, now));
             }
             Publication::LiveDocument {
@@ -87,6 +98,8 @@ impl Catalog {
             {
                 Lookup::Pending
             }
+            // Only members have the keys, and they need no live document.
+            _ if self.key_schedule.is_some() => Lookup::Missing,
             (CachePath::Live, _) => Lookup::Found(edge.body.clone()),
             (CachePath::LiveOfLineage(lineage), _) if lineage == edge.lineage => {
                 Lookup::Found(edge.body.clone())

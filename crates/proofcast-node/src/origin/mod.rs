@@ -1,8 +1,7 @@
 //! A splitter's HTTP origin, from which caches take blocks and the live document.
 //!
-//! The state machine's thread only queues [`OriginUpdate`]s. It shares no lock with a request.
+//! The state machine's thread only queues updates. It shares no lock with a request.
 
-mod access;
 mod catalog;
 mod counters;
 mod response;
@@ -16,11 +15,12 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::extract::Request;
-use proofcast_splitter::{BanKey, Publication, SplitterConfig, SplitterEvent, StoreEvent};
+use proofcast_splitter::{Publication, SplitterConfig, SplitterEvent};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 
 pub use self::counters::OriginCounters;
+pub use self::response::create_block_response;
 use self::service::OriginService;
 use crate::http_server::serve_public_http;
 
@@ -36,10 +36,7 @@ pub(crate) enum OriginUpdate {
     Publication(Publication),
     /// The process has become a standby.
     Deactivated,
-    /// Bans and pardons, in any order.
-    Bans(Vec<BanKey>),
-    /// Every stored ban has been passed.
-    BansLoaded,
+    Bans(Vec<proofcast_splitter::BanKey>),
 }
 
 impl Origin {
@@ -56,7 +53,7 @@ impl Origin {
         };
         let service = Arc::new(OriginService::new(
             config.stream,
-            config.ticket_verifier.clone(),
+            config.create_key_schedule(),
         ));
         let counters = service.counters().clone();
         let (updates, receiver) = mpsc::unbounded_channel();
@@ -79,25 +76,17 @@ impl Origin {
     }
 
     pub(crate) fn handle_splitter_event(&self, event: &SplitterEvent) {
-        self.send_update(match event {
+        let update = match event {
             SplitterEvent::Publish(publication) => OriginUpdate::Publication(publication.clone()),
             SplitterEvent::RoleChanged {
                 is_active: false, ..
             } => OriginUpdate::Deactivated,
-            SplitterEvent::CommitBan(ban) | SplitterEvent::MergeBan(ban) => {
-                OriginUpdate::Bans(vec![ban.key])
-            }
             _ => return,
-        });
+        };
+        self.send_update(update);
     }
 
-    pub(crate) fn handle_store_event(&self, event: &StoreEvent) {
-        self.send_update(match event {
-            StoreEvent::BansStored(keys) => OriginUpdate::Bans(keys.clone()),
-            StoreEvent::BansLoaded { .. } => OriginUpdate::BansLoaded,
-            _ => return,
-        });
-    }
+    pub(crate) fn handle_store_event(&self, _: &proofcast_splitter::StoreEvent) {}
 
     pub(crate) fn send_update(&self, update: OriginUpdate) {
         // The splitter serves its teams even if the origin's thread has panicked.

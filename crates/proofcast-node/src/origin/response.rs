@@ -7,27 +7,22 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use proofcast_proto::cache::CachePath;
 
-/// The bodies of a ticketed stream are `private`, so a cache that does not check tickets stores none.
 pub(super) fn create_body_response(
     path: CachePath,
     body: Bytes,
     request_headers: &HeaderMap,
-    is_ticketed: bool,
 ) -> Response {
-    let scope = if is_ticketed { "private" } else { "public" };
     if !matches!(path, CachePath::Block(_)) {
-        return (
-            [(header::CACHE_CONTROL, format!("{scope}, max-age=1"))],
-            body,
-        )
-            .into_response();
+        return ([(header::CACHE_CONTROL, "public, max-age=1")], body).into_response();
     }
+    create_block_response(body, request_headers)
+}
+
+/// Answers with the part of a block's `body` that the `Range` header selects.
+pub fn create_block_response(body: Bytes, request_headers: &HeaderMap) -> Response {
     let headers = [
-        (
-            header::CACHE_CONTROL,
-            format!("{scope}, max-age=60, immutable"),
-        ),
-        (header::ACCEPT_RANGES, "bytes".to_owned()),
+        (header::CACHE_CONTROL, "public, max-age=60, immutable"),
+        (header::ACCEPT_RANGES, "bytes"),
     ];
     let size = body.len();
     match parse_range(request_headers, size) {
@@ -50,37 +45,17 @@ pub(super) fn create_body_response(
     }
 }
 
-/// The `max-age` bounds how long a cache accepts a ticket after its ban or expiry.
-pub(super) fn create_access_response(is_ticketed: bool) -> Response {
-    let lifetime = match is_ticketed {
-        true => "max-age=10",
-        // All viewers share this verdict, so one request renews it while the others use the old one.
-        false => "max-age=10, stale-while-revalidate=10",
-    };
-    (
-        StatusCode::NO_CONTENT,
-        [
-            (header::CACHE_CONTROL, lifetime),
-            (header::VARY, "Authorization"),
-        ],
-    )
-        .into_response()
-}
-
 pub(super) fn create_preflight_response() -> Response {
     let headers = [
-        (header::ACCESS_CONTROL_ALLOW_HEADERS, "Authorization, Range"),
+        (header::ACCESS_CONTROL_ALLOW_HEADERS, "Range"),
         (header::ACCESS_CONTROL_MAX_AGE, "86400"),
     ];
     (StatusCode::NO_CONTENT, headers).into_response()
 }
 
 pub(super) fn create_error_response(status: StatusCode) -> Response {
-    let detail = match status {
-        StatusCode::UNAUTHORIZED => Some([(header::WWW_AUTHENTICATE, "Bearer")]),
-        StatusCode::METHOD_NOT_ALLOWED => Some([(header::ALLOW, "GET, HEAD, OPTIONS")]),
-        _ => None,
-    };
+    let detail = (status == StatusCode::METHOD_NOT_ALLOWED)
+        .then_some([(header::ALLOW, "GET, HEAD, OPTIONS")]);
     (status, detail, [(header::CACHE_CONTROL, "no-store")]).into_response()
 }
 

@@ -1,6 +1,6 @@
 //! Answers an origin's requests.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::body::HttpBody;
@@ -9,11 +9,9 @@ use axum::http::{Method, StatusCode};
 use axum::response::Response;
 use bytes::Bytes;
 use proofcast_proto::StreamId;
-use proofcast_proto::cache::CachePath;
-use proofcast_splitter::TicketVerifier;
+use proofcast_proto::cache::{BlockKeySchedule, CachePath};
 use tokio::sync::{Semaphore, watch};
 
-use super::access::AccessPolicy;
 use super::catalog::{Catalog, Lookup};
 use super::{OriginCounters, OriginUpdate, response};
 
@@ -25,23 +23,16 @@ pub(super) const MAX_WAITER_COUNT: usize = 512;
 
 pub(super) struct OriginService {
     stream: StreamId,
-    /// Where a cache asks whether a ticket is valid.
-    access_path: String,
-    is_ticketed: bool,
-    policy: Mutex<AccessPolicy>,
     catalog: watch::Sender<Catalog>,
     waiter_permits: Semaphore,
     counters: Arc<OriginCounters>,
 }
 
 impl OriginService {
-    pub(super) fn new(stream: StreamId, ticket_verifier: Option<TicketVerifier>) -> Self {
+    pub(super) fn new(stream: StreamId, key_schedule: Option<BlockKeySchedule>) -> Self {
         Self {
             stream,
-            access_path: format!("{}/access", CachePath::format_prefix(stream)),
-            is_ticketed: ticket_verifier.is_some(),
-            policy: Mutex::new(AccessPolicy::new(ticket_verifier)),
-            catalog: watch::Sender::default(),
+            catalog: watch::Sender::new(Catalog::new(key_schedule)),
             waiter_permits: Semaphore::new(MAX_WAITER_COUNT),
             counters: Arc::default(),
         }
@@ -57,8 +48,7 @@ impl OriginService {
                 .catalog
                 .send_modify(|catalog| catalog.insert_publication(Instant::now(), publication)),
             OriginUpdate::Deactivated => self.catalog.send_modify(Catalog::remove_live_edge),
-            OriginUpdate::Bans(keys) => self.lock_policy().insert_bans(keys),
-            OriginUpdate::BansLoaded => self.lock_policy().record_bans_loaded(),
+            OriginUpdate::Bans(keys) => drop(keys),
         }
     }
 
@@ -77,26 +67,16 @@ impl OriginService {
         response::add_cors_headers(response)
     }
 
-    /// Another stream's path gets status 404 whatever its ticket, so a cache tries its next upstream.
+    /// Another stream's path gets status 404, so a cache tries its next upstream.
     async fn get_resource(&self, request: &Parts) -> Result<Response, StatusCode> {
         let path = request
             .uri
             .path()
             .strip_prefix('/')
             .ok_or(StatusCode::NOT_FOUND)?;
-        if path == self.access_path {
-            self.lock_policy().check_request(&request.headers)?;
-            return Ok(response::create_access_response(self.is_ticketed));
-        }
         let path = CachePath::parse(self.stream, path).ok_or(StatusCode::NOT_FOUND)?;
-        self.lock_policy().check_request(&request.headers)?;
         let body = self.wait_for_body(path).await?;
-        Ok(response::create_body_response(
-            path,
-            body,
-            &request.headers,
-            self.is_ticketed,
-        ))
+        Ok(response::create_body_response(path, body, &request.headers))
     }
 
     async fn wait_for_body(&self, path: CachePath) -> Result<Bytes, StatusCode> {
@@ -111,9 +91,5 @@ impl OriginService {
             Lookup::Pending => Err(StatusCode::SERVICE_UNAVAILABLE),
             Lookup::Missing => Err(StatusCode::NOT_FOUND),
         }
-    }
-
-    fn lock_policy(&self) -> MutexGuard<'_, AccessPolicy> {
-        self.policy.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -1,14 +1,11 @@
-use std::sync::Arc;
-
 use axum::body::to_bytes;
 use axum::http::Request;
 use axum::response::Response;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use proofcast_proto::cache::{BlockObject, CachePath};
-use proofcast_proto::wire::TicketError;
 use proofcast_proto::*;
-use proofcast_splitter::{BanKey, Publication, TicketVerifier};
+use proofcast_splitter::Publication;
 
 use super::OriginUpdate;
 use super::service::{MAX_WAITER_COUNT, OriginService};
@@ -16,8 +13,8 @@ use super::service::{MAX_WAITER_COUNT, OriginService};
 const STREAM: StreamId = StreamId::from_root_key(PublicKey([1; 32]));
 const EPOCH: Epoch = Epoch(7);
 
-fn create_service(ticket_verifier: Option<TicketVerifier>) -> OriginService {
-    let service = OriginService::new(STREAM, ticket_verifier);
+fn create_service() -> OriginService {
+    let service = OriginService::new(STREAM, None);
     publish_block(&service, 0);
     service
 }
@@ -72,15 +69,15 @@ async fn read_body(response: Response) -> Bytes {
 
 #[tokio::test]
 async fn only_requests_for_the_next_blocks_wait() {
-    let service = create_service(None);
+    let service = create_service();
     let get_status = |name| {
         send_request(&service, name, None)
             .now_or_never()
             .map(|response| response.status().as_u16())
     };
     let names = [
-        "7/0.block",
-        "7/1.block",
+        "7/0.block.bin",
+        "7/1-9.block.bin",
         "7/4.block",
         "7/5.block",
         "8/1.block",
@@ -100,7 +97,7 @@ async fn only_requests_for_the_next_blocks_wait() {
 
 #[tokio::test]
 async fn waiting_is_bounded_in_count_and_time() {
-    let service = create_service(None);
+    let service = create_service();
     let create_request = |_| {
         Box::pin(tokio::task::unconstrained(send_request(
             &service,
@@ -131,7 +128,7 @@ async fn waiting_is_bounded_in_count_and_time() {
 
 #[tokio::test]
 async fn block_is_immutable_and_supports_ranges() {
-    let service = create_service(None);
+    let service = create_service();
     let response = send_request(&service, "7/0.block", None).await;
     assert_eq!(
         response.headers()["cache-control"],
@@ -154,38 +151,4 @@ async fn block_is_immutable_and_supports_ranges() {
         assert_eq!(response.status(), status, "{range}");
         assert_eq!(read_body(response).await, body.slice(expected), "{range}");
     }
-}
-
-#[tokio::test]
-async fn ticketed_stream_needs_a_valid_ticket_of_an_account_that_is_not_banned() {
-    let service = create_service(Some(Arc::new(|ticket| match ticket {
-        "expired" => Err(TicketError::Expired),
-        name => Ok(AccountId::from_name(name)),
-    })));
-    let get_block = |value| send_request(&service, "7/0.block", Some(("authorization", value)));
-    assert_eq!(get_block("Bearer forger").await.status(), 503);
-    let create_update = |is_pardon| {
-        let account = Some(AccountId::from_name("forger"));
-        OriginUpdate::Bans(vec![BanKey {
-            peer_id: PublicKey([2; 32]),
-            account,
-            is_pardon,
-        }])
-    };
-    service.apply_update(create_update(false));
-    service.apply_update(OriginUpdate::BansLoaded);
-    for (value, status) in [
-        ("", 401),
-        ("Basic honest", 401),
-        ("Bearer expired", 401),
-        ("Bearer forger", 403),
-    ] {
-        assert_eq!(get_block(value).await.status(), status, "{value}");
-    }
-    service.apply_update(create_update(true));
-    let response = get_block("Bearer forger").await;
-    assert_eq!(
-        response.headers()["cache-control"],
-        "private, max-age=60, immutable"
-    );
 }

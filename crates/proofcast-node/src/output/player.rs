@@ -8,7 +8,8 @@ use tokio::process::{Child, Command};
 
 use super::OutputError;
 
-/// Programs in order of preference, with options for a quick start and a quiet terminal.
+/// Programs in order of preference, with options for a quick start and a quiet terminal. Each must
+/// wait for media without a timeout, because the viewer closes the stream at the end of the match.
 const PLAYERS: [(&str, &[&str]); 3] = [
     (
         "mpv",
@@ -16,6 +17,9 @@ const PLAYERS: [(&str, &[&str]); 3] = [
             "--msg-level=all=error",
             "--force-window=immediate",
             "--title=Proofcast",
+            "--network-timeout=0",
+            "--http-proxy=",
+            "--ytdl=no",
         ],
     ),
     (
@@ -32,9 +36,17 @@ const PLAYERS: [(&str, &[&str]); 3] = [
     ),
     (
         "vlc",
-        &["--quiet", "--play-and-exit", "--meta-title=Proofcast"],
+        &[
+            "--quiet",
+            "--play-and-exit",
+            "--meta-title=Proofcast",
+            "--http-proxy=",
+        ],
     ),
 ];
+
+/// A proxy cannot reach the viewer's own address, so the player must not use one.
+const PROXY_VARIABLES: [&str; 4] = ["http_proxy", "HTTP_PROXY", "all_proxy", "ALL_PROXY"];
 
 /// Starts the first installed player on the stream that is served at `http_address`.
 ///
@@ -50,6 +62,8 @@ pub fn launch_player(mut http_address: SocketAddr) -> Result<Child, OutputError>
         let result = Command::new(program)
             .args(arguments)
             .arg(format!("{page_url}stream.ts"))
+            .envs(PROXY_VARIABLES.map(|name| (name, "")))
+            .env("no_proxy", "*")
             .stdin(Stdio::null())
             .stdout(Stdio::null())
             .kill_on_drop(true)

@@ -2,15 +2,18 @@
 
 use std::error::Error;
 use std::io;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Empty, Limited};
-use hyper::header::{AUTHORIZATION, HeaderValue, USER_AGENT};
+use hyper::header::{ACCEPT_ENCODING, RANGE, USER_AGENT};
 use hyper::{Request, StatusCode};
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::connect::proxy::Tunnel;
+use hyper_util::client::legacy::connect::{Connect, HttpConnector};
+use hyper_util::client::proxy::matcher::Matcher;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use proofcast_proto::cache::{CdnUrl, MAX_BODY_SIZE};
 use rustls::{ClientConfig, RootCertStore};
@@ -22,18 +25,22 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// Below nginx's default `keepalive_timeout` of 75 s.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// An origin holds requests for up to 4 blocks, and each takes one connection.
-const MAX_IDLE_CONNECTION_COUNT: usize = 4;
+/// As many as the viewer's parallel requests, so that none pays for a handshake.
+const MAX_IDLE_CONNECTION_COUNT: usize = 8;
 
 /// Clones share their connections.
 ///
-/// It follows no redirect. A cache is untrusted, so it must not send a ticket to another host, or a
-/// request into the viewer's own network.
+/// It follows no redirect. A cache is untrusted, so it must not send a request into the viewer's own network.
 #[derive(Clone)]
 pub(super) struct CacheClient {
-    client: Client<HttpsConnector<HttpConnector>, Empty<Bytes>>,
+    transport: Transport,
     base_url: CdnUrl,
-    authorization: Option<HeaderValue>,
+}
+
+#[derive(Clone)]
+enum Transport {
+    Direct(Client<HttpsConnector<HttpConnector>, Empty<Bytes>>),
+    Proxied(Client<HttpsConnector<Tunnel<HttpConnector>>, Empty<Bytes>>),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -48,41 +55,49 @@ pub(super) enum FetchError {
 
 impl CacheClient {
     /// Fails if `base_url` is HTTPS and the platform has no root certificates.
-    pub(super) fn new(base_url: CdnUrl) -> io::Result<Self> {
+    /// `proxies` applies only to an HTTPS cache on another host.
+    pub(super) fn new(base_url: CdnUrl, proxies: &Matcher) -> io::Result<Self> {
         let mut connector = HttpConnector::new();
         connector.enforce_http(false);
         connector.set_nodelay(true);
         connector.set_connect_timeout(Some(REQUEST_TIMEOUT));
         let tls_config = create_tls_config(&base_url).map_err(io::Error::other)?;
-        let client = Client::builder(TokioExecutor::new())
-            .pool_timer(TokioTimer::new())
-            .pool_idle_timeout(IDLE_TIMEOUT)
-            .pool_max_idle_per_host(MAX_IDLE_CONNECTION_COUNT)
-            .build(HttpsConnector::from((connector, tls_config)));
+        let uri = base_url.to_string().parse().map_err(io::Error::other)?;
+        let proxy =
+            (proxies.intercept(&uri)).filter(|_| base_url.is_https() && !base_url.is_loopback());
+        let transport = match proxy {
+            None => Transport::Direct(create_client((connector, tls_config).into())),
+            Some(proxy) if proxy.uri().scheme_str() == Some("http") => {
+                let mut tunnel = Tunnel::new(proxy.uri().clone(), connector);
+                if let Some(credentials) = proxy.basic_auth() {
+                    tunnel = tunnel.with_auth(credentials.clone());
+                }
+                Transport::Proxied(create_client((tunnel, tls_config).into()))
+            }
+            Some(_) => {
+                return Err(io::Error::other(
+                    "HTTPS_PROXY or ALL_PROXY is not an http:// URL",
+                ));
+            }
+        };
         Ok(Self {
-            client,
+            transport,
             base_url,
-            authorization: None,
         })
     }
 
-    /// The ticket is not sent over plain HTTP to another host.
-    pub(super) fn set_ticket(&mut self, ticket: &str) {
-        let value = HeaderValue::try_from(format!("Bearer {ticket}")).ok();
-        self.authorization = value.filter(|_| self.base_url.is_confidential());
-        if let Some(value) = &mut self.authorization {
-            value.set_sensitive(true);
-        }
-    }
-
     /// Dropping the future cancels the request.
-    pub(super) async fn fetch_body(&self, path: &str) -> Result<Bytes, FetchError> {
-        let result = tokio::time::timeout(REQUEST_TIMEOUT, self.send_request(path)).await;
+    pub(super) async fn fetch_body(
+        &self,
+        path: &str,
+        range: Option<Range<usize>>,
+    ) -> Result<Bytes, FetchError> {
+        let result = tokio::time::timeout(REQUEST_TIMEOUT, self.send_request(path, range)).await;
         match result
             .map_err(|_| FetchError::Timeout)?
             .map_err(FetchError::Transport)?
         {
-            (StatusCode::OK, body) => Ok(body),
+            (StatusCode::OK | StatusCode::PARTIAL_CONTENT, body) => Ok(body),
             (status, _) => Err(FetchError::Status(status)),
         }
     }
@@ -91,17 +106,21 @@ impl CacheClient {
     async fn send_request(
         &self,
         path: &str,
+        range: Option<Range<usize>>,
     ) -> Result<(StatusCode, Bytes), Box<dyn Error + Send + Sync>> {
+        // Without Accept-Encoding, a server may choose any coding.
         let mut request = Request::get(format!("{}/{path}", self.base_url))
+            .header(ACCEPT_ENCODING, "identity")
             .header(USER_AGENT, concat!("proofcast/", env!("CARGO_PKG_VERSION")));
-        if let Some(value) = &self.authorization {
-            request = request.header(AUTHORIZATION, value);
+        if let Some(range) = range {
+            request = request.header(RANGE, format!("bytes={}-{}", range.start, range.end - 1));
         }
-        let (head, body) = self
-            .client
-            .request(request.body(Empty::new())?)
-            .await?
-            .into_parts();
+        let request = request.body(Empty::new())?;
+        let response = match &self.transport {
+            Transport::Direct(client) => client.request(request),
+            Transport::Proxied(client) => client.request(request),
+        };
+        let (head, body) = response.await?.into_parts();
         Ok((
             head.status,
             Limited::new(body, MAX_BODY_SIZE)
@@ -112,6 +131,14 @@ impl CacheClient {
     }
 }
 
+fn create_client<C: Connect + Clone>(connector: C) -> Client<C, Empty<Bytes>> {
+    Client::builder(TokioExecutor::new())
+        .pool_timer(TokioTimer::new())
+        .pool_idle_timeout(IDLE_TIMEOUT)
+        .pool_max_idle_per_host(MAX_IDLE_CONNECTION_COUNT)
+        .build(connector)
+}
+
 fn create_tls_config(base_url: &CdnUrl) -> Result<ClientConfig, rustls::Error> {
     #[allow(
         deprecated,
@@ -120,7 +147,7 @@ fn create_tls_config(base_url: &CdnUrl) -> Result<ClientConfig, rustls::Error> {
     let provider = rustls::crypto::ring::default_provider();
     let builder = ClientConfig::builder_with_provider(provider.into())
         .with_safe_default_protocol_versions()?;
-    let builder = match base_url.to_string().starts_with("https:") {
+    let builder = match base_url.is_https() {
         true => builder.with_platform_verifier()?,
         false => builder.with_root_certificates(RootCertStore::empty()),
     };
@@ -142,14 +169,17 @@ mod tests {
     async fn one_connection_carries_all_requests_without_redirects_or_oversized_bodies() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}/base", listener.local_addr().unwrap());
-        let mut client = CacheClient::new(url.parse().unwrap()).unwrap();
-        client.set_ticket("ticket");
+        let client =
+            CacheClient::new(url.parse().unwrap(), &Matcher::builder().build_lossy()).unwrap();
         let server = tokio::spawn(async move {
             let mut stream = BufReader::new(listener.accept().await.unwrap().0);
-            for (status, size) in [(200, MAX_BODY_SIZE), (302, 1), (200, MAX_BODY_SIZE + 1)] {
+            for (status, size) in [(206, MAX_BODY_SIZE), (302, 1), (200, MAX_BODY_SIZE + 1)] {
                 let mut head = String::new();
                 while stream.read_line(&mut head).await.unwrap() > 2 {}
-                assert!(head.starts_with("GET /base/block ") && head.contains("Bearer ticket"));
+                assert!(
+                    head.starts_with("GET /base/block ") && head.contains("range: bytes=2-4\r")
+                );
+                assert!(head.contains("accept-encoding: identity"));
                 let body = "x".repeat(size);
                 let response = format!(
                     "HTTP/1.1 {status} \r\nLocation: /other\r\nContent-Length: {size}\r\n\r\n{body}"
@@ -158,20 +188,36 @@ mod tests {
             }
         });
         assert_eq!(
-            client.fetch_body("block").await.unwrap().len(),
+            client.fetch_body("block", Some(2..5)).await.unwrap().len(),
             MAX_BODY_SIZE
         );
         for expected in ["status 302", "length limit exceeded"] {
-            let error = client.fetch_body("block").await.unwrap_err();
+            let error = client.fetch_body("block", Some(2..5)).await.unwrap_err();
             assert!(error.to_string().contains(expected), "{error}");
         }
         server.await.unwrap();
     }
 
     #[tokio::test]
-    async fn ticket_is_withheld_from_plain_http() {
-        let mut client = CacheClient::new("http://cdn.example.com".parse().unwrap()).unwrap();
-        client.set_ticket("ticket");
-        assert_eq!(client.authorization, None);
+    async fn only_https_to_another_host_goes_through_the_proxy() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let proxy_url = format!("http://user:secret@{}", listener.local_addr().unwrap());
+        let proxies = Matcher::builder().all(proxy_url).build_lossy();
+        let create_client = |url: &str| CacheClient::new(url.parse().unwrap(), &proxies).unwrap();
+        for url in ["http://cdn.invalid", "https://127.0.0.1"] {
+            assert!(matches!(create_client(url).transport, Transport::Direct(_)));
+        }
+        let client = create_client("https://cdn.invalid");
+        assert!(matches!(client.transport, Transport::Proxied(_)));
+        tokio::spawn(async move { client.fetch_body("block", None).await });
+        let (mut stream, mut head) = (
+            BufReader::new(listener.accept().await.unwrap().0),
+            String::new(),
+        );
+        while stream.read_line(&mut head).await.unwrap() > 2 {}
+        assert!(
+            head.starts_with("CONNECT cdn.invalid:443 ") && head.contains("Basic "),
+            "{head}"
+        );
     }
 }

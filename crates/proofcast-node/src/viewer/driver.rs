@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::net::{Ipv6Addr, SocketAddr};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use proofcast_proto::cache::CdnUrl;
 use proofcast_proto::wire::MAX_SPLITTER_MESSAGE_SIZE;
@@ -13,6 +13,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use super::fetcher::Fetcher;
+use super::problem::NetworkFailures;
 use super::wakeups::WakeupPolicy;
 use crate::Clock;
 use crate::connection::{
@@ -26,6 +27,10 @@ const SOCKET_BUFFER_SIZE: usize = 1024 * 1024;
 
 /// An unreachable splitter is retried many times a second, but logged only this often.
 const FAILURE_LOG_INTERVAL: Duration = Duration::from_secs(60);
+
+/// An attempt that the state machine abandons after this long counts as timed out. It is also the
+/// longest pause between two rounds of attempts.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Runs a [`ViewerProtocol`] on a [`Network`] while [`Self::receive_event`] is polled.
 ///
@@ -45,6 +50,8 @@ pub struct ViewerDriver<P, N: Network> {
     updates: mpsc::UnboundedReceiver<(ConnectionId, Update)>,
     update_sender: mpsc::UnboundedSender<(ConnectionId, Update)>,
     failure_log_times: HashMap<SocketAddr, Time>,
+    connected_at: Option<Time>,
+    connection_error: Option<String>,
 }
 
 /// The settings of a [`ViewerDriver`] that do not concern the protocol.
@@ -62,7 +69,6 @@ pub struct DriverOptions {
     /// See journal/viewer-cpu.md.
     pub wakes_per_datagram: bool,
     cdn_url: Option<CdnUrl>,
-    ticket: Option<String>,
 }
 
 enum Update {
@@ -81,7 +87,6 @@ impl DriverOptions {
             bind_address: (Ipv6Addr::UNSPECIFIED, 0).into(),
             wakes_per_datagram: false,
             cdn_url: config.cdn_url.clone(),
-            ticket: config.ticket.clone(),
         }
     }
 }
@@ -91,13 +96,9 @@ impl<P: ViewerProtocol, N: Network> ViewerDriver<P, N> {
     pub fn new(protocol: P, network: N, options: DriverOptions) -> io::Result<Self> {
         let socket = network.bind_socket(options.bind_address, SOCKET_BUFFER_SIZE)?;
         let (update_sender, updates) = mpsc::unbounded_channel();
-        let mut fetcher = Fetcher::new(options.cdn_url);
-        if let Some(ticket) = &options.ticket {
-            fetcher.set_ticket(ticket);
-        }
         Ok(Self {
             protocol,
-            fetcher,
+            fetcher: Fetcher::new(options.cdn_url),
             network,
             clock: options.clock,
             tls: options.tls,
@@ -109,6 +110,8 @@ impl<P: ViewerProtocol, N: Network> ViewerDriver<P, N> {
             updates,
             update_sender,
             failure_log_times: HashMap::new(),
+            connected_at: None,
+            connection_error: None,
         })
     }
 
@@ -120,11 +123,6 @@ impl<P: ViewerProtocol, N: Network> ViewerDriver<P, N> {
     /// Returns the state machine. The next [`Self::receive_event`] carries out the effects of a change.
     pub fn protocol_mut(&mut self) -> &mut P {
         &mut self.protocol
-    }
-
-    /// Replaces the ticket in requests to the HTTP cache.
-    pub fn set_cache_ticket(&mut self, ticket: &str) {
-        self.fetcher.set_ticket(ticket);
     }
 
     /// Closes the sockets at once and returns the state machine.
@@ -151,6 +149,14 @@ impl<P: ViewerProtocol, N: Network> ViewerDriver<P, N> {
         self.fetcher.cancel_fetches();
         let flush = async { while self.connection_tasks.join_next().await.is_some() {} };
         let _ = tokio::time::timeout(LINGER_TIMEOUT, flush).await;
+    }
+
+    pub(super) fn get_failures(&self) -> NetworkFailures<'_> {
+        NetworkFailures {
+            connection_error: self.connection_error.as_deref(),
+            cache_error: self.fetcher.last_error(),
+            ..NetworkFailures::default()
+        }
     }
 
     async fn wait_for_input(&mut self) {
@@ -223,7 +229,11 @@ impl<P: ViewerProtocol, N: Network> ViewerDriver<P, N> {
                 ViewerEvent::Disconnect { connection } => {
                     drop(self.connections.remove(&connection))
                 }
-                ViewerEvent::Fetch { request, path } => self.fetcher.start_fetch(request, path),
+                ViewerEvent::Fetch {
+                    request,
+                    path,
+                    range,
+                } => self.fetcher.start_fetch(request, path, range),
                 event => {
                     if matches!(event, ViewerEvent::Joined { .. }) {
                         self.wakeups.record_join(self.clock.now());
@@ -248,9 +258,13 @@ impl<P: ViewerProtocol, N: Network> ViewerDriver<P, N> {
         );
         self.connection_tasks.spawn(async move {
             let send_update = |update| drop(updates.send((id, update)));
+            let started_at = Instant::now();
             let result = tokio::select! {
                 result = tls.connect(&network, address) => result,
-                () = connection.wait_closed() => return,
+                () = connection.wait_closed() => match started_at.elapsed() < CONNECT_TIMEOUT {
+                    true => return,
+                    false => Err(io::ErrorKind::TimedOut.into()),
+                },
             };
             let (stream, key) = match result {
                 Ok(result) => result,
@@ -268,11 +282,15 @@ impl<P: ViewerProtocol, N: Network> ViewerDriver<P, N> {
     }
 
     fn handle_update(&mut self, id: ConnectionId, update: Update) {
+        match &update {
+            Update::Opened => {
+                (self.connected_at, self.connection_error) = (Some(self.clock.now()), None)
+            }
+            Update::Failed(address, error) => self.record_failure(*address, error),
+            Update::Message(_) | Update::Closed => {}
+        }
         if !self.connections.contains_key(&id) {
             return;
-        }
-        if let Update::Failed(address, error) = &update {
-            self.log_failure(*address, error);
         }
         let event = match &update {
             Update::Opened => ControlEvent::Opened,
@@ -285,8 +303,12 @@ impl<P: ViewerProtocol, N: Network> ViewerDriver<P, N> {
         self.protocol.handle_control(self.clock.now(), id, event);
     }
 
-    fn log_failure(&mut self, address: SocketAddr, error: &io::Error) {
+    fn record_failure(&mut self, address: SocketAddr, error: &io::Error) {
         let now = self.clock.now();
+        // While another splitter answers, its refusal is the better explanation.
+        if (self.connected_at).is_none_or(|time| now - time > CONNECT_TIMEOUT * 2) {
+            self.connection_error = Some(format!("cannot connect to splitter {address}: {error}"));
+        }
         self.failure_log_times
             .retain(|_, logged_at| now - *logged_at < FAILURE_LOG_INTERVAL);
         if matches!(

@@ -1,9 +1,11 @@
 //! Runs the state machine's requests to the HTTP cache.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hyper::StatusCode;
+use hyper_util::client::proxy::matcher::Matcher;
 use proofcast_proto::cache::CdnUrl;
 use proofcast_viewer::FetchId;
 use tokio::task::JoinSet;
@@ -19,12 +21,14 @@ pub(super) struct Fetcher {
     client: Option<CacheClient>,
     tasks: JoinSet<(FetchId, Result<Bytes, FetchError>)>,
     failure_logged_at: Option<Instant>,
+    /// `None` once a later request has succeeded.
+    last_error: Option<String>,
 }
 
 impl Fetcher {
     pub(super) fn new(cdn_url: Option<CdnUrl>) -> Self {
         let client = cdn_url
-            .map(CacheClient::new)
+            .map(|url| CacheClient::new(url, &Matcher::from_env()))
             .transpose()
             .unwrap_or_else(|error| {
                 tracing::warn!("cannot use the HTTP cache: {error}");
@@ -34,20 +38,24 @@ impl Fetcher {
             client,
             tasks: JoinSet::new(),
             failure_logged_at: None,
+            last_error: None,
         }
     }
 
-    pub(super) fn set_ticket(&mut self, ticket: &str) {
-        if let Some(client) = &mut self.client {
-            client.set_ticket(ticket);
-        }
+    pub(super) fn last_error(&self) -> Option<&str> {
+        self.last_error.as_deref()
     }
 
-    pub(super) fn start_fetch(&mut self, request: FetchId, path: String) {
+    pub(super) fn start_fetch(
+        &mut self,
+        request: FetchId,
+        path: String,
+        range: Option<Range<usize>>,
+    ) {
         let client = self.client.clone();
         self.tasks.spawn(async move {
             let result = match client {
-                Some(client) => client.fetch_body(&path).await,
+                Some(client) => client.fetch_body(&path, range).await,
                 None => Err(FetchError::Transport(
                     "the viewer has no usable cdn_url".into(),
                 )),
@@ -64,9 +72,10 @@ impl Fetcher {
     pub(super) async fn receive_response(&mut self) -> (FetchId, Option<Bytes>) {
         while let Some(outcome) = self.tasks.join_next().await {
             if let Ok((request, result)) = outcome {
+                self.last_error = None;
                 return (
                     request,
-                    result.inspect_err(|error| self.log_failure(error)).ok(),
+                    result.inspect_err(|error| self.record_failure(error)).ok(),
                 );
             }
         }
@@ -74,10 +83,12 @@ impl Fetcher {
     }
 
     /// Status 404 is normal for the block after an epoch's last.
-    fn log_failure(&mut self, error: &FetchError) {
-        if !matches!(error, FetchError::Status(StatusCode::NOT_FOUND))
-            && (self.failure_logged_at).is_none_or(|time| time.elapsed() >= FAILURE_LOG_INTERVAL)
-        {
+    fn record_failure(&mut self, error: &FetchError) {
+        if matches!(error, FetchError::Status(StatusCode::NOT_FOUND)) {
+            return;
+        }
+        self.last_error = Some(error.to_string());
+        if (self.failure_logged_at).is_none_or(|time| time.elapsed() >= FAILURE_LOG_INTERVAL) {
             self.failure_logged_at = Some(Instant::now());
             tracing::warn!("a request to the HTTP cache failed: {error}");
         }

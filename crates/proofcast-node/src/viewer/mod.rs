@@ -6,6 +6,7 @@ mod cache_client;
 mod driver;
 mod fetcher;
 mod link_resolver;
+mod problem;
 mod ticket;
 mod wakeups;
 
@@ -25,6 +26,7 @@ use tokio::time::timeout;
 
 pub use self::driver::{DriverOptions, ViewerDriver};
 use self::link_resolver::LinkResolver;
+use self::problem::{NetworkFailures, ProblemReporter};
 pub use self::ticket::{TicketRenewer, TicketSizeError, parse_ticket};
 use crate::Clock;
 use crate::network::SystemNetwork;
@@ -44,7 +46,9 @@ pub struct Playback {
     link_resolver: LinkResolver,
     media: MediaHub,
     status: watch::Sender<ViewerStatus>,
-    logged_refusal: Option<Refusal>,
+    problems: ProblemReporter,
+    /// Set until a name of the link has resolved.
+    lacks_addresses: bool,
     ticket_renewer: TicketRenewer,
     renewed_tickets: watch::Receiver<String>,
 }
@@ -88,11 +92,18 @@ pub async fn resolve_link(
     if let Some(error) = error.filter(|_| splitters.is_empty()) {
         return Err(error);
     }
-    let mut config = ViewerConfig::new(link.stream, splitters, identity);
+    let mut config = create_config(link, identity);
+    config.splitters = splitters;
+    Ok(config)
+}
+
+/// As [`resolve_link`], but leaves the lookups to [`Playback::run`], which repeats them until one succeeds.
+pub fn create_config(link: &StreamLink, identity: SecretKey) -> ViewerConfig {
+    let mut config = ViewerConfig::new(link.stream, Vec::new(), identity);
     config.splitter_names = link.splitters.clone();
     config.cdn_url = link.cdn_url.clone();
     config.has_cache = link.cdn_url.is_some();
-    Ok(config)
+    config
 }
 
 impl Playback {
@@ -106,6 +117,7 @@ impl Playback {
     pub fn with_options(config: ViewerConfig, options: DriverOptions) -> Result<Self, ViewerError> {
         let link_resolver =
             LinkResolver::new(config.splitter_names.clone(), config.splitters.clone());
+        let lacks_addresses = config.splitters.is_empty();
         let (ticket_sender, renewed_tickets) = watch::channel(String::new());
         let viewer = Viewer::new(options.clock.now(), config, rand::random());
         Ok(Self {
@@ -113,7 +125,8 @@ impl Playback {
             driver: ViewerDriver::new(viewer, SystemNetwork, options).map_err(ViewerError::Bind)?,
             link_resolver,
             media: MediaHub::new(),
-            logged_refusal: None,
+            problems: ProblemReporter::default(),
+            lacks_addresses,
             ticket_renewer: TicketRenewer(ticket_sender),
             renewed_tickets,
         })
@@ -165,6 +178,8 @@ impl Playback {
                 .await
                 .ok();
             while let Some(event) = next_event {
+                self.problems
+                    .handle_event(&event, self.driver.protocol().is_stopped());
                 match event {
                     ViewerEvent::Play { bytes, .. } => chunks.push(bytes),
                     ViewerEvent::StartupHeader(header) => self.media.apply_startup_header(&header),
@@ -172,11 +187,10 @@ impl Playback {
                         if refusal.is_permanent() && self.driver.protocol().is_stopped() =>
                     {
                         self.media.push(chunks);
-                        self.status
-                            .send_replace(self.driver.protocol().get_status());
+                        self.publish_status();
                         return refusal;
                     }
-                    event => self.log_event(&event),
+                    event => log_event(&event),
                 }
                 next_event = self.driver.poll_application_event();
             }
@@ -184,16 +198,24 @@ impl Playback {
             if !chunks.is_empty() {
                 self.media.push(chunks.drain(..));
             }
-            let status = self.driver.protocol().get_status();
-            log_state_change(self.status.borrow().state, &status);
-            self.status.send_replace(status);
+            self.publish_status();
         }
+    }
+
+    fn publish_status(&mut self) {
+        let mut status = self.driver.protocol().get_status();
+        let failures = NetworkFailures {
+            lacks_addresses: self.lacks_addresses,
+            ..self.driver.get_failures()
+        };
+        (self.problems).update_status(self.driver.clock.now(), &mut status, failures);
+        log_state_change(self.status.borrow().state, &status);
+        self.status.send_replace(status);
     }
 
     fn apply_renewed_ticket(&mut self) {
         let ticket = self.renewed_tickets.borrow_and_update();
         if ticket.has_changed() {
-            self.driver.set_cache_ticket(&ticket);
             self.driver.protocol_mut().set_ticket(ticket.clone());
         }
     }
@@ -203,30 +225,25 @@ impl Playback {
             && let Some(addresses) = self.link_resolver.poll_addresses()
         {
             let now = self.driver.clock.now();
+            self.lacks_addresses = addresses.is_empty();
             self.driver
                 .protocol_mut()
                 .handle_link_resolved(now, addresses);
         }
     }
+}
 
-    fn log_event(&mut self, event: &ViewerEvent) {
-        match *event {
-            ViewerEvent::Joined { splitter } => {
-                self.logged_refusal = None;
-                tracing::info!("joined at splitter {splitter}");
-            }
-            ViewerEvent::EpochChanged { epoch } => tracing::info!("following epoch {epoch}"),
-            ViewerEvent::Refused(refusal)
-                if self.logged_refusal.replace(refusal) != Some(refusal) =>
-            {
-                tracing::warn!("not admitted, retrying: {refusal}");
-            }
-            ViewerEvent::KeyRevoked(key) => tracing::info!("the broadcaster has revoked key {key}"),
-            ViewerEvent::BanConfirmed { peer_id } => {
-                tracing::info!("peer {peer_id} was expelled for a forgery")
-            }
-            _ => {}
+fn log_event(event: &ViewerEvent) {
+    match *event {
+        ViewerEvent::Joined { splitter } => {
+            tracing::info!("joined at splitter {splitter}");
         }
+        ViewerEvent::EpochChanged { epoch } => tracing::info!("following epoch {epoch}"),
+        ViewerEvent::KeyRevoked(key) => tracing::info!("the broadcaster has revoked key {key}"),
+        ViewerEvent::BanConfirmed { peer_id } => {
+            tracing::info!("peer {peer_id} was expelled for a forgery")
+        }
+        _ => {}
     }
 }
 

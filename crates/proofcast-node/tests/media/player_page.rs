@@ -109,7 +109,7 @@ async fn page_plays_shows_the_status_and_reconnects() {
 }
 
 #[tokio::test]
-async fn page_plays_to_the_end_of_a_match_and_keeps_its_notice() {
+async fn page_plays_to_the_end_of_a_match_and_keeps_its_notice_until_the_next() {
     let (hub, status) = (
         MediaHub::new(),
         tokio::sync::watch::Sender::new(get_status()),
@@ -132,6 +132,25 @@ async fn page_plays_to_the_end_of_a_match_and_keeps_its_notice() {
     wait_for_text(&mut browser, "state", "ended").await;
     assert_condition(&mut browser, &format!("{VIDEO}.ended")).await;
     browser.save_screenshot("player-ended.png", 1280, 720).await;
+
+    status.send_modify(|status| {
+        status.state = ViewerState::Connecting;
+        status.problem = Some("<b>no match</b>".into());
+    });
+    let (hub, receiver) = (MediaHub::new(), status.subscribe());
+    let listener = TcpListener::bind(address).await.unwrap();
+    tokio::spawn(serve_viewer_http(listener, &hub, move || {
+        receiver.borrow().clone()
+    }));
+    wait_for_text(
+        &mut browser,
+        "notice",
+        "Nothing is playing: <b>no match</b>.",
+    )
+    .await;
+    status.send_replace(get_status());
+    tokio::spawn(broadcast_clip(hub));
+    wait_for_text(&mut browser, "delay", "Live").await;
 }
 
 #[tokio::test]

@@ -1,57 +1,76 @@
-//! A block as an HTTP body: its epoch certificate, manifest and media, without parity.
+//! A block as an HTTP body: a header with its epoch certificate and manifest, then one record for
+//! each data chunk. Their sizes are fixed, so a byte range selects chunks.
+
+use std::ops::Range;
 
 use bytes::{BufMut, Bytes};
 
-use super::BodyError;
+use super::{BlockKey, BodyError};
 use crate::wire::{Malformed, Reader, decode_message, encode_message};
 use crate::{
-    BlockId, CHUNK_SIZE, Content, ContentKind, EpochCertificate, Manifest, SealedBlock,
-    VerifiedChunk, VerifiedEpoch, VerifiedManifest,
+    BlockId, CHUNK_SIZE, Content, ContentKind, EpochCertificate, Manifest, SealedBlock, StreamId,
 };
 
 /// The last byte is the format version.
-const MAGIC: [u8; 8] = *b"PCBLOCK\x01";
+const MAGIC: [u8; 8] = *b"PCBLOCK\x02";
 
-/// A well-formed body whose signatures and media have not been checked.
+/// Fits the certificate of a stream with the longest name, and a manifest of 64 chunks.
+const HEADER_SIZE: usize = 1_440;
+
+/// A body with a well-formed header, whose signatures and records have not been checked.
 #[derive(Clone, Debug)]
 pub struct BlockObject {
     certificate: EpochCertificate,
     manifest: Manifest,
-    media: Bytes,
+    records: Bytes,
 }
 
-/// A manifest with all of its data chunks.
-#[derive(Clone, Debug)]
-pub struct VerifiedBlock {
-    pub manifest: VerifiedManifest,
-    /// In index order.
-    pub data_chunks: Vec<VerifiedChunk>,
+/// The part of a block that one request asks for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BlockFetch {
+    pub block: BlockId,
+    /// Indices of data chunks, at least one. `None` selects the manifest and every data chunk.
+    pub chunks: Option<Range<usize>>,
 }
 
 impl BlockObject {
-    /// Returns the body of `block`, whose epoch `certificate` certifies.
-    pub fn encode(certificate: &EpochCertificate, block: &SealedBlock) -> Bytes {
-        let mut header = MAGIC.to_vec();
+    /// Returns the body of `block`, whose epoch `certificate` certifies. `key` encrypts each record.
+    pub fn encode(
+        certificate: &EpochCertificate,
+        block: &SealedBlock,
+        key: Option<&BlockKey>,
+    ) -> Bytes {
+        let mut body = MAGIC.to_vec();
         for field in [&encode_message(certificate), &block.manifest] {
-            header.put_u16(field.len() as u16);
-            header.put_slice(field);
+            body.put_u16(field.len() as u16);
+            body.put_slice(field);
         }
-        [&header[..], &block.media].concat().into()
+        assert!(body.len() <= HEADER_SIZE, "the fields fit HEADER_SIZE");
+        body.resize(HEADER_SIZE, 0);
+        body.reserve_exact(block.data_count() * get_record_size(key));
+        for chunk in &block.chunks[..block.data_count()] {
+            match key {
+                Some(key) => body.extend(key.encrypt_chunk(chunk.number(), chunk.payload())),
+                None => body.put_slice(chunk.payload()),
+            }
+        }
+        body.into()
     }
 
-    /// Fails unless the media has exactly the length that the manifest states.
     pub fn parse(body: &Bytes) -> Result<Self, Malformed> {
-        Reader::read_all(body, |reader| {
+        let (header, records) = (body.split_at_checked(HEADER_SIZE))
+            .ok_or(Malformed("the body is shorter than the header of a block"))?;
+        Reader::read_all(header, |reader| {
             if reader.read_array()? != MAGIC {
-                return Err(Malformed("the body is not a block of format version 1"));
+                return Err(Malformed("the body is not a block of format version 2"));
             }
-            let certificate = decode_message(read_field(reader)?)?;
-            let manifest = Manifest::parse(body.slice_ref(read_field(reader)?))?;
-            Ok(Self {
-                certificate,
-                media: body.slice_ref(reader.read_bytes(manifest.length())?),
-                manifest,
-            })
+            let object = Self {
+                certificate: decode_message(read_field(reader)?)?,
+                manifest: Manifest::parse(Bytes::copy_from_slice(read_field(reader)?))?,
+                records: body.slice_ref(records),
+            };
+            reader.read_remainder();
+            Ok(object)
         })
     }
 
@@ -62,29 +81,73 @@ impl BlockObject {
     pub fn manifest(&self) -> &Manifest {
         &self.manifest
     }
+}
 
-    /// Checks that this is `block` under the key of `epoch`. A caller that does not know the
-    /// block's epoch yet verifies [`Self::certificate`] first.
-    pub fn verify(
-        &self,
-        epoch: &VerifiedEpoch,
-        block: BlockId,
-    ) -> Result<VerifiedBlock, BodyError> {
-        let manifest = VerifiedManifest::verify(epoch, block, self.manifest.as_bytes().clone())
-            .ok_or(BodyError::InvalidManifest)?;
-        let verify_chunk = |(index, payload)| {
-            let (number, payload) = (block.get_chunk_number(index), self.media.slice_ref(payload));
-            let content = Content::new(epoch.stream(), ContentKind::Chunk, number, payload);
-            manifest
-                .verify_chunk(content)
-                .map_err(|_| BodyError::InvalidMedia)
-        };
-        let payloads = self.media.chunks(CHUNK_SIZE).enumerate();
-        Ok(VerifiedBlock {
-            data_chunks: payloads.map(verify_chunk).collect::<Result<_, _>>()?,
-            manifest,
-        })
+impl BlockFetch {
+    pub fn for_whole_block(block: BlockId) -> Self {
+        Self {
+            block,
+            chunks: None,
+        }
     }
+
+    /// Returns the bytes to request, or `None` for the whole body. The last record may be short, so
+    /// the range may end after the body.
+    pub fn get_byte_range(&self, key: Option<&BlockKey>) -> Option<Range<usize>> {
+        let get_offset = |index| HEADER_SIZE + index * get_record_size(key);
+        (self.chunks.as_ref()).map(|chunks| get_offset(chunks.start)..get_offset(chunks.end))
+    }
+
+    /// Returns the requested contents, unverified, the manifest first. `body` is the requested byte
+    /// range, or the whole object from a server that ignores `Range`.
+    pub fn decode_response(
+        &self,
+        stream: StreamId,
+        body: &Bytes,
+        key: Option<&BlockKey>,
+    ) -> Result<Vec<Content>, BodyError> {
+        let (record_size, mut contents) = (get_record_size(key), Vec::new());
+        let (records, available) = match &self.chunks {
+            // A record starts with an MPEG-TS sync byte, or is ciphertext.
+            Some(chunks) if !body.starts_with(&MAGIC) => (body.clone(), chunks.clone()),
+            _ => {
+                let BlockObject {
+                    manifest, records, ..
+                } = BlockObject::parse(body)?;
+                let tag_byte_count = manifest.data_count() * (record_size - CHUNK_SIZE);
+                if manifest.header().block != self.block {
+                    return Err(BodyError::WrongBlock);
+                } else if records.len() != manifest.length() + tag_byte_count {
+                    return Err(BodyError::WrongLength);
+                } else if self.chunks.is_none() {
+                    let (number, payload) =
+                        (self.block.get_chunk_number(0), manifest.as_bytes().clone());
+                    contents.push(Content::new(stream, ContentKind::Manifest, number, payload));
+                }
+                (records, 0..manifest.data_count())
+            }
+        };
+        let requested = self.chunks.as_ref().unwrap_or(&available).clone();
+        if records.len().div_ceil(record_size) != available.len() || requested.end > available.end {
+            return Err(BodyError::WrongLength);
+        }
+        let indexed_records = available.zip(records.chunks(record_size));
+        for (index, record) in indexed_records.filter(|(index, _)| requested.contains(index)) {
+            let number = self.block.get_chunk_number(index);
+            let payload = match key {
+                Some(key) => {
+                    (key.decrypt_chunk(number, record)).ok_or(BodyError::InvalidCiphertext)?
+                }
+                None => records.slice_ref(record),
+            };
+            contents.push(Content::new(stream, ContentKind::Chunk, number, payload));
+        }
+        Ok(contents)
+    }
+}
+
+fn get_record_size(key: Option<&BlockKey>) -> usize {
+    CHUNK_SIZE + key.map_or(0, |_| BlockKey::TAG_SIZE)
 }
 
 fn read_field<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], Malformed> {

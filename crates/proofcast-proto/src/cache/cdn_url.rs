@@ -15,7 +15,7 @@ const MAX_URL_LENGTH: usize = 512;
 #[serde(try_from = "String")]
 pub struct CdnUrl {
     text: String,
-    is_confidential: bool,
+    is_loopback: bool,
 }
 
 /// It does not quote the URL, which may hold credentials.
@@ -26,9 +26,13 @@ pub struct CdnUrl {
 pub struct InvalidCdnUrl;
 
 impl CdnUrl {
-    /// Returns whether requests are encrypted or stay on this host, so that they may carry a ticket.
-    pub fn is_confidential(&self) -> bool {
-        self.is_confidential
+    pub fn is_https(&self) -> bool {
+        self.text.starts_with("https:")
+    }
+
+    /// Returns whether the cache runs on this host, where no proxy can reach it.
+    pub fn is_loopback(&self) -> bool {
+        self.is_loopback
     }
 }
 
@@ -51,7 +55,7 @@ impl FromStr for CdnUrl {
         let is_loopback = host == "localhost" || address.is_ok_and(|address| address.is_loopback());
         let url = Self {
             text: text.to_owned(),
-            is_confidential: scheme == "https" || is_loopback,
+            is_loopback,
         };
         is_valid.then_some(url).ok_or(InvalidCdnUrl)
     }

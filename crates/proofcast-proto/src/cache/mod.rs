@@ -1,5 +1,6 @@
 //! What an origin publishes and an untrusted HTTP cache carries. docs/protocol.md gives the layouts.
 
+mod block_key;
 mod block_object;
 mod cdn_url;
 mod live_document;
@@ -7,7 +8,8 @@ mod path;
 #[cfg(test)]
 mod tests;
 
-pub use block_object::{BlockObject, VerifiedBlock};
+pub use block_key::{BlockKey, BlockKeyPair, BlockKeySchedule};
+pub use block_object::{BlockFetch, BlockObject};
 pub use cdn_url::{CdnUrl, InvalidCdnUrl};
 pub use live_document::{LiveDocument, VerifiedLiveDocument};
 pub use path::CachePath;
@@ -25,10 +27,12 @@ pub enum BodyError {
     Malformed(#[from] Malformed),
     #[error(transparent)]
     Key(#[from] KeyError),
-    #[error("the manifest is not that of the requested block under the epoch key")]
-    InvalidManifest,
-    #[error("the manifest does not list the media")]
-    InvalidMedia,
+    #[error("the manifest is not that of the requested block")]
+    WrongBlock,
+    #[error("the length of the body does not match the requested chunks")]
+    WrongLength,
+    #[error("a record does not decrypt under the block's key")]
+    InvalidCiphertext,
     #[error("the splitter certificate has expired")]
     ExpiredCertificate,
     #[error("the live document is {age_s} s old by the local clock")]

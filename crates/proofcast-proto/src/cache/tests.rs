@@ -31,7 +31,7 @@ fn create_epoch(expires_at_unix_s: u64) -> VerifiedEpoch {
     .unwrap()
 }
 
-fn encode_block(epoch: &VerifiedEpoch, media_size: usize) -> Bytes {
+fn seal_block(epoch: &VerifiedEpoch, media_size: usize) -> SealedBlock {
     let header = BlockHeader {
         block: BlockId::new(EPOCH, 5),
         position: 0,
@@ -40,8 +40,12 @@ fn encode_block(epoch: &VerifiedEpoch, media_size: usize) -> Bytes {
         age_ms: 0,
     };
     let media = vec![0x47; media_size].into();
-    let block = SealedBlock::seal(epoch.stream(), &create_key(3), header, media, 2);
-    BlockObject::encode(epoch.certificate(), &block)
+    SealedBlock::seal(epoch.stream(), &create_key(3), header, media, 2)
+}
+
+fn derive_key(epoch_key_seed: u8, sequence: u32) -> BlockKey {
+    let epoch_key = create_key(epoch_key_seed).public_key();
+    BlockKeySchedule::new(&[9; 32]).derive_key(epoch_key, BlockId::new(EPOCH, sequence))
 }
 
 fn sign_document(epoch: &VerifiedEpoch) -> Bytes {
@@ -69,11 +73,15 @@ fn flip_last_bit(body: &[u8]) -> Bytes {
 }
 
 #[test]
-fn each_resource_has_one_path() {
+fn only_canonical_paths_and_their_aliases_parse() {
     let stream = create_epoch(0).stream();
     let block = CachePath::Block(BlockId::new(EPOCH, 5));
     for path in [block, CachePath::Live, CachePath::LiveOfLineage(EPOCH)] {
         assert_eq!(CachePath::parse(stream, &path.to_path(stream)), Some(path));
+        let alias = path.to_retry_path(stream, Some(u32::MAX));
+        for text in [&alias, alias.strip_suffix(".bin").unwrap()] {
+            assert_eq!(CachePath::parse(stream, text), Some(path));
+        }
         let other_stream = stream.with_name("final".parse().unwrap());
         assert_eq!(CachePath::parse(other_stream, &path.to_path(stream)), None);
     }
@@ -81,6 +89,7 @@ fn each_resource_has_one_path() {
         "7/05.block",
         "7/+5.block",
         "7/67108864.block",
+        "7/5-01.block",
         "7/5.ts",
         "7/5",
         "07.live",
@@ -91,31 +100,82 @@ fn each_resource_has_one_path() {
 }
 
 #[test]
-fn blocks_of_every_size_verify() {
+fn every_range_decodes_from_a_partial_and_from_a_whole_body() {
     let epoch = create_epoch(u64::MAX);
-    for media_size in [0, CHUNK_SIZE + PACKET_SIZE, MAX_BLOCK_CHUNKS * CHUNK_SIZE] {
-        let body = encode_block(&epoch, media_size);
-        assert!(body.len() <= MAX_BODY_SIZE);
-        let object = BlockObject::parse(&body).unwrap();
-        assert_eq!(object.certificate(), epoch.certificate());
-        let block = object.verify(&epoch, BlockId::new(EPOCH, 5)).unwrap();
-        assert_eq!(block.data_chunks.len(), media_size.div_ceil(CHUNK_SIZE));
+    let certificate = EpochCertificate {
+        stream_name: "x".repeat(64).parse().unwrap(),
+        epoch: Epoch(u32::MAX),
+        lineage: Epoch(u32::MAX),
+        ..epoch.certificate().clone()
+    };
+    for media_size in [
+        0,
+        2 * CHUNK_SIZE + PACKET_SIZE,
+        MAX_BLOCK_CHUNKS * CHUNK_SIZE,
+    ] {
+        let (block, stream) = (seal_block(&epoch, media_size), epoch.stream());
+        for key in [None, Some(&derive_key(3, 5))] {
+            let (body, count) = (
+                BlockObject::encode(&certificate, &block, key),
+                block.data_count(),
+            );
+            assert!(body.len() <= MAX_BODY_SIZE);
+            assert_eq!(
+                BlockObject::parse(&body).unwrap().certificate(),
+                &certificate
+            );
+            let mut fetch = BlockFetch::for_whole_block(block.header.block);
+            let contents = fetch.decode_response(stream, &body, key).unwrap();
+            assert_eq!(contents[0], block.create_manifest_content(stream, 0));
+            assert_eq!(contents[1..], block.chunks[..count]);
+            for chunks in (0..count).flat_map(|index| [index..index + 1, index..count]) {
+                fetch.chunks = Some(chunks.clone());
+                let range = fetch.get_byte_range(key).unwrap();
+                for response in [&body.slice(range.start..range.end.min(body.len())), &body] {
+                    let contents = fetch.decode_response(stream, response, key).unwrap();
+                    assert_eq!(contents, block.chunks[chunks.clone()]);
+                }
+            }
+        }
     }
 }
 
 #[test]
-fn stale_truncated_and_forged_blocks_are_rejected() {
+fn stale_and_truncated_blocks_are_rejected() {
     let epoch = create_epoch(0);
-    let body = encode_block(&epoch, 2 * CHUNK_SIZE);
-    let get_error = |body, sequence| {
-        let object = BlockObject::parse(&body).unwrap();
-        object
-            .verify(&epoch, BlockId::new(EPOCH, sequence))
-            .unwrap_err()
+    let body = BlockObject::encode(
+        epoch.certificate(),
+        &seal_block(&epoch, 2 * CHUNK_SIZE),
+        None,
+    );
+    let get_error = |length, sequence| {
+        let fetch = BlockFetch::for_whole_block(BlockId::new(EPOCH, sequence));
+        (fetch.decode_response(epoch.stream(), &body.slice(..length), None)).err()
     };
-    assert_eq!(get_error(body.clone(), 6), BodyError::InvalidManifest);
-    assert_eq!(get_error(flip_last_bit(&body), 5), BodyError::InvalidMedia);
-    assert!((0..body.len()).all(|length| BlockObject::parse(&body.slice(..length)).is_err()));
+    assert_eq!(get_error(body.len(), 6), Some(BodyError::WrongBlock));
+    assert!((0..body.len()).all(|length| get_error(length, 5).is_some()));
+}
+
+#[test]
+fn encrypted_block_opens_only_under_the_key_of_its_period_and_epoch_key() {
+    let epoch = create_epoch(0);
+    let block = seal_block(&epoch, 2 * CHUNK_SIZE);
+    let body = BlockObject::encode(epoch.certificate(), &block, Some(&derive_key(3, 5)));
+    assert!(!body.windows(8).any(|window| window == [0x47; 8]));
+    let fetch = BlockFetch::for_whole_block(block.header.block);
+    let get_error = |body: &Bytes, key| {
+        fetch
+            .decode_response(epoch.stream(), body, Some(&key))
+            .err()
+    };
+    assert_eq!(get_error(&body, derive_key(3, 255)), None);
+    for (body, key) in [
+        (&body, derive_key(3, 256)),
+        (&body, derive_key(4, 5)),
+        (&flip_last_bit(&body), derive_key(3, 5)),
+    ] {
+        assert_eq!(get_error(body, key), Some(BodyError::InvalidCiphertext));
+    }
 }
 
 #[test]
@@ -154,8 +214,8 @@ fn live_document_must_be_recent_and_from_a_trusted_key() {
 #[test]
 fn link_carries_only_a_valid_cdn_url() {
     let key = create_key(1).public_key();
-    for (url, is_confidential) in [
-        ("https://cdn.example.com/live/final", Some(true)),
+    for (url, is_loopback) in [
+        ("https://cdn.example.com/live/final", Some(false)),
         ("http://cdn.example.com:8080", Some(false)),
         ("http://127.0.0.1.example.com", Some(false)),
         ("http://[::1]", Some(true)),
@@ -169,7 +229,7 @@ fn link_carries_only_a_valid_cdn_url() {
         let text = format!("proofcast://example.com:7000/{key}/final#cdn={url}");
         let link = text.parse::<StreamLink>().ok();
         assert!(link.iter().all(|link| link.to_string() == text));
-        let actual = link.map(|link| link.cdn_url.unwrap().is_confidential());
-        assert_eq!(actual, is_confidential, "{url}");
+        let actual = link.map(|link| link.cdn_url.unwrap().is_loopback());
+        assert_eq!(actual, is_loopback, "{url}");
     }
 }

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use proofcast_media::StartupHeader;
 use serde::{Deserialize, Serialize};
 
-use super::Refusal;
+use super::{Refusal, WaitingPass};
+use crate::cache::BlockKeyPair;
 use crate::{
     BlockId, Certificate, ControlStreamId, DeliveryParameters, Epoch, EpochCertificate,
     Fingerprint, MatchNumber, PeerId, Revocation, SessionId, Slot, Time,
@@ -34,6 +35,8 @@ pub enum ViewerMessage {
     /// A datagram, where UDP is blocked.
     Tunnel(Bytes),
     Leave,
+    /// A join whose ticket may have expired while the viewer waited for the match.
+    JoinAfterWait(Join, Box<WaitingPass>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -60,9 +63,16 @@ pub enum SplitterMessage {
     MatchEnd {
         position: u64,
     },
+    /// Those that the splitter knows also precede its answer to a join.
     Revocation(Revocation),
     /// Follows a welcome, unless [`Resume::control_stream`] continues. It replaces the viewer's stream.
     OpenStream(ControlStreamId),
+    /// Precedes the answer to a join: this match and all earlier ones have ended.
+    LastEndedMatch(MatchNumber),
+    /// Precedes [`Refusal::NoMatch`] on a ticketed stream, for [`ViewerMessage::JoinAfterWait`].
+    WaitingPass(WaitingPass),
+    /// Follows a welcome on a ticketed stream. Pongs bring the later keys.
+    BlockKeys(BlockKeyPair),
 }
 
 /// A message on the [`crate::ControlStream`] from the active splitter to a viewer.

@@ -3,10 +3,12 @@
 mod control;
 mod datagram;
 mod link;
+mod playback_report;
 mod reader;
 mod refusal;
 mod signal;
 mod turn_key;
+mod waiting_pass;
 
 pub use control::{
     EpochStart, Join, LANDMARK_INTERVAL, Landmark, MAX_LANDMARK_COUNT, MAX_SPLITTER_MESSAGE_SIZE,
@@ -18,14 +20,15 @@ pub use datagram::{Datagram, MAX_DATAGRAM_SIZE, Message, Origin, Purpose, Slice}
 pub use link::Link;
 pub use link::PendingFragment;
 pub use link::compute_cookie;
+pub use playback_report::{MediaPath, PlaybackReport};
 pub use reader::Malformed;
 pub(crate) use reader::Reader;
 pub use refusal::{Refusal, TicketError};
 pub use signal::{
-    Hello, MIN_PING_INTERVAL, Ping, PlaybackReport, Pong, RECEIPT_INTERVAL, Receipt, RepairRequest,
-    Signal,
+    Hello, MIN_PING_INTERVAL, Ping, Pong, RECEIPT_INTERVAL, Receipt, RepairRequest, Signal,
 };
 pub use turn_key::TurnKey;
+pub use waiting_pass::WaitingPass;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;

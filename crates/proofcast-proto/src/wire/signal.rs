@@ -5,6 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::PlaybackReport;
+use crate::cache::BlockKeyPair;
 use crate::{
     Accusation, Acknowledgement, BlockId, Epoch, EpochCertificate, Revocation, Segment, Time,
 };
@@ -102,18 +104,11 @@ pub struct Ping {
     pub needs_direct_feed: bool,
     /// Set while an HTTP cache works for the viewer, which then needs no direct feed even without UDP.
     pub has_cache: bool,
+    /// Set if the viewer's link names a cache.
+    pub needs_block_keys: bool,
     pub is_padded: bool,
     pub needs_padded_reply: bool,
     pub playback_report: Option<PlaybackReport>,
-}
-
-/// Seconds of the stream that no earlier report of this viewer covered.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PlaybackReport {
-    /// It wraps, and continues across sessions and splitters.
-    pub sequence: u16,
-    pub error_free_second_count: u8,
-    pub errored_second_count: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -137,6 +132,8 @@ pub struct Pong {
     pub acknowledged_report: Option<u16>,
     /// Whether this splitter has sealed any media.
     pub has_stream_started: bool,
+    /// On a ticketed stream, from the active splitter to a proven address of a member with a cache.
+    pub block_keys: Option<BlockKeyPair>,
     pub is_padded: bool,
 }
 
@@ -175,15 +172,6 @@ impl Ping {
             (Some(claimed), Some(known)) => claimed.abs_diff(known) <= known / 8,
             (claimed, known) => claimed == known,
         }
-    }
-}
-
-impl PlaybackReport {
-    /// The most seconds that a viewer puts into one report.
-    pub const MAX_SECOND_COUNT: u8 = 60;
-
-    pub fn count_seconds(self) -> u64 {
-        u64::from(self.error_free_second_count) + u64::from(self.errored_second_count)
     }
 }
 

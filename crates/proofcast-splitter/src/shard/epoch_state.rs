@@ -1,5 +1,6 @@
 //! A shard's copy of what the coordinator has decided: the role, the epoch and the revocations.
 
+use proofcast_proto::cache::{BlockKeyPair, BlockKeySchedule};
 use proofcast_proto::{BlockId, Epoch, Revocation, SealedBlock, SecretKey};
 
 #[derive(Default)]
@@ -46,6 +47,26 @@ impl EpochState {
             ShardRole::Active { next_block, .. } => Some(next_block),
             _ => None,
         }
+    }
+
+    /// Returns the keys from `backlog_count` blocks before the live edge, if this process is active.
+    pub fn derive_block_keys(
+        &self,
+        schedule: BlockKeySchedule,
+        backlog_count: u32,
+    ) -> Option<BlockKeyPair> {
+        let ShardRole::Active {
+            epoch_key,
+            next_block,
+        } = &self.role
+        else {
+            return None;
+        };
+        let block = BlockId::new(
+            next_block.epoch(),
+            next_block.sequence().saturating_sub(backlog_count),
+        );
+        Some(schedule.derive_pair(epoch_key.public_key(), block))
     }
 
     pub fn has_stream_started(&self) -> bool {

@@ -14,6 +14,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
+use proofcast_proto::cache::BlockKeySchedule;
 use proofcast_proto::wire::{
     Datagram, EpochStart, Message, Notice, Origin, PendingFragment, Ping, Pong, Resume, Signal,
     SplitterMessage, compute_cookie, encode_message,
@@ -28,6 +29,7 @@ use rand::{Rng, SeedableRng};
 use self::egress::{EgressScheduler, Transmit};
 use self::epoch_state::{EpochState, ShardRole};
 use self::expiring_map::ExpiringMap;
+pub use self::playback_ledger::SourceTotals;
 use self::playback_ledger::{PlaybackLedger, ReportOutcome};
 use self::session::{Route, Session};
 use self::session_table::SessionTable;
@@ -54,9 +56,13 @@ const ANNOUNCEMENT_TIMEOUT_PER_MEMBER: Duration = Duration::from_micros(10);
 /// This many identities fit one segment.
 const MAX_PEERS_PER_NOTICE: usize = 35;
 
+/// A new member gets the keys of this many sealed blocks, which reach back to its start point.
+const KEY_BACKLOG_BLOCK_COUNT: u32 = 192;
+
 pub struct Shard {
     team_config: TeamConfig,
     cookie_secret: [u8; 32],
+    key_schedule: Option<BlockKeySchedule>,
     random: StdRng,
     epoch: EpochState,
     teams: Vec<Team>,
@@ -99,6 +105,7 @@ impl Shard {
             team_config: TeamConfig::new(config),
             // A viewer reads a changed cookie as a NAT rebinding, so no restart may change it.
             cookie_secret: blake3::derive_key("proofcast 1 cookie", &config.placement_secret),
+            key_schedule: config.create_key_schedule(),
             random: StdRng::from_seed(seed),
             epoch: EpochState::default(),
             teams: Vec::new(),
@@ -256,6 +263,7 @@ impl Shard {
                 dropped_fallback_chunk_count: self.fallback.refused_chunk_count(),
                 viewer_second_count: self.playback_ledger.second_count(),
                 errored_viewer_second_count: self.playback_ledger.errored_second_count(),
+                sources: self.playback_ledger.sources(),
                 sent_datagram_byte_count: self.egress.datagram_byte_count(),
                 sent_control_byte_count: self.egress.control_byte_count(),
                 ..self.counters
@@ -276,6 +284,13 @@ impl Shard {
                 let new_id = ControlStreamId(self.random.random());
                 if let Some(stream_id) = session.select_stream(stream_id, new_id) {
                     self.send_control(now, connection, &SplitterMessage::OpenStream(stream_id));
+                }
+                if let Some(schedule) = self.key_schedule
+                    && let Some(keys) = self
+                        .epoch
+                        .derive_block_keys(schedule, KEY_BACKLOG_BLOCK_COUNT)
+                {
+                    self.send_control(now, connection, &SplitterMessage::BlockKeys(keys));
                 }
                 self.teams[team_index].handle_presence(now, slot, Presence::Connected);
                 self.send_roster(now, id, resume.as_deref());
@@ -507,6 +522,9 @@ impl Shard {
             is_fed_directly: reply.is_fed_directly,
             acknowledged_report: acknowledged_report.map(|report| report.sequence),
             has_stream_started: self.epoch.has_stream_started(),
+            block_keys: (self.key_schedule)
+                .filter(|_| ping.needs_block_keys && is_path_proven)
+                .and_then(|schedule| self.epoch.derive_block_keys(schedule, 0)),
             // Only a proven address gets a large reply, so a spoofed ping amplifies nothing.
             is_padded: ping.needs_padded_reply && ping.is_padded && is_path_proven,
         };

@@ -1,7 +1,7 @@
 //! Decides which playback reports count: each one once, and only so many seconds per identity.
 
 use proofcast_proto::rate_limit::TokenBucket;
-use proofcast_proto::wire::PlaybackReport;
+use proofcast_proto::wire::{MediaPath, PlaybackReport};
 use proofcast_proto::{PeerId, SessionId, Time};
 
 use super::expiring_map::ExpiringMap;
@@ -18,6 +18,16 @@ pub struct PlaybackLedger {
     /// Totals of the accepted reports.
     second_count: u64,
     errored_second_count: u64,
+    sources: SourceTotals,
+}
+
+/// From where the viewers' media came, as they report it.
+#[derive(Clone, Copy, Default)]
+pub struct SourceTotals {
+    pub peer_byte_count: u64,
+    pub cache_byte_count: u64,
+    /// In the order of [`MediaPath::ALL`].
+    pub second_counts: [u64; MediaPath::ALL.len()],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +53,10 @@ impl PlaybackLedger {
         self.errored_second_count
     }
 
+    pub fn sources(&self) -> SourceTotals {
+        self.sources
+    }
+
     pub fn handle_report(
         &mut self,
         now: Time,
@@ -65,6 +79,10 @@ impl PlaybackLedger {
             entry.last_report = Some((session, report.sequence));
             self.second_count += report.count_seconds();
             self.errored_second_count += u64::from(report.errored_second_count);
+            self.sources.peer_byte_count += report.limit_byte_count(report.peer_byte_count.into());
+            self.sources.cache_byte_count +=
+                report.limit_byte_count(report.cache_byte_count.into());
+            self.sources.second_counts[report.path as usize] += report.count_seconds();
             ReportOutcome::Accepted
         } else {
             ReportOutcome::RateLimited
@@ -90,9 +108,29 @@ mod tests {
             sequence,
             error_free_second_count: 0,
             errored_second_count: 10,
+            ..PlaybackReport::default()
         };
         let now = Time::ZERO + millis(time_ms);
         ledger.handle_report(now, PublicKey([1; 32]), SessionId(session), report)
+    }
+
+    #[test]
+    fn bytes_count_once_and_only_as_far_as_their_seconds_allow() {
+        let mut ledger = PlaybackLedger::default();
+        for (sequence, error_free_second_count, cache_byte_count) in
+            [(0, 2, 700), (0, 2, 700), (1, 0, u32::MAX)]
+        {
+            let report = PlaybackReport {
+                sequence,
+                error_free_second_count,
+                cache_byte_count,
+                path: MediaPath::Cache,
+                ..PlaybackReport::default()
+            };
+            ledger.handle_report(Time::ZERO, PublicKey([1; 32]), SessionId(1), report);
+        }
+        assert_eq!(ledger.sources().cache_byte_count, 700);
+        assert_eq!(ledger.sources().second_counts[MediaPath::Cache as usize], 2);
     }
 
     #[test]

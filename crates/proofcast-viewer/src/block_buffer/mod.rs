@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
-use proofcast_proto::cache::VerifiedBlock;
 use proofcast_proto::wire::Receipt;
 use proofcast_proto::{
     BlockId, ChunkNumber, Content, ContentKind, StreamId, Time, VerifiedChunk, VerifiedManifest,
@@ -113,25 +112,6 @@ impl BlockBuffer {
             self.undecoded_blocks.push(id);
         }
         is_new
-    }
-
-    /// Returns the indices of the new chunks. There are none unless the block has the same manifest.
-    pub fn insert_block(&mut self, fetched: VerifiedBlock) -> u64 {
-        let has_same_manifest = |block: &&mut Block| {
-            block
-                .manifest()
-                .is_some_and(|known| known.as_bytes() == fetched.manifest.as_bytes())
-        };
-        let Some(block) =
-            (self.blocks.get_mut(&fetched.manifest.header().block)).filter(has_same_manifest)
-        else {
-            return 0;
-        };
-        let previous_mask = block.present_mask;
-        for chunk in fetched.data_chunks {
-            block.insert_chunk(chunk);
-        }
-        block.present_mask & !previous_mask
     }
 
     /// Decodes one block that has become complete, and returns the indices of the rebuilt chunks.

@@ -2,13 +2,12 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
 use rand::rngs::StdRng;
 
-use proofcast_proto::cache::BlockObject;
+use proofcast_proto::cache::BlockFetch;
 use proofcast_proto::wire::{Message, PlaybackReport, Purpose, Signal};
 use proofcast_proto::{
-    BlockId, ContentKind, DatagramOutcome, RelayStatement, Slot, Time, VerifiedManifest,
+    BlockId, Content, ContentKind, DatagramOutcome, RelayStatement, Slot, Time, VerifiedManifest,
     create_mask, iterate_mask,
 };
 
@@ -18,7 +17,7 @@ use crate::egress::MediaClass;
 use crate::messages::{
     Arrival, Forgery, OutgoingSignal, PathStatus, PingUrgency, Recipient, Sender, StreamUpdate,
 };
-use crate::playback_meter::PlaybackMeter;
+use crate::playback_meter::{PlaybackMeter, Sources};
 use crate::playout::Playout;
 use crate::relay::RelayService;
 use crate::repair::{Delivery, DeliveryChannel, RepairView, RequestScheduler};
@@ -45,7 +44,7 @@ pub(crate) enum PipelineEvent {
     ManifestVerified(Box<VerifiedManifest>),
     ForgeryDetected(Box<Forgery>),
     PingRequested(PingUrgency),
-    FetchRequested(BlockId),
+    FetchRequested(BlockFetch),
 }
 
 impl MediaPipeline {
@@ -114,9 +113,13 @@ impl MediaPipeline {
     }
 
     /// A report is immutable, so a new one is created only when a ping is due.
-    pub fn poll_playback_report(&mut self, is_ping_due: bool) -> Option<PlaybackReport> {
+    pub fn poll_playback_report(
+        &mut self,
+        is_ping_due: bool,
+        sources: Sources,
+    ) -> Option<PlaybackReport> {
         if is_ping_due {
-            self.meter.poll_report()
+            self.meter.poll_report(sources)
         } else {
             self.meter.pending_report()
         }
@@ -270,25 +273,25 @@ impl MediaPipeline {
         })
     }
 
-    /// Takes the cache's answer to a request for block `id`. `body` is `None` after a failure.
-    pub fn handle_fetched_block(&mut self, view: StreamView, id: BlockId, body: Option<Bytes>) {
-        let epoch =
-            (view.epochs.get_epoch(id.epoch())).filter(|epoch| !view.epochs.is_revoked(epoch));
-        let fetched = body.and_then(|body| BlockObject::parse(&body).ok()?.verify(epoch?, id).ok());
-        let is_valid = fetched.is_some();
-        if let Some(fetched) = fetched.filter(|_| !self.blocks.is_stale(id)) {
-            if self
-                .blocks
-                .get_block(id)
-                .and_then(Block::manifest)
-                .is_none()
-            {
-                self.insert_manifest(view, fetched.manifest.clone());
-            }
-            let new_mask = self.blocks.insert_block(fetched);
-            self.counters.fetched_chunk_count += u64::from(new_mask.count_ones());
-            self.release_chunks(view, id, new_mask);
-        }
+    /// Verifies the cache's answer to `fetch`: the manifest if it was requested, then the chunks.
+    /// `contents` is `None` after a failure.
+    pub fn handle_fetched_block(
+        &mut self,
+        view: StreamView,
+        fetch: BlockFetch,
+        contents: Option<Vec<Content>>,
+    ) {
+        let (id, mut new_mask) = (fetch.block, 0);
+        let is_valid = contents.is_some_and(|contents| {
+            self.blocks.is_stale(id)
+                || (contents.into_iter())
+                    .map(|content| self.insert_fetched_content(view, content))
+                    .all(|mask| mask.inspect(|mask| new_mask |= mask).is_some())
+        });
+        self.counters.fetched_chunk_count += u64::from(u64::count_ones(new_mask));
+        // Playout runs only now, because it would skip the rest of an overdue block.
+        self.release_chunks(view, id, new_mask);
+        self.advance_playout(view);
         self.counters.failed_fetch_count += u64::from(!is_valid);
         self.requests.finish_fetch(
             view.now,
@@ -347,10 +350,31 @@ impl MediaPipeline {
             verifier: &self.verifier,
         };
         let fetches = self.requests.poll_fetches(&repair_view, lacks_team);
-        self.events
-            .extend(fetches.into_iter().map(PipelineEvent::FetchRequested));
+        self.events.extend(
+            fetches
+                .into_iter()
+                .map(BlockFetch::for_whole_block)
+                .map(PipelineEvent::FetchRequested),
+        );
         signals.extend(self.requests.poll_requests(&repair_view, random));
         signals
+    }
+
+    /// Returns the set of new chunk indices, or `None` if `content` is not genuine.
+    fn insert_fetched_content(&mut self, view: StreamView, content: Content) -> Option<u64> {
+        let (id, index) = (content.number().block(), content.number().index());
+        let known = self.blocks.get_block(id).and_then(Block::manifest);
+        if content.kind() == ContentKind::Chunk {
+            let chunk = known?.verify_chunk(content).ok()?;
+            return Some(u64::from(self.blocks.insert_chunk(chunk)) << index);
+        }
+        if known.is_none() {
+            let epoch = (view.epochs.get_epoch(id.epoch()))
+                .filter(|epoch| !view.epochs.is_revoked(epoch))?;
+            let manifest = VerifiedManifest::verify(epoch, id, content.payload().clone())?;
+            self.store_manifest(view, manifest);
+        }
+        Some(0)
     }
 
     fn receive_chunk(
@@ -422,12 +446,13 @@ impl MediaPipeline {
             return Err(Rejection::Ignored);
         }
         let manifest = (self.verifier).verify_manifest(view, &arrival, known.is_some())?;
-        self.insert_manifest(view, manifest);
+        self.store_manifest(view, manifest);
+        self.advance_playout(view);
         self.record_delivery(view, statement, arrival.sender, now, true);
         Ok(DatagramOutcome::Accepted)
     }
 
-    fn insert_manifest(&mut self, view: StreamView, manifest: VerifiedManifest) {
+    fn store_manifest(&mut self, view: StreamView, manifest: VerifiedManifest) {
         let (now, id) = (view.now, manifest.header().block);
         let local_time = (view.epochs).convert_time(id.epoch(), manifest.header().sealed_at);
         let sealed_at = local_time.map_or(now, |sealed_at| sealed_at.min(now));
@@ -440,7 +465,6 @@ impl MediaPipeline {
         for arrival in self.verifier.take_pending_chunks(id) {
             self.handle_content(view, arrival);
         }
-        self.advance_playout(view);
     }
 
     /// Credits genuine content to the block's receipt, its request and its sender.

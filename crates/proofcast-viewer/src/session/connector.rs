@@ -38,6 +38,10 @@ const MAX_REDIRECTS_PER_ROUND: u32 = 4;
 pub(super) struct Connector {
     link_addresses: Vec<SocketAddr>,
     other_group_addresses: Vec<SocketAddr>,
+    /// The link addresses at which a connection has failed to open.
+    failed_addresses: BTreeSet<SocketAddr>,
+    /// Whether UDP has failed over IPv4 and over IPv6, in that order.
+    is_udp_blocked: [bool; 2],
     current: Option<Connection>,
     search: Option<Search>,
     next_id: ConnectionId,
@@ -81,6 +85,8 @@ impl Connector {
         let mut connector = Self {
             link_addresses,
             other_group_addresses: Vec::new(),
+            failed_addresses: BTreeSet::new(),
+            is_udp_blocked: [false; 2],
             current: None,
             search: None,
             next_id: ConnectionId(0),
@@ -111,6 +117,28 @@ impl Connector {
 
     pub fn is_searching(&self) -> bool {
         self.search.is_some()
+    }
+
+    pub fn has_every_address_failed(&self) -> bool {
+        (self.link_addresses.iter()).all(|address| self.failed_addresses.contains(address))
+    }
+
+    /// Notes that the current connection's address passes no UDP. A firewall often treats the two
+    /// address families differently, so the viewer joins once more over the other one.
+    pub fn handle_udp_blocked(&mut self, now: Time) {
+        let Some(current) = self.current.filter(|_| !self.is_searching()) else {
+            return;
+        };
+        let is_ipv6 = current.address.is_ipv6();
+        if !std::mem::replace(&mut self.is_udp_blocked[usize::from(is_ipv6)], true) {
+            let mut addresses = self.link_addresses.clone();
+            addresses.retain(|address| !self.is_udp_blocked[usize::from(address.is_ipv6())]);
+            // Later searches start with the family that may work.
+            (self.link_addresses).sort_by_key(|address| address.is_ipv6() == is_ipv6);
+            if !addresses.is_empty() {
+                self.start_search(now, addresses, false);
+            }
+        }
     }
 
     pub fn is_joining(&self, id: ConnectionId) -> bool {
@@ -165,7 +193,10 @@ impl Connector {
                 .filter(|address| !known_addresses.contains(address));
             search.extend_round(now + ATTEMPT_INTERVAL, new_addresses.copied().collect());
         }
+        (self.failed_addresses).retain(|address| addresses.contains(address));
         self.link_addresses = addresses;
+        (self.link_addresses)
+            .sort_by_key(|address| self.is_udp_blocked[usize::from(address.is_ipv6())]);
     }
 
     /// Makes a running search join every splitter at once. A standby holds such a join until the
@@ -298,11 +329,17 @@ impl Connector {
     pub fn handle_closed(&mut self, now: Time, id: ConnectionId) {
         self.current.take_if(|connection| connection.id == id);
         if let Some(search) = &mut self.search
-            && let Some(attempt) = (search.attempts).extract_if(.., |attempt| attempt.id == id).last()
-            // An urgent search has already ended its round, so this would skip the retry delay.
-            && (attempt.is_joining || !search.is_urgent)
+            && let Some(attempt) = (search.attempts)
+                .extract_if(.., |attempt| attempt.id == id)
+                .last()
         {
-            search.next_attempt_at = now;
+            if !attempt.is_joining && self.link_addresses.contains(&attempt.address) {
+                self.failed_addresses.insert(attempt.address);
+            }
+            // An urgent search has already ended its round, so this would skip the retry delay.
+            if attempt.is_joining || !search.is_urgent {
+                search.next_attempt_at = now;
+            }
         }
     }
 
@@ -387,6 +424,19 @@ fn close_connections(
 mod tests {
     use super::*;
     use crate::test_support::create_random;
+
+    #[test]
+    fn blocked_udp_causes_one_join_over_the_other_address_family() {
+        let addresses = ["[2001:db8::1]:1", "192.0.2.1:1"].map(|text| text.parse().unwrap());
+        let mut connector = Connector::new(Time::ZERO, addresses.to_vec());
+        for (id, expected) in (1..).map(ConnectionId).zip(addresses) {
+            connector.handle_timeout(Time::ZERO, &mut create_random(1));
+            assert!(connector.handle_opened(Time::ZERO, id));
+            assert_eq!(connector.complete_join(id), Some(expected));
+            connector.handle_udp_blocked(Time::ZERO);
+        }
+        assert!(!connector.is_searching());
+    }
 
     #[test]
     fn urgent_search_keeps_its_retry_delay_when_connections_fail_at_once() {

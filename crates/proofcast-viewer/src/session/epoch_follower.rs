@@ -23,6 +23,8 @@ pub(super) struct EpochFollower {
     delivery: DeliveryParameters,
     /// Set from the first live document until the first welcome.
     cached: Option<CachedState>,
+    /// As a splitter has reported it. A live document of this or an earlier match is a replay.
+    last_ended_match: Option<MatchNumber>,
 }
 
 /// What a cache has made the viewer follow. It may be outdated, or signed by a revoked key.
@@ -46,6 +48,7 @@ impl EpochFollower {
     pub fn new(config: &ViewerConfig) -> Self {
         Self {
             cached: None,
+            last_ended_match: None,
             epochs: EpochTable::new(config.stream, config.identity.clone()),
             delivery: DeliveryParameters::default(),
         }
@@ -147,6 +150,7 @@ impl EpochFollower {
             self.epochs.current().map(VerifiedEpoch::certificate) == Some(&live.certificate);
         let (mut events, mut first_block) = (Vec::new(), live.first_block);
         match predecessor {
+            _ if Some(live.match_number) <= self.last_ended_match => return events,
             _ if self
                 .cached
                 .is_some_and(|cached| live.match_number < cached.match_number) =>
@@ -208,6 +212,26 @@ impl EpochFollower {
         self.epochs.insert_revocation(revocation)
     }
 
+    pub fn record_ended_match(&mut self, number: MatchNumber) {
+        self.last_ended_match = self.last_ended_match.max(Some(number));
+    }
+
+    /// Returns whether the cache's stream is of an ended match, or may rest on a revoked key.
+    pub fn is_cached_stream_invalid(&self) -> bool {
+        self.cached.is_some_and(|cached| {
+            Some(cached.match_number) <= self.last_ended_match
+                || (cached.splitter_key)
+                    .is_none_or(|key| self.epochs.revocations().contains_key(key))
+        })
+    }
+
+    /// Stops following the cache's stream. Returns `None` if the viewer follows none.
+    pub fn reject_cached_stream(&mut self) -> Option<SessionEvent> {
+        self.cached.take()?;
+        self.epochs.clear_epochs();
+        Some(SessionEvent::CachedStreamRejected)
+    }
+
     fn get_epoch_of_lineage(&self, offered: &EpochCertificate) -> Option<&VerifiedEpoch> {
         (self.epochs.current()).filter(|current| current.certificate().lineage == offered.lineage)
     }
@@ -235,6 +259,12 @@ impl EpochFollower {
         let epoch = verified.number();
         self.epochs.push_epoch(now, verified, boundary, sent_at);
         SessionEvent::Driver(ViewerEvent::EpochChanged { epoch })
+    }
+}
+
+impl AcceptedEpoch {
+    pub fn continues_stream(&self) -> bool {
+        self.predecessor.is_some()
     }
 }
 

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 
+use proofcast_proto::cache::BlockKeyPair;
 use proofcast_proto::wire::{PlayedPosition, RosterUpdate};
 use proofcast_proto::{PeerId, Slot};
 
@@ -21,6 +22,11 @@ pub(crate) enum SessionEvent {
     Expelled(Vec<PeerId>),
     /// A splitter admitted the viewer or resumed its session.
     Admitted,
+    /// A splitter has said what it knows against the cache's stream, or none is reachable.
+    CacheCheckFinished,
+    /// What the viewer has taken from its cache before its admission must not be played.
+    CachedStreamRejected,
+    BlockKeys(BlockKeyPair),
     /// A new session replaces the previous one.
     SessionReplaced {
         needed_direct_feed: bool,

@@ -56,6 +56,9 @@ pub(crate) struct SplitterSession {
     follower: EpochFollower,
     channel: ControlChannel,
     stop_reason: Option<StopReason>,
+    /// Whether an active splitter has answered a join.
+    has_join_answer: bool,
+    is_cache_check_finished: bool,
     /// These precede the events that `connector` holds.
     events: VecDeque<SessionEvent>,
 }
@@ -79,6 +82,8 @@ impl SplitterSession {
             follower: EpochFollower::new(config),
             channel: ControlChannel::default(),
             stop_reason: None,
+            has_join_answer: false,
+            is_cache_check_finished: !config.has_cache,
             events: VecDeque::new(),
         }
     }
@@ -156,7 +161,7 @@ impl SplitterSession {
         if !self.connector.handle_opened(now, connection) {
             return;
         }
-        let message = encode_message(&ViewerMessage::Join(Join {
+        let join = Join {
             version: PROTOCOL_VERSION,
             monitor_credential: self.monitor_credential.clone(),
             ticket: self.ticket.clone(),
@@ -164,7 +169,8 @@ impl SplitterSession {
             resume: self
                 .paths()
                 .map(|paths| Box::new(paths.create_resume(resume, self.channel.stream_id()))),
-        }));
+        };
+        let message = encode_message(&self.ticket_renewal.create_join_message(join));
         self.notify_driver(ViewerEvent::SendControl {
             connection,
             message,
@@ -176,6 +182,16 @@ impl SplitterSession {
             self.reconnect_control(now);
         }
         self.connector.handle_closed(now, connection);
+        if self.connector.has_every_address_failed() {
+            self.finish_cache_check();
+        }
+    }
+
+    /// Stops waiting for a splitter's word on the cache's stream.
+    pub fn finish_cache_check(&mut self) {
+        if !std::mem::replace(&mut self.is_cache_check_finished, true) {
+            self.push_event(SessionEvent::CacheCheckFinished);
+        }
     }
 
     pub fn handle_control_message(
@@ -249,6 +265,9 @@ impl SplitterSession {
         let lacks_standby = paths.is_stalled_without_standby(now);
         if is_healthy && !lacks_standby {
             self.connector.cancel_optional_search();
+            if paths.is_tunneled() {
+                self.connector.handle_udp_blocked(now);
+            }
         } else {
             let addresses = paths.list_addresses().rev().collect();
             self.connector.start_search(now, addresses, true);
@@ -369,6 +388,8 @@ impl SplitterSession {
                 self.connector.abandon_join(now, connection, &[]);
                 if refusal != Refusal::NotActive {
                     self.connector.end_round();
+                    self.has_join_answer = true;
+                    self.finish_cache_check();
                 }
                 if refusal == Refusal::MatchEnded {
                     // Blocks that have arrived, or that teammates still relay, are played first.
@@ -379,8 +400,35 @@ impl SplitterSession {
                 }
                 self.handle_refusal(now, refusal);
             }
+            SplitterMessage::Revocation(revocation) => {
+                if self.insert_revocation(revocation) {
+                    self.check_cached_stream();
+                }
+            }
+            // A match that ends later was live for this viewer, which plays it to its end.
+            SplitterMessage::LastEndedMatch(number) if !self.has_join_answer => {
+                self.follower.record_ended_match(number);
+                self.check_cached_stream();
+            }
+            SplitterMessage::WaitingPass(pass) => self.ticket_renewal.set_waiting_pass(pass),
             _ => {}
         }
+    }
+
+    fn check_cached_stream(&mut self) {
+        if self.follower.is_cached_stream_invalid() {
+            let event = self.follower.reject_cached_stream();
+            self.push_events(event);
+        }
+    }
+
+    /// Returns whether `revocation` is valid and new.
+    fn insert_revocation(&mut self, revocation: Revocation) -> bool {
+        let is_new = self.follower.insert_revocation(revocation);
+        if is_new {
+            self.notify_driver(ViewerEvent::KeyRevoked(revocation.subject));
+        }
+        is_new
     }
 
     fn handle_member_message(&mut self, now: Time, message: SplitterMessage, random: &mut StdRng) {
@@ -426,14 +474,17 @@ impl SplitterSession {
                 self.handle_revocation(now, revocation, random);
             }
             SplitterMessage::OpenStream(id) => self.channel.open_stream(id),
-            SplitterMessage::Welcome(_) => {}
+            SplitterMessage::BlockKeys(keys) => self.push_event(SessionEvent::BlockKeys(keys)),
+            SplitterMessage::Welcome(_)
+            | SplitterMessage::LastEndedMatch(_)
+            | SplitterMessage::WaitingPass(_) => {}
         }
     }
 
     fn handle_refusal(&mut self, now: Time, refusal: Refusal) {
         if refusal == Refusal::MatchEnded {
             self.stop_session(StopReason::MatchEnded);
-        } else if refusal.is_permanent() && !self.ticket_renewal.handle_refusal(now, refusal) {
+        } else if !self.ticket_renewal.handle_refusal(now, refusal) && refusal.is_permanent() {
             self.stop_session(StopReason::Refused);
         }
         self.notify_driver(ViewerEvent::Refused(refusal));
@@ -456,6 +507,12 @@ impl SplitterSession {
             .get_or_insert_with(|| SplitterPaths::new(now, welcome))
             .handle_welcome(now, address, welcome);
         self.ticket_renewal.handle_admission();
+        if !self.is_cache_check_finished && !accepted.continues_stream() {
+            let event = self.follower.reject_cached_stream();
+            self.push_events(event);
+        }
+        self.has_join_answer = true;
+        self.finish_cache_check();
         self.push_event(SessionEvent::Admitted);
         self.notify_driver(ViewerEvent::Joined { splitter: address });
         let events = self.follower.follow_welcome(now, welcome, accepted);
@@ -532,10 +589,9 @@ impl SplitterSession {
         revocation: Revocation,
         random: &mut StdRng,
     ) -> DatagramOutcome {
-        if !self.follower.insert_revocation(revocation) {
+        if !self.insert_revocation(revocation) {
             return DatagramOutcome::Ignored;
         }
-        self.notify_driver(ViewerEvent::KeyRevoked(revocation.subject));
         if (self.follower.epochs().current())
             .is_some_and(|epoch| epoch.certificate().splitter.subject == revocation.subject)
         {
@@ -571,6 +627,7 @@ impl SplitterSession {
         let Some(result) = paths.and_then(|paths| paths.handle_pong(now, is_tunneled, pong)) else {
             return DatagramOutcome::Ignored;
         };
+        self.push_events(pong.block_keys.map(SessionEvent::BlockKeys));
         if let Some(sequence) = pong.acknowledged_report {
             self.update_stream(StreamUpdate::PlaybackReportAcknowledged { sequence });
         }

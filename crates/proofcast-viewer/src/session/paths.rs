@@ -97,6 +97,7 @@ pub(crate) struct PingReport {
     pub uplink_kbps: Option<u32>,
     pub needs_direct_feed: bool,
     pub has_cache: bool,
+    pub needs_block_keys: bool,
     pub playback_report: Option<PlaybackReport>,
 }
 
@@ -374,6 +375,7 @@ impl SplitterPaths {
         self.report.uplink_kbps = report.uplink_kbps;
         self.report.needs_direct_feed = report.needs_direct_feed && !report.has_cache;
         self.report.has_cache = report.has_cache;
+        self.report.needs_block_keys = report.needs_block_keys;
         self.report.playback_report = report.playback_report;
         self.advance_pings(now);
         if self.timers.poll_expired(Timer::UdpTimeout, now) {

@@ -108,6 +108,7 @@ fn create_pong(ping: Ping, cookie_byte: u8) -> Signal {
         is_fed_directly: false,
         acknowledged_report: None,
         has_stream_started: true,
+        block_keys: None,
         is_padded: false,
     })
 }

@@ -1,8 +1,8 @@
-//! Decides how long a viewer whose ticket has expired waits for a new one.
+//! Keeps a viewer whose ticket has expired admissible: by a waiting pass, or by waiting for a new ticket.
 
 use std::time::Duration;
 
-use proofcast_proto::wire::{Refusal, TicketError};
+use proofcast_proto::wire::{Join, Refusal, TicketError, ViewerMessage, WaitingPass};
 use proofcast_proto::{Time, millis};
 
 /// How long a viewer retries with an expired ticket; allows a login service to restart.
@@ -11,7 +11,9 @@ const RENEWAL_TIMEOUT: Duration = millis(60_000);
 #[derive(Default)]
 pub(super) struct TicketRenewal {
     is_enabled: bool,
-    was_admitted: bool,
+    /// Whether the ticket may have been valid at the first join: that was admitted or told to retry.
+    was_accepted: bool,
+    waiting_pass: Option<Box<WaitingPass>>,
     /// The time of the first refusal of an expired ticket since the last admission.
     refused_at: Option<Time>,
 }
@@ -21,14 +23,26 @@ impl TicketRenewal {
         self.is_enabled = true;
     }
 
+    pub fn create_join_message(&self, join: Join) -> ViewerMessage {
+        match self.waiting_pass.clone() {
+            Some(pass) => ViewerMessage::JoinAfterWait(join, pass),
+            None => ViewerMessage::Join(join),
+        }
+    }
+
+    pub fn set_waiting_pass(&mut self, pass: WaitingPass) {
+        self.waiting_pass = Some(pass.into());
+    }
+
     pub fn handle_admission(&mut self) {
-        (self.was_admitted, self.refused_at) = (true, None);
+        (self.was_accepted, self.refused_at) = (true, None);
     }
 
     /// Returns whether the viewer retries in expectation of a new ticket.
     pub fn handle_refusal(&mut self, now: Time, refusal: Refusal) -> bool {
+        self.was_accepted |= !refusal.is_permanent();
         self.is_enabled
-            && self.was_admitted
+            && self.was_accepted
             && refusal == Refusal::InvalidTicket(TicketError::Expired)
             && now - *self.refused_at.get_or_insert(now) < RENEWAL_TIMEOUT
     }
@@ -39,6 +53,14 @@ mod tests {
     use super::*;
 
     const EXPIRED: Refusal = Refusal::InvalidTicket(TicketError::Expired);
+
+    #[test]
+    fn ticket_that_expires_before_the_match_starts_can_be_renewed() {
+        let mut renewal = TicketRenewal::default();
+        renewal.enable_renewal();
+        renewal.handle_refusal(Time::ZERO, Refusal::NoMatch);
+        assert!(renewal.handle_refusal(Time::ZERO + RENEWAL_TIMEOUT * 9, EXPIRED));
+    }
 
     #[test]
     fn only_an_admitted_viewer_with_a_ticket_source_waits_until_the_timeout() {

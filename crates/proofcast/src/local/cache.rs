@@ -6,8 +6,10 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
 use axum::Router;
-use axum::http::{StatusCode, Uri};
+use axum::http::{HeaderMap, StatusCode, Uri};
+use axum::response::IntoResponse;
 use proofcast_node::http_server::serve_public_http;
+use proofcast_node::origin::create_block_response;
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 
@@ -17,7 +19,9 @@ use crate::nodes::send_request;
 /// About 20 s of blocks.
 const MAX_ENTRY_COUNT: usize = 128;
 
-/// It does not check or forward tickets. Dropping it closes its port.
+const BLOCK_SUFFIX: &str = ".block.bin";
+
+/// Dropping it closes its port.
 pub struct LocalCache {
     _runtime: Runtime,
 }
@@ -51,9 +55,14 @@ impl LocalCache {
             filter_body(path, &mut body);
             Some(body)
         });
-        let router = Router::new().fallback(|uri: Uri| async move {
+        let router = Router::new().fallback(|uri: Uri, headers: HeaderMap| async move {
+            let is_block = uri.path().ends_with(BLOCK_SUFFIX);
             let result = tokio::task::spawn_blocking(move || get_body(uri.path())).await;
-            result.ok().flatten().ok_or(StatusCode::NOT_FOUND)
+            match result.ok().flatten() {
+                Some(body) if is_block => create_block_response(body.into(), &headers),
+                Some(body) => body.into_response(),
+                None => StatusCode::NOT_FOUND.into_response(),
+            }
         });
         runtime.spawn(serve_public_http(listener, router));
         Ok(Self { _runtime: runtime })
@@ -63,7 +72,7 @@ impl LocalCache {
 impl BodyStore {
     fn get_body(&self, path: &str) -> Option<Vec<u8>> {
         let fetch_body = |origin: &SocketAddr| send_request(*origin, path).ok()?.read_to_vec().ok();
-        let entry = match path.ends_with(".block") {
+        let entry = match path.ends_with(BLOCK_SUFFIX) {
             true => self.get_entry(path),
             false => Entry::default(),
         };

@@ -2,16 +2,17 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use nix::sys::signal::Signal;
 use proofcast_local::{LocalSplitter, LocalViewer, Process, allocate_address, wait_until};
-use proofcast_proto::BlockId;
-use proofcast_proto::cache::CachePath;
+use proofcast_proto::cache::{BlockFetch, BlockObject, CachePath};
+use proofcast_proto::{BlockId, StreamLink};
 use proofcast_viewer::ViewerStatus;
 
-use crate::admission::{TICKET_SECRET, create_ticket, format_ticket_argument};
-use crate::harness::{Harness, assert_failure, create_broadcast, edit_config};
+use crate::admission::{TICKET_SECRET, format_ticket_argument};
+use crate::harness::{Harness, create_broadcast, edit_config};
 use crate::nginx::Nginx;
 
 const CLIENT_COUNT: usize = 16;
@@ -33,9 +34,7 @@ fn list_blocks(first: BlockId) -> impl Iterator<Item = BlockId> {
 /// A request fails if a busy splitter takes too long to seal its block, so each is retried.
 fn wait_for_blocks(nginx: &Nginx, first: BlockId) -> Result<()> {
     list_blocks(first).try_for_each(|block| {
-        wait_until("the block is served", || {
-            nginx.verify_block(block, &[]).is_ok()
-        })
+        wait_until("the block is served", || nginx.verify_block(block).is_ok())
     })
 }
 
@@ -59,7 +58,7 @@ fn nginx_fetches_each_block_once_and_follows_a_failover() -> Result<()> {
     let mut harness = Harness::new(2)?;
     let nginx = Nginx::start(&mut harness)?;
     harness.start_nodes(0)?;
-    let live = nginx.wait_for_live_document(CachePath::Live, &[], |_| true)?;
+    let live = nginx.wait_for_live_document(CachePath::Live, |_| true)?;
     let initial_count = count_served_bodies(&harness.splitters[0])?;
     std::thread::scope(|scope| {
         for _ in 0..CLIENT_COUNT {
@@ -92,12 +91,12 @@ fn nginx_fetches_each_block_once_and_follows_a_failover() -> Result<()> {
         .sealed_block_count;
     let inherited_block = BlockId(live.first_block.0 + sealed_count);
     wait_until("the standby has had time to learn of the block", || {
-        nginx.verify_block(inherited_block.get_next(), &[]).is_ok()
+        nginx.verify_block(inherited_block.get_next()).is_ok()
     })?;
     harness.signal_splitter(0, Signal::SIGKILL)?;
     let path = CachePath::LiveOfLineage(live.certificate.lineage);
-    let successor = nginx
-        .wait_for_live_document(path, &[], |document| document.first_block > live.next_block)?;
+    let successor =
+        nginx.wait_for_live_document(path, |document| document.first_block > live.next_block)?;
     let url = format!(
         "http://{}/{}",
         harness.splitters[1].origin_address.unwrap(),
@@ -113,46 +112,61 @@ fn nginx_fetches_each_block_once_and_follows_a_failover() -> Result<()> {
     );
 
     harness.run_command("match end --config splitter.toml")?;
-    let last =
-        nginx.wait_for_live_document(path, &[], |document| document.end_position.is_some())?;
-    assert!(nginx.verify_block(last.next_block, &[]).is_err());
+    let last = nginx.wait_for_live_document(path, |document| document.end_position.is_some())?;
+    assert!(nginx.verify_block(last.next_block).is_err());
     Ok(())
 }
 
 #[test]
-fn nginx_requires_a_ticket_even_for_a_cached_block() -> Result<()> {
+fn nginx_skips_a_silent_standby_but_never_a_slow_active_origin() -> Result<()> {
+    let mut harness = Harness::new(2)?;
+    let nginx = Nginx::start(&mut harness)?;
+    harness.start_nodes(0)?;
+    let live =
+        nginx.wait_for_live_document(CachePath::Live, |live| live.next_block.sequence() > 2)?;
+    let count_timeouts = || nginx.read_log().matches("upstream timed out").count();
+
+    harness.signal_splitter(1, Signal::SIGSTOP)?;
+    wait_for_blocks(&nginx, live.next_block)?;
+    assert!(count_timeouts() <= 2, "{}", nginx.read_log());
+
+    let unread_block = BlockId(live.next_block.0 + BLOCK_COUNT);
+    nginx.wait_for_live_document(CachePath::Live, |live| {
+        live.next_block.0 > unread_block.0 + 1
+    })?;
+    harness.signal_splitter(1, Signal::SIGKILL)?;
+    harness.signal_splitter(0, Signal::SIGSTOP)?;
+    std::thread::scope(|scope| {
+        let request = scope.spawn(|| nginx.verify_block(unread_block));
+        std::thread::sleep(Duration::from_millis(1_400));
+        harness.signal_splitter(0, Signal::SIGCONT)?;
+        request.join().unwrap()
+    })?;
+    nginx.verify_block(unread_block.get_next())
+}
+
+#[test]
+fn ticketed_stream_is_ciphertext_in_nginx_and_only_members_play_it() -> Result<()> {
     let mut harness = Harness::new(1)?;
     edit_config(&harness, "# [tickets]", &format_tickets_table())?;
     let nginx = Nginx::start(&mut harness)?;
     harness.start_splitter(0)?;
-    let format_header =
-        |account: &str, lifetime_s| format!("Bearer {}", create_ticket(account, lifetime_s));
-    let honest = format_header("honest", 3_600);
-    let block = nginx
-        .wait_for_live_document(CachePath::Live, &[("Authorization", &honest)], |_| true)?
-        .first_block;
-    let initial_count = count_served_bodies(&harness.splitters[0])?;
-    let forger = format_header("forger", 3_600);
-    for value in [
-        &honest,
-        &forger,
-        &format_header(&"long".repeat(1_500), 3_600),
-    ] {
-        nginx.verify_block(block, &[("Authorization", value)])?;
-    }
-    assert_eq!(
-        count_served_bodies(&harness.splitters[0])? - initial_count,
-        1
+    let (path, mut body) = (
+        CachePath::Block(BlockId::new(harness.splitters[0].get_status()?.epoch, 6)),
+        Vec::new(),
     );
-    for value in ["", "Bearer malformed", &format_header("expired", -3_600)] {
-        for path in [CachePath::Block(block), CachePath::Live] {
-            let response = nginx.send_request(path, &[("Authorization", value)])?;
-            assert_eq!(response.status(), 401);
-            assert_eq!(response.headers()["cache-control"], "no-store");
-        }
-    }
+    wait_until("the block is served", || {
+        let response = nginx.send_request(path, &[]).unwrap();
+        body = response.body().clone();
+        response.status() == 200
+    })?;
+    let mut link: StreamLink = std::fs::read_to_string(harness.get_path("stream.link"))?.parse()?;
+    let body = body.into();
+    let fetch = BlockFetch::for_whole_block(BlockObject::parse(&body)?.manifest().header().block);
+    assert!(fetch.decode_response(link.stream, &body, None).is_err());
+    assert_eq!(nginx.send_request(CachePath::Live, &[])?.status(), 404);
+    let outsider = harness.start_cache_only_viewer()?;
 
-    let mut link = harness.create_cache_only_link()?;
     link.cdn_url = Some(nginx.format_https_url().parse()?);
     let (ticket, address) = (format_ticket_argument("honest", 3_600), allocate_address()?);
     let mut command = harness.build_command(&format!("watch {link} --http {address} {ticket}"));
@@ -160,7 +174,7 @@ fn nginx_requires_a_ticket_even_for_a_cached_block() -> Result<()> {
     Process::spawn(&mut command, log_path.clone())?.wait_for_log("UnknownIssuer")?;
     let https_viewer = Process::spawn(command.env("SSL_CERT_FILE", "cache.pem"), log_path)?;
     wait_until(
-        "the viewer fetches blocks over HTTPS with its ticket",
+        "the viewer fetches blocks over HTTPS and decrypts them",
         || {
             let request = ureq::get(format!("http://{address}/api/status"));
             (request.config().proxy(None).build().call())
@@ -169,18 +183,7 @@ fn nginx_requires_a_ticket_even_for_a_cached_block() -> Result<()> {
         },
     )?;
 
-    harness.start_viewer(&ticket)?;
-    harness.wait_for_playback(0)?;
-    harness
-        .start_attacker(&format!(
-            "forge {}",
-            format_ticket_argument("forger", 3_600)
-        ))?
-        .wait_for_expulsion()?;
-    wait_until("the cached approval of the banned account expires", || {
-        let response = nginx.send_request(CachePath::Block(block), &[("Authorization", &forger)]);
-        response.is_ok_and(|response| response.status() == 403)
-    })?;
+    assert_eq!(outsider.get_status()?.counters.verified_chunk_count, 0);
     let logs =
         nginx.read_log() + &harness.get_splitter_process(0).read_log() + &https_viewer.read_log();
     assert!(!logs.contains("eyJ"), "{logs}");
@@ -195,7 +198,7 @@ fn stale_truncated_and_forged_blocks_neither_pollute_nor_stall_a_viewer() -> Res
     let _cache =
         harness.start_cache(
             move |path, body| match shared_index.load(Ordering::Relaxed) {
-                _ if !path.ends_with(".block") => {}
+                _ if !path.ends_with(".block.bin") => {}
                 0 => {
                     let mut responses = responses.lock().unwrap();
                     responses.push(body.clone());
@@ -206,7 +209,16 @@ fn stale_truncated_and_forged_blocks_neither_pollute_nor_stall_a_viewer() -> Res
                         .unwrap_or_default();
                 }
                 1 => body.truncate(body.len() / 2),
-                2 => *body.last_mut().unwrap() ^= 1,
+                2 => {
+                    let length = BlockObject::parse(&body.clone().into())
+                        .unwrap()
+                        .manifest()
+                        .length();
+                    body.iter_mut()
+                        .rev()
+                        .take(length)
+                        .for_each(|byte| *byte ^= 1);
+                }
                 _ => {}
             },
         )?;
@@ -236,8 +248,8 @@ fn stale_truncated_and_forged_blocks_neither_pollute_nor_stall_a_viewer() -> Res
 }
 
 #[test]
-fn cdn_url_reaches_the_link_and_must_protect_tickets() -> Result<()> {
-    let mut broadcast = create_broadcast(1)?;
+fn cdn_url_reaches_the_link_and_may_be_plain_http_with_tickets() -> Result<()> {
+    let broadcast = create_broadcast(1)?;
     let link = broadcast
         .run_command("init other --splitter 127.0.0.1:7000 --cdn-url http://cdn.example.com/")?;
     assert!(link.ends_with("#cdn=http://cdn.example.com\n"), "{link}");
@@ -245,11 +257,7 @@ fn cdn_url_reaches_the_link_and_must_protect_tickets() -> Result<()> {
         broadcast.get_path("other/splitter.toml"),
         broadcast.get_path("splitter.toml"),
     )?;
-    assert_eq!(broadcast.run_command("link --config splitter.toml")?, link);
     edit_config(&broadcast, "# [tickets]", &format_tickets_table())?;
-    assert_failure(
-        &mut broadcast,
-        "link --config splitter.toml",
-        "cdn_url must be https://",
-    )
+    assert_eq!(broadcast.run_command("link --config splitter.toml")?, link);
+    Ok(())
 }

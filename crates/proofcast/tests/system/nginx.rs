@@ -8,8 +8,8 @@ use anyhow::{Context, Result, ensure};
 use jsonwebtoken::get_current_timestamp;
 use nix::sys::signal::Signal;
 use proofcast_local::{LocalBroadcast, Process, allocate_address, wait_until};
-use proofcast_proto::cache::{BlockObject, CachePath, VerifiedLiveDocument};
-use proofcast_proto::{BlockId, RevocationList, StreamId, StreamLink};
+use proofcast_proto::cache::{BlockFetch, BlockObject, CachePath, VerifiedLiveDocument};
+use proofcast_proto::{BlockId, RevocationList, StreamId, StreamLink, VerifiedManifest};
 use ureq::http::Response;
 
 use crate::harness::send_signal;
@@ -41,10 +41,13 @@ impl Nginx {
             "listen {address}; listen {tls_address} ssl; ssl_certificate cache.pem; ssl_certificate_key cache.key;"
         );
         let origins = broadcast.configure_cache(&format!("http://{address}"))?;
-        let format_server = |origin| format!("server {origin} fail_timeout=2s;\n");
-        let format_zone = |name| {
-            format!("proxy_cache_path {name} keys_zone=proofcast_{name}:1m use_temp_path=off;\n")
-        };
+        let shipped_origins = include_str!("../../../../deploy/nginx/proofcast/origins.conf");
+        let lines = shipped_origins
+            .lines()
+            .filter(|line| line.contains("10.0.0.2:7080"));
+        let template = String::from_iter(lines);
+        let format_server =
+            |origin: &SocketAddr| template.replace("10.0.0.2:7080", &origin.to_string());
         let temporary_paths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
             .map(|name| format!("{name}_temp_path temporary;"))
             .concat();
@@ -63,7 +66,7 @@ impl Nginx {
             ),
             (
                 "proofcast/storage.conf",
-                ["bodies", "verdicts"].map(format_zone).concat(),
+                "proxy_cache_path bodies keys_zone=proofcast_bodies:1m use_temp_path=off;".into(),
             ),
         ] {
             std::fs::write(broadcast.get_path(name), text)?;
@@ -118,30 +121,38 @@ impl Nginx {
     }
 
     /// Fails unless the response is the genuine `block`.
-    pub fn verify_block(&self, block: BlockId, headers: &[(&str, &str)]) -> Result<()> {
-        let response = self.send_request(CachePath::Block(block), headers)?;
+    pub fn verify_block(&self, block: BlockId) -> Result<()> {
+        let response = self.send_request(CachePath::Block(block), &[])?;
         ensure!(
             response.status() == 200,
             "block {block} has status {}",
             response.status()
         );
-        let object = BlockObject::parse(&response.into_body().into())?;
-        object.verify(&object.certificate().verify(self.stream)?, block)?;
+        let body = response.into_body().into();
+        let epoch = BlockObject::parse(&body)?
+            .certificate()
+            .verify(self.stream)?;
+        let mut contents =
+            BlockFetch::for_whole_block(block).decode_response(self.stream, &body, None)?;
+        let manifest =
+            VerifiedManifest::verify(&epoch, block, contents.remove(0).payload().clone())
+                .context("the manifest is invalid")?;
+        ensure!(
+            contents
+                .into_iter()
+                .all(|chunk| manifest.verify_chunk(chunk).is_ok())
+        );
         Ok(())
     }
 
     pub fn wait_for_live_document(
         &self,
         path: CachePath,
-        headers: &[(&str, &str)],
         is_expected: impl Fn(&VerifiedLiveDocument) -> bool,
     ) -> Result<VerifiedLiveDocument> {
         let (mut document, revocations) = (None, RevocationList::new(self.stream));
         wait_until("the expected live document is served", || {
-            let body = self
-                .send_request(path, headers)
-                .unwrap_or_default()
-                .into_body();
+            let body = self.send_request(path, &[]).unwrap_or_default().into_body();
             document =
                 VerifiedLiveDocument::verify(&body, &revocations, get_current_timestamp()).ok();
             document.as_ref().is_some_and(&is_expected)
