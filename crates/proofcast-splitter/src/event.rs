@@ -118,8 +118,6 @@ pub enum SplitterEvent {
     CommitBan(Ban),
     /// Spool the record, and write it to the store whenever that lacks it.
     MergeRecord(DurableRecord),
-    /// Repeats the ban of a `MergeRecord`, for the HTTP origin.
-    MergeBan(Ban),
     /// Replace this group's record in the store's directory.
     PublishGroup {
         name: String,

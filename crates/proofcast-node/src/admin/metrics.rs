@@ -51,6 +51,14 @@ pub(super) fn render_metrics(status: &SplitterStatus) -> String {
         text += &format!("proofcast_refusals_by_reason_total{{reason=\"{reason}\"}} {count}\n");
     }
     text += &format_metadata(
+        "viewer_seconds_by_path_total",
+        "counter",
+        "Viewer-seconds by media path. Its rate is the audience on that path.",
+    );
+    for (path, count) in &counters.viewer_seconds_by_path {
+        text += &format!("proofcast_viewer_seconds_by_path_total{{path=\"{path}\"}} {count}\n");
+    }
+    text += &format_metadata(
         "readiness",
         "gauge",
         "1 for the current readiness state of this process.",
@@ -148,6 +156,8 @@ fn list_counters(counters: &SplitterCounters) -> Vec<Metric> {
         ("due_media_bytes_total", counters.due_media_byte_count as f64, "Sealed media bytes times the viewer count."),
         ("sent_datagram_bytes_total", counters.sent_datagram_byte_count as f64, "Bytes sent in datagrams."),
         ("sent_control_bytes_total", counters.sent_control_byte_count as f64, "Bytes sent on control connections."),
+        ("viewer_peer_bytes_total", counters.peer_byte_count as f64, "Bytes that viewers received from teammates, as they report them."),
+        ("viewer_cache_bytes_total", counters.cache_byte_count as f64, "Bytes that viewers received from the HTTP cache, as they report them."),
         ("viewer_seconds_total", counters.viewer_millisecond_count as f64 / 1e3, "Seconds of the live stream, summed over viewers, as they report them."),
         ("errored_viewer_seconds_total", counters.errored_viewer_second_count as f64, "Viewer-seconds with missing media, as viewers report them."),
     ]

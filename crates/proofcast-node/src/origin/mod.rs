@@ -32,11 +32,10 @@ pub struct Origin {
     counters: Arc<OriginCounters>,
 }
 
-pub(crate) enum OriginUpdate {
+enum OriginUpdate {
     Publication(Publication),
     /// The process has become a standby.
     Deactivated,
-    Bans(Vec<proofcast_splitter::BanKey>),
 }
 
 impl Origin {
@@ -83,12 +82,6 @@ impl Origin {
             } => OriginUpdate::Deactivated,
             _ => return,
         };
-        self.send_update(update);
-    }
-
-    pub(crate) fn handle_store_event(&self, _: &proofcast_splitter::StoreEvent) {}
-
-    pub(crate) fn send_update(&self, update: OriginUpdate) {
         // The splitter serves its teams even if the origin's thread has panicked.
         let _ = self.updates.send(update);
     }

@@ -48,7 +48,6 @@ impl OriginService {
                 .catalog
                 .send_modify(|catalog| catalog.insert_publication(Instant::now(), publication)),
             OriginUpdate::Deactivated => self.catalog.send_modify(Catalog::remove_live_edge),
-            OriginUpdate::Bans(keys) => drop(keys),
         }
     }
 

@@ -1,5 +1,6 @@
 //! The stored form of one process's figures.
 
+use std::collections::BTreeMap;
 use std::ops::AddAssign;
 
 use proofcast_proto::MatchNumber;
@@ -9,9 +10,9 @@ use serde::{Deserialize, Serialize};
 
 pub const SAMPLE_INTERVAL_S: u64 = 10;
 
-/// A record is rewritten every second until it is full, so it stays near 1 kB.
+/// A record is rewritten every second until it is full, so it stays near 2 kB.
 const RECORD_INTERVAL_S: u64 = 300;
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const PAGE_SIZE: usize = 500;
 
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -27,7 +28,7 @@ pub struct Sample {
 }
 
 /// Increases, so the counts of any processes and intervals can be added.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Counts {
     pub active_ms: u64,
     /// The integral of the count of viewers, without monitors, over `active_ms`.
@@ -38,6 +39,18 @@ pub struct Counts {
     pub sent_byte_count: u64,
     pub failover_count: u64,
     pub expulsion_count: u64,
+    /// Format version 2 stores those of all samples after the fields of version 1.
+    #[serde(skip)]
+    pub sources: SourceCounts,
+}
+
+/// From where the viewers' media came, as they report it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SourceCounts {
+    pub peer_byte_count: u64,
+    pub cache_byte_count: u64,
+    /// By the path's label. A path without any seconds is left out.
+    pub viewer_seconds_by_path: BTreeMap<String, u64>,
 }
 
 impl Record {
@@ -51,11 +64,20 @@ impl Record {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        encode_message(&(FORMAT_VERSION, self)).into()
+        let sources = Vec::from_iter(self.samples.iter().map(|sample| &sample.counts.sources));
+        encode_message(&(FORMAT_VERSION, self, sources)).into()
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
-        decode_message(bytes.strip_prefix(&[FORMAT_VERSION])?).ok()
+        let (mut record, sources): (Self, Vec<SourceCounts>) = match bytes {
+            [1, fields @ ..] => return decode_message(fields).ok(),
+            [FORMAT_VERSION, fields @ ..] => decode_message(fields).ok()?,
+            _ => return None,
+        };
+        for (sample, sources) in record.samples.iter_mut().zip(sources) {
+            sample.counts.sources = sources;
+        }
+        Some(record)
     }
 }
 
@@ -69,7 +91,7 @@ pub fn read_records(store: &mut dyn Store, number: MatchNumber) -> Result<Vec<Re
         for (key, bytes) in page {
             records.push(Record::decode(&bytes).ok_or_else(|| {
                 StoreError::Corrupt(format!(
-                    "report record {key:?} is not in format version {FORMAT_VERSION}"
+                    "report record {key:?} is not in format version 1 or {FORMAT_VERSION}"
                 ))
             })?);
             previous_key = key;
@@ -94,5 +116,10 @@ impl AddAssign for Counts {
         self.sent_byte_count += other.sent_byte_count;
         self.failover_count += other.failover_count;
         self.expulsion_count += other.expulsion_count;
+        self.sources.peer_byte_count += other.sources.peer_byte_count;
+        self.sources.cache_byte_count += other.sources.cache_byte_count;
+        for (path, count) in other.sources.viewer_seconds_by_path {
+            *self.sources.viewer_seconds_by_path.entry(path).or_default() += count;
+        }
     }
 }

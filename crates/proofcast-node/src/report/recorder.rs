@@ -9,7 +9,7 @@ use proofcast_splitter::{SplitterCounters, SplitterRole, SplitterStatus};
 use proofcast_store::{Store, StoreError, Table};
 use tokio::sync::{oneshot, watch};
 
-use super::record::{Counts, Record, SAMPLE_INTERVAL_S, Sample};
+use super::record::{Counts, Record, SAMPLE_INTERVAL_S, Sample, SourceCounts};
 
 /// A crash loses the figures of this long.
 const WRITE_INTERVAL: Duration = Duration::from_secs(1);
@@ -17,7 +17,7 @@ const WRITE_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds by how much an unavailable store delays the exit.
 const FINAL_WRITE_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// Per stream: about 20 MB, or 1,600 hours of one group.
+/// Per stream: about 40 MB, or 1,600 hours of one group.
 const MAX_STORED_RECORD_COUNT: usize = 20_000;
 
 /// Outlasts an outage of the store of one day.
@@ -173,6 +173,14 @@ fn count_changes(previous: &SplitterStatus, current: &SplitterStatus, elapsed: D
         SplitterRole::Standby => 0,
     };
     let audience = current.viewer_count - current.group.monitor_count;
+    let previous_seconds = &previous.group.counters.viewer_seconds_by_path;
+    let seconds_by_path =
+        (current.group.counters.viewer_seconds_by_path.iter()).map(|(path, count)| {
+            (
+                path.clone(),
+                count - previous_seconds.get(path).unwrap_or(&0),
+            )
+        });
     Counts {
         active_ms,
         audience_ms: active_ms * audience as u64,
@@ -184,5 +192,10 @@ fn count_changes(previous: &SplitterStatus, current: &SplitterStatus, elapsed: D
         }),
         failover_count: get_increase(|counters| counters.takeover_count),
         expulsion_count: get_increase(|counters| counters.expulsion_count),
+        sources: SourceCounts {
+            peer_byte_count: get_increase(|counters| counters.peer_byte_count),
+            cache_byte_count: get_increase(|counters| counters.cache_byte_count),
+            viewer_seconds_by_path: seconds_by_path.filter(|(_, count)| *count > 0).collect(),
+        },
     }
 }

@@ -6,7 +6,7 @@ use proofcast_proto::MatchNumber;
 use proofcast_store::{Store, StoreError};
 use serde::Serialize;
 
-use super::record::{Counts, SAMPLE_INTERVAL_S, read_records};
+use super::record::{Counts, SAMPLE_INTERVAL_S, SourceCounts, read_records};
 use crate::records::read_match_state;
 
 /// A match of more than 5.5 hours gets longer intervals.
@@ -41,6 +41,9 @@ pub struct Figures {
     pub errored_second_count: u64,
     pub error_free_second_ratio: Option<f64>,
     pub sent_byte_count: u64,
+    #[serde(flatten)]
+    pub sources: SourceCounts,
+    /// The share of the due bytes that neither the splitters nor the cache sent.
     pub offload_ratio: Option<f64>,
     pub failover_count: u64,
     pub expulsion_count: u64,
@@ -75,7 +78,7 @@ impl MatchReport {
                 let group = groups.entry(&record.group_name).or_default();
                 for table in [&mut totals, group, &mut timeline[index as usize]] {
                     let interval = table.0.entry(sample.start_unix_s).or_default();
-                    *interval.entry(&record.group_name).or_default() += sample.counts;
+                    *interval.entry(&record.group_name).or_default() += sample.counts.clone();
                 }
             }
         }
@@ -102,7 +105,7 @@ impl MatchReport {
 impl SampleTable<'_> {
     fn compute_figures(&self) -> Figures {
         let mut sum = Counts::default();
-        (self.0.values().flat_map(BTreeMap::values)).for_each(|counts| sum += *counts);
+        (self.0.values().flat_map(BTreeMap::values)).for_each(|counts| sum += counts.clone());
         let compute_complement = |part: u64, whole: u64| {
             (whole > 0).then(|| (1.0 - part as f64 / whole as f64).max(0.0))
         };
@@ -115,7 +118,11 @@ impl SampleTable<'_> {
                 sum.viewer_second_count,
             ),
             sent_byte_count: sum.sent_byte_count,
-            offload_ratio: compute_complement(sum.sent_byte_count, sum.due_byte_count),
+            offload_ratio: compute_complement(
+                sum.sent_byte_count + sum.sources.cache_byte_count,
+                sum.due_byte_count,
+            ),
+            sources: sum.sources,
             failover_count: sum.failover_count,
             expulsion_count: sum.expulsion_count,
         }

@@ -64,6 +64,7 @@ fn report_is_complete_across_a_failover_a_move_and_a_store_outage() {
         errored_second_count: 0,
         error_free_second_ratio: Some(1.0),
         sent_byte_count: 100_000,
+        sources: Default::default(),
         offload_ratio: Some(0.75),
         failover_count: 1,
         expulsion_count: 2,
@@ -76,6 +77,29 @@ fn report_is_complete_across_a_failover_a_move_and_a_store_outage() {
         .iter()
         .map(|entry| entry.figures.peak_viewer_count);
     assert_eq!(Vec::from_iter(audiences), [Some(100); 100]);
+}
+
+#[test]
+fn cache_bytes_are_not_offload() {
+    let (store, mut process) = (&mut MemoryStore::new(), Process::new("main", 10));
+    let counters = &mut process.status.group.counters;
+    (counters.peer_byte_count, counters.cache_byte_count) = (200, 400);
+    counters.viewer_seconds_by_path = [("cache".into(), 100), ("mesh".into(), 0)].into();
+    process.run_seconds(store, 0..20);
+    let Figures {
+        offload_ratio,
+        sources,
+        ..
+    } = read_report(store, 1).unwrap().totals;
+    assert_eq!(offload_ratio, Some(0.25));
+    assert_eq!(
+        (sources.peer_byte_count, sources.cache_byte_count),
+        (200, 400)
+    );
+    assert_eq!(
+        sources.viewer_seconds_by_path,
+        [("cache".into(), 100)].into()
+    );
 }
 
 #[test]
@@ -123,6 +147,7 @@ fn version_1_records_are_read_across_pages() {
         errored_second_count: 1_000,
         error_free_second_ratio: Some(0.75),
         sent_byte_count: 2_000,
+        sources: Default::default(),
         offload_ratio: Some(0.75),
         failover_count: 1_000,
         expulsion_count: 3_000,

@@ -11,8 +11,8 @@ use futures_util::FutureExt;
 use proofcast_media::StartupHeader;
 use proofcast_proto::{ConnectionId, Time};
 use proofcast_splitter::{
-    BanKey, Command, ConfigError, ConnectionEvent, DurableRecord, FeedEvent, ServerEvent, Splitter,
-    SplitterConfig, SplitterEvent, SplitterStatus, StoreEvent,
+    Command, ConfigError, ConnectionEvent, FeedEvent, ServerEvent, Splitter, SplitterConfig,
+    SplitterEvent, SplitterStatus, StoreEvent,
 };
 use proofcast_store::{Spool, Store};
 use tokio::runtime::Handle;
@@ -30,7 +30,7 @@ use crate::Clock;
 use crate::connection::MessageSender;
 use crate::input::{Input, InputError, MediaSegment};
 use crate::network::{DatagramPump, DatagramSocket, Network};
-use crate::origin::{Origin, OriginUpdate};
+use crate::origin::Origin;
 use crate::records::decode_record;
 use crate::tls::{TlsClient, TlsServer};
 use crate::trust::{TrustError, TrustStore};
@@ -72,8 +72,6 @@ pub struct SplitterDriver<N: Network> {
     trust: TrustStore,
     drain_switch: watch::Sender<bool>,
     origin: Option<Origin>,
-    /// From the spool. The store may still lack them when an origin is attached.
-    recovered_ban_keys: Vec<BanKey>,
     _tasks: JoinSet<()>,
 }
 
@@ -138,12 +136,8 @@ impl<N: Network> SplitterDriver<N> {
         let trust = tls.trust().clone();
         (trust.check_certificate(&config.certificate, (options.get_wall_time)()))
             .map_err(SplitterError::Untrusted)?;
-        let (recovered_records, mut recovered_ban_keys) =
-            (spool.take_recovered_records(), Vec::new());
+        let recovered_records = spool.take_recovered_records();
         for record in recovered_records.iter().filter_map(decode_record) {
-            if let DurableRecord::Ban(ban) = &record {
-                recovered_ban_keys.push(ban.key);
-            }
             splitter.handle_store(clock.now(), StoreEvent::RecordRecovered(record));
         }
         let convert_error = |transport| {
@@ -207,7 +201,6 @@ impl<N: Network> SplitterDriver<N> {
             get_wall_time: options.get_wall_time,
             pump: DatagramPump::new(socket),
             origin: None,
-            recovered_ban_keys,
             store: StoreWorker::spawn(options.store, spool, recovered_records, clock),
             viewers: HashMap::new(),
             viewer_updates,
@@ -225,7 +218,6 @@ impl<N: Network> SplitterDriver<N> {
 
     /// Publishes the blocks at `origin`, which stops with this driver.
     pub fn attach_origin(&mut self, origin: Origin) {
-        origin.send_update(OriginUpdate::Bans(self.recovered_ban_keys.clone()));
         self.origin = Some(origin);
         self.splitter
             .handle_command(self.clock.now(), Command::EnablePublications);
@@ -476,9 +468,6 @@ impl<N: Network> SplitterDriver<N> {
 
     fn handle_store_events(&mut self, events: Vec<StoreEvent>) {
         for event in events {
-            if let Some(origin) = &self.origin {
-                origin.handle_store_event(&event);
-            }
             self.splitter.handle_store(self.clock.now(), event);
         }
     }

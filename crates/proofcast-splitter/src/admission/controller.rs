@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::net::SocketAddr;
 
 use proofcast_proto::rate_limit::TokenBucket;
-use proofcast_proto::wire::{Join, Refusal, TicketError};
+use proofcast_proto::wire::{Join, Refusal, TicketError, WaitingPass};
 use proofcast_proto::{AccountId, PeerId, RevocationList, Role, SessionId, StreamId, Time};
 
 use super::bans::{Backoff, BanDebts};
@@ -43,6 +43,7 @@ pub struct AdmissionController {
 pub struct JoinRequest {
     pub connection: Connection,
     pub join: Join,
+    pub waiting_pass: Option<Box<WaitingPass>>,
     /// The result of the checks that a deferred join need not repeat.
     pub applicant: Option<Applicant>,
 }
@@ -62,6 +63,7 @@ pub struct Applicant {
 #[derive(Clone, Copy)]
 pub struct JoinConditions<'a> {
     pub now: Time,
+    pub unix_time_s: u64,
     pub service: Service,
     pub match_state: MatchState,
     /// False while the group is full or draining.
@@ -110,10 +112,6 @@ impl AdmissionController {
             throttled_budgets: HashMap::new(),
             rejoin_budgets: HashMap::new(),
         }
-    }
-
-    pub fn requires_tickets(&self) -> bool {
-        self.ticket_verifier.is_some()
     }
 
     pub fn decide_join(
@@ -165,7 +163,7 @@ impl AdmissionController {
         let applicant = match request.applicant {
             Some(applicant) => applicant,
             None => {
-                let applicant = self.check_credentials(request.connection, join)?;
+                let applicant = self.check_credentials(request, conditions.unix_time_s)?;
                 let JoinConditions {
                     directory,
                     has_vacancy,
@@ -201,6 +199,23 @@ impl AdmissionController {
         Ok(Decision::Admit(applicant))
     }
 
+    /// Returns a pass for a viewer that waits for a match with a valid ticket or pass.
+    pub fn issue_waiting_pass(
+        &self,
+        request: &JoinRequest,
+        unix_time_s: u64,
+    ) -> Option<WaitingPass> {
+        let peer_id = request.connection.peer_id;
+        let account = self.find_account(request, unix_time_s).ok()??;
+        Some(WaitingPass::issue(
+            self.stream,
+            &self.placement_secret,
+            peer_id,
+            account,
+            unix_time_s,
+        ))
+    }
+
     pub fn record_admission(&mut self, now: Time, applicant: Applicant) {
         self.get_rejoin_budget(applicant.placement_hash)
             .try_take(now, 1.0);
@@ -215,25 +230,24 @@ impl AdmissionController {
         self.rejoin_budgets.retain(|_, budget| !budget.is_full(now));
     }
 
-    fn check_credentials(&self, connection: Connection, join: &Join) -> Result<Applicant, Refusal> {
+    fn check_credentials(
+        &self,
+        request: &JoinRequest,
+        unix_time_s: u64,
+    ) -> Result<Applicant, Refusal> {
+        let JoinRequest {
+            connection, join, ..
+        } = request;
         let (peer_id, is_monitor) = (connection.peer_id, join.monitor_credential.is_some());
         check_condition((self.is_valid_key)(&peer_id), Refusal::InvalidCredential)?;
-        let account = match (&join.monitor_credential, &self.ticket_verifier) {
-            (Some(credential), _) => {
+        let account = match &join.monitor_credential {
+            Some(credential) => {
                 let is_valid = credential.subject == peer_id
                     && credential.verify(self.stream, Role::Monitor).is_ok();
                 check_condition(is_valid, Refusal::InvalidCredential)?;
                 None
             }
-            (None, Some(verify_ticket)) => {
-                let ticket = join.ticket.as_deref().ok_or(TicketError::Missing);
-                Some(
-                    ticket
-                        .and_then(|ticket| verify_ticket(ticket))
-                        .map_err(Refusal::InvalidTicket)?,
-                )
-            }
-            (None, None) => None,
+            None => (self.find_account(request, unix_time_s)).map_err(Refusal::InvalidTicket)?,
         };
         Ok(Applicant {
             peer_id,
@@ -243,6 +257,26 @@ impl AdmissionController {
                 .filter(|_| self.prefix_fairness && account.is_none() && !is_monitor),
             is_monitor,
         })
+    }
+
+    /// Returns `None` on a stream without tickets.
+    fn find_account(
+        &self,
+        request: &JoinRequest,
+        unix_time_s: u64,
+    ) -> Result<Option<AccountId>, TicketError> {
+        let Some(verify_ticket) = &self.ticket_verifier else {
+            return Ok(None);
+        };
+        let (pass, peer_id) = (request.waiting_pass.as_ref(), request.connection.peer_id);
+        match pass
+            .and_then(|pass| pass.verify(self.stream, &self.placement_secret, peer_id, unix_time_s))
+        {
+            Some(account) => Ok(Some(account)),
+            None => {
+                verify_ticket(request.join.ticket.as_deref().ok_or(TicketError::Missing)?).map(Some)
+            }
+        }
     }
 
     fn get_rejoin_budget(&mut self, placement_hash: u64) -> &mut TokenBucket {

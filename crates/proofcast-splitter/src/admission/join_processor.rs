@@ -56,10 +56,6 @@ impl JoinProcessor {
         }
     }
 
-    pub fn requires_tickets(&self) -> bool {
-        self.controller.requires_tickets()
-    }
-
     pub fn admission_count(&self) -> u64 {
         self.admission_count
     }
@@ -99,17 +95,23 @@ impl JoinProcessor {
         outbox: &mut Outbox,
     ) -> Option<JoinOutcome> {
         let now = conditions.now;
-        match decode_message(bytes) {
+        let decoded = match decode_message(bytes) {
+            Ok(ViewerMessage::Join(join)) => Some((join, None)),
+            Ok(ViewerMessage::JoinAfterWait(join, pass)) => Some((join, Some(pass))),
+            _ => None,
+        };
+        match decoded {
             _ if Join::read_version(bytes).is_some_and(|version| version != PROTOCOL_VERSION) => {
                 let refusal = Refusal::IncompatibleVersion(PROTOCOL_VERSION);
                 self.reject_join(now, connection, refusal.into(), membership, outbox);
             }
-            Ok(ViewerMessage::Join(join))
+            Some((join, waiting_pass))
                 if !self.deferred_joins.contains_connection(connection.id) =>
             {
                 let request = JoinRequest {
                     connection,
                     join,
+                    waiting_pass,
                     applicant: None,
                 };
                 return self.answer_join(
@@ -235,6 +237,15 @@ impl JoinProcessor {
                         .is_none()
                         .then_some(JoinOutcome::NoActiveSplitter),
                 )
+            }
+            (Err(Refusal::NoMatch), _) => {
+                if let Some(pass) = self
+                    .controller
+                    .issue_waiting_pass(&request, conditions.unix_time_s)
+                {
+                    outbox.send_control(connection.id, SplitterMessage::WaitingPass(pass));
+                }
+                (Some(Refusal::NoMatch.into()), None)
             }
             (Err(refusal), _) => {
                 let is_deferred = refusal == Refusal::AtCapacity

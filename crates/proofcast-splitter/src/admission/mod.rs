@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use proofcast_proto::wire::{Refusal, SplitterMessage, ViewerMessage, Welcome, decode_message};
 use proofcast_proto::{
-    Accusation, ConnectionId, Proof, Revocation, SessionId, Time, TimerTable, millis,
+    Accusation, ConnectionId, MatchNumber, Proof, Revocation, SessionId, Time, TimerTable, millis,
 };
 
 pub use self::bans::DebtRecord;
@@ -247,6 +247,12 @@ impl Admission {
                     peer_id,
                     session: None,
                 };
+                // The viewer checks its cache's stream against these, whatever the answer to its join.
+                self.send_revocations(id, outbox);
+                let MatchState { number, has_ended } = self.match_state();
+                if let ended @ 1.. = number.0.saturating_sub((!has_ended).into()) {
+                    outbox.send_control(id, SplitterMessage::LastEndedMatch(MatchNumber(ended)));
+                }
                 self.joins.handle_opened(
                     now,
                     connection,
@@ -290,8 +296,13 @@ impl Admission {
         let welcome = (welcome, self.addresses.version());
         self.membership
             .connect_member(now, join.connection, welcome, join.resume, outbox);
+        // A deferred join may have missed one since its connection opened.
+        self.send_revocations(join.connection.id, outbox);
+    }
+
+    fn send_revocations(&self, connection: ConnectionId, outbox: &mut Outbox) {
         for revocation in self.records.trust().revocations().list_revocations() {
-            outbox.send_control(join.connection.id, SplitterMessage::Revocation(revocation));
+            outbox.send_control(connection, SplitterMessage::Revocation(revocation));
         }
     }
 
@@ -382,6 +393,7 @@ impl Admission {
     ) -> T {
         let conditions = JoinConditions {
             now,
+            unix_time_s: self.records.trust().unix_time_s().unwrap_or(0),
             service,
             match_state: self.matches.state(),
             has_vacancy: self.has_vacancy(),
@@ -404,9 +416,6 @@ impl Admission {
                 }
                 RecordOutput::Commit(ban) => outbox.push_event(SplitterEvent::CommitBan(ban)),
                 RecordOutput::Merge(record) => {
-                    if let DurableRecord::Ban(ban) = &record {
-                        outbox.push_event(SplitterEvent::MergeBan(ban.key.into()));
-                    }
                     outbox.push_event(SplitterEvent::MergeRecord(record))
                 }
                 RecordOutput::SendToGroup(message) => {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use proofcast_proto::wire::Welcome;
+use proofcast_proto::wire::{MediaPath, Welcome};
 use proofcast_proto::{Time, millis};
 
 use super::media_source::MediaSource;
@@ -311,6 +311,11 @@ impl CoordinatorView<'_> {
             sent_control_byte_count: shard.sent_control_byte_count,
             viewer_millisecond_count: shard.viewer_second_count * 1_000,
             errored_viewer_second_count: shard.errored_viewer_second_count,
+            peer_byte_count: shard.sources.peer_byte_count,
+            cache_byte_count: shard.sources.cache_byte_count,
+            viewer_seconds_by_path: (MediaPath::ALL.into_iter().map(MediaPath::get_label))
+                .zip(shard.sources.second_counts)
+                .collect(),
             datagrams: shard.datagrams,
             ..self.statistics.add_counters(self.admission.get_counters())
         }

@@ -261,3 +261,31 @@ fn cdn_url_reaches_the_link_and_may_be_plain_http_with_tickets() -> Result<()> {
     assert_eq!(broadcast.run_command("link --config splitter.toml")?, link);
     Ok(())
 }
+
+#[test]
+fn ticket_that_expires_while_its_viewer_waits_for_the_match_still_admits_it() -> Result<()> {
+    let mut harness = Harness::new(1)?;
+    edit_config(&harness, "# [tickets]", &format_tickets_table())?;
+    harness.start_nodes(0)?;
+    wait_until("the match has ended", || {
+        harness
+            .run_command("match end --config splitter.toml")
+            .is_ok()
+    })?;
+    // A splitter allows 60 s of clock skew, so the ticket has 5 s left.
+    let command = format!(
+        "watch stream.link --http 127.0.0.1:0 {}",
+        format_ticket_argument("early", -55)
+    );
+    let viewer = harness.spawn_command(&command)?;
+    viewer.wait_for_log("the next has not started")?;
+    std::thread::sleep(Duration::from_secs(7));
+    harness.run_command("match start --config splitter.toml")?;
+    viewer.wait_for_log("joined at splitter")?;
+    assert!(
+        viewer
+            .read_log()
+            .contains("nothing is playing: the last match has ended")
+    );
+    crate::harness::assert_failure(&mut harness, &command, "the ticket has expired")
+}

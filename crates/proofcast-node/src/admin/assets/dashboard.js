@@ -80,6 +80,12 @@ function computeIncreases(status) {
       viewerSeconds: getIncrease("viewer_millisecond_count") / 1000,
       erroredSeconds: getIncrease("errored_viewer_second_count"),
       droppedBytes: getIncrease("dropped_feed_byte_count"),
+      peerBytes: getIncrease("peer_byte_count"),
+      cacheBytes: getIncrease("cache_byte_count"),
+      pathSeconds: Object.entries(counters.viewer_seconds_by_path).map(([path, count]) => ({
+        path,
+        count: count - (hasRestarted ? 0 : previous.viewer_seconds_by_path[path]),
+      })),
       dueBytes: getIncrease("due_media_byte_count"),
       sentBytes: getIncrease("sent_datagram_byte_count") + getIncrease("sent_control_byte_count"),
     };
@@ -99,10 +105,17 @@ function recordSample(status) {
   const increases = recentSamples.flatMap((other) => other.increases);
   const getTotal = (field) => computeSum(increases, (increase) => increase[field]);
   const computeComplement = (part, whole) =>
-    getTotal(whole) > 0 ? Math.max(0, 1 - getTotal(part) / getTotal(whole)) : NaN;
-  sample.errorFreeRatio = computeComplement("erroredSeconds", "viewerSeconds");
-  sample.offloadRatio = listLiveGroups(status).some(hasStream) ? computeComplement("sentBytes", "dueBytes") : NaN;
-  sample.sentKbps = (8 * getTotal("sentBytes")) / (endMs - recentSamples[0].startMs);
+    getTotal(whole) > 0 ? Math.max(0, 1 - part / getTotal(whole)) : NaN;
+  sample.errorFreeRatio = computeComplement(getTotal("erroredSeconds"), "viewerSeconds");
+  const paidBytes = getTotal("sentBytes") + getTotal("cacheBytes");
+  sample.offloadRatio = listLiveGroups(status).some(hasStream) ? computeComplement(paidBytes, "dueBytes") : NaN;
+  const getRateKbps = (field) => (8 * getTotal(field)) / (endMs - recentSamples[0].startMs);
+  [sample.peerKbps, sample.cacheKbps, sample.sentKbps] = ["peerBytes", "cacheBytes", "sentBytes"].map(getRateKbps);
+  sample.viewersByPath = new Map();
+  for (const { path, count } of increases.flatMap(({ pathSeconds }) => pathSeconds).filter(({ count }) => count > 0)) {
+    const viewerCount = (sample.viewerCount * count) / getTotal("viewerSeconds");
+    sample.viewersByPath.set(path, (sample.viewersByPath.get(path) ?? 0) + viewerCount);
+  }
   sample.droppingGroupNames = new Set(increases.filter(({ droppedBytes }) => droppedBytes > 0).map(({ name }) => name));
   latestStatus = status;
   return sample;
@@ -130,9 +143,11 @@ function renderCards(status, sample) {
   const formatTotal = (field) =>
     formatCount(computeSum(listLiveGroups(status), (group) => group[field] ?? group.counters[field]));
   const period = `last ${RATIO_WINDOW_MS / 1000} s`;
-  renderCard("viewers", formatCount(sample.viewerCount), `capacity ${formatTotal("viewer_capacity")}`);
+  const paths = [...sample.viewersByPath].sort().map(([path, count]) => `${path} ${formatCount(Math.round(count))}`);
+  const sources = `peers ${formatRate(sample.peerKbps)}, cache ${formatRate(sample.cacheKbps)}`;
+  renderCard("viewers", formatCount(sample.viewerCount), [`capacity ${formatTotal("viewer_capacity")}`, ...paths].join(" · "));
   renderCard("error-free", formatPercent(sample.errorFreeRatio, 3), `${period}, as viewers report them`);
-  renderCard("offload", formatPercent(sample.offloadRatio, 2), `${period}, splitters send ${formatRate(sample.sentKbps)}`);
+  renderCard("offload", formatPercent(sample.offloadRatio, 2), `${period}, splitters send ${formatRate(sample.sentKbps)}, ${sources}`);
   renderCard("team-count", formatTotal("team_count"), `${formatTotal("short_team_count")} with a capacity shortfall`);
   renderCard("ban-count", formatCount(status.group.ban_count), `false accusations ignored: ${formatTotal("rejected_report_count")}`);
   renderCard("demotions", formatTotal("demotion_count"), "slow or silent relays");

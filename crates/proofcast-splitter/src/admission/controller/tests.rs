@@ -36,6 +36,7 @@ impl JoinRequest {
                 resume: None,
                 played: None,
             },
+            waiting_pass: None,
             applicant: None,
         }
     }
@@ -66,6 +67,7 @@ fn decide_join(
         MemberRecord::create_numbered(MEMBER_NUMBER),
     );
     let conditions = JoinConditions {
+        unix_time_s: 0,
         service,
         match_state: MatchState::default(),
         has_vacancy: true,
