@@ -10,7 +10,9 @@ groups:
 
       - record: group:offload_ratio:rate1m
         expr: >
-          1 - sum by (job, group) (rate(proofcast_sent_datagram_bytes_total[1m]) + rate(proofcast_sent_control_bytes_total[1m]))
+          1 - sum by (job, group) (
+              rate(proofcast_sent_datagram_bytes_total[1m]) + rate(proofcast_sent_control_bytes_total[1m])
+              + rate(proofcast_viewer_cache_bytes_total[1m]))
             / (sum by (job, group) (rate(proofcast_due_media_bytes_total[1m])) > 0)
 
       - alert: ProofcastNoActiveSplitter
@@ -86,7 +88,23 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "The splitter of group {{ $labels.group }} sends more than 10% of the media itself."
+          summary: "The splitter and the cache send more than 10% of the media of group {{ $labels.group }}."
+
+      - alert: ProofcastCacheUnused
+        expr: >
+          rate(proofcast_viewer_cache_bytes_total[1m]) == 0 and proofcast_origin_sent_bytes_total
+            and rate(proofcast_admissions_total[1m]) > 0 and rate(proofcast_viewer_seconds_total[1m]) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "New viewers of group {{ $labels.group }} get nothing from the HTTP cache."
+
+      - alert: ProofcastCacheBypassed
+        expr: rate(proofcast_origin_sent_bytes_total[1m]) > 30 * (max_over_time(proofcast_stream_bytes_per_second[1m]) > 0)
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The origin of group {{ $labels.group }} sends each block more than 30 times."
 
       - alert: ProofcastCapacityShortfall
         expr: proofcast_short_teams > 0 and proofcast_active == 1

@@ -97,13 +97,37 @@ tests:
           - exp_labels: { severity: critical, instance: a }
             exp_annotations: { summary: The certificate of splitter a has less than 7 days left. }
 
+  - name: a cache that supplies no viewer and stores nothing, and a group without an origin
+    interval: 15s
+    input_series:
+      - { series: 'proofcast_viewer_cache_bytes_total{group="east"}', values: 0x16 }
+      - { series: 'proofcast_admissions_total{group="east"}', values: 0+10x16 }
+      - { series: 'proofcast_viewer_seconds_total{group="east"}', values: 0+100x16 }
+      - { series: 'proofcast_origin_sent_bytes_total{group="east"}', values: 0+60000x16 }
+      - { series: 'proofcast_stream_bytes_per_second{group="east"}', values: 100x16 }
+      - { series: 'proofcast_viewer_cache_bytes_total{group="west"}', values: 0x16 }
+      - { series: 'proofcast_admissions_total{group="west"}', values: 0+10x16 }
+      - { series: 'proofcast_viewer_seconds_total{group="west"}', values: 0+100x16 }
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: ProofcastCacheUnused
+        exp_alerts:
+          - exp_labels: { severity: warning, group: east }
+            exp_annotations: { summary: New viewers of group east get nothing from the HTTP cache. }
+      - eval_time: 4m
+        alertname: ProofcastCacheBypassed
+        exp_alerts:
+          - exp_labels: { severity: warning, group: east }
+            exp_annotations: { summary: The origin of group east sends each block more than 30 times. }
+
   - name: the recorded ratios
     interval: 15s
     input_series:
       - { series: 'proofcast_viewer_seconds_total{group="east"}', values: 0+1920x8 }
       - { series: 'proofcast_errored_viewer_seconds_total{group="east"}', values: 0+480x8 }
       - { series: 'proofcast_due_media_bytes_total{group="east"}', values: 0+1920000x8 }
-      - { series: 'proofcast_sent_datagram_bytes_total{group="east"}', values: 0+180000x8 }
+      - { series: 'proofcast_sent_datagram_bytes_total{group="east"}', values: 0+120000x8 }
+      - { series: 'proofcast_viewer_cache_bytes_total{group="east"}', values: 0+60000x8 }
       - { series: 'proofcast_sent_control_bytes_total{group="east"}', values: 0+60000x8 }
     promql_expr_test:
       - { eval_time: 2m, expr: "sum(group:error_free_second_ratio:rate1m)", exp_samples: [{ labels: "{}", value: 0.75 }] }

@@ -344,7 +344,8 @@ fn alert_rules_pass_promtool_and_use_only_exported_metrics() {
                 .current_dir(directory),
         );
     }
-    let metrics = super::metrics::render_metrics(&build_status());
+    let metrics = super::metrics::render_metrics(&build_status())
+        + &super::metrics::render_origin_metrics(&Default::default());
     let rules = fs::read_to_string(format!("{directory}/alerts.yml")).unwrap();
     let words = rules.split(|character: char| !character.is_alphanumeric() && character != '_');
     for name in words.filter(|word| word.starts_with("proofcast_")) {
