@@ -44,6 +44,21 @@ pub enum EndPhase {
 }
 
 impl MatchState {
+    pub fn into_ended(self) -> Self {
+        Self {
+            has_ended: true,
+            ..self
+        }
+    }
+
+    /// Returns the next match if this one has ended, and otherwise this one.
+    pub fn into_started(self) -> Self {
+        Self {
+            number: MatchNumber(self.number.0.saturating_add(self.has_ended.into())),
+            has_ended: false,
+        }
+    }
+
     pub fn has_match_ended(self, number: MatchNumber) -> bool {
         (number, true) <= (self.number, self.has_ended)
     }

@@ -291,19 +291,29 @@ impl Store for SqliteStore {
     }
 
     fn list_groups(&mut self) -> Result<Vec<GroupRecord>, StoreError> {
-        self.directory.run_read(|connection| {
-            let mut statement = connection.prepare(
-                "SELECT name, record FROM splitter_groups WHERE stream_id = ? ORDER BY name",
-            )?;
-            let groups = statement.query_map([self.stream_id], |row| {
-                Ok(GroupRecord {
-                    name: row.get(0)?,
-                    record: row.get(1)?,
-                })
-            })?;
-            Ok(groups.collect::<Result<_, _>>()?)
-        })
+        (self.directory).run_read(|connection| Ok(query_groups(connection, Some(self.stream_id))?))
     }
+
+    fn list_all_groups(&mut self) -> Result<Vec<GroupRecord>, StoreError> {
+        (self.directory).run_read(|connection| Ok(query_groups(connection, None)?))
+    }
+}
+
+/// Without a `stream_id`, returns the groups of every stream.
+fn query_groups(
+    connection: &Connection,
+    stream_id: Option<Id>,
+) -> rusqlite::Result<Vec<GroupRecord>> {
+    let mut statement = connection.prepare(
+        "SELECT name, record FROM splitter_groups WHERE ?1 IS NULL OR stream_id = ?1 ORDER BY name",
+    )?;
+    let groups = statement.query_map([stream_id], |row| {
+        Ok(GroupRecord {
+            name: row.get(0)?,
+            record: row.get(1)?,
+        })
+    })?;
+    groups.collect()
 }
 
 fn query_epoch_counter(connection: &Connection, stream_id: &Id) -> rusqlite::Result<u32> {

@@ -40,6 +40,11 @@ pub trait Store: Send {
     /// Returns the directory, ordered by name.
     fn list_groups(&mut self) -> Result<Vec<GroupRecord>, StoreError>;
 
+    /// Returns the directories of all streams that share this one's revocations, and perhaps of others.
+    fn list_all_groups(&mut self) -> Result<Vec<GroupRecord>, StoreError> {
+        self.list_groups()
+    }
+
     /// Creates or replaces a record. `key` must be nonempty ASCII.
     fn put_record(&mut self, table: Table, key: &str, value: &[u8]) -> Result<(), StoreError>;
 

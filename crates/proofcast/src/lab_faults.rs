@@ -3,13 +3,16 @@
 use std::num::NonZeroU32;
 
 use anyhow::ensure;
-use proofcast_lab::campaign::{create_scenario, run_campaign};
+use proofcast_lab::campaign::{create_outage_scenario, create_scenario, run_campaign};
 
 /// The count of schedules between two progress lines.
 const PROGRESS_INTERVAL: usize = 25;
 
 #[derive(clap::Args)]
 pub struct Arguments {
+    /// The kind of schedule to draw
+    #[arg(long, value_enum, default_value = "takeover")]
+    kind: ScheduleKind,
     /// How many schedules to run
     #[arg(long, value_name = "N", default_value = "100")]
     count: NonZeroU32,
@@ -21,14 +24,27 @@ pub struct Arguments {
     print_scenario: Option<u32>,
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum ScheduleKind {
+    /// Hosts fail while a standby can take over
+    Takeover,
+    /// Keys are revoked and matches end, and then hosts restart during an outage of the store
+    Outage,
+}
+
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let create_scenario = match arguments.kind {
+        ScheduleKind::Takeover => create_scenario,
+        ScheduleKind::Outage => create_outage_scenario,
+    };
     if let Some(seed) = arguments.print_scenario {
         print!("{}", create_scenario(seed.into()).to_toml()?);
         return Ok(());
     }
     let (first_seed, count) = (u64::from(arguments.first_seed), arguments.count.get());
     let seeds = first_seed..first_seed + u64::from(count);
-    let summary = run_campaign(seeds, std::thread::available_parallelism()?, |summary| {
+    let thread_count = std::thread::available_parallelism()?;
+    let summary = run_campaign(create_scenario, seeds, thread_count, |summary| {
         if summary.schedule_count.is_multiple_of(PROGRESS_INTERVAL) {
             eprintln!(
                 "{} of {count} schedules run, {} failed",
@@ -40,7 +56,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     println!("{summary}");
     ensure!(
         summary.failures.is_empty(),
-        "a schedule failed; `--print-scenario SEED` prints it for `lab run`"
+        "a schedule failed; `--print-scenario SEED` with the same `--kind` prints it for `lab run`"
     );
     Ok(())
 }

@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use proofcast_node::records::{read_match_state, write_record};
-use proofcast_proto::MatchNumber;
 use proofcast_splitter::{DurableRecord, MatchState, decode_group_status};
 use proofcast_store::Store;
 
@@ -43,22 +42,15 @@ fn start_match(store: &mut dyn Store) -> anyhow::Result<()> {
         println!("match {} has already started", state.number.0);
         return Ok(());
     }
-    let number = MatchNumber(state.number.0 + 1);
-    let state = MatchState {
-        number,
-        has_ended: false,
-    };
+    let state = state.into_started();
     write_record(store, DurableRecord::Match(state))?;
-    println!("match {} has started", number.0);
+    println!("match {} has started", state.number.0);
     Ok(())
 }
 
 fn end_match(store: &mut dyn Store) -> anyhow::Result<()> {
     ensure_stream_exists(store)?;
-    let state = MatchState {
-        has_ended: true,
-        ..read_match_state(store)?
-    };
+    let state = read_match_state(store)?.into_ended();
     write_record(store, DurableRecord::Match(state))?;
     println!("match {} has ended", state.number.0);
     wait_for_groups(store, state).context("the end is stored, but not every group has confirmed it")
@@ -82,8 +74,18 @@ fn wait_for_groups(store: &mut dyn Store, state: MatchState) -> anyhow::Result<(
     let started_at = Instant::now();
     // By name: the latest record, and when it was seen to change.
     let mut groups = BTreeMap::<String, (Vec<u8>, Instant)>::new();
+    let mut is_acknowledged = false;
     loop {
         for group in store.list_groups()? {
+            if let Some(status) = decode_group_status(&group.record) {
+                is_acknowledged |= status.match_state == state;
+                ensure!(
+                    is_acknowledged || status.match_state < state,
+                    "group {:?} is already in match {}; to end that one, repeat the command",
+                    group.name,
+                    status.match_state.number.0
+                );
+            }
             if (groups.get(&group.name)).is_none_or(|(record, _)| *record != group.record) {
                 groups.insert(group.name, (group.record, Instant::now()));
             }

@@ -1,5 +1,6 @@
 //! A fault-injection campaign: many seeded random schedules of server faults, in the simulator.
 
+mod outage;
 mod pool;
 mod schedule;
 
@@ -7,13 +8,14 @@ use std::fmt;
 use std::num::NonZeroUsize;
 use std::ops::Range;
 
+pub use outage::create_outage_scenario;
 pub(crate) use pool::OrderedPool;
 pub use schedule::create_scenario;
 pub(crate) use schedule::{choose_item, create_fault};
 
 use crate::plan::Plan;
 use crate::report::{Report, Verdict};
-use crate::scenario::{Criteria, Criterion, Metric};
+use crate::scenario::{Criteria, Criterion, Metric, Scenario};
 use crate::sim::run_scenario;
 
 /// The metrics whose distribution a [`Summary`] shows.
@@ -39,15 +41,16 @@ pub struct Summary {
     samples: [Vec<(f64, u64)>; SUMMARY_METRICS.len()],
 }
 
-/// Runs the schedule of each of `seeds`. `report_progress` gets the summary after each run.
+/// Runs the scenario of each of `seeds`. `report_progress` gets the summary after each run.
 pub fn run_campaign(
+    create_scenario: fn(u64) -> Scenario,
     mut seeds: Range<u64>,
     thread_count: NonZeroUsize,
     mut report_progress: impl FnMut(&Summary),
 ) -> Summary {
     let mut summary = Summary::default();
     std::thread::scope(|scope| {
-        let mut pool = OrderedPool::new(scope, thread_count, |seed| {
+        let mut pool = OrderedPool::new(scope, thread_count, move |seed| {
             run_scenario(&Plan::new(create_scenario(seed)), NonZeroUsize::MIN, |_| {})
         });
         seeds

@@ -5,6 +5,7 @@ use std::time::Duration;
 use proofcast_proto::Time;
 
 use super::delivery::{Delivery, ViewerDelivery};
+use super::durability::count_lost_records;
 use super::failover::count_reused_numbers;
 use super::{Checker, Metrics, Scope, find_quantile};
 use crate::history::{Event, Record};
@@ -77,6 +78,10 @@ impl Checker<'_> {
             (
                 LostBanCount,
                 expulsions.lost_ban_count.map(|count| count as f64),
+            ),
+            (
+                LostRecordCount,
+                count_lost_records(self.records).map(|count| count as f64),
             ),
             (
                 UnscheduledExitCount,

@@ -4,6 +4,7 @@
 mod audience;
 mod delivery;
 mod diagnostics;
+mod durability;
 mod expulsion;
 mod failover;
 mod metrics;

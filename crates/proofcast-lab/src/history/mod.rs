@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use proofcast_proto::{BlockId, ChunkNumber, Epoch, Manifest, PeerId, Time};
-use proofcast_splitter::SplitterEvent;
+use proofcast_splitter::{DurableRecord, SplitterEvent};
 use serde::{Deserialize, Serialize};
 
 pub use viewer::ViewerRecorder;
@@ -99,6 +99,10 @@ pub enum Event {
     StoreListed {
         banned_peers: Vec<PeerId>,
     },
+    /// A host learned a revocation, a match state or a reserved epoch.
+    StateRecordLearned(Box<DurableRecord>),
+    /// Those records in the store at the end of the run.
+    StateRecordsListed(Vec<DurableRecord>),
 
     /// The node's traffic in the whole second that contains the record's time. Records add up.
     Traffic(Traffic),
@@ -175,6 +179,10 @@ impl Event {
                 peer_id: ban.key.peer_id,
                 proof: ban.proof.clone(),
             },
+            SplitterEvent::MergeRecord(DurableRecord::Ban(_)) => return None,
+            SplitterEvent::MergeRecord(ref record) => {
+                Self::StateRecordLearned(Box::new(record.clone()))
+            }
             SplitterEvent::Expelled { peer_id } => Self::Expelled { peer_id },
             _ => return None,
         })

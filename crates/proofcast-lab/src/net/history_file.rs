@@ -201,5 +201,6 @@ fn depends_on_timing(metric: Metric) -> bool {
             | Metric::BannedAdmissionCount
             | Metric::UnscheduledExitCount
             | Metric::LostBanCount
+            | Metric::LostRecordCount
     )
 }

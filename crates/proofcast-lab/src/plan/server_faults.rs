@@ -3,10 +3,13 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use proofcast_proto::{Epoch, Time};
-use proofcast_store::Fault as StoreFault;
+use proofcast_node::records::{read_match_state, write_record};
+use proofcast_proto::{Epoch, PublicKey, Revocation, Time};
+use proofcast_splitter::DurableRecord;
+use proofcast_store::{Fault as StoreFault, Store, StoreError};
 
 use super::Plan;
+use crate::random::derive_seed;
 use crate::scenario::{Fault, FaultKind};
 use crate::time::convert_to_time;
 
@@ -59,19 +62,51 @@ impl Plan {
     }
 
     /// Returns the running host with the newest epoch in the fault's group, or for a replacement, a
-    /// failed host of that group or else of any.
+    /// failed host of that group or else of any. A standby's fault selects the running host with the oldest.
     pub fn select_host(
         &self,
         fault: &Fault,
         get_condition: impl Fn(usize) -> HostCondition,
     ) -> Option<usize> {
         let is_replacement = fault.kind == FaultKind::StandbyReplacement {};
-        self.list_group_hosts(self.get_team_group(fault.team_index))
+        let hosts = self
+            .list_group_hosts(self.get_team_group(fault.team_index))
             .chain((0..self.hosts.len()).filter(|_| is_replacement))
             .filter(|index| {
                 matches!(get_condition(*index), HostCondition::Running { .. }) != is_replacement
-            })
-            .min_by_key(|index| Reverse(get_condition(*index)))
+            });
+        match fault.kind {
+            FaultKind::StandbyCrash {} => hosts.min_by_key(|index| get_condition(*index)),
+            _ => hosts.min_by_key(|index| Reverse(get_condition(*index))),
+        }
+    }
+
+    /// Writes the record of a fault that is an operator's command, and ignores any other fault.
+    pub fn run_operator_command(
+        &self,
+        fault_index: usize,
+        host_index: usize,
+        store: &mut dyn Store,
+    ) -> Result<(), StoreError> {
+        let record = match self.scenario.faults[fault_index].kind {
+            FaultKind::KeyRevocation { is_key_in_use } => {
+                let key = match is_key_in_use {
+                    true => self.create_splitter_config(host_index).key.public_key(),
+                    false => PublicKey(derive_seed(
+                        self.scenario.seed,
+                        "retired key",
+                        fault_index as u64,
+                    )),
+                };
+                DurableRecord::Revocation(Revocation::issue(&self.root_key, key))
+            }
+            FaultKind::MatchEnd {} => DurableRecord::Match(read_match_state(store)?.into_ended()),
+            FaultKind::MatchStart {} => {
+                DurableRecord::Match(read_match_state(store)?.into_started())
+            }
+            _ => return Ok(()),
+        };
+        write_record(store, record)
     }
 
     pub fn get_store_condition(&self, now: Time) -> StoreCondition {

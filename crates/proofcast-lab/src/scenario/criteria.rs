@@ -61,6 +61,7 @@ pub enum Metric {
     WrongfulExpulsionCount,
     BannedAdmissionCount,
     LostBanCount,
+    LostRecordCount,
     UnscheduledExitCount,
     FailoverLatencyMaxMs,
     FailoverMissedChunkCount,

@@ -63,6 +63,8 @@ pub enum FaultKind {
     SplitterCrash {},
     /// SIGTERM: the process hands over and exits, and restarts after `duration_s`.
     SplitterTerminate {},
+    /// As `SplitterCrash`, on a host that is not active.
+    StandbyCrash {},
     /// The host receives no source data, while the other hosts do.
     SplitterFeedLoss {},
     SplitterClockStep {
@@ -83,6 +85,15 @@ pub enum FaultKind {
     StoreRestore {
         backup_age_s: f64,
     },
+    /// The operator revokes the active host's key, or else one that no host uses.
+    KeyRevocation {
+        #[serde(default)]
+        is_key_in_use: bool,
+    },
+    /// The operator runs `proofcast match end`.
+    MatchEnd {},
+    /// The operator runs `proofcast match start`.
+    MatchStart {},
     MonitorCrash {},
     SourceStall {
         #[serde(default = "get_default::<f64, 4>")]
@@ -138,7 +149,10 @@ impl FaultKind {
     pub fn ends_process(&self) -> bool {
         matches!(
             self,
-            Self::SplitterPowerLoss {} | Self::SplitterCrash {} | Self::SplitterTerminate {}
+            Self::SplitterPowerLoss {}
+                | Self::SplitterCrash {}
+                | Self::SplitterTerminate {}
+                | Self::StandbyCrash {}
         )
     }
 

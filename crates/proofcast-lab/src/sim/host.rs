@@ -169,7 +169,7 @@ impl<'a> Host<'a> {
                 self.endpoint.cut_power();
                 self.stop_process(now, outbox);
             }
-            FaultKind::SplitterCrash {} => {
+            FaultKind::SplitterCrash {} | FaultKind::StandbyCrash {} => {
                 self.start_at = interval.end;
                 self.stop_process(now, outbox);
             }

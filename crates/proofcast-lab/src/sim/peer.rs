@@ -201,6 +201,9 @@ impl<'a> Peer<'a> {
     fn handle_event(&mut self, event: ViewerEvent, outbox: &mut Outbox) {
         let plan = self.context.plan;
         match (event, plan.peers[self.index].is_honest()) {
+            (ViewerEvent::Refused(Refusal::MatchEnded), true) => {
+                self.stop_process(Exit::Leave, outbox)
+            }
             (ViewerEvent::Refused(refusal), true)
                 if refusal.is_permanent() && self.process.is_some() =>
             {

@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use proofcast_node::records::read_state_records;
 use proofcast_proto::Time;
 use proofcast_splitter::Command;
 use proofcast_store::{Fault as StoreFault, MemoryBackup, MemoryStore};
@@ -105,6 +106,9 @@ impl<'a> Servers<'a> {
         }
         let banned_peers = list_new_bans(&self.store.list_all_bans()).collect();
         outbox.push_record(end_at, Node::Host(0), Event::StoreListed { banned_peers });
+        self.store.set_fault(None);
+        let records = read_state_records(&mut self.store).expect("the store has no fault");
+        outbox.push_record(end_at, Node::Host(0), Event::StateRecordsListed(records));
     }
 
     fn run_host(&mut self, now: Time, host_index: usize, outbox: &mut Outbox) {
@@ -151,6 +155,9 @@ impl<'a> Servers<'a> {
                     self.store.restore_backup(&backup);
                 }
                 if let Some(host_index) = self.select_host(fault) {
+                    // During a fault of the store, the command fails and is not repeated.
+                    let _ =
+                        (self.plan).run_operator_command(fault_index, host_index, &mut self.store);
                     self.hosts[host_index].apply_fault(now, fault_index, outbox);
                 }
             }

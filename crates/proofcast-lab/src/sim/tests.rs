@@ -164,7 +164,12 @@ fn fast_class_outage_passes() {
 
 #[test]
 fn random_fault_schedules_pass() {
-    let summary = run_campaign(1..41, std::thread::available_parallelism().unwrap(), |_| {});
+    let summary = run_campaign(
+        create_scenario,
+        1..41,
+        std::thread::available_parallelism().unwrap(),
+        |_| {},
+    );
     assert!(
         summary.schedule_count == 40 && summary.failures.is_empty(),
         "{summary}"

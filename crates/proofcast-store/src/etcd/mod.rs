@@ -265,13 +265,35 @@ impl Store for EtcdStore {
 
     fn list_groups(&mut self) -> Result<Vec<GroupRecord>, StoreError> {
         let parent = self.format_stream_key("groups");
-        let pairs = self.keyspace.read_range(KeyRange::from_parent(&parent))?;
-        let groups = pairs.into_iter().map(|pair| GroupRecord {
-            name: pair.key.replacen(&format!("{parent}/"), "", 1),
-            record: pair.value,
-        });
-        Ok(groups.collect())
+        read_groups(&mut self.keyspace, &parent)
     }
+
+    fn list_all_groups(&mut self) -> Result<Vec<GroupRecord>, StoreError> {
+        let mut groups = read_groups(&mut self.keyspace, "groups")?;
+        // Each read finds one stream and the next skips it, so that its reports are not transferred.
+        let mut previous_key = String::new();
+        loop {
+            let range = KeyRange::from_parent("streams").starting_after(&previous_key);
+            let first_pair = self.keyspace.read_range(range.with_limit(1))?.pop();
+            let Some(stream_id) = (first_pair.as_ref()).and_then(|pair| pair.key.split('/').nth(1))
+            else {
+                return Ok(groups);
+            };
+            let parent = format!("streams/{stream_id}/groups");
+            groups.extend(read_groups(&mut self.keyspace, &parent)?);
+            // `0` is the character after `/`.
+            previous_key = format!("{stream_id}0");
+        }
+    }
+}
+
+fn read_groups(keyspace: &mut Keyspace, parent: &str) -> Result<Vec<GroupRecord>, StoreError> {
+    let pairs = keyspace.read_range(KeyRange::from_parent(parent))?;
+    let groups = pairs.into_iter().map(|pair| GroupRecord {
+        name: pair.key.replacen(&format!("{parent}/"), "", 1),
+        record: pair.value,
+    });
+    Ok(groups.collect())
 }
 
 enum TransactionOutcome<T = ()> {

@@ -58,6 +58,13 @@ pub fn check_stream_scopes(config: &StoreConfig) {
             record: vec![index as u8],
         };
         assert_eq!(store.list_groups(), Ok(vec![expected_group]));
+        let groups = store.list_all_groups().unwrap();
+        for record in [[0], [1], [2]] {
+            assert_eq!(
+                groups.iter().filter(|group| group.record == record).count(),
+                1
+            );
+        }
         assert_stored(&mut **store, &build_bans(0..3));
         let revocations = store.list_records(proofcast_store::Table::Revocations, "", 10);
         assert_eq!(revocations.unwrap().len(), 3);

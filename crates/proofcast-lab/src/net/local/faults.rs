@@ -229,6 +229,13 @@ impl<'a> ServerFaults<'a> {
         let Some(host_index) = self.select_host(fault, children) else {
             return Ok(None);
         };
+        if self.plan.get_store_condition(now).fault.is_none() {
+            (self.store_files.open_store(self.plan))
+                .and_then(|mut store| {
+                    (self.plan).run_operator_command(fault_index, host_index, &mut *store)
+                })
+                .map_err(io::Error::other)?;
+        }
         let node = Node::Host(host_index);
         let record = Record {
             at: now,
@@ -278,7 +285,9 @@ impl<'a> ServerFaults<'a> {
                 self.hosts[host_index].stopped_until = Some(Time::MAX);
                 children.expect_exit(node);
             }
-            FaultKind::SplitterCrash {} | FaultKind::SplitterTerminate {} => {
+            FaultKind::SplitterCrash {}
+            | FaultKind::StandbyCrash {}
+            | FaultKind::SplitterTerminate {} => {
                 self.hosts[host_index] = HostState::default();
                 children.expect_exit(node);
                 children.schedule_start(end, node);

@@ -77,7 +77,7 @@ impl HostFaults {
         let signal = match fault.kind {
             // A stopped process sends nothing and closes no connection. The parent resumes a paused one.
             FaultKind::SplitterPowerLoss {} | FaultKind::SplitterPause {} => Some(Signal::SIGSTOP),
-            FaultKind::SplitterCrash {} => Some(Signal::SIGKILL),
+            FaultKind::SplitterCrash {} | FaultKind::StandbyCrash {} => Some(Signal::SIGKILL),
             _ => None,
         };
         let interval = fault.get_interval(self.link.clock.now());
@@ -88,7 +88,9 @@ impl HostFaults {
             Event::FaultStarted { fault_index },
         );
         match fault.kind {
-            FaultKind::SplitterPowerLoss {} | FaultKind::SplitterCrash {} => self.record_counters(),
+            FaultKind::SplitterPowerLoss {}
+            | FaultKind::SplitterCrash {}
+            | FaultKind::StandbyCrash {} => self.record_counters(),
             FaultKind::SplitterTerminate {} => self.shutdown.notify_one(),
             FaultKind::SplitterPartition { direction } => self
                 .link

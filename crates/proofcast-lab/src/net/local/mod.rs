@@ -12,6 +12,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::Context;
+use proofcast_node::records::read_state_records;
 use proofcast_proto::{PublicKey, Time};
 use proofcast_store::BAN_PAGE_SIZE;
 
@@ -128,11 +129,15 @@ pub async fn run_scenario(
                 .map(|entry| PublicKey(entry.key.peer_id)),
         );
     }
-    history.records.push(Record {
+    let events = [
+        Event::StoreListed { banned_peers },
+        Event::StateRecordsListed(read_state_records(&mut *store)?),
+    ];
+    history.records.extend(events.map(|event| Record {
         at: plan.end_at,
         node: Node::Host(0),
-        event: Event::StoreListed { banned_peers },
-    });
+        event,
+    }));
     let mut report = history.create_report(plan);
     if has_timed_out {
         report.mark_partial(format!(

@@ -1,0 +1,147 @@
+//! Draws one scenario in which hosts restart and fail during an outage of the store.
+
+use rand::Rng;
+use rand::rngs::SmallRng;
+
+use super::{choose_item, create_fault};
+use crate::random::create_generator;
+use crate::scenario::{Direction, ExpectedOutcome, Fault, FaultKind, Scenario};
+
+/// A process needs this long beside another one, or with the store, to learn its records.
+const EXCHANGE_S: f64 = 1.0;
+
+/// After the store returns, a process becomes active and the banned forger tries to join within this time.
+const TAIL_S: f64 = 6.0;
+
+/// Returns a small team with forgers and an operator's commands, and then an outage in which every
+/// standby restarts and the active host fails. The store may return with old contents, or none.
+///
+/// Some process or disk holds each record at all times. No host can serve for a while, so the
+/// criteria cover what must never happen, and not how soon service resumes.
+pub fn create_outage_scenario(seed: u64) -> Scenario {
+    let random = &mut create_generator(seed, "outage schedule", 0);
+    let mut scenario =
+        Scenario::parse(include_str!("base.toml")).expect("the base scenario is valid");
+    let host_count = random.random_range(2..=3);
+    let outage_s = random.random_range(3.0..6.0);
+    let is_key_in_use = host_count == 3 && random.random_bool(0.3);
+    let mut faults = draw_operator_commands(random, outage_s - EXCHANGE_S, is_key_in_use);
+    let standby_count = host_count - 1 - usize::from(is_key_in_use);
+    let (restarts, returned_at_s) = draw_standby_restarts(random, outage_s, standby_count);
+    faults.extend(restarts);
+
+    let failure_s = returned_at_s + EXCHANGE_S + random.random_range(0.0..3.0);
+    let store_return_s = failure_s + random.random_range(0.5..2.5);
+    faults.extend(draw_active_failure(random, failure_s));
+    let restarts_all_hosts = random.random_bool(0.4);
+    if restarts_all_hosts {
+        let fault = create_fault(
+            failure_s + 0.2,
+            Some(random.random_range(0.1..2.0)),
+            FaultKind::StandbyCrash {},
+        );
+        faults.extend(vec![fault; standby_count]);
+    }
+    faults.push(create_fault(
+        outage_s,
+        Some(store_return_s - outage_s),
+        FaultKind::StoreOutage {},
+    ));
+    if random.random_bool(0.7) {
+        let backup_age_s = random.random_range(0.5..20.0);
+        faults.push(create_fault(
+            outage_s + 0.1,
+            None,
+            FaultKind::StoreRestore { backup_age_s },
+        ));
+    }
+
+    // A committed ban leaves the spool, so it outlasts a restore only in a running process.
+    let first_forgery_s = if restarts_all_hosts { outage_s } else { 1.0 };
+    let mut forgery_times = [first_forgery_s, returned_at_s];
+    forgery_times.rotate_left(random.random_range(0..2));
+    scenario.attacker_groups.truncate(forgery_times.len());
+    for (group, start_s) in scenario.attacker_groups.iter_mut().zip(forgery_times) {
+        group.behaviors[0].start_s = start_s;
+        group.expected_outcome = ExpectedOutcome::Unspecified;
+    }
+    faults.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+    scenario.name = "random_store_outage".to_owned();
+    scenario.seed = seed;
+    scenario.duration_s = (store_return_s + TAIL_S).ceil();
+    scenario.deployment.standby_host_count = host_count - 1;
+    scenario.faults = faults;
+    scenario.criteria =
+        toml::from_str(include_str!("outage.toml")).expect("outage.toml is a valid criteria table");
+    scenario
+}
+
+/// Returns a revocation, and up to three commands that end and start matches, all before `end_s`.
+fn draw_operator_commands(random: &mut SmallRng, end_s: f64, is_key_in_use: bool) -> Vec<Fault> {
+    let command_count = choose_item(random, &[0, 0, 1, 2, 3]);
+    let mut times = Vec::from_iter((0..command_count).map(|_| random.random_range(0.0..end_s)));
+    times.sort_by(f64::total_cmp);
+    let kinds = [FaultKind::MatchEnd {}, FaultKind::MatchStart {}];
+    let revocation = (
+        random.random_range(0.0..end_s),
+        FaultKind::KeyRevocation { is_key_in_use },
+    );
+    (times.into_iter().zip(kinds.into_iter().cycle()))
+        .chain([revocation])
+        .map(|(at_s, kind)| create_fault(at_s, None, kind))
+        .collect()
+}
+
+/// Returns one crash of all standbys, of which one may lose its disk, and when the last returns.
+fn draw_standby_restarts(
+    random: &mut SmallRng,
+    outage_s: f64,
+    standby_count: usize,
+) -> (Vec<Fault>, f64) {
+    let at_s = outage_s + random.random_range(0.0..1.0);
+    let (mut faults, mut returned_at_s) = (Vec::new(), at_s);
+    for _ in 0..standby_count {
+        let duration_s = random.random_range(0.2..1.5);
+        faults.push(create_fault(
+            at_s,
+            Some(duration_s),
+            FaultKind::StandbyCrash {},
+        ));
+        returned_at_s = returned_at_s.max(at_s + duration_s);
+    }
+    if random.random_bool(0.5) {
+        faults.push(create_fault(
+            at_s + 0.1,
+            None,
+            FaultKind::StandbyReplacement {},
+        ));
+    }
+    (faults, returned_at_s)
+}
+
+/// Half of the failures also cut the viewers off, so that no reporter can restore a ban.
+fn draw_active_failure(random: &mut SmallRng, at_s: f64) -> Vec<Fault> {
+    let duration_s = random.random_range(0.3..4.0);
+    let mut faults = match random.random_range(0..3) {
+        0 => vec![create_fault(
+            at_s,
+            Some(duration_s),
+            FaultKind::SplitterCrash {},
+        )],
+        1 => vec![create_fault(at_s, None, FaultKind::SplitterPowerLoss {})],
+        _ => vec![
+            create_fault(at_s, None, FaultKind::SplitterPowerLoss {}),
+            create_fault(at_s + duration_s, None, FaultKind::StandbyReplacement {}),
+        ],
+    };
+    if random.random_bool(0.5) {
+        faults.push(create_fault(
+            at_s,
+            None,
+            FaultKind::LinkOutage {
+                direction: Direction::Both,
+            },
+        ));
+    }
+    faults
+}
