@@ -19,7 +19,6 @@ const PLAYERS: [(&str, &[&str]); 3] = [
             "--title=Proofcast",
             "--network-timeout=0",
             "--http-proxy=",
-            "--ytdl=no",
         ],
     ),
     (

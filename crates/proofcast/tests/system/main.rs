@@ -23,3 +23,4 @@ mod season;
 mod store_faults;
 mod streams;
 mod upgrade;
+mod viewer_problems;
