@@ -146,6 +146,29 @@ fn nginx_skips_a_silent_standby_but_never_a_slow_active_origin() -> Result<()> {
 }
 
 #[test]
+fn cache_viewer_loses_nothing_in_a_rolling_restart_behind_nginx() -> Result<()> {
+    let mut harness = Harness::new(2)?;
+    let _nginx = Nginx::start(&mut harness)?;
+    harness.start_nodes(0)?;
+    let viewer = harness.start_cache_only_viewer()?;
+    wait_for_live_edge(&harness, &viewer)?;
+    for index in [1, 0] {
+        harness.signal_splitter(index, Signal::SIGTERM)?;
+        harness.get_splitter_process(index).wait_for_exit()?;
+        wait_for_live_edge(&harness, &viewer)?;
+        harness.start_splitter(index)?;
+        harness.splitters[1 - index].wait_for_standbys(1)?;
+    }
+    wait_for_live_edge(&harness, &viewer)?;
+    assert!(
+        viewer.get_output_check().is_identical(),
+        "{:?}",
+        viewer.get_status()
+    );
+    Ok(())
+}
+
+#[test]
 fn ticketed_stream_is_ciphertext_in_nginx_and_only_members_play_it() -> Result<()> {
     let mut harness = Harness::new(1)?;
     edit_config(&harness, "# [tickets]", &format_tickets_table())?;
