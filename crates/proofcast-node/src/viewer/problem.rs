@@ -35,7 +35,8 @@ impl ProblemReporter {
         match *event {
             ViewerEvent::Joined { .. } => self.refusal = None,
             ViewerEvent::Refused(refusal) => {
-                if self.refusal.replace(refusal) != Some(refusal) && !is_stopped {
+                let previous = self.refusal.replace(refusal);
+                if previous != Some(refusal) && !is_stopped {
                     tracing::warn!("not admitted, retrying: {refusal}");
                 }
             }
