@@ -8,6 +8,9 @@ use crate::framer::{FormatError, Framer};
 use crate::packet::is_whole_packets;
 use crate::rtp::{ReorderBuffer, RtpDatagram, is_rtcp};
 
+/// The largest step of the sequence number within one RTP stream (RFC 3550, appendix A.1).
+const MAX_SEQUENCE_DISTANCE: u16 = 3_000;
+
 /// A [`Framer`] for datagrams that detects and unwraps RTP.
 #[derive(Debug, Default)]
 pub struct DatagramFramer {
@@ -33,6 +36,20 @@ impl DatagramFramer {
     /// intervals while no datagram arrives.
     pub fn handle_timeout(&mut self, now: Instant) -> Result<Bytes, FormatError> {
         self.framer.push(&self.reorder_buffer.take_payloads(now))
+    }
+
+    /// Returns whether `datagram` belongs to the current RTP stream, whichever path it came by.
+    pub fn is_current_rtp_stream(&self, datagram: &[u8]) -> bool {
+        let Some((ssrc, (_, expected_number))) =
+            self.reorder_buffer.ssrc().zip(self.expected_header)
+        else {
+            return false;
+        };
+        is_rtcp(datagram, ssrc)
+            || RtpDatagram::parse(datagram).is_some_and(|rtp| {
+                let distance = rtp.sequence_number.wrapping_sub(expected_number) as i16;
+                rtp.ssrc == ssrc && distance.unsigned_abs() < MAX_SEQUENCE_DISTANCE
+            })
     }
 
     /// See [`Framer::take_discarded_byte_count`].

@@ -8,6 +8,7 @@ mod file;
 mod http;
 mod libsrt;
 mod paced;
+mod sender_filter;
 mod sink;
 mod srt;
 mod srt_listener;

@@ -56,14 +56,19 @@ impl PacketSink {
         }
     }
 
-    /// `datagram` is `None` after a [`POLL_INTERVAL`] without one.
+    /// `datagram` is `None` after a [`POLL_INTERVAL`] without one. Returns whether packets were sent.
     ///
     /// Foreign data is only logged, because a stray sender must not be able to end a broadcast.
-    pub(super) fn send_datagram(&mut self, datagram: Option<&[u8]>, framer: &mut DatagramFramer) {
+    pub(super) fn send_datagram(
+        &mut self,
+        datagram: Option<&[u8]>,
+        framer: &mut DatagramFramer,
+    ) -> bool {
         let result = match datagram {
             Some(datagram) => framer.push(datagram, Instant::now()),
             None => framer.handle_timeout(Instant::now()),
         };
+        let has_packets = result.as_ref().is_ok_and(|packets| !packets.is_empty());
         match result {
             Ok(packets) => {
                 self.log_discarded_bytes(framer.take_discarded_byte_count());
@@ -71,6 +76,7 @@ impl PacketSink {
             }
             Err(error) => self.log_warning(error),
         }
+        has_packets
     }
 
     pub(super) fn send_error(self, error: InputError) {

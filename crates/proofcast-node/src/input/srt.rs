@@ -209,7 +209,7 @@ impl Connection {
                     sink.send_datagram(Some(&buffer[..size]), &mut self.framer);
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                    sink.send_datagram(None, &mut self.framer)
+                    sink.send_datagram(None, &mut self.framer);
                 }
                 Err(error) => return Err(error),
             }

@@ -2,11 +2,13 @@
 
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::time::Instant;
 
 use proofcast_media::DatagramFramer;
 use socket2::{Domain, Socket, Type};
 
 use super::allow_list::AllowList;
+use super::sender_filter::{FilterOutcome, ReceivedDatagram, SenderFilter};
 use super::sink::{POLL_INTERVAL, PacketSink};
 use super::{InputError, Source, resolve_input_address};
 use crate::host_port::HostPort;
@@ -42,21 +44,46 @@ fn forward_datagrams(
     allow_list: &AllowList,
     sink: &mut PacketSink,
 ) -> Result<(), InputError> {
-    let mut framer = DatagramFramer::default();
+    let (mut framer, mut filter) = (DatagramFramer::default(), SenderFilter::default());
     let mut buffer = vec![0; usize::from(u16::MAX)];
     while !sink.is_closed() {
-        let datagram = match socket.recv_from(&mut buffer) {
-            Ok((size, sender)) if allow_list.is_allowed(sender.ip()) => Some(&buffer[..size]),
+        match socket.recv_from(&mut buffer) {
+            Ok((size, sender)) if allow_list.is_allowed(sender.ip()) => {
+                let bytes = buffer[..size].to_vec();
+                // One RTP stream may arrive by redundant paths, whose duplicates the framer removes.
+                let rtp_sender = filter
+                    .current_sender()
+                    .filter(|_| framer.is_current_rtp_stream(&bytes));
+                filter.push_datagram(ReceivedDatagram {
+                    sender: rtp_sender.unwrap_or(sender),
+                    received_at: Instant::now(),
+                    bytes,
+                });
+            }
             Ok((_, sender)) => {
                 sink.log_warning(format_args!(
                     "ignored a datagram from {sender}, which is not in `allow`"
                 ));
-                None
+                sink.send_datagram(None, &mut framer);
             }
-            Err(error) if is_transient(&error) => None,
+            Err(error) if is_transient(&error) => _ = sink.send_datagram(None, &mut framer),
             Err(error) => return Err(InputError::Io(error)),
-        };
-        sink.send_datagram(datagram, &mut framer);
+        }
+        while let Some(outcome) = filter.poll_outcome(Instant::now()) {
+            match outcome {
+                FilterOutcome::Accepted(datagram) => {
+                    if sink.send_datagram(Some(&datagram.bytes), &mut framer) {
+                        filter.record_delivery(&datagram);
+                    }
+                }
+                FilterOutcome::Rejected {
+                    sender,
+                    current_sender,
+                } => sink.log_warning(format_args!(
+                    "ignored a datagram from {sender}, because {current_sender} is sending the feed"
+                )),
+            }
+        }
     }
     Ok(())
 }

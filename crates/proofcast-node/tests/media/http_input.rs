@@ -49,6 +49,7 @@ async fn http_input_reconnects_until_a_recording_completes() {
     .unwrap();
     let size = 20 * PACKET_SIZE;
 
+    answer_request(&listener, "401 Unauthorized", b"").await;
     let head = answer_request(&listener, "503 Service Unavailable", b"")
         .await
         .head;
@@ -138,10 +139,12 @@ async fn digest_credentials_follow_a_redirect_only_within_their_origin() {
     };
     let compute_hash = |text: &str| data_encoding::HEXLOWER.encode(&Sha256::digest(text));
 
-    answer_request(&listener, &build_redirect(&listener), b"").await;
     let challenge = "401 Unauthorized\r\nWWW-Authenticate: Negotiate\r\n\
                      WWW-Authenticate: Digest realm=\"origin\", nonce=\"abc\", qop=\"auth\", algorithm=SHA-256";
-    answer_request(&listener, challenge, b"").await;
+    for response in [build_redirect(&listener).as_str(), challenge] {
+        let head = answer_request(&listener, response, b"").await.head;
+        assert!(!head.contains("authorization"), "{head}");
+    }
     let head = answer_request(&listener, &build_redirect(&other_listener), b"")
         .await
         .head;

@@ -54,10 +54,25 @@ async fn rtp_plays_through_both_schemes() {
 #[tokio::test]
 async fn each_synthetic_datagram_passes_before_the_next_is_sent() {
     let (mut input, port) = open_listener("udp://127.0.0.1:PORT");
+    let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
     for datagram in (0..100).map(build_synthetic_datagram) {
-        send_datagrams("127.0.0.1", port, &datagram);
+        sender.send_to(&datagram, ("127.0.0.1", port)).unwrap();
         assert_eq!(receive_bytes(&mut input, DATAGRAM_SIZE).await, datagram);
     }
+}
+
+#[tokio::test]
+async fn second_sender_is_not_interleaved_with_the_first() {
+    let (mut input, port) = open_listener("udp://127.0.0.1:PORT");
+    let senders = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+    for (datagram, sender) in (0..21)
+        .map(build_synthetic_datagram)
+        .zip(senders.iter().cycle())
+    {
+        sender.send_to(&datagram, ("127.0.0.1", port)).unwrap();
+    }
+    let expected = Vec::from_iter((0..21).step_by(2).flat_map(build_synthetic_datagram));
+    assert_receives(&mut input, &expected).await;
 }
 
 #[tokio::test]

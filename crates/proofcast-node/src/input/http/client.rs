@@ -7,7 +7,7 @@ use http_auth::{PasswordClient, PasswordParams, basic};
 use percent_encoding::percent_decode_str;
 use ureq::http::{HeaderMap, Response, StatusCode, header};
 use ureq::tls::{RootCerts, TlsConfig};
-use ureq::{Agent, Body};
+use ureq::{Agent, Body, Proxy};
 use url::{Position, Url};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -35,6 +35,8 @@ pub(super) enum HttpError {
     Status(StatusCode),
     #[error("the URL or the target of its redirect is invalid")]
     InvalidUrl,
+    #[error("the environment variable {0} is not a valid proxy URL")]
+    InvalidProxy(&'static str),
     #[error("the origin redirected more than {MAX_REDIRECT_COUNT} times")]
     TooManyRedirects,
     #[error(
@@ -107,24 +109,30 @@ impl Client {
         self.agent.clone().shutdown();
     }
 
-    /// Tries Basic authentication first, because some origins require it without a challenge.
+    /// The first request has no credentials, because Basic would disclose a Digest password. Some
+    /// origins that require Basic refuse it without a challenge.
     fn send_authenticated(
         &self,
         url: &Url,
         headers: &HeaderMap,
         credentials: Option<&Credentials>,
     ) -> Result<Response<Body>, HttpError> {
-        let Some(credentials) = credentials else {
-            return self.send_once(url, headers, None);
-        };
-        let authorization = basic::encode_credentials(&credentials.username, &credentials.password);
-        let response = self.send_once(url, headers, Some(authorization))?;
-        if response.status() != StatusCode::UNAUTHORIZED
-            || !response.headers().contains_key(header::WWW_AUTHENTICATE)
-        {
+        let response = self.send_once(url, headers, None)?;
+        let is_refused = matches!(
+            response.status(),
+            StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN
+        );
+        let Some(credentials) = credentials.filter(|_| is_refused) else {
             return Ok(response);
-        }
-        let authorization = credentials.answer_challenge(url, response.headers());
+        };
+        let authorization = if response.headers().contains_key(header::WWW_AUTHENTICATE) {
+            credentials.answer_challenge(url, response.headers())
+        } else {
+            Some(basic::encode_credentials(
+                &credentials.username,
+                &credentials.password,
+            ))
+        };
         // An origin that serves one connection at a time waits for this one to close.
         drop(response);
         self.send_once(
@@ -140,7 +148,8 @@ impl Client {
         headers: &HeaderMap,
         authorization: Option<String>,
     ) -> Result<Response<Body>, HttpError> {
-        let mut request = self.agent.get(url.as_str());
+        let proxy = select_proxy(url, |name| std::env::var(name).ok())?;
+        let mut request = self.agent.get(url.as_str()).config().proxy(proxy).build();
         for (name, value) in headers {
             request = request.header(name, value);
         }
@@ -201,6 +210,26 @@ impl Credentials {
     }
 }
 
+/// Returns the proxy for the scheme of `url`. ureq would apply any one variable to both schemes.
+fn select_proxy(
+    url: &Url,
+    read_variable: impl Fn(&str) -> Option<String>,
+) -> Result<Option<Proxy>, HttpError> {
+    let uri = url.as_str().parse().or(Err(HttpError::InvalidUrl))?;
+    if Proxy::try_from_env().is_some_and(|proxy| proxy.is_no_proxy(&uri)) {
+        return Ok(None);
+    }
+    let names = match url.scheme() {
+        "https" => ["https_proxy", "HTTPS_PROXY", "all_proxy", "ALL_PROXY"],
+        _ => ["http_proxy", "HTTP_PROXY", "all_proxy", "ALL_PROXY"],
+    };
+    let proxy = names.into_iter().find_map(|name| {
+        let value = read_variable(name).filter(|value| !value.is_empty())?;
+        Some(Proxy::new(&value).or(Err(HttpError::InvalidProxy(name))))
+    });
+    proxy.transpose()
+}
+
 fn resolve_redirect(url: &Url, response: &Response<Body>) -> Option<Url> {
     let location = response.headers().get(header::LOCATION)?;
     let target = url
@@ -212,6 +241,24 @@ fn resolve_redirect(url: &Url, response: &Response<Body>) -> Option<Url> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn proxy_variable_applies_only_to_its_scheme() {
+        for (variable, expected) in [
+            ("HTTPS_PROXY", [false, true]),
+            ("http_proxy", [true, false]),
+            ("ALL_PROXY", [true, true]),
+        ] {
+            let read_variable =
+                |name: &str| (name == variable).then(|| "proxy.example:3128".into());
+            let has_proxy = ["http://a.example/", "https://a.example/"].map(|url| {
+                select_proxy(&url.parse().unwrap(), read_variable)
+                    .unwrap()
+                    .is_some()
+            });
+            assert_eq!(has_proxy, expected, "{variable}");
+        }
+    }
 
     #[test]
     fn credentials_stay_within_their_origin() {
