@@ -51,7 +51,8 @@ impl TicketConfig {
         let keys = self.load_keys()?;
         let mut validation = Validation::new(self.algorithm.into());
         validation.validate_nbf = true;
-        validation.validate_aud = self.audience.is_some();
+        // RFC 7519, section 4.1.3: a ticket that names any audience is rejected if none is configured.
+        validation.validate_aud = true;
         if let Some(issuer) = &self.issuer {
             validation.set_issuer(&[issuer]);
             validation.required_spec_claims.insert("iss".to_owned());
@@ -216,6 +217,18 @@ mod tests {
                 Err(expected_error),
                 "{claims}"
             );
+        }
+    }
+
+    #[test]
+    fn ticket_for_any_audience_is_rejected_if_none_is_configured() {
+        let config = format!("algorithm = 'HS256'\nsecret = '{SECRET}'");
+        let config: TicketConfig = toml::from_str(&config).unwrap();
+        let verify_ticket = config.create_verifier().unwrap();
+        for audience in [json!("shop"), json!(["shop", "forum"])] {
+            let claims = json!({"sub": "account", "exp": FAR_FUTURE, "aud": audience});
+            let ticket = sign_ticket(Algorithm::HS256, SECRET, &claims);
+            assert_eq!(verify_ticket(&ticket), Err(WrongAudience));
         }
     }
 
