@@ -1,5 +1,7 @@
-//! Samples the played packets, so that a splitter of another lineage can convert the viewer's position.
+//! Remembers some of the played packets, by which the played position is converted to the positions
+//! of another timeline.
 
+use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
 use proofcast_media::{Packet, split_packets};
@@ -7,52 +9,199 @@ use proofcast_media::{Packet, split_packets};
 use proofcast_proto::wire::{LANDMARK_INTERVAL, Landmark, MAX_LANDMARK_COUNT};
 use proofcast_proto::{Fingerprint, PACKET_SIZE, Time, millis};
 
-/// After this long without a timestamp, any packet serves as a landmark.
+use crate::block_buffer::Block;
+
+/// After this long without a timestamp, a packet with only a payload serves as a landmark.
 const TIMESTAMP_TIMEOUT: Duration = millis(1_000);
+
+/// A successor repeats at most the largest skew between two feeds, 8 s, and what it sends again.
+const MAX_REPEAT_DURATION: Duration = millis(9_000);
+
+/// Exceeds [`MAX_REPEAT_DURATION`], so that a loop that could be mistaken for a repeat shows twice.
+const RETENTION: Duration = millis(11_000);
+
+/// Bounds the memory. A block of 48 chunks still has several landmarks.
+const MIN_LANDMARK_DISTANCE: u64 = 16 * PACKET_SIZE as u64;
+
+/// Two encoders can share their audio, so none of this many landmarks on each side of a match may contradict it.
+const CONFIRMATION_COUNT: usize = 5;
 
 #[derive(Default)]
 pub(super) struct Landmarks {
     /// Newest first.
-    samples: Vec<Landmark>,
-    sampled_at: Option<Time>,
-    /// With its position. It is hashed only when it is needed.
-    newest_packet: Option<(u64, [u8; PACKET_SIZE])>,
+    history: VecDeque<PlayedPacket>,
     timestamp_played_at: Option<Time>,
+    /// The position after the last played packet.
+    end_position: u64,
+}
+
+struct PlayedPacket {
+    position: u64,
+    fingerprint: Fingerprint,
+    sealed_at: Time,
+    /// Whether the source may lack packets between this landmark and the next.
+    precedes_gap: bool,
+}
+
+/// Where the played packets end in another timeline.
+pub(super) struct Alignment {
+    pub end_position: u64,
+    /// The landmark that matched, if a gap follows it. `end_position` is then only a lower bound.
+    pub landmark_before_gap: Option<Fingerprint>,
 }
 
 impl Landmarks {
-    /// Records that `packets`, which were sealed at `sealed_at`, have been played from `position` on.
-    pub fn record_packets(&mut self, sealed_at: Time, position: u64, packets: &[u8]) {
-        let accepts_any = self.timestamp_played_at < Some(sealed_at - TIMESTAMP_TIMEOUT);
-        let last_index = (packets.len() / PACKET_SIZE).saturating_sub(1);
-        let mut packets = split_packets(packets).enumerate();
-        let Some((index, packet)) = packets.find(|(index, packet)| {
-            packet.has_timestamp() || (accepts_any && *index == last_index)
-        }) else {
-            return;
-        };
-        if packet.has_timestamp() {
-            self.timestamp_played_at = Some(sealed_at);
-        }
-        self.newest_packet = Some((position + (index * PACKET_SIZE) as u64, *packet.as_bytes()));
-        if self.sampled_at <= Some(sealed_at - LANDMARK_INTERVAL) {
-            self.sampled_at = Some(sealed_at);
-            self.samples = self.list_landmarks();
-        }
+    pub fn is_empty(&self) -> bool {
+        self.history.is_empty()
     }
 
-    /// Returns the landmarks, newest first.
-    pub fn list_landmarks(&self) -> Vec<Landmark> {
-        let newest = self
-            .newest_packet
-            .iter()
-            .map(|(position, packet)| Landmark {
-                position: *position,
-                fingerprint: Fingerprint::new(Packet::new(packet)),
+    /// Records that `packets` of `block` have been played from `position` on.
+    pub fn record_packets(&mut self, block: &Block, position: u64, packets: &[u8]) {
+        let sealed_at = block.sealed_at();
+        let has_gap = block
+            .manifest()
+            .is_some_and(|manifest| manifest.header().has_discontinuity);
+        for (position, packet) in list_positioned_packets(position, packets) {
+            if let Some(newest) = self.history.front_mut() {
+                newest.precedes_gap |= has_gap;
+            }
+            if packet.has_timestamp() {
+                self.timestamp_played_at = Some(sealed_at);
+            } else if !self.needs_payload_landmark(sealed_at, position)
+                || packet.is_null()
+                || packet.is_unit_start()
+            {
+                continue;
+            }
+            self.history.push_front(PlayedPacket {
+                position,
+                fingerprint: Fingerprint::new(packet),
+                sealed_at,
+                precedes_gap: false,
             });
-        newest
-            .chain(self.samples.iter().copied())
-            .take(MAX_LANDMARK_COUNT)
-            .collect()
+        }
+        let retained_count =
+            (self.history).partition_point(|packet| sealed_at - packet.sealed_at <= RETENTION);
+        self.history.truncate(retained_count);
+        self.end_position = position + packets.len() as u64;
     }
+
+    /// Returns one landmark per [`LANDMARK_INTERVAL`], newest first.
+    pub fn list_landmarks(&self) -> Vec<Landmark> {
+        let mut next_time = Time::MAX;
+        let samples = self.history.iter().filter_map(|packet| {
+            if packet.sealed_at > next_time {
+                return None;
+            }
+            next_time = packet.sealed_at - LANDMARK_INTERVAL;
+            Some(Landmark {
+                position: packet.position,
+                fingerprint: packet.fingerprint,
+            })
+        });
+        samples.take(MAX_LANDMARK_COUNT).collect()
+    }
+
+    /// Returns the longest time between two landmarks that have a gap between them.
+    pub fn find_longest_gap(&self) -> Option<Duration> {
+        (self.history.iter().zip(self.history.iter().skip(1)))
+            .filter(|(_, earlier)| earlier.precedes_gap)
+            .map(|(later, earlier)| later.sealed_at - earlier.sealed_at)
+            .max()
+    }
+
+    /// Returns whether `chunks`, each with its position, have the newest landmark at its position.
+    /// Returns `None` if they do not cover that position.
+    pub fn compare_newest<'a>(
+        &self,
+        mut chunks: impl Iterator<Item = (u64, &'a [u8])>,
+    ) -> Option<bool> {
+        let newest = self.history.front()?;
+        let packet = chunks.find_map(|(position, bytes)| {
+            let offset = usize::try_from(newest.position.checked_sub(position)?).ok()?;
+            split_packets(bytes.get(offset..)?).next()
+        })?;
+        Some(Fingerprint::new(packet) == newest.fingerprint)
+    }
+
+    /// If `chunks` of another timeline contain played packets, converts the landmarks to its positions.
+    pub fn align_with<'a>(
+        &mut self,
+        chunks: impl Iterator<Item = (u64, &'a [u8])>,
+    ) -> Option<Alignment> {
+        let (index, offset) = self.find_match(chunks)?;
+        self.end_position = self.end_position.checked_add_signed(offset)?;
+        for packet in &mut self.history {
+            packet.position = packet.position.wrapping_add_signed(offset);
+        }
+        let has_gap = self
+            .history
+            .range(..=index)
+            .skip(1)
+            .any(|packet| packet.precedes_gap);
+        Some(Alignment {
+            end_position: self.end_position,
+            landmark_before_gap: has_gap.then_some(self.history[index].fingerprint),
+        })
+    }
+
+    fn needs_payload_landmark(&self, sealed_at: Time, position: u64) -> bool {
+        self.timestamp_played_at < Some(sealed_at - TIMESTAMP_TIMEOUT)
+            && self.history.front().is_none_or(|newest| {
+                newest.precedes_gap || position.abs_diff(newest.position) >= MIN_LANDMARK_DISTANCE
+            })
+    }
+
+    /// Returns the index of the newest landmark that `chunks` contain, and the offset of its position.
+    fn find_match<'a>(
+        &self,
+        chunks: impl Iterator<Item = (u64, &'a [u8])>,
+    ) -> Option<(usize, i64)> {
+        let newest_at = self.history.front()?.sealed_at;
+        let fingerprints: HashMap<u64, Fingerprint> = chunks
+            .flat_map(|(position, bytes)| list_positioned_packets(position, bytes))
+            .map(|(position, packet)| (position, Fingerprint::new(packet)))
+            .collect();
+        // A packet that recurs, as in a byte-exact loop or a still picture, identifies no position.
+        let positions = index_unique_positions(
+            (fingerprints.iter()).map(|(position, fingerprint)| (*fingerprint, *position)),
+        );
+        let played_positions = index_unique_positions(
+            (self.history.iter()).map(|packet| (packet.fingerprint, packet.position)),
+        );
+        let mut recent = (self.history.iter().enumerate())
+            .take_while(|(_, packet)| newest_at - packet.sealed_at <= MAX_REPEAT_DURATION);
+        recent.find_map(|(index, PlayedPacket { fingerprint, .. })| {
+            let offset =
+                (*positions.get(fingerprint)?)?.wrapping_sub(played_positions[fingerprint]?) as i64;
+            let is_contiguous = |packet: &&PlayedPacket| !packet.precedes_gap;
+            let later = self.history.range(..=index).rev().take_while(is_contiguous);
+            let earlier = self.history.range(index + 1..).take_while(is_contiguous);
+            let mut neighbors = later
+                .take(CONFIRMATION_COUNT)
+                .chain(earlier.take(CONFIRMATION_COUNT));
+            let is_contradicted = neighbors.any(|other| {
+                (fingerprints.get(&other.position.wrapping_add_signed(offset)))
+                    .is_some_and(|fingerprint| *fingerprint != other.fingerprint)
+            });
+            (!is_contradicted).then_some((index, offset))
+        })
+    }
+}
+
+fn list_positioned_packets(position: u64, bytes: &[u8]) -> impl Iterator<Item = (u64, Packet<'_>)> {
+    (position..).step_by(PACKET_SIZE).zip(split_packets(bytes))
+}
+
+/// Maps each fingerprint to its position, or to `None` if it has several.
+fn index_unique_positions(
+    packets: impl Iterator<Item = (Fingerprint, u64)>,
+) -> HashMap<Fingerprint, Option<u64>> {
+    let mut positions = HashMap::new();
+    for (fingerprint, position) in packets {
+        (positions.entry(fingerprint))
+            .and_modify(|known| *known = None)
+            .or_insert(Some(position));
+    }
+    positions
 }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use proofcast_proto::wire::PlayedPosition;
 use proofcast_proto::{
-    BlockHeader, BlockId, CHUNK_SIZE, ChunkNumber, Epoch, Time, VerifiedChunk, millis,
+    BlockHeader, BlockId, CHUNK_SIZE, ChunkNumber, Epoch, Fingerprint, Time, VerifiedChunk, millis,
 };
 
 use crate::block_buffer::{Block, BlockBuffer};
@@ -21,6 +21,10 @@ const STARTUP_GRACE: Duration = millis(3_000);
 
 /// Blocks sealed within this time of a join get no bursts, because the relays lack the roster update.
 const BURST_LEAD_TIME: Duration = millis(100);
+
+/// A feed that leads shortens a gap by up to its lead, so a gap is searched this much longer than it
+/// lasted. Blocks without any played packet may come from another encoder, and are skipped only this long.
+const MIN_GAP_SEARCH: Duration = millis(2_000);
 
 /// A keyframe spans at most this many blocks at ordinary bitrates.
 const KEYFRAME_BLOCK_COUNT: u64 = 2;
@@ -37,10 +41,27 @@ pub(crate) struct Playout {
     discontinuous_block: Option<BlockId>,
     played_epoch: Epoch,
     landmarks: Landmarks,
+    gap_search: Option<GapSearch>,
     start_block: BlockId,
     started_at: Time,
     /// Bytes from this position on follow the end of the match.
     end_position: Option<u64>,
+}
+
+/// The search of a new epoch's blocks for the packets that were played after a gap.
+struct GapSearch {
+    epoch: Epoch,
+    /// The newest landmark that has matched.
+    landmark: Option<Fingerprint>,
+    deadline: Time,
+}
+
+/// How a block relates to what has been played.
+enum PositionCheck {
+    Playable,
+    NeedsChunks,
+    /// It may precede played packets, so it is skipped.
+    InsideGap,
 }
 
 /// The result of one [`Playout::advance_cursor`].
@@ -82,7 +103,8 @@ impl Playout {
 
     /// Returns whether playout waits for a chunk of `block` that is in `chunk_mask`.
     pub fn is_waiting_for(&self, block: BlockId, chunk_mask: u64) -> bool {
-        block == self.block && (self.needs_whole_block() || chunk_mask >> self.index & 1 == 1)
+        let needs_any_chunk = self.needs_whole_block() || self.is_position_unverified();
+        block == self.block && (needs_any_chunk || chunk_mask >> self.index & 1 == 1)
     }
 
     pub fn get_played_position(&self, now: Time, lineage: Epoch) -> Option<PlayedPosition> {
@@ -135,7 +157,12 @@ impl Playout {
             if id != self.block {
                 self.move_to(id);
             }
-            if !self.play_block(block, is_overdue, &mut output) {
+            let is_finished = match self.verify_position(blocks, block, is_overdue) {
+                PositionCheck::Playable => self.play_block(block, is_overdue, &mut output),
+                PositionCheck::NeedsChunks => false,
+                PositionCheck::InsideGap => true,
+            };
+            if !is_finished {
                 break;
             }
             self.move_to(id.get_next());
@@ -154,6 +181,70 @@ impl Playout {
             self.move_to(successor.first_block);
         }
         is_finished
+    }
+
+    /// Returns whether the played position comes from an earlier epoch than the current block.
+    fn is_position_unverified(&self) -> bool {
+        !self.landmarks.is_empty() && self.played_epoch != self.block.epoch()
+    }
+
+    /// Two splitters that were cut off from each other can give one packet different positions. So
+    /// before the first chunk of an epoch plays, the played packets are looked up in its blocks.
+    fn verify_position(
+        &mut self,
+        blocks: &BlockBuffer,
+        block: &Block,
+        is_overdue: bool,
+    ) -> PositionCheck {
+        let Some(manifest) = block.manifest().filter(|manifest| {
+            self.is_position_unverified()
+                && Some(manifest.header().position + manifest.length() as u64) > self.position
+        }) else {
+            return PositionCheck::Playable;
+        };
+        let is_confirmed = self
+            .landmarks
+            .compare_newest(list_chunks(blocks, self.block));
+        if self.position.is_some() && is_confirmed == Some(true) {
+            return PositionCheck::Playable;
+        }
+        if !block.is_complete() && !is_overdue {
+            return PositionCheck::NeedsChunks;
+        }
+        let alignment = self.landmarks.align_with(list_chunks(blocks, self.block));
+        self.position =
+            (alignment.as_ref().map(|alignment| alignment.end_position)).or(self.position);
+        self.gap_search
+            .take_if(|search| search.epoch != self.block.epoch());
+        let may_differ = self.gap_search.is_some()
+            || is_confirmed == Some(false)
+            || manifest.header().has_discontinuity;
+        match alignment.map(|alignment| alignment.landmark_before_gap) {
+            Some(landmark @ Some(_)) => self.search_gap_end(block, landmark),
+            None if may_differ => self.search_gap_end(block, None),
+            _ => PositionCheck::Playable,
+        }
+    }
+
+    /// A successor may have packets that its predecessor's source lacked. No landmark identifies them,
+    /// so its blocks are skipped until a later landmark matches, or that gap must have passed.
+    fn search_gap_end(&mut self, block: &Block, landmark: Option<Fingerprint>) -> PositionCheck {
+        let Some(gap_duration) = self.landmarks.find_longest_gap() else {
+            return PositionCheck::Playable;
+        };
+        let duration = MIN_GAP_SEARCH + landmark.map_or(Duration::ZERO, |_| gap_duration);
+        self.gap_search
+            .take_if(|search| landmark.is_some() && search.landmark != landmark);
+        let search = self.gap_search.get_or_insert(GapSearch {
+            epoch: self.block.epoch(),
+            landmark,
+            deadline: block.sealed_at() + duration,
+        });
+        if block.get_produced_at() < search.deadline {
+            PositionCheck::InsideGap
+        } else {
+            PositionCheck::Playable
+        }
     }
 
     /// Returns whether the block is finished.
@@ -219,7 +310,7 @@ impl Playout {
         let (content, sealed_at) = (chunk.content(), block.sealed_at());
         let start = positions.start.max(self.position.unwrap_or(0));
         let bytes = (content.payload()).slice((start - positions.start) as usize..);
-        self.landmarks.record_packets(sealed_at, start, &bytes);
+        self.landmarks.record_packets(block, start, &bytes);
         self.played_epoch = content.number().epoch();
         (self.position, self.played_sealed_at) = (Some(positions.end), Some(sealed_at));
         PlayedChunk {
@@ -238,6 +329,19 @@ impl Playout {
         self.block = block;
         self.index = 0;
     }
+}
+
+/// Yields the verified data chunks of the epoch of `last_block` up to that block, with their positions.
+fn list_chunks(blocks: &BlockBuffer, last_block: BlockId) -> impl Iterator<Item = (u64, &[u8])> {
+    (blocks.iterate_from(BlockId::new(last_block.epoch(), 0)))
+        .take_while(move |(id, _)| *id <= last_block)
+        .filter_map(|(_, block)| Some((block, block.manifest()?)))
+        .flat_map(|(block, manifest)| {
+            (0..manifest.data_count()).filter_map(move |index| {
+                let position = manifest.header().position + (index * CHUNK_SIZE) as u64;
+                Some((position, &block.get_chunk(index)?.content().payload()[..]))
+            })
+        })
 }
 
 #[cfg(test)]

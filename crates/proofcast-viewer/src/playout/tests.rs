@@ -82,3 +82,48 @@ fn output_stops_at_the_first_announced_end_position() {
         2 * CHUNK_SIZE
     );
 }
+
+/// Plays blocks 0 to 2, and then a successor that has blocks `sequences` from `first_position` on.
+fn play_successor(
+    first_position: usize,
+    sequences: Range<u32>,
+    has_discontinuity: bool,
+) -> Vec<u8> {
+    let (mut playout, mut fixture) = (create_playout(), Fixture::new(0));
+    (0..3).for_each(|sequence| fixture.store_block(&create_block(sequence, 0), DATA_MASK));
+    play_media(&mut playout, &fixture, 100);
+    let start = create_epoch_start(2);
+    (fixture.epochs).push_epoch(get_time(500), create_epoch(2), (&start).into(), Time::ZERO);
+    let mut played = Vec::new();
+    for (index, sequence) in sequences.enumerate() {
+        let mut block = create_block(sequence, 500);
+        block.header.block = BlockId::new(Epoch(2), index as u32);
+        block.header.position = (first_position + index * BLOCK_SIZE) as u64;
+        block.header.has_discontinuity = has_discontinuity && index == 0;
+        let block = seal_block(block.header, block.media.to_vec());
+        fixture.store_block(&block, 0);
+        for chunk_index in 0..DATA_COUNT {
+            fixture.store_chunks(&block, 1 << chunk_index);
+            played.extend(play_media(&mut playout, &fixture, 600).0);
+        }
+    }
+    played
+}
+
+#[test]
+fn successor_that_gives_played_packets_other_positions_neither_repeats_nor_drops_any() {
+    let expected = [3, 4]
+        .map(|sequence| create_block(sequence, 0).media)
+        .concat();
+    for first_position in [
+        BLOCK_SIZE - CHUNK_SIZE,
+        BLOCK_SIZE + CHUNK_SIZE,
+        3 * BLOCK_SIZE,
+        90 * BLOCK_SIZE,
+    ] {
+        for has_discontinuity in [false, true] {
+            let played = play_successor(first_position, 1..5, has_discontinuity);
+            assert!(played == expected, "{first_position}, {has_discontinuity}");
+        }
+    }
+}
