@@ -34,6 +34,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 pub use crate::admission::{compute_team_index, decode_group_status, get_address_prefix};
+use crate::cluster::Beacon;
 pub use crate::config::{ConfigError, Limits, MAX_STREAM_KBPS, SplitterConfig, TicketVerifier};
 use crate::coordinator::Coordinator;
 pub use crate::delivery_config::DeliveryConfig;
@@ -110,6 +111,12 @@ impl Splitter {
         source: SocketAddr,
         datagram: &[u8],
     ) -> DatagramOutcome {
+        if let Some(beacon) = Beacon::parse(datagram) {
+            return match self.coordinator.handle_beacon(now, &beacon) {
+                true => DatagramOutcome::Accepted,
+                false => DatagramOutcome::Ignored,
+            };
+        }
         let outcome = self
             .shard
             .handle_datagram(now, Source::Udp(source), datagram);
@@ -135,7 +142,7 @@ impl Splitter {
 
     /// Replaces `datagram` with the next datagram and returns its destination.
     pub fn poll_transmit(&mut self, now: Time, datagram: &mut Vec<u8>) -> Option<SocketAddr> {
-        self.shard.poll_transmit(now, datagram)
+        (self.coordinator.poll_beacon(datagram)).or_else(|| self.shard.poll_transmit(now, datagram))
     }
 
     pub fn poll_event(&mut self) -> Option<SplitterEvent> {

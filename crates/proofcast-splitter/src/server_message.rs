@@ -101,6 +101,8 @@ pub struct Candidacy {
     /// The epoch that the process is a standby of.
     pub leader_epoch: Option<Epoch>,
     pub needs_snapshot: bool,
+    /// Whether its feed continues the timeline, so that a successor waits for its first report.
+    pub has_stream_copy: bool,
     /// `None` if the process cannot become active.
     pub takeover_rank: Option<TakeoverRank>,
 }
@@ -116,7 +118,8 @@ pub struct ActiveState {
     pub open_team_count: usize,
     /// 0 while the process hears none of its viewers.
     pub heard_viewer_count: usize,
-    pub is_shutting_down: bool,
+    /// The standby that is to take over at once, because the sender shuts down.
+    pub successor_index: Option<usize>,
     pub is_draining: bool,
 }
 
@@ -125,6 +128,8 @@ pub struct ActiveState {
 pub enum TakeoverRank {
     Seamless,
     LaggingFeed,
+    /// Its feed comes from another encoder.
+    SeparateFeed,
     UnalignedFeed,
     NoFeed,
     /// It has missed updates of the members.

@@ -45,6 +45,11 @@ impl TurnKey {
         self.compute_tag(content).ct_eq(&tag).into()
     }
 
+    /// Returns the MAC key of the beacons between the holder of the epoch key and a standby.
+    pub fn derive_beacon_key(&self) -> [u8; 32] {
+        blake3::derive_key("proofcast 3 beacon", &self.secret)
+    }
+
     fn new(shared_secret: [u8; 32], epoch_key: PublicKey) -> Self {
         let secret = blake3::derive_key(
             "proofcast 2 turn",

@@ -3,6 +3,9 @@
 //! A viewer can show that the splitter lives only with a fresh signed manifest, so no number of liars
 //! prevents a needed takeover. Silence needs a majority of a sample, so a minority of liars causes no
 //! needless one, however much sooner its replies arrive.
+//!
+//! A full uplink makes every manifest old and stalls the heartbeats, which travel by TCP. It does not
+//! stop datagrams from leaving, so silence counts only from the last one that is known to have left.
 
 use std::time::Duration;
 
@@ -25,6 +28,10 @@ const MAX_VETO_WINDOW: Duration = millis(1_300);
 /// A viewer that has answered no probe within this time has no vote.
 const REPLY_TIMEOUT: Duration = millis(600);
 
+/// The longest that a manifest counts as queued. It bounds how long viewers that release withheld
+/// manifests one by one can delay a takeover.
+const MAX_QUEUE_DELAY: Duration = millis(1_500);
+
 /// With 20% liars, they are the majority of one sample in 30,000.
 const SAMPLE_SIZE: usize = 32;
 const SAMPLE_LIFETIME: Duration = millis(3_000);
@@ -33,6 +40,10 @@ const PROBE_INTERVAL: Duration = millis(40);
 pub struct FailureDetector {
     /// The latest time at which the splitter is known to have served viewers.
     alive_at: Time,
+    /// The latest time at which its datagrams are known to have been arriving, however late.
+    sending_at: Time,
+    /// The seal time of the newest manifest that a viewer has shown.
+    shown_sealed_at: Time,
     sample: Option<Sample>,
     next_probe_at: Time,
     /// When a viewer last came here because it could not reach the splitter.
@@ -56,6 +67,8 @@ impl FailureDetector {
     pub fn new(now: Time) -> Self {
         Self {
             alive_at: now,
+            sending_at: now,
+            shown_sealed_at: Time::MIN,
             sample: None,
             next_probe_at: now,
             join_attempted_at: None,
@@ -90,25 +103,48 @@ impl FailureDetector {
         }
     }
 
+    /// Unlike [`Self::record_alive`], it lets the probes continue, which collect the manifests.
+    pub fn record_sending(&mut self, sending_at: Time) {
+        if sending_at > self.sending_at.max(self.alive_at) {
+            (self.sending_at, self.first_confirmed_at) = (sending_at, None);
+        }
+    }
+
     pub fn handle_join_attempt(&mut self, now: Time) {
         self.join_attempted_at = Some(now);
     }
 
-    /// Returns whether the reply answers a probe. Only then is its manifest worth a signature check.
-    pub fn handle_reply(&mut self, now: Time, session: SessionId, probe_sent_at: Time) -> bool {
+    /// `verify_manifest` returns the seal time of the reply's manifest. It checks a signature, so it
+    /// is called only if the reply answers a probe.
+    pub fn handle_reply(
+        &mut self,
+        now: Time,
+        session: SessionId,
+        probe_sent_at: Time,
+        verify_manifest: impl FnOnce() -> Option<Time>,
+    ) {
         let mut voters = self.sample.iter_mut().flat_map(|sample| &mut sample.voters);
         let Some(voter) =
             voters.find(|voter| voter.session == session && voter.unanswered_count > 0)
         else {
-            return false;
+            return;
         };
         voter.unanswered_count -= 1;
+        let previous_reply_at = voter.silent_until;
         // A manifest takes one more round trip than a probe, because it passes through a relay.
         let excess_round_trip = (now - probe_sent_at).saturating_sub(USUAL_ROUND_TRIP);
         voter.silent_until = voter
             .silent_until
             .max(Some(probe_sent_at.min(now) - excess_round_trip));
-        true
+        let Some(sealed_at) = verify_manifest().filter(|time| *time > self.shown_sealed_at) else {
+            return;
+        };
+        self.shown_sealed_at = sealed_at;
+        self.record_alive(sealed_at);
+        // At its previous reply the voter lacked this manifest, so that was still on its way.
+        if let Some(time) = previous_reply_at {
+            self.record_sending(time.min(sealed_at + MAX_QUEUE_DELAY));
+        }
     }
 
     /// Returns the viewers to probe now. `draw_sample` returns up to the given count of random members.
@@ -144,7 +180,8 @@ impl FailureDetector {
         let Some(sample) = &self.sample else {
             return false;
         };
-        let confirms = |silent_until: &Time| *silent_until - self.alive_at >= SILENCE_TIMEOUT;
+        let silent_since = self.alive_at.max(self.sending_at);
+        let confirms = |silent_until: &Time| *silent_until - silent_since >= SILENCE_TIMEOUT;
         let own_vote = (sample.voters.is_empty() && is_presumed_failed).then_some(now);
         let votes = (sample.voters.iter().filter_map(|voter| voter.silent_until))
             .chain(own_vote.or(self.join_attempted_at.filter(confirms)));
@@ -174,7 +211,11 @@ mod tests {
 
     #[derive(Clone, Copy)]
     enum Behavior {
-        Honest { round_trip_ms: u64 },
+        Honest {
+            round_trip_ms: u64,
+        },
+        /// Its manifests wait in a queue that grows by a third of the elapsed time, up to 1.2 s.
+        BehindQueue,
         ClaimsSilence,
         NeverReplies,
     }
@@ -197,6 +238,12 @@ mod tests {
                         let sealed_ms = known_ms - known_ms % BLOCK_INTERVAL_MS;
                         replies.push((now_ms + round_trip_ms, session, *now_ms, sealed_ms));
                     }
+                    Behavior::BehindQueue => {
+                        let sent_ms = failure_ms.min(*now_ms);
+                        let known_ms = sent_ms - (sent_ms / 3).min(1_200);
+                        let sealed_ms = known_ms - known_ms % BLOCK_INTERVAL_MS;
+                        replies.push((now_ms + 20, session, *now_ms, sealed_ms));
+                    }
                     Behavior::ClaimsSilence => replies.push((*now_ms, session, *now_ms, 0)),
                     Behavior::NeverReplies => {}
                 }
@@ -204,9 +251,8 @@ mod tests {
             for (_, session, sent_ms, sealed_ms) in
                 replies.extract_if(.., |reply| reply.0 <= *now_ms)
             {
-                if detector.handle_reply(convert(*now_ms), session, convert(sent_ms)) {
-                    detector.record_alive(convert(sealed_ms));
-                }
+                let verify_manifest = || Some(convert(sealed_ms));
+                detector.handle_reply(convert(*now_ms), session, convert(sent_ms), verify_manifest);
             }
             detector.handle_timeout(convert(*now_ms), true)
         })
@@ -223,6 +269,15 @@ mod tests {
             let delay_ms = run_detector(&viewers, 5_100).unwrap() - 5_100;
             assert!(delay_ms <= 450 + 2 * round_trip_ms, "{delay_ms} ms");
         }
+    }
+
+    #[test]
+    fn queue_on_the_uplink_causes_no_takeover_and_delays_no_needed_one() {
+        let viewers = [(6, Behavior::ClaimsSilence), (24, Behavior::BehindQueue)];
+        assert_eq!(run_detector(&viewers, u64::MAX), None);
+        assert!(
+            run_detector(&viewers, 5_100).is_some_and(|time_ms| (5_100..=5_550).contains(&time_ms))
+        );
     }
 
     #[test]

@@ -38,7 +38,7 @@ impl LeaderProgress {
         self.media_sealed_at = self.media_sealed_at.max(media_sealed_at);
     }
 
-    /// Returns the local seal time if `bytes` are a genuine manifest of `epoch` that was unknown.
+    /// Returns the local seal time if `bytes` are a genuine manifest of `epoch`.
     pub fn record_manifest(
         &mut self,
         now: Time,
@@ -46,8 +46,8 @@ impl LeaderProgress {
         bytes: Bytes,
     ) -> Option<Time> {
         let header = *Manifest::parse(bytes.clone()).ok()?.header();
-        if self.blocks.contains_key(&header.block) {
-            return None;
+        if let Some(known) = self.blocks.get(&header.block) {
+            return (*known.manifest.as_bytes() == bytes).then_some(known.sealed_at);
         }
         let manifest = VerifiedManifest::verify(epoch, header.block, bytes)?;
         self.clock.add_sample(header.sealed_at, now);
@@ -96,7 +96,9 @@ impl LeaderProgress {
 
     /// Returns the position from which a successor must send again, if anything is known of it.
     pub fn get_resume_position(&self) -> Option<u64> {
-        let newest_at = self.list_blocks().next().map(|block| block.sealed_at);
+        // Viewers compare the repeated media with what they have played, so empty blocks do not count.
+        let newest = self.list_blocks().find(|block| block.manifest.length() > 0);
+        let newest_at = newest.map(|block| block.sealed_at);
         // A leader that is cut off serves on after its last heartbeat.
         let newest_delivered = (self.list_blocks())
             .find(|block| Some(block.sealed_at + INCOMPLETE_BLOCK_DELIVERY_TIME) <= newest_at);

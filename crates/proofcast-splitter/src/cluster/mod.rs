@@ -4,8 +4,10 @@
 //! higher one, and the lower one steps down as soon as it learns of the other.
 
 mod active_epoch;
+mod beacon;
 mod epoch_allocator;
 mod failure_detector;
+mod handover;
 mod leader_progress;
 mod replicator;
 mod role;
@@ -14,10 +16,11 @@ mod standby;
 #[cfg(test)]
 mod tests;
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use proofcast_proto::{
-    Epoch, EpochCertificate, RevocationList, SealedBlock, SecretKey, SessionId, Time,
+    Epoch, EpochCertificate, PublicKey, RevocationList, SealedBlock, SecretKey, SessionId, Time,
     VerifiedEpoch, millis,
 };
 use rand::rngs::StdRng;
@@ -25,14 +28,19 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
 pub use self::active_epoch::ActiveEpoch;
+pub use self::beacon::Beacon;
+use self::beacon::BeaconSender;
 use self::epoch_allocator::EpochAllocator;
 use self::failure_detector::SILENCE_TIMEOUT;
+use self::handover::{Handover, has_running_server};
 use self::replicator::{Replica, Replicator};
 pub use self::role::Role;
 pub use self::server_table::ServerTable;
+use self::server_table::Successor;
 pub use self::standby::Standby;
 use crate::config::SplitterConfig;
 use crate::event::SplitterEvent;
+use crate::group_addresses::GroupAddresses;
 use crate::ingest::{FEED_TIMEOUT, FeedState, Ingest, Timeline};
 use crate::message::{MemberInput, ShardInput};
 use crate::outbox::Outbox;
@@ -47,12 +55,6 @@ const DISCOVERY_TIMEOUT: Duration = millis(1_500);
 
 /// A starting process waits this long for an older one to become active.
 const ELECTION_TIMEOUT: Duration = millis(5_000);
-
-/// A process that shuts down waits this long for a standby to take over, and for its bans to be stored.
-const HANDOVER_TIMEOUT: Duration = millis(3_000);
-
-/// A standby can be healthy this long before its heartbeat says so here.
-const READINESS_DELAY: Duration = millis(300);
 
 /// Each standby leaves this long to every standby of a better rank.
 const RANK_DELAY: Duration = millis(150);
@@ -71,8 +73,9 @@ pub struct Cluster {
     started_at: Time,
     /// When this process last became active, or could not hear the others.
     resumed_at: Time,
-    shutdown_started_at: Option<Time>,
-    has_reported_no_successor: bool,
+    /// Set once the process shuts down.
+    handover: Option<Handover>,
+    beacons: BeaconSender,
     takeover_count: u64,
 }
 
@@ -98,8 +101,8 @@ impl Cluster {
             next_epoch_key: SecretKey::from_bytes(&random.random()),
             started_at: now,
             resumed_at: now,
-            shutdown_started_at: None,
-            has_reported_no_successor: false,
+            handover: None,
+            beacons: BeaconSender::default(),
             takeover_count: 0,
             config,
             random,
@@ -123,12 +126,17 @@ impl Cluster {
     }
 
     pub fn is_shutting_down(&self) -> bool {
-        self.shutdown_started_at.is_some()
+        self.handover.is_some()
+    }
+
+    /// The standby that is to take over from this process.
+    pub fn successor_index(&self) -> Option<usize> {
+        self.handover.as_ref()?.successor_index()
     }
 
     pub fn is_shutdown_complete(&self, now: Time, has_pending_bans: bool) -> bool {
-        self.shutdown_started_at.is_some_and(|started_at| {
-            (!self.may_hand_over(now) && !has_pending_bans) || now - started_at >= HANDOVER_TIMEOUT
+        self.handover.as_ref().is_some_and(|handover| {
+            (!self.may_hand_over(now) && !has_pending_bans) || handover.is_expired(now)
         })
     }
 
@@ -143,7 +151,12 @@ impl Cluster {
             (_, Some(TakeoverRank::NoMembers | TakeoverRank::StaleMembers)) => Readiness::NoMembers,
             (_, Some(TakeoverRank::NoFeed)) => Readiness::NoFeed,
             (_, Some(TakeoverRank::UnalignedFeed)) => Readiness::AligningFeed,
-            (_, Some(TakeoverRank::Seamless | TakeoverRank::LaggingFeed)) => Readiness::Ready,
+            (
+                _,
+                Some(
+                    TakeoverRank::Seamless | TakeoverRank::LaggingFeed | TakeoverRank::SeparateFeed,
+                ),
+            ) => Readiness::Ready,
         }
     }
 
@@ -156,6 +169,9 @@ impl Cluster {
             leader_epoch: standby.map(|standby| standby.epoch().number()),
             needs_snapshot: standby
                 .is_some_and(|standby| standby.replica() == Replica::NeedsSnapshot),
+            has_stream_copy: !self.is_shutting_down()
+                && local.ingest.skew().is_some()
+                && local.ingest.get_feed_state(now) == FeedState::Usable,
             takeover_rank: self.get_takeover_rank(now, local),
         }
     }
@@ -195,14 +211,37 @@ impl Cluster {
     }
 
     /// Returns whether `id` is later than every message that came from its sender.
-    pub fn record_message(&mut self, server_index: usize, id: MessageId) -> bool {
+    pub fn record_message(&mut self, server_index: usize, key: PublicKey, id: MessageId) -> bool {
+        self.beacons.record_server_key(server_index, key);
         self.servers.record_message(server_index, id)
+    }
+
+    /// Like a heartbeat, a beacon shows that the active splitter lives only while it hears its viewers.
+    pub fn queue_beacons(&mut self, now: Time, local: LocalState, addresses: &GroupAddresses) {
+        if let Role::Active { epoch, .. } = &self.role
+            && self.count_heard_viewers(now, local) > 0
+        {
+            self.beacons.queue_beacons(now, epoch.key(), addresses);
+        }
+    }
+
+    /// Replaces `datagram` with the next beacon and returns its destination.
+    pub fn poll_beacon(&mut self, datagram: &mut Vec<u8>) -> Option<SocketAddr> {
+        self.beacons.poll_transmit(datagram)
+    }
+
+    /// Returns whether `beacon` is a new one of this standby's leader.
+    pub fn handle_beacon(&mut self, now: Time, beacon: &Beacon) -> bool {
+        match &mut self.role {
+            Role::Standby(standby) => standby.handle_beacon(now, beacon),
+            _ => false,
+        }
     }
 
     /// Offers the teams to a standby.
     pub fn begin_shutdown(&mut self, now: Time, outbox: &mut Outbox) {
-        self.shutdown_started_at.get_or_insert(now);
-        self.report_missing_successor(now, outbox);
+        self.handover.get_or_insert(Handover::new(now));
+        self.update_handover(now, outbox);
     }
 
     /// Returns the epoch of `heartbeat` if this process is to become its standby.
@@ -289,7 +328,7 @@ impl Cluster {
         if let Some((minimum, count)) = self.epochs.poll_request() {
             outbox.push_event(SplitterEvent::ReserveEpochs { minimum, count });
         }
-        self.report_missing_successor(now, outbox);
+        self.update_handover(now, outbox);
         let (has_heartbeats, rank) = (
             self.servers.find_active_index(now).is_some(),
             self.get_takeover_rank(now, local),
@@ -297,6 +336,7 @@ impl Cluster {
         let is_due = match &mut self.role {
             Role::Starting => self.is_first_process(now),
             Role::Active { epoch, .. } => epoch.is_exhausted(),
+            Role::Standby(standby) if standby.is_successor() => rank.is_some(),
             Role::Standby(standby) => {
                 if local.revocations.contains_epoch(standby.epoch()) {
                     standby.mark_leader_revoked();
@@ -310,14 +350,9 @@ impl Cluster {
                 for session in standby.poll_probes(now, alive_at, draw_sample) {
                     outbox.update_member(session, MemberInput::Probe(standby.epoch().number()));
                 }
-                (standby.handle_timeout(
-                    now,
-                    has_heartbeats,
-                    rank.and_then(get_handover_delay),
-                    local.ingest,
-                ))
-                .zip(rank.and_then(|rank| self.get_takeover_delay(now, rank)))
-                .is_some_and(|(since, delay)| now >= since + delay)
+                (standby.handle_timeout(now, has_heartbeats, local.ingest))
+                    .zip(rank.and_then(|rank| self.get_takeover_delay(now, rank)))
+                    .is_some_and(|(since, delay)| now >= since + delay)
             }
         };
         self.get_usable_epoch(local).filter(|_| is_due)
@@ -367,7 +402,7 @@ impl Cluster {
         let (epoch, next_epoch_key) =
             (leader_epoch.number(), Box::new(self.next_epoch_key.clone()));
         self.epochs.record_use(epoch);
-        self.role = Role::Standby(Box::new(Standby::new(now, leader_epoch)));
+        self.role = Role::Standby(Box::new(Standby::new(now, leader_epoch, &self.config.key)));
         outbox.send_to_shard(ShardInput::BecomeStandby {
             epoch,
             next_epoch_key,
@@ -455,6 +490,7 @@ impl Cluster {
             _ if !is_current => TakeoverRank::StaleMembers,
             FeedState::Dead => TakeoverRank::NoFeed,
             FeedState::Aligning => TakeoverRank::UnalignedFeed,
+            FeedState::Separate => TakeoverRank::SeparateFeed,
             FeedState::Usable if lag >= FEED_TIMEOUT => TakeoverRank::LaggingFeed,
             FeedState::Usable => TakeoverRank::Seamless,
         })
@@ -466,24 +502,16 @@ impl Cluster {
             .filter(|_| local.has_bans && !self.is_shutting_down())
     }
 
-    /// A running process that is not ready may become so within the handover timeout.
     fn may_hand_over(&self, now: Time) -> bool {
-        self.role.is_active()
-            && (self.servers.list_heartbeats(now))
-                .any(|(_, heartbeat)| heartbeat.state.readiness != Readiness::ShuttingDown)
+        self.role.is_active() && has_running_server(now, &self.servers)
     }
 
-    fn report_missing_successor(&mut self, now: Time, outbox: &mut Outbox) {
-        if let Some(started_at) = self.shutdown_started_at
-            && self.role.is_active()
-            && (now - started_at >= READINESS_DELAY || !self.may_hand_over(now))
-            && !self
-                .servers
-                .list_successors(now)
-                .any(|(rank, _)| rank.is_ready())
-            && !std::mem::replace(&mut self.has_reported_no_successor, true)
-        {
-            outbox.push_event(SplitterEvent::NoSuccessor);
+    fn update_handover(&mut self, now: Time, outbox: &mut Outbox) {
+        if let Some(handover) = self.handover.as_mut().filter(|_| self.role.is_active()) {
+            handover.select_successor(now, &self.servers);
+            if handover.poll_missing_successor(now, &self.servers) {
+                outbox.push_event(SplitterEvent::NoSuccessor);
+            }
         }
     }
 
@@ -509,16 +537,20 @@ impl Cluster {
             && self
                 .servers
                 .list_successors(now)
-                .any(|(other, _)| other < rank)
+                .any(|other| other.rank < rank)
         {
             return None;
         }
+        let own = Successor::new(rank, now - self.started_at, self.config.server_index);
         let mut better_count = (self.servers.list_successors(now))
-            .filter(|other| *other < (rank, self.config.server_index))
+            .filter(|other| *other < own)
             .count();
-        // A process that has just started may not hear the others yet.
+        // A process that has just started may not hear the other standbys yet.
         if now - self.started_at < DISCOVERY_TIMEOUT {
-            better_count += self.config.servers.len().saturating_sub(2);
+            let heard_count = (self.servers.list_heartbeats(now))
+                .filter(|(_, heartbeat)| heartbeat.active.is_none())
+                .count();
+            better_count += self.config.servers.len().saturating_sub(2 + heard_count);
         }
         Some(RANK_DELAY * better_count as u32)
     }
@@ -539,14 +571,5 @@ impl Cluster {
                 (other.heard_viewer_count, epoch.lineage()) > own_rank
             }
         }
-    }
-}
-
-/// Returns after how long a standby of `rank` accepts its leader's offer to hand over, if ever.
-fn get_handover_delay(rank: TakeoverRank) -> Option<Duration> {
-    match rank {
-        // A copy of the feed locks meanwhile, and one that leads gets the packets that it lacks.
-        TakeoverRank::UnalignedFeed => Some(HANDOVER_TIMEOUT * 3 / 4),
-        rank => rank.is_ready().then_some(Duration::ZERO),
     }
 }

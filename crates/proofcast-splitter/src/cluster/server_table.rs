@@ -3,11 +3,31 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::DISCOVERY_TIMEOUT;
 use crate::server_message::{Heartbeat, MessageId, TakeoverRank};
 use proofcast_proto::{Time, millis};
 
 /// After this long without a heartbeat, a process counts as unreachable.
 const HEARTBEAT_TIMEOUT: Duration = millis(200);
+
+/// A standby that can become active. The one that sorts first is the best.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Successor {
+    pub rank: TakeoverRank,
+    /// The feed of a process that has just started lacks the oldest packets to send again.
+    has_just_started: bool,
+    pub server_index: usize,
+}
+
+impl Successor {
+    pub fn new(rank: TakeoverRank, uptime: Duration, server_index: usize) -> Self {
+        Self {
+            rank,
+            has_just_started: uptime < DISCOVERY_TIMEOUT,
+            server_index,
+        }
+    }
+}
 
 #[derive(Default)]
 pub struct ServerTable {
@@ -57,10 +77,14 @@ impl ServerTable {
             .filter_map(move |index| Some((*index, self.get_heartbeat(now, *index)?)))
     }
 
-    /// Yields the rank and the index of each standby that can become active.
-    pub fn list_successors(&self, now: Time) -> impl Iterator<Item = (TakeoverRank, usize)> {
-        (self.list_heartbeats(now))
-            .filter_map(|(index, heartbeat)| Some((heartbeat.candidacy.takeover_rank?, index)))
+    pub fn list_successors(&self, now: Time) -> impl Iterator<Item = Successor> {
+        (self.list_heartbeats(now)).filter_map(|(index, Heartbeat { candidacy, .. })| {
+            Some(Successor::new(
+                candidacy.takeover_rank?,
+                candidacy.uptime,
+                index,
+            ))
+        })
     }
 
     /// A superseded process may still call itself active, so the highest epoch counts.

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use proofcast_proto::{SessionId, Time, VerifiedEpoch, millis};
+use proofcast_proto::{SecretKey, SessionId, Time, VerifiedEpoch, millis};
 
+use super::beacon::{Beacon, BeaconReceiver};
 use super::failure_detector::{FailureDetector, SILENCE_TIMEOUT};
 use super::leader_progress::LeaderProgress;
 use super::replicator::Replica;
@@ -19,6 +20,7 @@ const REPORT_RESTART_INTERVAL: Duration = millis(250);
 pub struct Standby {
     epoch: VerifiedEpoch,
     detector: FailureDetector,
+    beacons: BeaconReceiver,
     progress: LeaderProgress,
     replica: Replica,
     has_had_snapshot: bool,
@@ -28,15 +30,17 @@ pub struct Standby {
     first_report_sent_at: Time,
     /// When the leader last confirmed that this process's messages reach it.
     heard_at: Time,
-    leader_shutdown_since: Option<Time>,
+    /// Whether the leader shuts down and has named this process.
+    is_successor: bool,
     is_leader_revoked: bool,
     /// Since when a takeover has been called for.
     takeover_needed_since: Option<Time>,
 }
 
 impl Standby {
-    pub fn new(now: Time, epoch: VerifiedEpoch) -> Self {
+    pub fn new(now: Time, epoch: VerifiedEpoch, splitter_key: &SecretKey) -> Self {
         Self {
+            beacons: BeaconReceiver::new(splitter_key, epoch.certificate().key),
             epoch,
             detector: FailureDetector::new(now),
             progress: LeaderProgress::default(),
@@ -46,7 +50,7 @@ impl Standby {
             report_cursor: None,
             first_report_sent_at: now,
             heard_at: now,
-            leader_shutdown_since: None,
+            is_successor: false,
             is_leader_revoked: false,
             takeover_needed_since: None,
         }
@@ -68,6 +72,10 @@ impl Standby {
         self.replica
     }
 
+    pub fn is_successor(&self) -> bool {
+        self.is_successor
+    }
+
     /// Returns the position at which to continue the stream. Viewers drop the bytes that they have played.
     pub fn get_resume_position(&self, timeline: &Timeline) -> u64 {
         self.progress.get_resume_position().unwrap_or_else(|| {
@@ -81,6 +89,15 @@ impl Standby {
     pub fn estimate_sealed_end(&self, now: Time) -> Option<(u64, Time)> {
         (!self.detector.has_replies())
             .then(|| (self.progress.get_max_index(now), now - SILENCE_TIMEOUT))
+    }
+
+    /// Returns whether `beacon` is a new one of the leader.
+    pub fn handle_beacon(&mut self, now: Time, beacon: &Beacon) -> bool {
+        let is_accepted = self.beacons.accept_beacon(beacon);
+        if is_accepted {
+            self.detector.record_sending(now);
+        }
+        is_accepted
     }
 
     pub fn handle_join_attempt(&mut self, now: Time) {
@@ -113,9 +130,7 @@ impl Standby {
     ) {
         self.progress
             .apply_heartbeat(now, state, media_idle.map(|idle| now - idle));
-        if state.is_shutting_down {
-            self.leader_shutdown_since.get_or_insert(now);
-        }
+        self.is_successor = state.successor_index == Some(own_index);
         self.has_leader_viewers = state.heard_viewer_count > 0;
         if self.has_leader_viewers {
             self.detector.record_alive(now);
@@ -139,12 +154,8 @@ impl Standby {
         probe_sent_at: Time,
         manifest: Option<Bytes>,
     ) {
-        if self.detector.handle_reply(now, session, probe_sent_at)
-            && let Some(manifest) = manifest
-            && let Some(sealed_at) = self.progress.record_manifest(now, &self.epoch, manifest)
-        {
-            self.detector.record_alive(sealed_at);
-        }
+        let verify_manifest = || self.progress.record_manifest(now, &self.epoch, manifest?);
+        (self.detector).handle_reply(now, session, probe_sent_at, verify_manifest);
     }
 
     /// Records a manifest, and returns any other update that is to be applied.
@@ -171,30 +182,25 @@ impl Standby {
             .then(|| ingest.create_feed_report(now, &mut self.report_cursor))
     }
 
-    /// Returns since when a takeover has been called for, if it is. A leader's offer to hand over is
-    /// accepted after `handover_delay`, and never if that is `None`.
+    /// Returns since when a takeover has been called for, if it is.
     pub fn handle_timeout(
         &mut self,
         now: Time,
         has_heartbeats: bool,
-        handover_delay: Option<Duration>,
         ingest: &Ingest,
     ) -> Option<Time> {
         // If the leader has viewers that this process was never told of, they come here when it fails.
         let is_presumed_failed =
             !has_heartbeats && (self.has_had_snapshot || !self.has_leader_viewers);
         let has_failed = self.detector.handle_timeout(now, is_presumed_failed);
-        let is_handover_requested = (self.leader_shutdown_since.zip(handover_delay))
-            .is_some_and(|(since, delay)| now - since >= delay)
-            || self.is_leader_revoked
-            || self.is_leader_starved(now, ingest);
-        if !has_failed && !is_handover_requested {
+        let is_leader_unusable = self.is_leader_revoked || self.is_leader_starved(now, ingest);
+        if !has_failed && !is_leader_unusable {
             self.takeover_needed_since = None;
             return None;
         }
         let since = *self.takeover_needed_since.get_or_insert(now);
         // A leader that sends heartbeats but hears nobody may just have viewers with an outage.
-        Some(if has_heartbeats && !is_handover_requested {
+        Some(if has_heartbeats && !is_leader_unusable {
             since + SILENCE_TIMEOUT
         } else {
             since

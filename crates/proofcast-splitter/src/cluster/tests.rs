@@ -10,13 +10,15 @@ struct Group {
     clusters: [Cluster; 3],
     ingest: Ingest,
     revocations: RevocationList,
+    /// Whether beacons cross the partitions, as they do a link that is only too full for TCP.
+    delivers_beacons: bool,
 }
 
 impl Group {
     fn start() -> Self {
         let clusters = [0, 1, 2].map(|index| {
             let mut cluster = Cluster::new(
-                Time::ZERO + millis(index as u64),
+                Time::ZERO - millis(20 * (2 - index as u64)),
                 create_config(index),
                 [index as u8; 32],
             );
@@ -27,12 +29,17 @@ impl Group {
             now: Time::ZERO,
             clusters,
             ingest: Ingest::new(),
+            delivers_beacons: false,
             revocations: RevocationList::new(create_config(0).stream),
         }
     }
 
     /// Runs for 3 s in which only processes with equal `sides` hear each other, and returns the active ones.
     fn run_partitioned(&mut self, sides: [u8; 3], has_bans: bool) -> Vec<usize> {
+        self.run_ticks(300, sides, has_bans)
+    }
+
+    fn run_ticks(&mut self, tick_count: usize, sides: [u8; 3], has_bans: bool) -> Vec<usize> {
         let mut outbox = Outbox::new(&create_config(0), 0);
         let local = LocalState {
             has_bans,
@@ -42,11 +49,19 @@ impl Group {
             ingest: &self.ingest,
             revocations: &self.revocations,
         };
-        for sender in (0..900).map(|step| step % 3) {
+        for sender in (0..tick_count).flat_map(|_| 0..3) {
             self.now = self.now + millis(if sender == 0 { 10 } else { 0 });
-            let (now, cluster) = (self.now, &mut self.clusters[sender]);
-            if let Some(epoch) = cluster.handle_tick(now, local, std::iter::empty(), &mut outbox) {
-                cluster.become_active(now, epoch, self.ingest.timeline(), &mut outbox);
+            let now = self.now;
+            // All processes decide before any hears of another's decision.
+            for cluster in self.clusters.iter_mut().filter(|_| sender == 0) {
+                if let Some(epoch) =
+                    cluster.handle_tick(now, local, std::iter::empty(), &mut outbox)
+                {
+                    cluster.become_active(now, epoch, self.ingest.timeline(), &mut outbox);
+                }
+            }
+            if self.delivers_beacons {
+                deliver_beacons(now, &mut self.clusters, sender, local);
             }
             for receiver in
                 (0..3).filter(|index| *index != sender && sides[*index] == sides[sender])
@@ -64,10 +79,34 @@ impl Group {
             .collect()
     }
 
+    fn list_takeover_counts(&self) -> [u64; 3] {
+        self.clusters.each_ref().map(Cluster::takeover_count)
+    }
+
     fn list_epochs(&self) -> [u32; 3] {
         self.clusters
             .each_ref()
             .map(|cluster| cluster.role().epoch().unwrap().number().0)
+    }
+}
+
+fn deliver_beacons(now: Time, clusters: &mut [Cluster], sender: usize, local: LocalState) {
+    let local = LocalState {
+        member_count: 1,
+        member_heard_at: Some(now),
+        ..local
+    };
+    let servers = clusters[sender].config.servers.clone();
+    clusters[sender].queue_beacons(now, local, &GroupAddresses::new(servers, sender));
+    for index in clusters[sender].config.list_other_servers() {
+        let key = clusters[index].config.key.public_key();
+        clusters[sender].beacons.record_server_key(index, key);
+    }
+    let mut datagram = Vec::new();
+    while clusters[sender].poll_beacon(&mut datagram).is_some() {
+        for cluster in &mut *clusters {
+            cluster.handle_beacon(now, &Beacon::parse(&datagram).unwrap());
+        }
     }
 }
 
@@ -82,7 +121,7 @@ fn create_heartbeat(now: Time, cluster: &Cluster, local: LocalState) -> Heartbea
             heard_servers: Vec::new(),
             open_team_count: 1,
             heard_viewer_count: 0,
-            is_shutting_down: false,
+            successor_index: cluster.successor_index(),
             is_draining: false,
         }),
     }
@@ -114,4 +153,43 @@ fn standby_replaces_a_live_leader_whose_key_is_revoked() {
     let revocation = Revocation::issue(&create_root_key(), create_config(0).key.public_key());
     group.revocations.insert_revocation(revocation);
     assert_eq!(group.run_partitioned([0, 0, 0], true), [1]);
+}
+
+#[test]
+fn leader_whose_heartbeats_are_lost_is_replaced_only_once_its_beacons_stop() {
+    let mut group = Group::start();
+    group.delivers_beacons = true;
+    group.run_partitioned([0, 0, 0], true);
+    assert_eq!(group.run_partitioned([0, 1, 1], true), [0]);
+    group.delivers_beacons = false;
+    assert_eq!(group.run_ticks(45, [0, 1, 1], true), [0, 1]);
+}
+
+#[test]
+fn only_the_older_standby_takes_over_just_after_the_other_has_restarted() {
+    for is_handover in [true, false] {
+        let mut group = Group::start();
+        group.run_partitioned([0, 0, 0], true);
+        group.clusters[1] = Cluster::new(group.now, create_config(1), [9; 32]);
+        group.clusters[1].handle_epochs_reserved(Epoch(10_000));
+        group.run_ticks(10, [0, 0, 0], true);
+        for cluster in &mut group.clusters[1..] {
+            let batch = group.ingest.timeline().packets().create_batch(&mut 0);
+            let snapshot = [
+                Update::TeamCount(0),
+                Update::Timeline {
+                    batch,
+                    is_last: true,
+                },
+            ];
+            for (sequence, update) in (0..).zip(snapshot) {
+                cluster.handle_update(group.now, Epoch(100), sequence, update);
+            }
+        }
+        if is_handover {
+            group.clusters[0].begin_shutdown(group.now, &mut Outbox::new(&create_config(0), 0));
+        }
+        group.run_partitioned([u8::from(!is_handover), 0, 0], true);
+        assert_eq!(group.list_takeover_counts(), [0, 0, 1], "{is_handover}");
+    }
 }

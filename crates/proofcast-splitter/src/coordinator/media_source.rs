@@ -116,6 +116,15 @@ impl MediaSource {
         self.ingest.become_replica(is_new_lineage);
     }
 
+    /// Notes at a takeover which processes are about to report copies of the stream.
+    pub fn expect_feeds(&mut self, now: Time, servers: &ServerTable) {
+        for (server_index, heartbeat) in servers.list_heartbeats(now) {
+            if heartbeat.candidacy.has_stream_copy {
+                self.ingest.expect_feed(now, server_index);
+            }
+        }
+    }
+
     /// Notes how far a leader that has stopped its heartbeats may have sealed.
     pub fn record_leader_failure(&mut self, now: Time, standby: &Standby) {
         if let Some((index, time)) = standby.estimate_sealed_end(now) {

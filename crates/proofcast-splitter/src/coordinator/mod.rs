@@ -6,6 +6,7 @@ mod rate_meter;
 mod seal_statistics;
 mod view;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +20,7 @@ use self::seal_statistics::SealStatistics;
 use self::view::{CoordinatorView, create_local_state};
 use crate::admission::{Admission, AdmissionInput, JoinOutcome};
 use crate::block_archive::BlockArchive;
-use crate::cluster::Cluster;
+use crate::cluster::{Beacon, Cluster};
 use crate::config::SplitterConfig;
 use crate::durable::RecordInput;
 use crate::event::{Command, ConnectionEvent, FeedEvent, ServerEvent, SplitterEvent, StoreEvent};
@@ -265,6 +266,16 @@ impl Coordinator {
         .min()
     }
 
+    /// Returns whether `beacon` is a new one of this standby's leader.
+    pub fn handle_beacon(&mut self, now: Time, beacon: &Beacon) -> bool {
+        self.cluster.handle_beacon(now, beacon)
+    }
+
+    /// Replaces `datagram` with the next beacon and returns its destination.
+    pub fn poll_beacon(&mut self, datagram: &mut Vec<u8>) -> Option<SocketAddr> {
+        self.cluster.poll_beacon(datagram)
+    }
+
     pub fn poll_shard_input(&mut self) -> Option<ShardInput> {
         self.outbox.poll_shard_input()
     }
@@ -405,7 +416,7 @@ impl Coordinator {
             self.cluster.handle_interruption(now);
             false
         } else {
-            self.cluster.record_message(server_index, id)
+            self.cluster.record_message(server_index, sender, id)
                 || matches!(message, ServerMessage::Debts(_))
         };
         // Records and debts commute, so an overtaken one counts. `RecordSet` judges a record's sender.
@@ -503,6 +514,9 @@ impl Coordinator {
             let heartbeat = Box::new(self.create_view(now).create_heartbeat());
             self.outbox
                 .send_to_group(&ServerMessage::Heartbeat(heartbeat));
+            let local =
+                create_local_state(&self.admission, self.source.ingest(), &self.shard_status);
+            (self.cluster).queue_beacons(now, local, self.admission.addresses());
             self.cluster
                 .send_feed_report(now, self.source.ingest(), &mut self.outbox);
         }
@@ -562,6 +576,7 @@ impl Coordinator {
             }
         }
         self.adopt_leader_blocks(now);
+        self.source.expect_feeds(now, self.cluster.servers());
         self.cluster.become_active(
             now,
             epoch,

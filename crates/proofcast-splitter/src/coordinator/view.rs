@@ -172,7 +172,7 @@ impl CoordinatorView<'_> {
                     .collect(),
                 open_team_count: admission.open_team_count(),
                 heard_viewer_count: cluster.count_heard_viewers(now, local),
-                is_shutting_down: cluster.is_shutting_down(),
+                successor_index: cluster.successor_index(),
                 is_draining: admission.directory().is_draining(),
             }),
         }

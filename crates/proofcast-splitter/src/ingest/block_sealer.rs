@@ -109,7 +109,7 @@ impl BlockSealer {
         };
         let dropped_count = timely_index.saturating_sub(self.next_index.max(packets.start_index()));
         let mut start = self.next_index.max(timely_index);
-        // A feed that has passed the inherited packets will not supply their payloads any more.
+        // The timeline grows only once no feed can supply the inherited packets' payloads any more.
         while packets.end_index() > self.inherited_end_index
             && (packets.get_packet(start)).is_some_and(|packet| packet.payload.is_none())
         {

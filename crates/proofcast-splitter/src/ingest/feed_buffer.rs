@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::packet_log::{Boundary, LoggedPacket, PacketBatch, PacketLog};
 use super::timeline_lock::{Skew, TimelineLock};
-use super::{ARRIVAL_JITTER, FEED_TIMEOUT};
+use super::{ARRIVAL_JITTER, FEED_TIMEOUT, MAX_REPAIR_LAG, REPORTER_TIMEOUT};
 use proofcast_proto::{ClockOffset, Time, millis};
 
 /// A first report starts this long before the lock's position, so that the recipient can lock too.
@@ -43,6 +43,8 @@ pub struct FeedReport {
     /// Whether it replaces all earlier reports.
     is_first: bool,
     sent_at: Time,
+    /// The arrival of the first packet that did not fit into `batch`.
+    truncated_at: Option<Time>,
     usual_silence_ms: u16,
     batch: PacketBatch,
 }
@@ -86,6 +88,42 @@ impl FeedBuffer {
         self.packets.end_time() >= Some(time - self.usual_silence - FEED_TIMEOUT)
     }
 
+    /// Returns whether the feed delivered without an outage in the two [`FEED_TIMEOUT`]s before `time`.
+    pub fn is_steady_at(&self, time: Time) -> bool {
+        // An outage contains one whole window.
+        let window = FEED_TIMEOUT / 2 + self.usual_silence;
+        (0..4).all(|index| {
+            let end_time = time - window * index;
+            self.packets.has_packet_during(end_time - window..end_time)
+        })
+    }
+
+    /// Returns whether the payload of `packet`, which has `index` in the timeline, may still come
+    /// from this feed: it has the packet, or is a live copy that has not reached it.
+    pub fn may_supply_payload(&self, now: Time, index: u64, packet: &LoggedPacket) -> bool {
+        let known_until = self.get_known_until(now);
+        match (
+            self.packets.find_packet(packet.summary.fingerprint),
+            self.lock.skew(),
+        ) {
+            _ if now - known_until >= REPORTER_TIMEOUT => false,
+            (Some(copy), _) => now - copy.time.max(packet.time) < MAX_REPAIR_LAG,
+            (None, Some(skew)) => {
+                skew.lag() <= MAX_REPAIR_LAG
+                    && self.lock.timeline_index() <= index
+                    && known_until < skew.to_feed_time(packet.time) + self.get_tolerance(skew)
+                    && self.is_live_at(known_until)
+            }
+            (None, None) => false,
+        }
+    }
+
+    /// Returns how much later than `skew` predicts a packet may arrive. A lag is measured at the
+    /// feed's own position, and the timeline may have sped up since.
+    pub fn get_tolerance(&self, skew: Skew) -> Duration {
+        ARRIVAL_JITTER * 2 + self.usual_silence + skew.lag() / 4
+    }
+
     /// Returns whether the feed is known to have missed a write.
     pub fn is_overdue(&self, now: Time) -> bool {
         self.packets.end_time() < Some(self.get_known_until(now) - self.usual_silence * 2)
@@ -111,11 +149,13 @@ impl FeedBuffer {
                 self.packets.find_index(packet.time - REPORT_OVERLAP)
             })
         });
+        let batch = self.packets.create_batch(cursor);
         FeedReport {
             is_first,
             sent_at: now,
+            truncated_at: self.packets.get_packet(*cursor).map(|packet| packet.time),
             usual_silence_ms: u16::try_from(self.usual_silence.as_millis()).unwrap_or(u16::MAX),
-            batch: self.packets.create_batch(cursor),
+            batch,
         }
     }
 
@@ -134,7 +174,7 @@ impl FeedBuffer {
         }
         reporter.clock.add_sample(report.sent_at, now);
         let clock = reporter.clock;
-        reporter.reported_until = clock.convert_time(report.sent_at);
+        reporter.reported_until = clock.convert_time(report.truncated_at.unwrap_or(report.sent_at));
 
         reporter.next_index = report.batch.end_index();
         for mut packet in report.batch.into_packets(|time| clock.convert_time(time)) {
@@ -182,16 +222,44 @@ impl Continuation<'_> {
 
     /// Compares the counts of packets that the two feeds have before their next common anchor.
     pub fn compare_completeness(&self, other: &Self) -> Option<Ordering> {
+        let (count, other_count) = self.count_differing_packets(other)?;
+        Some(count.cmp(&other_count))
+    }
+
+    /// Returns whether this feed continues with packets that `own_feed` cannot have lost, because
+    /// they are not part of its stream. `own_feed` is locked, and `own` is its next packet, if any.
+    pub fn is_foreign_to(&self, own_feed: &FeedBuffer, own: Option<&Self>) -> bool {
+        if own.is_some_and(|own| own.packet.summary.fingerprint == self.packet.summary.fingerprint)
+        {
+            return false;
+        }
+        let own_boundary = own.map_or(Boundary::Silence, |own| own.boundary);
+        if own_boundary < Boundary::Suspect && self.feed.lock.is_mixed_at(self.packet.time) {
+            return true;
+        }
+        // The common anchor is included, because an insertion breaks the counter of the packet after it.
+        let counts = own.and_then(|own| self.count_differing_packets(own));
+        let count = counts.map_or(MAX_LOOKAHEAD_PACKET_COUNT, |(count, _)| count as usize + 1);
+        (self.feed.packets.iterate_from(self.index).take(count))
+            .take_while(|(_, packet)| packet.time - self.packet.time <= FEED_TIMEOUT)
+            .any(|(_, packet)| {
+                !own_feed.packets.has_carried_pid(packet.summary.pid)
+                    || (own_boundary == Boundary::Clean
+                        && packet.summary.boundary >= Boundary::Suspect)
+            })
+    }
+
+    /// Returns the count of packets that each feed has before their next common anchor.
+    fn count_differing_packets(&self, other: &Self) -> Option<(u64, u64)> {
         let reversed = other
             .count_to_common_anchor(self)
             .map(|(other_count, count)| (count, other_count));
         // In a loop, an anchor that one feed lost recurs in its next iteration.
-        let (count, other_count) = (self
+        (self
             .count_to_common_anchor(other)
             .into_iter()
             .chain(reversed))
-        .min_by_key(|(count, other_count)| count + other_count)?;
-        Some(count.cmp(&other_count))
+        .min_by_key(|(count, other_count)| count + other_count)
     }
 
     /// Returns the counts of packets in each feed before the first own anchor that `other` has too.

@@ -8,10 +8,13 @@
 mod block_sealer;
 mod block_search;
 mod feed_buffer;
+#[cfg(test)]
+mod group_tests;
 mod loss_detector;
 mod packet_log;
 mod payload_fetcher;
 mod source_selector;
+mod substitute;
 #[cfg(test)]
 mod tests;
 mod timeline;
@@ -30,7 +33,7 @@ pub use self::feed_buffer::FeedReport;
 use self::loss_detector::LossDetector;
 use self::packet_log::{Boundary, LoggedPacket, PacketSummary};
 pub use self::packet_log::{PacketBatch, RETENTION};
-use self::payload_fetcher::{MAX_REQUEST_LENGTH, PayloadFetcher};
+use self::payload_fetcher::{MAX_REQUEST_LENGTH, PayloadFetcher, PayloadRequest};
 use self::source_selector::{
     Continuity, Decision, Feeds, MAX_REPAIR_LAG, Selection, Source, SourceSelector,
 };
@@ -56,9 +59,6 @@ const INITIAL_BACKLOG: Duration = millis(2_500);
 
 /// Payloads of the timeline are fetched back to this age, which covers what a successor sends again.
 const PAYLOAD_WINDOW: Duration = millis(1_200);
-
-/// Payloads of another feed are fetched this far ahead of the timeline.
-const PREFETCH_WINDOW: Duration = millis(300);
 
 pub struct Ingest {
     feeds: Feeds,
@@ -90,17 +90,13 @@ enum Progress {
 /// What a standby's own feed would give viewers after a takeover.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FeedState {
-    /// It continues the timeline, is known to come from another encoder, or the stream is idle.
+    /// It continues the timeline, or there is none yet.
     Usable,
+    /// It comes from another encoder.
+    Separate,
     /// It may be a copy that leads the timeline, and then lacks the packets in between.
     Aligning,
     Dead,
-}
-
-pub struct PayloadRequest {
-    /// `None` if any process that has the timeline's packets may answer.
-    pub server_index: Option<usize>,
-    pub fingerprints: Vec<Fingerprint>,
 }
 
 impl Ingest {
@@ -179,7 +175,7 @@ impl Ingest {
         if self.timeline.overwrite_packets(first_index, packets)
             | (is_last && self.timeline.truncate(end_index))
         {
-            self.restart_locks();
+            (self.feeds.values_mut()).for_each(|feed| feed.lock_mut().restart_search());
         }
         self.update_locks();
     }
@@ -187,7 +183,7 @@ impl Ingest {
     /// Returns the requested packets that this process has.
     pub fn handle_payload_request(&self, fingerprints: &[Fingerprint]) -> Bytes {
         let payloads = (fingerprints.iter().take(MAX_REQUEST_LENGTH)).filter_map(|fingerprint| {
-            find_payload(&self.feeds, &self.fetcher, *fingerprint)
+            (self.fetcher.find_payload(&self.feeds, *fingerprint))
                 .or_else(|| self.timeline.packets().find_payload(*fingerprint).cloned())
         });
         payloads.collect::<Vec<_>>().concat().into()
@@ -202,17 +198,22 @@ impl Ingest {
     pub fn handle_tick(&mut self, now: Time) -> Vec<PayloadRequest> {
         (self.feeds).retain(|_, feed| now - feed.get_known_until(now) < MAX_SKEW);
         self.update_locks();
-        let missing = [
-            (None, self.resolve_payloads(now)),
-            self.list_payloads_to_prefetch(),
-        ];
-        (missing.into_iter())
-            .map(|(server_index, missing)| PayloadRequest {
+        let missing = self.resolve_payloads(now);
+        let mut requests = (self.fetcher).request_missing_payloads(now, &self.feeds, &missing);
+        if let Progress::Fetching {
+            server_index,
+            feed_index,
+            ..
+        } = self.progress
+        {
+            requests.extend(self.fetcher.prefetch_payloads(
+                now,
+                &self.feeds,
                 server_index,
-                fingerprints: self.fetcher.create_request(now, missing),
-            })
-            .filter(|request| !request.fingerprints.is_empty())
-            .collect()
+                feed_index,
+            ));
+        }
+        requests
     }
 
     /// Reports the own feed from `cursor` on, which is `None` before the first report.
@@ -223,6 +224,11 @@ impl Ingest {
     /// Returns whether the reports of `server_index` must start over, because some were lost.
     pub fn needs_first_report(&self, server_index: usize) -> bool {
         (self.feeds.get(&Source::Server(server_index))).is_none_or(FeedBuffer::has_lost_report)
+    }
+
+    /// Notes at a takeover that `server_index` has a copy of the stream, and is about to report it.
+    pub fn expect_feed(&mut self, now: Time, server_index: usize) {
+        self.selector.expect_feed(now, Source::Server(server_index));
     }
 
     /// Forgets the feed of a process that is known to have stopped.
@@ -269,6 +275,7 @@ impl Ingest {
     /// Appends every packet that is due. Returns the count of bytes that the own feed lacked.
     pub fn extend_timeline(&mut self, now: Time) -> u64 {
         self.resolve_payloads(now);
+        let is_payload_expected = self.is_payload_expected(now);
         let mut repaired_count = 0;
         self.progress = loop {
             self.update_locks();
@@ -288,7 +295,12 @@ impl Ingest {
                 Decision::Idle if self.count_own_pending() == Some(0) => break Progress::CaughtUp,
                 Decision::Idle => break Progress::Waiting,
             };
-            if selection.continuity == Continuity::AfterOutage && self.skip_to_sealed_end() {
+            // The sealer skips the inherited packets that lack payloads once the timeline has grown.
+            if is_payload_expected {
+                self.selector.record_wait(now);
+                break Progress::Waiting;
+            }
+            if selection.continuity >= Continuity::AfterOutage && self.skip_to_sealed_end() {
                 continue;
             }
             match (self.append_packet(&selection), selection.source) {
@@ -350,6 +362,8 @@ impl Ingest {
             && now - self.feed_started_at.min(end_time) < MAX_SKEW
         {
             FeedState::Aligning
+        } else if self.skew().is_none() {
+            FeedState::Separate
         } else {
             FeedState::Usable
         }
@@ -386,12 +400,6 @@ impl Ingest {
         }
     }
 
-    fn restart_locks(&mut self) {
-        for feed in self.feeds.values_mut() {
-            feed.lock_mut().restart_search();
-        }
-    }
-
     /// Returns whether the own feed lacks the packet, or `None` if its payload must be fetched first.
     fn append_packet(&mut self, selection: &Selection) -> Option<bool> {
         let packet = self.feeds[&selection.source]
@@ -399,30 +407,30 @@ impl Ingest {
             .get_packet(selection.index)?;
         let (mut summary, arrived_at) = (packet.summary, packet.time);
         let payload = (packet.payload.clone())
-            .or_else(|| find_payload(&self.feeds, &self.fetcher, summary.fingerprint))?;
+            .or_else(|| self.fetcher.find_payload(&self.feeds, summary.fingerprint))?;
         let is_first = self.timeline.packets().end_index() == 0;
         // Another feed may have supplied the packets whose loss shows only here.
-        let is_repaired = || {
-            selection.continuity == Continuity::AfterLoss
-                && split_packets(&payload).all(|packet| self.timeline.is_continued_by(packet))
+        let is_repaired =
+            || split_packets(&payload).all(|packet| self.timeline.is_continued_by(packet));
+        summary.boundary = match selection.continuity {
+            _ if is_first => Boundary::Clean,
+            Continuity::Contiguous => Boundary::Clean,
+            Continuity::AfterLoss if is_repaired() => Boundary::Clean,
+            Continuity::AfterLoss | Continuity::AfterOutage => Boundary::DISCONTINUITY,
+            Continuity::NewSource => Boundary::SourceChange,
         };
-        summary.boundary =
-            if selection.continuity == Continuity::Contiguous || is_first || is_repaired() {
-                Boundary::Clean
-            } else {
-                Boundary::DISCONTINUITY
-            };
         self.timeline.push_packet(LoggedPacket {
             summary,
             time: selection.due_at,
             payload: Some(payload),
         });
+        self.selector.record_append(selection);
         let timeline = self.timeline.packets();
         for (source, feed) in &mut self.feeds {
             if *source == selection.source {
                 (feed.lock_mut()).set_to_end(selection.index + 1, arrived_at, timeline);
             } else {
-                if selection.continuity == Continuity::AfterOutage {
+                if selection.continuity >= Continuity::AfterOutage {
                     feed.lock_mut().clear_exactness();
                 }
                 feed.lock_mut().apply_timeline_delay(selection.delay);
@@ -445,7 +453,6 @@ impl Ingest {
         };
         self.timeline
             .restart_at(index, Some(time).max(self.timeline.packets().end_time()));
-        self.restart_locks();
         true
     }
 
@@ -485,38 +492,15 @@ impl Ingest {
         let end_time = packets.end_time().filter(|time| now - *time < RETENTION);
         let first_index = packets.find_index(end_time.unwrap_or(now) - PAYLOAD_WINDOW);
         (self.timeline).resolve_payloads(first_index, |fingerprint| {
-            find_payload(&self.feeds, &self.fetcher, fingerprint)
+            self.fetcher.find_payload(&self.feeds, fingerprint)
         })
     }
 
-    fn list_payloads_to_prefetch(&self) -> (Option<usize>, Vec<Fingerprint>) {
-        if let Progress::Fetching {
-            server_index,
-            feed_index,
-            ..
-        } = self.progress
-            && let Some(feed) = self.feeds.get(&Source::Server(server_index))
-            && let Some(first) = feed.packets().get_packet(feed_index)
-        {
-            let missing = (feed.packets().iterate_from(feed_index))
-                .take_while(|(_, packet)| packet.time - first.time <= PREFETCH_WINDOW)
-                .map(|(_, packet)| packet.summary.fingerprint)
-                .filter(|fingerprint| {
-                    find_payload(&self.feeds, &self.fetcher, *fingerprint).is_none()
-                });
-            return (Some(server_index), missing.collect());
-        }
-        (None, Vec::new())
+    /// Returns whether some feed may still supply a payload that the inherited packets lack.
+    fn is_payload_expected(&self, now: Time) -> bool {
+        (self.timeline.list_unresolved_packets()).any(|(index, packet)| {
+            self.selector.is_report_awaited(now, &self.feeds)
+                || (self.feeds.values()).any(|feed| feed.may_supply_payload(now, index, packet))
+        })
     }
-}
-
-fn find_payload(
-    feeds: &Feeds,
-    fetcher: &PayloadFetcher,
-    fingerprint: Fingerprint,
-) -> Option<Bytes> {
-    let own_payload = feeds[&Source::Own].packets().find_payload(fingerprint);
-    own_payload
-        .or_else(|| fetcher.find_payload(fingerprint))
-        .cloned()
 }

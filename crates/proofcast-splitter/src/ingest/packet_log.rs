@@ -1,7 +1,7 @@
 //! A window of numbered MPEG-TS packets that can be looked up by content.
 
 use std::collections::hash_map::Entry;
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -36,6 +36,9 @@ pub struct PacketLog {
     end_time: Option<Time>,
     last_timestamp_index: Option<u64>,
     last_start_point_index: Option<u64>,
+    last_source_change_index: Option<u64>,
+    /// Of every packet so far, expired ones included.
+    pids: BTreeSet<u16>,
 }
 
 #[derive(Clone)]
@@ -47,10 +50,11 @@ pub struct LoggedPacket {
     pub payload: Option<Bytes>,
 }
 
-/// What processes tell each other of a packet, in 6% of its size.
+/// What processes tell each other of a packet, in 7% of its size.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct PacketSummary {
     pub fingerprint: Fingerprint,
+    pub pid: u16,
     pub kind: PacketKind,
     pub boundary: Boundary,
     pub is_start_point: bool,
@@ -79,6 +83,8 @@ pub enum Boundary {
     Loss {
         suspect_count: u16,
     },
+    /// The timeline continues with a feed that was not known to be a copy of its stream.
+    SourceChange,
 }
 
 /// Consecutive packets of another process's log.
@@ -124,6 +130,20 @@ impl PacketLog {
         self.last_start_point_index
     }
 
+    /// Returns the index of the last [`Boundary::SourceChange`] that has not expired.
+    pub fn find_last_source_change(&self) -> Option<u64> {
+        (self.last_source_change_index).filter(|index| *index >= self.start_index)
+    }
+
+    pub fn has_carried_pid(&self, pid: u16) -> bool {
+        self.pids.contains(&pid)
+    }
+
+    /// Returns whether a packet's time is in `times`.
+    pub fn has_packet_during(&self, times: Range<Time>) -> bool {
+        self.find_index(times.start) < self.find_index(times.end)
+    }
+
     pub fn push_packet(&mut self, mut packet: LoggedPacket) {
         let (index, summary) = (self.end_index(), packet.summary);
         let time = packet.time.max(self.end_time.unwrap_or(packet.time));
@@ -139,6 +159,10 @@ impl PacketLog {
         if summary.is_start_point {
             self.last_start_point_index = Some(index);
         }
+        if summary.boundary == Boundary::SourceChange {
+            self.last_source_change_index = Some(index);
+        }
+        self.pids.insert(summary.pid);
         let previous_index = self.latest_indices.insert(summary.fingerprint, index);
         let distance = previous_index.map_or(0, |previous_index| index - previous_index);
         self.packets.push_back((packet, distance as u32));
@@ -169,6 +193,8 @@ impl PacketLog {
         }
         self.end_time = (self.packets.back().map(|(packet, _)| packet.time)).or(self.end_time);
         self.last_start_point_index
+            .take_if(|index| *index >= end_index);
+        self.last_source_change_index
             .take_if(|index| *index >= end_index);
     }
 
@@ -242,9 +268,13 @@ impl PacketLog {
         }
     }
 
+    /// Returns the newest packet with `fingerprint`.
+    pub fn find_packet(&self, fingerprint: Fingerprint) -> Option<&LoggedPacket> {
+        self.get_packet(*self.latest_indices.get(&fingerprint)?)
+    }
+
     pub fn find_payload(&self, fingerprint: Fingerprint) -> Option<&Bytes> {
-        let index = *self.latest_indices.get(&fingerprint)?;
-        self.get_packet(index)?.payload.as_ref()
+        self.find_packet(fingerprint)?.payload.as_ref()
     }
 
     /// Concatenates the payloads at `indices`, up to the first that is missing.
@@ -290,6 +320,7 @@ impl PacketSummary {
 
         Self {
             fingerprint: Fingerprint::new(packet),
+            pid: packet.pid(),
             kind,
             boundary: Boundary::Clean,
             is_start_point: false,

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use proofcast_media::split_packets;
 
 use super::packet_log::{LoggedPacket, PacketLog, PacketSummary};
+use super::source_selector::{Feeds, Source};
 use proofcast_proto::{Fingerprint, Time, millis};
 
 /// The link is reliable, so a request is lost only when the link is dialed again.
@@ -21,48 +22,104 @@ pub const MAX_REQUEST_LENGTH: usize = 256;
 /// Carries 20 Mb/s over a round trip of 150 ms, and bounds what retries add to a slow link.
 const MAX_OUTSTANDING_COUNT: usize = 2_048;
 
+/// Payloads of another feed are fetched this far ahead of the timeline.
+const PREFETCH_WINDOW: Duration = millis(300);
+
 #[derive(Default)]
 pub struct PayloadFetcher {
     fetched: PacketLog,
-    request_times: HashMap<Fingerprint, Time>,
+    /// The time and the recipient of each outstanding request.
+    requests: HashMap<Fingerprint, (Time, Option<usize>)>,
+}
+
+pub struct PayloadRequest {
+    /// `None` if any process that has the timeline's packets may answer.
+    pub server_index: Option<usize>,
+    pub fingerprints: Vec<Fingerprint>,
 }
 
 impl PayloadFetcher {
-    pub fn find_payload(&self, fingerprint: Fingerprint) -> Option<&Bytes> {
-        self.fetched.find_payload(fingerprint)
+    /// Returns the payload if the own feed has received it or it has been fetched.
+    pub fn find_payload(&self, feeds: &Feeds, fingerprint: Fingerprint) -> Option<Bytes> {
+        let own_payload = feeds[&Source::Own].packets().find_payload(fingerprint);
+        (own_payload.or_else(|| self.fetched.find_payload(fingerprint))).cloned()
     }
 
-    /// Returns those of `missing` that are to be requested now.
-    pub fn create_request(
+    /// Requests each of the timeline's `missing` payloads from a standby that has reported it, or else
+    /// from any process.
+    pub fn request_missing_payloads(
         &mut self,
         now: Time,
-        missing: impl IntoIterator<Item = Fingerprint>,
-    ) -> Vec<Fingerprint> {
-        self.request_times
-            .retain(|_, requested_at| now - *requested_at < RETRY_INTERVAL);
-        let max_length = MAX_REQUEST_LENGTH.min(MAX_OUTSTANDING_COUNT - self.request_times.len());
-        let mut request = Vec::new();
-        for fingerprint in missing {
-            if request.len() == max_length {
-                break;
+        feeds: &Feeds,
+        missing: &[Fingerprint],
+    ) -> Vec<PayloadRequest> {
+        let mut requests = Vec::new();
+        for (source, feed) in feeds {
+            if let Source::Server(server_index) = *source {
+                let reported = (missing.iter().copied())
+                    .filter(|fingerprint| feed.packets().find_packet(*fingerprint).is_some());
+                requests.extend(self.create_request(now, Some(server_index), reported));
             }
-            self.request_times.entry(fingerprint).or_insert_with(|| {
-                request.push(fingerprint);
-                now
-            });
         }
-        request
+        requests.extend(self.create_request(now, None, missing.iter().copied()));
+        requests
+    }
+
+    /// Requests the payloads from `feed_index` on in the feed of `server_index`.
+    pub fn prefetch_payloads(
+        &mut self,
+        now: Time,
+        feeds: &Feeds,
+        server_index: usize,
+        feed_index: u64,
+    ) -> Option<PayloadRequest> {
+        let packets = feeds.get(&Source::Server(server_index))?.packets();
+        let first_time = packets.get_packet(feed_index)?.time;
+        let missing = (packets.iterate_from(feed_index))
+            .take_while(|(_, packet)| packet.time - first_time <= PREFETCH_WINDOW)
+            .map(|(_, packet)| packet.summary.fingerprint)
+            .filter(|fingerprint| self.find_payload(feeds, *fingerprint).is_none());
+        self.create_request(now, Some(server_index), Vec::from_iter(missing))
     }
 
     pub fn handle_reply(&mut self, now: Time, packets: &Bytes) {
         for packet in split_packets(packets) {
             let summary = PacketSummary::new(packet);
-            self.request_times.remove(&summary.fingerprint);
+            self.requests.remove(&summary.fingerprint);
             self.fetched.push_packet(LoggedPacket {
                 summary,
                 time: now,
                 payload: Some(packets.slice_ref(packet.as_bytes())),
             });
         }
+    }
+
+    /// Requests those of `missing` that are not outstanding. A request to any process may have come
+    /// before the packet, so it does not delay one to a process that is known to have it.
+    fn create_request(
+        &mut self,
+        now: Time,
+        server_index: Option<usize>,
+        missing: impl IntoIterator<Item = Fingerprint>,
+    ) -> Option<PayloadRequest> {
+        (self.requests).retain(|_, (requested_at, _)| now - *requested_at < RETRY_INTERVAL);
+        let mut fingerprints = Vec::new();
+        for fingerprint in missing {
+            if fingerprints.len() == MAX_REQUEST_LENGTH {
+                break;
+            }
+            let is_due = match self.requests.get(&fingerprint) {
+                Some((_, recipient)) => recipient.is_none() && server_index.is_some(),
+                None => self.requests.len() < MAX_OUTSTANDING_COUNT,
+            };
+            if is_due {
+                self.requests.insert(fingerprint, (now, server_index));
+                fingerprints.push(fingerprint);
+            }
+        }
+        (!fingerprints.is_empty()).then_some(PayloadRequest {
+            server_index,
+            fingerprints,
+        })
     }
 }

@@ -1,7 +1,7 @@
 //! Decides, packet by packet, which feed continues the timeline.
 //!
 //! The own feed does while it shows no loss. At a possible loss the timeline waits for another copy,
-//! and takes whichever has more packets there. journal/one-timeline.md has the alternatives.
+//! and takes whichever has more packets of the stream there. journal/one-timeline.md has the alternatives.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use super::feed_buffer::{Continuation, FeedBuffer};
 use super::packet_log::{Boundary, PacketLog};
+use super::substitute::Substitute;
 use super::timeline_lock::Skew;
-use super::{ARRIVAL_JITTER, FEED_TIMEOUT, MAX_SKEW};
+use super::{ARRIVAL_JITTER, FEED_TIMEOUT, MAX_SKEW, REPORTER_TIMEOUT};
 use proofcast_proto::{Time, millis};
 
 /// The longest lag for which a single loss stalls the stream. With detection and delivery it stays
@@ -49,6 +50,9 @@ pub struct SourceSelector {
     own_loss_at: Option<Time>,
     /// From the first to the last of the recurring losses that reached the timeline.
     loss_period: Option<Range<Time>>,
+    /// After a takeover: the other copies of the stream, each with the deadline of its first report.
+    expected_feeds: Vec<(Source, Time)>,
+    substitute: Option<Substitute>,
 }
 
 struct WaitLimit {
@@ -76,13 +80,16 @@ pub struct Selection {
     pub continuity: Continuity,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// How a packet relates to the one before it, in ascending order of uncertainty.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Continuity {
     Contiguous,
     /// No feed has the few packets before it.
     AfterLoss,
-    /// An unknown amount is missing before it, or it comes from another encoder.
+    /// An unknown amount is missing before it.
     AfterOutage,
+    /// Its feed is not known to be a copy of the timeline's stream.
+    NewSource,
 }
 
 impl SourceSelector {
@@ -94,11 +101,22 @@ impl SourceSelector {
         timeline: &PacketLog,
         end_time: Time,
     ) -> Decision {
+        if let Some(selection) = self.select_recovered_feed(now, feeds, end_time) {
+            return Decision::Append(selection);
+        }
         let continuations = Vec::from_iter(feeds.iter().filter_map(|(source, feed)| {
             Some((*source, feed.get_continuation(timeline, end_time)?))
         }));
         let list_continuations = || continuations.iter().copied();
-        let Some((source, best)) = list_continuations().reduce(|best, other| {
+        let list_locked = || list_continuations().filter(|(_, other)| other.is_locked);
+        let own = list_locked().find_map(|(source, own)| (source == Source::Own).then_some(own));
+        let own_feed = &feeds[&Source::Own];
+        let is_own_feed_current =
+            own_feed.is_live_at(now) && own_feed.lock().get_doubt_at_end(timeline).is_some();
+        let candidates = list_continuations().filter(|(_, next)| {
+            !(is_own_feed_current && next.is_foreign_to(own_feed, own.as_ref()))
+        });
+        let Some((source, best)) = candidates.reduce(|best, other| {
             if is_better(&other.1, &best.1, end_time) {
                 other
             } else {
@@ -107,15 +125,16 @@ impl SourceSelector {
         }) else {
             return Decision::Idle;
         };
-        let list_locked = || list_continuations().filter(|(_, other)| other.is_locked);
         let agrees = |other: &Continuation| {
             other.packet.summary.fingerprint == best.packet.summary.fingerprint
         };
-        let own = list_locked().find(|(source, _)| *source == Source::Own);
-        let catches_up =
-            source == Source::Own || feeds[&Source::Own].packets().end_time().is_none();
+        let catches_up = source == Source::Own || own_feed.packets().end_time().is_none();
         let due_at = compute_due_time(&best, end_time, catches_up);
         let is_due = if list_locked().next().is_none() {
+            if self.is_report_awaited(now, feeds) {
+                self.record_wait(now);
+                return Decision::Idle;
+            }
             is_switch_due(now, feeds, (source, &best), timeline)
         } else if own.is_none() {
             // The own feed gets its chance first, so that payloads are fetched only when it lacks them.
@@ -150,10 +169,12 @@ impl SourceSelector {
             return Decision::Await(*awaited);
         }
 
-        if own.is_some_and(|(_, own)| !agrees(&own)) {
+        if own.is_some_and(|own| !agrees(&own)) {
             self.record_own_loss(now);
         }
-        let continuity = if !best.boundary.is_loss() {
+        let continuity = if best.feed.lock().skew().is_none() {
+            Continuity::NewSource
+        } else if !best.boundary.is_loss() {
             Continuity::Contiguous
         } else if best.is_locked && best.get_timeline_time() - end_time <= ARRIVAL_JITTER {
             Continuity::AfterLoss
@@ -174,6 +195,28 @@ impl SourceSelector {
         })
     }
 
+    /// Notes that the packet of `selection` is now the timeline's last.
+    pub fn record_append(&mut self, selection: &Selection) {
+        match (&mut self.substitute, selection.source) {
+            (_, Source::Own) => self.substitute = None,
+            (Some(substitute), source) => substitute.set_source(source),
+            (None, source) if selection.continuity == Continuity::NewSource => {
+                self.substitute = Some(Substitute::new(source))
+            }
+            (None, _) => {}
+        }
+    }
+
+    /// Notes that `source` is a copy of the stream whose first report is on its way.
+    pub fn expect_feed(&mut self, now: Time, source: Source) {
+        self.expected_feeds.push((source, now + REPORTER_TIMEOUT));
+    }
+
+    pub fn is_report_awaited(&self, now: Time, feeds: &Feeds) -> bool {
+        (self.expected_feeds.iter())
+            .any(|(source, deadline)| now < *deadline && !feeds.contains_key(source))
+    }
+
     /// Notes that a due packet is held back at `now`.
     pub fn record_wait(&mut self, now: Time) {
         self.waited_until = Some(now);
@@ -182,6 +225,22 @@ impl SourceSelector {
     /// Notes that the own feed has lost packets.
     pub fn record_own_loss(&mut self, now: Time) {
         self.own_loss_at = Some(now);
+    }
+
+    fn select_recovered_feed(
+        &mut self,
+        now: Time,
+        feeds: &Feeds,
+        end_time: Time,
+    ) -> Option<Selection> {
+        let index = (self.substitute.as_mut()?).poll_return_index(now, feeds, end_time)?;
+        Some(Selection {
+            source: Source::Own,
+            index,
+            due_at: feeds[&Source::Own].packets().get_packet(index)?.time,
+            delay: Skew::default(),
+            continuity: Continuity::NewSource,
+        })
     }
 
     /// Returns how long `next`, which follows `silence`, may wait for another copy.
@@ -228,11 +287,9 @@ impl WaitLimit {
             return false;
         };
         let (expected_at, known_until) = (skew.to_feed_time(gap.start), feed.get_known_until(now));
-        // A lag is measured at the feed's own position, and the timeline may have sped up since.
-        let tolerance = ARRIVAL_JITTER * 2 + feed.usual_silence() + skew.lag() / 4;
         expected_at - gap.end <= self.max_lag
             && now - expected_at.max(gap.end) < self.max_report_delay
-            && known_until < expected_at + tolerance
+            && known_until < expected_at + feed.get_tolerance(skew)
             && feed.is_live_at(known_until.min(expected_at))
     }
 }

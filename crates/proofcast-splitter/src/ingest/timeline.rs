@@ -40,6 +40,12 @@ impl Timeline {
         self.unresolved_index == self.packets.end_index()
     }
 
+    /// Yields the packets that wait for their payloads, with their indices.
+    pub fn list_unresolved_packets(&self) -> impl Iterator<Item = (u64, &LoggedPacket)> {
+        (self.packets.iterate_from(self.unresolved_index))
+            .filter(|(_, packet)| packet.payload.is_none())
+    }
+
     /// Returns what to add to the positions of `landmarks` to get the same packets' positions here.
     pub fn find_offset(&self, now: Time, landmarks: &[Landmark]) -> Option<i64> {
         let is_new = self.packets.find_index(now - MAX_SKEW) == 0;

@@ -46,6 +46,8 @@ pub struct TimelineLock {
     /// When the first match after the last outage arrived.
     resumed_at: Time,
     is_exact: bool,
+    /// When the last packet arrived that the timeline lacks although it shows no loss there.
+    surplus_at: Option<Time>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,6 +71,11 @@ impl TimelineLock {
         if self.shorten_lag(timeline) {
             self.compare_packets(feed, timeline);
         }
+        if matches!(self.state, State::Searching { .. })
+            && timeline.find_last_source_change() >= Some(self.cursor.timeline)
+        {
+            self.clear_copy_evidence();
+        }
     }
 
     fn compare_packets(&mut self, feed: &PacketLog, timeline: &PacketLog) {
@@ -88,6 +95,9 @@ impl TimelineLock {
                 self.state = State::Searching { searched };
                 return;
             };
+            self.surplus_at = self
+                .surplus_at
+                .max(self.find_surplus(feed, timeline, anchor));
             let mut unmatched =
                 (feed.iterate_from(self.cursor.feed)).take_while(|(index, _)| *index < anchor.feed);
             if unmatched.any(|(_, packet)| is_strong_anchor(packet, feed, timeline)) {
@@ -140,6 +150,16 @@ impl TimelineLock {
         self.is_exact
     }
 
+    /// Returns whether the feed had packets of another sender or muxer shortly before `time`.
+    pub fn is_mixed_at(&self, time: Time) -> bool {
+        self.surplus_at > Some(time - MIN_EXACT_RUN_DURATION)
+    }
+
+    /// The index of the first timeline packet after those that matched.
+    pub fn timeline_index(&self) -> u64 {
+        self.cursor.timeline
+    }
+
     /// The index of the first feed packet after those that matched.
     pub fn feed_index(&self) -> u64 {
         self.cursor.feed
@@ -166,6 +186,30 @@ impl TimelineLock {
         self.is_exact |= arrived_at - run_started_at.max(self.resumed_at) >= MIN_EXACT_RUN_DURATION;
     }
 
+    /// Matches before a change of the timeline's source say nothing about the new one.
+    fn clear_copy_evidence(&mut self) {
+        (self.copy_score, self.is_exact, self.run_started_at) = (0, false, None);
+    }
+
+    /// Returns the arrival of the last packet between the cursor and `anchor` that only `feed` has,
+    /// unless `timeline` shows a loss there.
+    fn find_surplus(
+        &self,
+        feed: &PacketLog,
+        timeline: &PacketLog,
+        anchor: Indices,
+    ) -> Option<Time> {
+        timeline.get_packet(self.cursor.timeline.checked_sub(1)?)?;
+        let has_loss = (timeline.iterate_from(self.cursor.timeline))
+            .take_while(|(index, _)| *index <= anchor.timeline)
+            .any(|(_, packet)| packet.summary.boundary.is_loss());
+        (feed.iterate_from(self.cursor.feed))
+            .take_while(|(index, _)| !has_loss && *index < anchor.feed)
+            .filter(|(_, packet)| timeline.find_packet(packet.summary.fingerprint).is_none())
+            .map(|(_, packet)| packet.time)
+            .last()
+    }
+
     fn follow_from(&mut self, cursor: Indices) {
         self.cursor = cursor;
         self.state = State::Following {
@@ -189,6 +233,9 @@ impl TimelineLock {
             };
             if packet.summary.fingerprint != expected.summary.fingerprint {
                 break;
+            }
+            if expected.summary.boundary == Boundary::SourceChange {
+                self.clear_copy_evidence();
             }
             doubt = doubt.max(packet.summary.boundary.min(Boundary::Suspect));
             if doubt != Boundary::Clean && feed.is_anchor(packet) {

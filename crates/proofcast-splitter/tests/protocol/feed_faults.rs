@@ -1,6 +1,12 @@
 //! One splitter's feed loses bytes or lags, while the other's is intact.
 
+use std::collections::HashMap;
+
+use proofcast_proto::PACKET_SIZE;
 use proofcast_proto::wire::Notice;
+use proofcast_viewer::ViewerEvent;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use crate::network::*;
 
@@ -93,4 +99,46 @@ fn splitter_that_never_heard_its_successor_continues_the_timeline() {
         [0, 1].map(|index| (get_splitter_address(index), lineages[1].1))
     );
     (0..TEAM_SIZE).for_each(|index| network.assert_playback(index));
+}
+
+#[test]
+fn output_never_moves_backward_across_takeovers_between_partitioned_splitters() {
+    let seed_count =
+        std::env::var("PROOFCAST_SEED_COUNT").map_or(30, |count| count.parse().unwrap());
+    let failed_seeds =
+        (0..seed_count).filter(|seed| !run_random_takeovers(*seed).is_sorted_by(|a, b| a < b));
+    assert_eq!(Vec::from_iter(failed_seeds), [0; 0]);
+}
+
+/// Cuts each splitter off in turn while the feeds lag and fail. Returns the played packets' indices.
+fn run_random_takeovers(seed: u64) -> Vec<usize> {
+    let mut random = StdRng::seed_from_u64(seed);
+    let mut network = Network::create_without_feed(1, seed, 0, &Default::default());
+    let lags = [(); 2].map(|()| [0, 0, 10, 40, 150][random.random_range(0..5)]);
+    network.feed_lags = lags.map(Some);
+    network.run_for(100);
+    network.add_viewers(1);
+    network.run_for(4_000);
+    for _ in 0..12 {
+        network.drops_server_messages = random.random_bool(0.8);
+        network.is_dropped = match random.random_range(0..3) {
+            0 => |datagram| datagram.source == get_splitter_address(0),
+            1 => |datagram| datagram.source == get_splitter_address(1),
+            _ => |_| false,
+        };
+        for _ in 0..2 {
+            network.feed_lags = lags.map(|lag| random.random_bool(0.85).then_some(lag));
+            network.run_for(random.random_range(200..1_200));
+        }
+    }
+    let indices: HashMap<&[u8], usize> = network.source.chunks(PACKET_SIZE).zip(0..).collect();
+    let chunks = network.viewers[0]
+        .events
+        .iter()
+        .filter_map(|event| match event {
+            ViewerEvent::Play { bytes, .. } => Some(bytes),
+            _ => None,
+        });
+    let packets = chunks.flat_map(|bytes| bytes.chunks(PACKET_SIZE));
+    packets.map(|packet| indices[packet]).collect()
 }

@@ -1,0 +1,212 @@
+//! The ingests of a group, which exchange reports, batches and payloads without delay.
+
+use proofcast_proto::{PACKET_SIZE, Time, millis};
+
+use super::tests::create_packet;
+use super::{BlockSealer, FeedState, Ingest};
+
+/// Each encoder writes one packet per step.
+const STEP_MS: u64 = 10;
+const START_POINT_INTERVAL: u64 = 50;
+const VIDEO_PID: u16 = 0x100;
+
+/// The first packet number of a second encoder.
+const OTHER_ENCODER: u64 = 1_000_000;
+
+struct Group {
+    step: u64,
+    ingests: [Ingest; 3],
+    /// The processes before this index have stopped.
+    active_index: usize,
+    /// The standbys exchange nothing with the active splitter before this step.
+    connected_step: u64,
+    report_cursors: [Option<u64>; 3],
+    timeline_cursors: [u64; 3],
+    sealer: BlockSealer,
+    /// The numbers of the sealed packets.
+    output: Vec<u64>,
+}
+
+#[test]
+fn packets_that_only_a_standby_has_are_not_inserted_into_a_complete_feed() {
+    for (pid, interval) in [(0x200, 1), (0x200, 120), (VIDEO_PID, 120), (VIDEO_PID, 30)] {
+        let mut group = Group::new();
+        group.run_until(300, |_, step| Some(step));
+        for step in (300..900).step_by(interval) {
+            // The counter continues that of the video.
+            let (now, packet) = (
+                group.get_time(),
+                create_packet(pid, step, OTHER_ENCODER + step),
+            );
+            group.ingests[1].handle_media(now, &packet.to_vec().into(), false);
+            group.run_until(step + interval as u64, |_, step| Some(step));
+        }
+        assert_eq!(
+            group.list_run_starts(),
+            [0],
+            "PID {pid}, interval {interval}"
+        );
+    }
+}
+
+#[test]
+fn successor_waits_for_inherited_payloads_although_another_feed_is_ahead() {
+    for is_lost_by_third_feed in [false, true] {
+        let get_number = |index: usize, step: u64| {
+            let is_lost = |number: &u64| is_lost_by_third_feed && index == 2 && *number == 470;
+            (step.checked_sub([0, 100, 60][index])).filter(|number| !is_lost(number))
+        };
+        let mut group = Group::new();
+        group.run_until(460, get_number);
+        group.connected_step = u64::MAX;
+        group.run_until(500, get_number);
+        group.output.truncate(460);
+        group.take_over();
+        group.run_until(900, get_number);
+        assert_eq!(group.list_run_starts(), [0]);
+    }
+}
+
+#[test]
+fn successor_with_a_separate_encoder_continues_from_the_copy_of_another_standby() {
+    let get_number = |index, step| Some(step + if index == 1 { OTHER_ENCODER } else { 0 });
+    let mut group = Group::new();
+    group.run_until(1_000, get_number);
+    assert_eq!(
+        group.get_feed_states(),
+        [FeedState::Separate, FeedState::Usable]
+    );
+    group.take_over();
+    group.run_until(2_500, get_number);
+    assert_eq!(group.list_run_starts(), [0]);
+}
+
+#[test]
+fn timeline_returns_to_the_own_feed_at_a_start_point_after_each_stall() {
+    let mut group = Group::new();
+    group.run_until(2_900, |index, step| match index {
+        1 => Some(OTHER_ENCODER + step),
+        _ => (step < 1_000 || step % 1_000 >= 80).then_some(step),
+    });
+    let starts = group.list_run_starts();
+    let own_starts = starts
+        .iter()
+        .map(|start| (*start < OTHER_ENCODER).then_some(*start));
+    assert_eq!(
+        Vec::from_iter(own_starts),
+        [Some(0), None, Some(1_150), None, Some(2_150)]
+    );
+    assert_eq!(
+        group.get_feed_states(),
+        [FeedState::Separate, FeedState::Usable]
+    );
+}
+
+#[test]
+fn timeline_does_not_rewind_to_an_own_feed_that_lags_its_substitute() {
+    let mut group = Group::new();
+    group.run_until(2_500, |index, step| match index {
+        0 => (!(1_000..1_080).contains(&step)).then_some(step),
+        _ => (step >= 990).then_some(step + 600),
+    });
+    assert_eq!(group.list_run_starts().len(), 2);
+    assert!(group.output.is_sorted());
+}
+
+impl Group {
+    fn new() -> Self {
+        let ingests = [(); 3].map(|()| Ingest::new());
+        Self {
+            step: 0,
+            active_index: 0,
+            connected_step: 0,
+            report_cursors: [None; 3],
+            timeline_cursors: [0; 3],
+            sealer: BlockSealer::new(0, ingests[0].timeline(), Time::ZERO),
+            output: Vec::new(),
+            ingests,
+        }
+    }
+
+    fn get_time(&self) -> Time {
+        Time::ZERO + millis(self.step * STEP_MS)
+    }
+
+    /// `get_number` maps a process's index and a step to the number of the packet that it receives.
+    fn run_until(&mut self, end_step: u64, get_number: impl Fn(usize, u64) -> Option<u64>) {
+        while self.step < end_step {
+            let now = self.get_time();
+            for (index, ingest) in self.ingests.iter_mut().enumerate() {
+                if let Some(number) = get_number(index, self.step) {
+                    let packet = create_packet(VIDEO_PID, number, number).to_vec().into();
+                    ingest.handle_media(now, &packet, number % START_POINT_INTERVAL == 0);
+                }
+            }
+            if self.step >= self.connected_step {
+                self.exchange_messages(now);
+            }
+            self.seal_block(now);
+            self.step += 1;
+        }
+    }
+
+    /// The successor gets the whole timeline, but no further payloads.
+    fn take_over(&mut self) {
+        self.replicate_timeline(self.active_index + 1);
+        self.active_index += 1;
+        let (now, successor) = (self.get_time(), &mut self.ingests[self.active_index]);
+        successor.expect_feed(now, 2);
+        self.sealer = BlockSealer::new(self.output.len() as u64, successor.timeline(), now);
+        (self.connected_step, self.report_cursors) = (self.step + 70, [None; 3]);
+    }
+
+    fn replicate_timeline(&mut self, index: usize) {
+        let timeline = self.ingests[self.active_index].timeline().packets();
+        let batch = timeline.create_batch(&mut self.timeline_cursors[index]);
+        self.ingests[index].handle_timeline_batch(batch, true, |time| time);
+    }
+
+    fn exchange_messages(&mut self, now: Time) {
+        for index in self.active_index + 1..3 {
+            self.replicate_timeline(index);
+            let report =
+                self.ingests[index].create_feed_report(now, &mut self.report_cursors[index]);
+            self.ingests[self.active_index].handle_feed_report(now, index, report);
+        }
+        for index in self.active_index..3 {
+            for request in self.ingests[index].handle_tick(now) {
+                let server = &self.ingests[request.server_index.unwrap_or(self.active_index)];
+                let reply = server.handle_payload_request(&request.fingerprints);
+                self.ingests[index].handle_payload_reply(now, &reply);
+            }
+        }
+    }
+
+    fn seal_block(&mut self, now: Time) {
+        let active = &mut self.ingests[self.active_index];
+        active.extend_timeline(now);
+        let block = (self.sealer).cut_block(
+            now,
+            Default::default(),
+            active.timeline(),
+            &Default::default(),
+        );
+        let numbers = (block.media.chunks(PACKET_SIZE))
+            .map(|packet| u64::from_be_bytes(packet[20..28].try_into().unwrap()));
+        self.output.extend(numbers);
+    }
+
+    fn get_feed_states(&self) -> [FeedState; 2] {
+        [1, 2].map(|index| self.ingests[index].get_feed_state(self.get_time()))
+    }
+
+    /// Returns the first number of each run of consecutive packets. The output must not have stalled.
+    fn list_run_starts(&self) -> Vec<u64> {
+        assert!(self.output.len() as u64 + 150 > self.step);
+        let later_starts =
+            (self.output.windows(2)).filter_map(|pair| (pair[0] + 1 != pair[1]).then_some(pair[1]));
+        std::iter::once(self.output[0])
+            .chain(later_starts)
+            .collect()
+    }
+}
