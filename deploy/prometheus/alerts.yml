@@ -56,6 +56,15 @@ groups:
         annotations:
           summary: "Group {{ $labels.group }} has viewers but sends them no media."
 
+      - alert: ProofcastMatchNotStarted
+        expr: >
+          rate(proofcast_refusals_by_reason_total{reason="no_match"}[30s]) > 0
+            and ignoring (reason) proofcast_stream_idle_seconds < 2
+        for: 45s
+        labels: { severity: critical }
+        annotations:
+          summary: "Group {{ $labels.group }} has a feed and waiting viewers, but no match has started."
+
       - alert: ProofcastFeedStalled
         expr: (proofcast_viewers > 0 or proofcast_stream_idle_seconds < 2) unless proofcast_feed_idle_seconds < 2
         for: 15s

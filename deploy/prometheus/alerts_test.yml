@@ -48,6 +48,22 @@ tests:
           - exp_labels: { severity: critical, group: west }
             exp_annotations: { summary: Group west has viewers but sends them no media. }
 
+  - name: a missing match start alerts only while viewers wait and a feed runs
+    interval: 5s
+    input_series:
+      - { series: 'proofcast_refusals_by_reason_total{group="east",reason="no_match"}', values: 0+9x24 }
+      - { series: 'proofcast_stream_idle_seconds{group="east"}', values: 0+0x24 }
+      - { series: 'proofcast_refusals_by_reason_total{group="no feed",reason="no_match"}', values: 0+9x24 }
+      - { series: 'proofcast_stream_idle_seconds{group="no feed"}', values: 60+5x24 }
+      - { series: 'proofcast_refusals_by_reason_total{group="started",reason="no_match"}', values: 90+0x24 }
+      - { series: 'proofcast_stream_idle_seconds{group="started"}', values: 0+0x24 }
+    alert_rule_test:
+      - eval_time: 90s
+        alertname: ProofcastMatchNotStarted
+        exp_alerts:
+          - exp_labels: { severity: critical, group: east, reason: no_match }
+            exp_annotations: { summary: "Group east has a feed and waiting viewers, but no match has started." }
+
   - name: only the active splitter reports a missing standby
     interval: 1m
     input_series:

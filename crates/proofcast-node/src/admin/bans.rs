@@ -50,8 +50,8 @@ struct BanPage {
     bans: Vec<BanSummary>,
 }
 
-type SharedStore = Arc<Mutex<Box<dyn Store>>>;
-type HttpError = (StatusCode, String);
+pub(super) type SharedStore = Arc<Mutex<Box<dyn Store>>>;
+pub(super) type HttpError = (StatusCode, String);
 
 impl From<BanKey> for BanSummary {
     fn from(key: BanKey) -> Self {
@@ -64,12 +64,12 @@ impl From<BanKey> for BanSummary {
     }
 }
 
-pub(super) fn build_router<S>(store: Box<dyn Store>) -> Router<S> {
+pub(super) fn build_router<S>(store: SharedStore) -> Router<S> {
     Router::new()
         .route("/api/bans", get(list_bans))
         .route("/api/bans/{peer_id}/proof", get(download_peer_proof))
         .route("/api/accounts/{account}/proof", get(download_account_proof))
-        .with_state(Arc::new(Mutex::new(store)))
+        .with_state(store)
 }
 
 async fn list_bans(
@@ -159,7 +159,7 @@ fn build_download(peer_id: PeerId, proof: Vec<u8>) -> impl IntoResponse {
     ([(header::CONTENT_DISPOSITION, disposition)], proof)
 }
 
-async fn query_store<T: Send + 'static>(
+pub(super) async fn query_store<T: Send + 'static>(
     store: SharedStore,
     query: impl FnOnce(&mut dyn Store) -> Result<T, LookupError> + Send + 'static,
 ) -> Result<T, HttpError> {

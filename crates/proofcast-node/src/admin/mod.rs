@@ -3,6 +3,7 @@
 mod access;
 mod bans;
 mod metrics;
+mod report;
 #[cfg(test)]
 mod tests;
 
@@ -18,7 +19,7 @@ use axum::{Json, Router, middleware};
 use proofcast_splitter::{Readiness, SplitterRole, SplitterStatus};
 use proofcast_store::Store;
 use tokio::net::TcpListener;
-use tokio::sync::watch;
+use tokio::sync::{Mutex, watch};
 
 use self::access::{AccessPolicy, MIN_TOKEN_LENGTH};
 pub use self::bans::BanSummary;
@@ -80,6 +81,7 @@ impl AdminServer {
 
     /// Accepts connections until the future is dropped.
     pub async fn run(self, context: AdminContext) {
+        let store = Arc::new(Mutex::new(context.store));
         let router = Router::new()
             .route(
                 "/",
@@ -113,7 +115,8 @@ impl AdminServer {
                 "/api/undrain",
                 build_drain_route(context.is_draining, false),
             )
-            .merge(bans::build_router(context.store))
+            .merge(bans::build_router(store.clone()))
+            .merge(report::build_router(store))
             .layer(middleware::from_fn_with_state(
                 self.policy,
                 access::check_request,

@@ -439,3 +439,19 @@ fn dashboard_alerts_on_the_faults_of_every_group() {
         ],
     );
 }
+
+#[test]
+fn report_adds_up_the_failovers_and_expulsions_of_all_processes() {
+    const RECORD: &[u8] = b"\x01\x04main\x01\x0a\x64\x64\x04\x01\x08\x02\x01\x03";
+    let mut server = TestServer::start(None);
+    assert_eq!(server.get_json("/api/report"), Value::Null);
+    for process_id in 0..2 {
+        let key = format!("0000000001/000000000000/{process_id:016x}");
+        (server.store)
+            .put_record(proofcast_store::Table::Reports, &key, RECORD)
+            .unwrap();
+    }
+    let report = server.get_json("/api/report");
+    assert_eq!(report["totals"]["failover_count"], 2);
+    assert_eq!(report["groups"]["main"]["expulsion_count"], 6);
+}

@@ -110,7 +110,9 @@ impl Recorder {
         let is_serving = [&previous, &status].iter().any(|status| {
             status.role == SplitterRole::Active && (is_flowing || status.viewer_count > 0)
         });
-        if self.live_match != Some(state.number) || !is_serving {
+        // Viewers that missed the end of the match report their last seconds without being admitted.
+        if self.live_match != Some(state.number) || !(is_serving || counts.viewer_second_count > 0)
+        {
             return;
         }
 

@@ -154,3 +154,17 @@ fn version_1_records_are_read_across_pages() {
     };
     assert_eq!(read_report(store, 1).unwrap().totals, expected);
 }
+
+#[test]
+fn seconds_that_are_reported_after_the_end_are_recorded() {
+    let (store, mut process) = (&mut MemoryStore::new(), Process::new("main", 0));
+    let group = &mut process.status.group;
+    group.match_state.has_ended = true;
+    group.counters.viewer_millisecond_count = 30_000;
+    group.counters.errored_viewer_second_count = 30;
+    process.run_seconds(store, 0..5);
+    assert_eq!(
+        read_report(store, 1).unwrap().totals.errored_second_count,
+        30
+    );
+}

@@ -13,6 +13,8 @@ import {
 } from "./health.js";
 
 const POLL_INTERVAL_MS = 1000;
+// Each request for the report reads all records of the match from the store.
+const REPORT_POLL_INTERVAL_MS = 5000;
 const REQUEST_TIMEOUT_MS = 8000;
 // Ratios cover this window, because viewers report errored seconds in batches.
 const RATIO_WINDOW_MS = 30_000;
@@ -27,6 +29,8 @@ const banCursors = [];
 // The last rendered data of each list. An unchanged list keeps its focus and text selection.
 const renderedData = new Map();
 let nextBanCursor = null;
+// `undefined` until the store has answered, and `null` while the match has no figures.
+let latestReport;
 let latestStatus = null;
 
 const getElement = (id) => document.getElementById(id);
@@ -121,6 +125,10 @@ function recordSample(status) {
   return sample;
 }
 
+function formatMatchCount(count = 0) {
+  return latestReport === undefined ? "–" : formatCount(count);
+}
+
 function renderCard(id, value, detail) {
   getElement(id).querySelector("strong").textContent = value;
   getElement(id).querySelector("p").textContent = detail;
@@ -151,7 +159,7 @@ function renderCards(status, sample) {
   renderCard("team-count", formatTotal("team_count"), `${formatTotal("short_team_count")} with a capacity shortfall`);
   renderCard("ban-count", formatCount(status.group.ban_count), `false accusations ignored: ${formatTotal("rejected_report_count")}`);
   renderCard("demotions", formatTotal("demotion_count"), "slow or silent relays");
-  renderCard("failovers", formatTotal("takeover_count"), `standbys ready: ${computeSum(listLiveGroups(status), countReadyStandbys)}`);
+  renderCard("failovers", formatMatchCount(latestReport?.totals.failover_count), `standbys ready: ${computeSum(listLiveGroups(status), countReadyStandbys)}`);
   renderPlot("viewers", "viewerCount", [0, 1]);
   renderPlot("error-free", "errorFreeRatio", [0.99, 1]);
   renderPlot("offload", "offloadRatio", [0.9, 1]);
@@ -210,8 +218,8 @@ function createGroupRow(group) {
     group.short_team_count,
     countReadyStandbys(group),
     formatRate(group.stream_kbps),
-    group.counters.expulsion_count,
-    group.counters.takeover_count,
+    formatMatchCount(latestReport?.groups[group.name]?.expulsion_count),
+    formatMatchCount(latestReport?.groups[group.name]?.failover_count),
   ];
   return createRow([group.name, createBadge(group.state), ...(group.isStale ? figures.fill("–") : figures)]);
 }
@@ -275,15 +283,20 @@ async function refreshBans() {
   }
 }
 
+/** Keeps the previous report while the store is down. */
+async function refreshReport() {
+  latestReport = await fetchJson("api/report").catch(() => latestReport);
+}
+
 async function toggleDraining() {
   const { name, is_draining } = latestStatus.group;
   if (!is_draining && !confirm(`Move all viewers of group ${name} to the other groups?`)) return;
   await fetchJson(is_draining ? "api/undrain" : "api/drain", "POST").catch((error) => alert(error.message));
 }
 
-async function startPolling(refresh) {
+async function startPolling(refresh, intervalMs = POLL_INTERVAL_MS) {
   await refresh();
-  setTimeout(startPolling, POLL_INTERVAL_MS, refresh);
+  setTimeout(startPolling, intervalMs, refresh, intervalMs);
 }
 
 getElement("drain").addEventListener("click", toggleDraining);
@@ -298,3 +311,4 @@ getElement("older").addEventListener("click", (event) => {
 });
 startPolling(refreshStatus);
 startPolling(refreshBans);
+startPolling(refreshReport, REPORT_POLL_INTERVAL_MS);
