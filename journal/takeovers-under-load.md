@@ -21,5 +21,10 @@ viewer has can delay a takeover by 1.5 s at most.
 The beacon's key comes from the epoch key and the standby's key. A key from the placement secret would be simpler, but a revoked splitter
 knows that secret, and could then prevent every takeover.
 
+## Result
+One simulated run each of `vdsl_starve_and_lie`, scaled to 120 viewers and 24 s, with a splitter uplink of 4.4 Mb/s: 29 takeovers before,
+and none after. That uplink cannot carry the stream in either build. The two changes were measured only together. At 7 Mb/s and 100
+viewers, neither build took over. The median failover of 12 random schedules was 600 ms.
+
 ## Left
 A splitter whose thread does not run for 430 ms sends nothing, and is replaced like a paused one.

@@ -2,8 +2,8 @@
 
 use std::collections::HashMap;
 
-use proofcast_proto::PACKET_SIZE;
 use proofcast_proto::wire::Notice;
+use proofcast_proto::{DatagramOutcome, PACKET_SIZE, millis};
 use proofcast_viewer::ViewerEvent;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -99,6 +99,24 @@ fn splitter_that_never_heard_its_successor_continues_the_timeline() {
         [0, 1].map(|index| (get_splitter_address(index), lineages[1].1))
     );
     (0..TEAM_SIZE).for_each(|index| network.assert_playback(index));
+}
+
+#[test]
+fn standby_accepts_each_beacon_of_the_active_splitter_once() {
+    let mut network = Network::start();
+    let (now, [active, standby]) = (network.now + millis(40), &mut network.splitters);
+    active.handle_timeout(now);
+    let mut beacon = Vec::new();
+    assert_eq!(
+        active.poll_transmit(now, &mut beacon),
+        Some(get_splitter_address(1))
+    );
+    for expected in [DatagramOutcome::Accepted, DatagramOutcome::Ignored] {
+        assert_eq!(
+            standby.handle_datagram(now, get_splitter_address(0), &beacon),
+            expected
+        );
+    }
 }
 
 #[test]
