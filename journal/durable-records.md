@@ -36,12 +36,14 @@ Before its first read of the store, a process cannot know whether another key wa
 |---|---|
 | Drop the sender's messages | This was the first loss above. |
 | Trust every certified key | Rejected. A thief who redials constantly would win the race at each start of a new host. One record with epoch 2^32 - 1 would end the stream for good. |
-| Hold everything until the store answers | Rejected. Nothing is spooled meanwhile, so a second restart loses the ban. |
+| Hold everything until the store answers | Rejected. A revocation from an honest process must take effect at once, and a proof should not depend on its sender. |
 | Accept what proves itself, and hold the rest | Chosen. |
 
 A proof names no account, so the identity is banned at once and the account after the read. Such a peer can be listed twice.
-Two risks remain. A thief's own proof passes at a host whose spool lacks the revocation, until that host hears the store or an honest process.
-A held record is lost if the holder restarts, the sender's disk is lost and the store lacks the record.
+One risk remains. A thief's own proof passes at a host whose spool lacks the revocation, until that host hears the store or an honest process.
+
+I first kept the held records only in memory, and guessed that their loss needed too many faults to matter. `lab faults --kind outage` lost them in 2 of its first 40 schedules,
+seeds 20 and 27: a replaced host restarted once more, after the active host and the store had lost their disks. The spool now keeps the held records with their senders' keys, in a file that never goes to the store.
 
 ## Reports
 

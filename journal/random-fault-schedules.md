@@ -89,6 +89,7 @@ just joined, and chunks lost with a relay more than 450 ms before the splitter. 
 | 228, 609, 778 | A relay failed, and the splitter died before it had judged the turn | The successor resends from 750 ms back if receipts last showed the block short. Doing so only for redispatched blocks fixed none. The median failover stayed at 623 ms. |
 | 319, 381, 572, 847 | A host died or was superseded while it held a join, and a viewer had only one join open, for up to 3 s | The next address is tried beside an unanswered join |
 | 2355 | A process that had run for 0.6 s took over together with an older standby, had the higher epoch, and lacked the oldest bytes | For its first 1.5 s a process ranks last |
+| 2355, again | The leader died 126 ms after a process started, which had its heartbeat but no members. That process did not hear the older standby yet, superseded it after 284 ms, and dropped every member. 1 of 60 seeds of this schedule did so. | Without members, a process waits for unheard standbys until it has run for 1.5 s |
 
 Two concurrent joins can reach one splitter under two addresses, and the second then replaces the first's session. A viewer ignores
 `Replaced` on such a connection and joins again.

@@ -127,7 +127,7 @@ groups:
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: "Group {{ $labels.group }} drops chunks at its fallback_kbps limit."
+          summary: "Group {{ $labels.group }} has no uplink left for its viewers' requests."
 
       - alert: ProofcastGroupNearCapacity
         expr: proofcast_viewers / proofcast_viewer_capacity > 0.9 and proofcast_active == 1

@@ -13,6 +13,7 @@
 
 pub mod cache;
 mod clock;
+mod content_set;
 mod control_stream;
 mod delivery_parameters;
 pub mod erasure;
@@ -30,6 +31,7 @@ mod timer_table;
 pub mod wire;
 
 pub use clock::ClockOffset;
+pub use content_set::{ContentSet, STRIPE_SIZE};
 pub use control_stream::{Acknowledgement, ControlStream, ControlStreamId, Segment, Urgency};
 pub use delivery_parameters::{DeliveryParameters, OutOfRange, check_range};
 pub use fingerprint::Fingerprint;
@@ -54,7 +56,7 @@ pub use timer_table::TimerTable;
 pub use wire::DatagramOutcome;
 
 /// The version of the wire protocol. A splitter refuses a viewer with another one.
-pub const PROTOCOL_VERSION: u8 = 2;
+pub const PROTOCOL_VERSION: u8 = 3;
 
 /// The largest chunk payload: seven packets, which leaves room for headers on PPPoE with IPv6.
 pub const CHUNK_SIZE: usize = 7 * PACKET_SIZE;

@@ -280,6 +280,14 @@ impl SealedBlock {
         self.media.len().div_ceil(CHUNK_SIZE)
     }
 
+    /// Returns the chunk at `index`, or the manifest for `None`.
+    pub fn create_content(&self, stream: StreamId, index: Option<usize>) -> Content {
+        index.map_or_else(
+            || self.create_manifest_content(stream, 0),
+            |index| self.chunks[index].clone(),
+        )
+    }
+
     /// Returns the manifest as the content of relayed copy `copy_index`.
     pub fn create_manifest_content(&self, stream: StreamId, copy_index: usize) -> Content {
         Content::new(

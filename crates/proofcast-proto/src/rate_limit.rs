@@ -62,6 +62,11 @@ impl TokenBucket {
         self.try_take_above(now, amount, 0.0)
     }
 
+    pub fn set_rate(&mut self, now: Time, rate_per_second: f64, capacity: f64) {
+        self.try_take(now, 0.0);
+        (self.rate_per_second, self.capacity) = (rate_per_second, capacity);
+    }
+
     pub fn is_full(&mut self, now: Time) -> bool {
         self.try_take_above(now, 0.0, 1.0)
     }
@@ -82,12 +87,6 @@ impl TokenBucket {
 impl FairBudget {
     pub fn new(rate_per_second: f64, capacity: f64) -> Self {
         Self(TokenBucket::new(rate_per_second, capacity))
-    }
-
-    pub fn set_rate(&mut self, now: Time, rate_per_second: f64, capacity: f64) {
-        self.0.try_take(now, 0.0);
-        self.0.rate_per_second = rate_per_second;
-        self.0.capacity = capacity;
     }
 
     /// Takes one token for the member that owns `usage`.

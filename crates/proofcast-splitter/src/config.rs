@@ -50,11 +50,11 @@ pub struct Limits {
     /// Teams that stay open however small the audience. It saves moves during a steep kickoff.
     pub min_team_count: u32,
     pub max_team_count: u32,
-    /// The splitter paces its datagrams below this rate.
+    /// The splitter keeps all that it sends below this rate.
     pub uplink_kbps: u32,
-    /// Caps the media sent in place of relays: to viewers outside the mesh, and to teams whose
-    /// uplinks cannot carry the stream.
-    pub fallback_kbps: u32,
+    /// Caps the media that the splitter sends in place of relays. By default that may take whatever
+    /// part of `uplink_kbps` is spare.
+    pub fallback_kbps: Option<u32>,
     /// Without tickets: new identities a second from one IPv4 /24 or IPv6 /48. If neither this nor
     /// `prefix_join_burst` is set, only the joins that replace departed members are limited.
     pub prefix_joins_per_second: Option<u32>,
@@ -82,7 +82,7 @@ impl Default for Limits {
             min_team_count: 1,
             max_team_count: 40,
             uplink_kbps: 10_000_000,
-            fallback_kbps: 200_000,
+            fallback_kbps: None,
             prefix_joins_per_second: None,
             prefix_join_burst: None,
             prefix_fairness: true,

@@ -64,6 +64,8 @@ pub enum StoreEvent {
     /// A record from the spool, which the driver has queued for the store again. Pass it before any
     /// other input.
     RecordRecovered(DurableRecord),
+    /// The bytes of an earlier process's last [`SplitterEvent::SpoolQuarantine`]. Pass them at the start too.
+    QuarantineRecovered(Bytes),
     /// A stored record other than a ban.
     RecordStored(DurableRecord),
     /// Bans that are durable, whichever process stored them.
@@ -118,6 +120,9 @@ pub enum SplitterEvent {
     CommitBan(Ban),
     /// Spool the record, and write it to the store whenever that lacks it.
     MergeRecord(DurableRecord),
+    /// Keep these bytes on disk in place of the previous and the recovered ones, but not in the store.
+    /// They encode the records whose senders may be revoked, and are empty once none is left.
+    SpoolQuarantine(Bytes),
     /// Replace this group's record in the store's directory.
     PublishGroup {
         name: String,

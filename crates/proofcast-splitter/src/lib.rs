@@ -12,11 +12,13 @@ mod durable;
 mod epoch_range;
 mod event;
 mod experiments;
+mod fallback_budget;
 mod group_addresses;
 mod ingest;
 mod match_tracker;
 mod message;
 mod outbox;
+mod rate_meter;
 mod record;
 mod server_message;
 mod shard;
@@ -53,6 +55,9 @@ pub use crate::status::{
     SplitterStatus, StaleGroup, TeamStatus,
 };
 
+/// The bytes that a splitter sends in the TCP and TLS handshakes.
+const HANDSHAKE_SIZE: usize = 1_000;
+
 /// Runs the coordinator and one shard on the caller's thread, and passes the messages between them.
 ///
 /// The documentation of [`proofcast_proto`] gives the call order.
@@ -85,6 +90,9 @@ impl Splitter {
     }
 
     pub fn handle_connection(&mut self, now: Time, id: ConnectionId, event: ConnectionEvent) {
+        if matches!(event, ConnectionEvent::Opened { .. }) {
+            self.shard.record_other_traffic(HANDSHAKE_SIZE);
+        }
         self.update_coordinator(now, |coordinator| {
             coordinator.handle_connection(now, id, event)
         });
@@ -146,9 +154,17 @@ impl Splitter {
     }
 
     pub fn poll_event(&mut self) -> Option<SplitterEvent> {
-        self.coordinator
-            .poll_event()
-            .or_else(|| self.shard.poll_event())
+        let event = self.coordinator.poll_event();
+        match &event {
+            Some(SplitterEvent::SendServer { message, .. }) => {
+                self.shard.record_other_traffic(message.len())
+            }
+            Some(SplitterEvent::Publish(Publication::Block { block, .. })) => {
+                self.shard.record_publication(block)
+            }
+            _ => {}
+        }
+        event.or_else(|| self.shard.poll_event())
     }
 
     pub fn get_status(&self, now: Time) -> SplitterStatus {

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use proofcast_proto::{MatchNumber, Time, millis};
 
+/// Exceeds the longest interval between two joins of a viewer that reaches no splitter.
+const LATE_REPORT_WINDOW: Duration = millis(60_000);
+
 /// Covers the delay of the announcement, so that an honest member leaves before it is removed.
 const REMOVAL_MARGIN: Duration = millis(2_000);
 
@@ -76,6 +79,12 @@ impl MatchTracker {
 
     pub fn state(&self) -> MatchState {
         self.state
+    }
+
+    /// Returns the match, if any, whose viewers may report seconds although they missed its end.
+    pub fn get_late_report_match(&self, now: Time) -> Option<MatchNumber> {
+        (self.state.has_ended && now - self.ended_at? < LATE_REPORT_WINDOW)
+            .then_some(self.state.number)
     }
 
     /// Returns whether `state` is higher than the known one.

@@ -43,6 +43,11 @@ pub enum ShardInput {
     },
     KeyRevoked(Box<Revocation>),
     MatchStarted,
+    /// From a viewer that has returned after the end of its match.
+    CountLateReports {
+        peer_id: PeerId,
+        resume: Box<Resume>,
+    },
     /// A block is due. The shard answers with [`ShardOutput::BlockPlanned`].
     PlanBlock {
         stream_kbps: f64,
@@ -63,6 +68,8 @@ pub enum MemberInput {
         resume: Option<Box<Resume>>,
     },
     Disconnected,
+    /// The ban of a peer that the member has reported is durable.
+    BanConfirmed(PeerId),
     /// The member has been sent to another group, so it gets no more turns.
     Redirected,
     Moved {
@@ -72,9 +79,9 @@ pub enum MemberInput {
     Removed {
         is_expelled: bool,
     },
-    /// A datagram that arrived on the member's control connection.
-    Tunnel(Bytes),
-    /// An encoded proof that arrived there.
+    /// A datagram that arrived on the member's control connection, or on one of its media connections.
+    Tunnel(ConnectionId, Bytes),
+    /// An encoded proof that arrived on the control connection.
     Report(Bytes),
     /// Ask the member whether the splitter of this epoch still seals blocks.
     Probe(Epoch),

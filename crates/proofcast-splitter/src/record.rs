@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 
+use proofcast_proto::wire::{MeshRole, NatBehavior};
 use proofcast_proto::{AccountId, MatchNumber, PeerId, SessionId, Slot};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +29,9 @@ pub struct MemberRecord {
     /// `None` without a `source`, and while its prefix is the majority of the group.
     pub ordinal: Option<PrefixOrdinal>,
     pub is_monitor: bool,
+    /// See [`proofcast_proto::wire::RosterEntry::is_receive_only`].
+    pub is_receive_only: bool,
+    pub max_peer_count: Option<u16>,
     /// Drawn at each entry into a team.
     pub nonce: u32,
     pub state: MemberState,
@@ -49,7 +53,8 @@ pub struct MemberState {
     /// The proven address in the roster. `None` before the proof, and where UDP is blocked.
     pub address: Option<SocketAddr>,
     pub needs_small_datagrams: bool,
-    pub needs_direct_feed: bool,
+    pub mesh_role: MeshRole,
+    pub nat: NatBehavior,
     pub is_offline: bool,
     /// The member's own claim. Only receipts earn it turns.
     pub uplink_kbps: Option<u32>,
@@ -92,6 +97,8 @@ impl MemberRecord {
             source: None,
             ordinal: None,
             is_monitor: false,
+            is_receive_only: false,
+            max_peer_count: None,
             nonce: 0,
             state: MemberState::default(),
         }

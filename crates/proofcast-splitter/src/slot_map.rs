@@ -1,5 +1,7 @@
 //! Values by team slot.
 
+use std::ops::{Index, IndexMut};
+
 use proofcast_proto::Slot;
 
 pub struct SlotMap<T> {
@@ -68,5 +70,19 @@ impl<T> SlotMap<T> {
     /// Returns the slot after `slot` in cyclic order, occupied or not.
     pub fn get_next_slot(&self, slot: Slot) -> Slot {
         Slot(((usize::from(slot.0) + 1) % self.values.len().max(1)) as u16)
+    }
+}
+
+impl<T> Index<Slot> for SlotMap<T> {
+    type Output = T;
+
+    fn index(&self, slot: Slot) -> &T {
+        self.get(slot).expect("an indexed slot is occupied")
+    }
+}
+
+impl<T> IndexMut<Slot> for SlotMap<T> {
+    fn index_mut(&mut self, slot: Slot) -> &mut T {
+        self.get_mut(slot).expect("an indexed slot is occupied")
     }
 }

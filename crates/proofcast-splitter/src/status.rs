@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use proofcast_proto::Epoch;
 use proofcast_proto::wire::DatagramCounts;
+use proofcast_proto::wire::DeliveryMode;
 
 use crate::match_tracker::MatchState;
 
@@ -76,7 +77,7 @@ pub struct ProcessStatus {
 }
 
 /// What a process reports about itself.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ProcessState {
     pub role: SplitterRole,
     pub readiness: Readiness,
@@ -92,6 +93,10 @@ pub struct ProcessState {
     pub certificate_remaining_s: Option<i64>,
     /// The revoked keys that it knows.
     pub revoked_key_count: usize,
+    /// Its public key in hexadecimal.
+    pub key: String,
+    /// The release that it runs.
+    pub version: String,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -129,6 +134,7 @@ pub struct GroupStatus {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TeamStatus {
+    pub mode: DeliveryMode,
     pub viewer_count: usize,
     pub monitor_count: usize,
     pub relay_count: usize,
@@ -186,7 +192,7 @@ impl SplitterStatus {
 
     pub fn get_own_state(&self) -> ProcessState {
         (self.group.splitters.get(self.splitter_index))
-            .and_then(|splitter| splitter.state)
+            .and_then(|splitter| splitter.state.clone())
             .unwrap_or_default()
     }
 }

@@ -6,6 +6,8 @@
 //! account (0 or 32) | proof | checksum (8)`. The checksum is a prefix of the SHA-256 of the rest.
 //!
 //! A state record is the name of an empty file. It is removed once a later one implies it.
+//!
+//! A *quarantine* is the encoded records that a process cannot trust yet, followed by such a checksum.
 
 use std::collections::VecDeque;
 use std::fs;
@@ -24,6 +26,7 @@ const BAN_EXTENSION: &str = "bans1";
 const REVOCATION_EXTENSION: &str = "revocation1";
 const MATCH_EXTENSION: &str = "match1";
 const EPOCH_EXTENSION: &str = "epoch1";
+const QUARANTINE_EXTENSION: &str = "quarantine1";
 
 /// Follows the number of a match that has ended.
 const ENDED_SUFFIX: &str = "-ended";
@@ -45,6 +48,10 @@ pub struct Spool {
     stream_suffix: String,
     recovered_records: Vec<Record>,
     unwritten_state: StateSet,
+    recovered_quarantines: Vec<Vec<u8>>,
+    /// The files that the next quarantine replaces.
+    quarantine_files: Vec<PathBuf>,
+    unwritten_quarantine: Option<Vec<u8>>,
     /// Each file with the `ban_count` after its last ban.
     files: VecDeque<(u64, PathBuf)>,
     /// The last bans that were pushed.
@@ -71,6 +78,9 @@ impl Spool {
             stream_suffix,
             recovered_records: Vec::new(),
             unwritten_state: StateSet::default(),
+            recovered_quarantines: Vec::new(),
+            quarantine_files: Vec::new(),
+            unwritten_quarantine: None,
             files: VecDeque::new(),
             unwritten_bans: Vec::new(),
             ban_count: 0,
@@ -80,6 +90,14 @@ impl Spool {
                 && let Some(content) = log_failure(&path, fs::read(&path))
             {
                 spool.recover_file(path, &content);
+            } else if spool.is_quarantine_file(&path)
+                && let Some(content) = log_failure(&path, fs::read(&path))
+            {
+                match remove_checksum(&content) {
+                    Some(body) => spool.recovered_quarantines.push(body.to_vec()),
+                    None => tracing::warn!("skipping damaged spool file {}", path.display()),
+                }
+                spool.quarantine_files.push(path);
             }
         }
         let state_files = spool.list_state_files().into_iter();
@@ -91,6 +109,16 @@ impl Spool {
     /// Returns the records that [`Self::open`] recovered.
     pub fn take_recovered_records(&mut self) -> Vec<Record> {
         std::mem::take(&mut self.recovered_records)
+    }
+
+    /// Returns the quarantines that processes of this stream have left.
+    pub fn take_recovered_quarantines(&mut self) -> Vec<Vec<u8>> {
+        std::mem::take(&mut self.recovered_quarantines)
+    }
+
+    /// Queues `content` to replace the recovered quarantines and this process's. It may be empty.
+    pub fn replace_quarantine(&mut self, content: Vec<u8>) {
+        self.unwritten_quarantine = Some(content);
     }
 
     /// Fails unless a file can be created in one of the directories.
@@ -113,7 +141,9 @@ impl Spool {
     pub fn write_records(&mut self) -> io::Result<()> {
         if !self.unwritten_bans.is_empty() {
             let content: String = self.unwritten_bans.iter().map(encode_line).collect();
-            let path = self.try_directories(|directory| write_file(directory, &content))?;
+            let path = self.try_directories(|directory| {
+                write_file(directory, BAN_EXTENSION, content.as_bytes())
+            })?;
             self.files.push_back((self.ban_count, path));
             self.unwritten_bans.clear();
         }
@@ -121,7 +151,8 @@ impl Spool {
             self.write_state_file(record)?;
         }
         self.unwritten_state = StateSet::default();
-        Ok(())
+        // Last, because the records above may have just left it.
+        self.write_quarantine()
     }
 
     /// Discards the first `committed_count` bans, which the store has.
@@ -134,6 +165,34 @@ impl Spool {
         let uncommitted_count = self.ban_count.saturating_sub(committed_count) as usize;
         let released_count = self.unwritten_bans.len().saturating_sub(uncommitted_count);
         self.unwritten_bans.drain(..released_count);
+    }
+
+    fn write_quarantine(&mut self) -> io::Result<()> {
+        let Some(content) = &self.unwritten_quarantine else {
+            return Ok(());
+        };
+        let mut new_files = Vec::new();
+        if !content.is_empty() {
+            let (extension, content) =
+                (self.format_quarantine_extension(), append_checksum(content));
+            new_files.push(
+                self.try_directories(|directory| write_file(directory, &extension, &content))?,
+            );
+        }
+        for path in std::mem::replace(&mut self.quarantine_files, new_files) {
+            log_failure(&path, fs::remove_file(&path));
+        }
+        self.unwritten_quarantine = None;
+        Ok(())
+    }
+
+    fn format_quarantine_extension(&self) -> String {
+        format!("{}.{QUARANTINE_EXTENSION}", self.stream_suffix).split_off(1)
+    }
+
+    fn is_quarantine_file(&self, path: &Path) -> bool {
+        let parts = (path.file_name()).and_then(|name| name.to_str()?.split_once('.'));
+        parts.is_some_and(|(_, extension)| extension == self.format_quarantine_extension())
     }
 
     fn write_state_file(&self, record: &Record) -> io::Result<()> {
@@ -240,11 +299,11 @@ fn create_directory(directory: &Path) -> io::Result<()> {
     parents.try_for_each(sync_directory)
 }
 
-fn write_file(directory: &Path, content: &str) -> io::Result<PathBuf> {
+fn write_file(directory: &Path, extension: &str, content: &[u8]) -> io::Result<PathBuf> {
     let mut file = create_temporary_file(directory)?;
-    file.write_all(content.as_bytes())?;
-    let path = file.path().with_extension(BAN_EXTENSION);
-    // The rename precedes the sync, so a process that is killed during a slow sync leaves the bans.
+    file.write_all(content)?;
+    let path = file.path().with_extension(extension);
+    // The rename precedes the sync, so a process that is killed during a slow sync leaves the file.
     if let Err(error) = file
         .persist(&path)?
         .sync_all()
@@ -274,8 +333,18 @@ fn log_failure<T>(path: &Path, result: io::Result<T>) -> Option<T> {
     result.inspect_err(log_error).ok()
 }
 
+fn append_checksum(body: &[u8]) -> Vec<u8> {
+    [body, &Sha256::digest(body)[..CHECKSUM_SIZE]].concat()
+}
+
+/// Returns `None` if the checksum is wrong.
+fn remove_checksum(bytes: &[u8]) -> Option<&[u8]> {
+    let (body, checksum) = bytes.split_last_chunk::<CHECKSUM_SIZE>()?;
+    Sha256::digest(body).starts_with(checksum).then_some(body)
+}
+
 pub fn encode_line(record: &BanRecord) -> String {
-    let mut bytes = [
+    let bytes = [
         &record.peer_id[..],
         &record.banned_at_unix_ms.to_be_bytes(),
         &[u8::from(record.account.is_some()) * HAS_ACCOUNT
@@ -284,14 +353,12 @@ pub fn encode_line(record: &BanRecord) -> String {
         &record.proof,
     ]
     .concat();
-    bytes.extend(&Sha256::digest(&bytes)[..CHECKSUM_SIZE]);
-    HEXLOWER.encode(&bytes) + "\n"
+    HEXLOWER.encode(&append_checksum(&bytes)) + "\n"
 }
 
 pub fn decode_line(line: &[u8]) -> Option<BanRecord> {
     let bytes = HEXLOWER.decode(line.trim_ascii_end()).ok()?;
-    let (body, checksum) = bytes.split_last_chunk::<CHECKSUM_SIZE>()?;
-    let (peer_id, rest) = body.split_first_chunk()?;
+    let (peer_id, rest) = remove_checksum(&bytes)?.split_first_chunk()?;
     let (banned_at_unix_ms, rest) = rest.split_first_chunk()?;
     let (flags, rest) = rest.split_first()?;
     if flags & !(HAS_ACCOUNT | IS_PARDON) != 0 {
@@ -301,13 +368,11 @@ pub fn decode_line(line: &[u8]) -> Option<BanRecord> {
         0 => (None, rest),
         _ => (rest.split_first_chunk()).map(|(account, proof)| (Some(*account), proof))?,
     };
-    Sha256::digest(body)
-        .starts_with(checksum)
-        .then(|| BanRecord {
-            peer_id: *peer_id,
-            account,
-            proof: proof.to_vec(),
-            banned_at_unix_ms: u64::from_be_bytes(*banned_at_unix_ms),
-            is_pardon: flags & IS_PARDON != 0,
-        })
+    Some(BanRecord {
+        peer_id: *peer_id,
+        account,
+        proof: proof.to_vec(),
+        banned_at_unix_ms: u64::from_be_bytes(*banned_at_unix_ms),
+        is_pardon: flags & IS_PARDON != 0,
+    })
 }

@@ -81,7 +81,8 @@ pub struct ViewerConfig {
     pub ticket: Option<String>,
     /// Caps the upload rate. With 0 the viewer only watches.
     pub max_upload_kbps: Option<u32>,
-    /// Caps the teammates that the viewer talks to, for a router with a small NAT table.
+    /// Caps the teammates that the viewer talks to and that learn its address, as for a router with a
+    /// small NAT table. The viewer then holds only its neighbors, at most 32, and relays to them.
     pub max_peer_count: Option<usize>,
     /// Whether the driver answers [`ViewerEvent::Fetch`] from an HTTP cache.
     pub has_cache: bool,
@@ -262,9 +263,9 @@ pub struct ViewerCounters {
     pub forged_chunk_count: u64,
     /// Teammates that were removed by an `Expel` signal.
     pub expelled_peer_count: u64,
-    /// Repair requests sent to teammates and to the splitter.
+    /// Requests sent to teammates and to the splitter.
     pub repair_request_count: u64,
-    /// Repair requests that were refused or timed out, in whole or in part.
+    /// Requests that were refused or timed out, in whole or in part.
     pub failed_repair_request_count: u64,
     /// Turns that the viewer relayed to its team.
     pub relay_turn_count: u64,

@@ -50,6 +50,9 @@ pub trait ViewerHooks {
     /// Every teammate's slot is below this count.
     fn slot_count(&self) -> usize;
 
+    /// The slots of the teammates that the viewer may request media from.
+    fn neighbor_slots(&self) -> &[Slot];
+
     /// Returns the roster entry in `slot`.
     fn get_teammate(&self, slot: Slot) -> Option<&RosterEntry>;
 
@@ -103,6 +106,10 @@ impl ViewerHooks for Viewer {
 
     fn own_slot(&self) -> Option<Slot> {
         self.peers().own_entry().map(|(slot, _)| slot)
+    }
+
+    fn neighbor_slots(&self) -> &[Slot] {
+        self.peers().neighbor_slots()
     }
 
     fn slot_count(&self) -> usize {

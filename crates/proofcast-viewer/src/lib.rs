@@ -16,8 +16,9 @@
 //!   MediaPipeline
 //!     ContentVerifier   chunks that await a manifest, the budget of signature checks
 //!     BlockBuffer       verified manifests and chunks
-//!     RequestScheduler  repair requests, subscriptions, source scores
-//!     RelayService      bursts, replies and their budgets
+//!     RequestScheduler  open requests, source records, the downlink
+//!     AvailabilityTable what each neighbor holds
+//!     RelayService      bursts, replies and their quotas
 //!     Playout           the position of the output
 //!     PlaybackMeter     error-free and errored seconds
 //!   ForgeryReporter     reports that await a durable ban
@@ -28,6 +29,7 @@
 #![warn(missing_docs)]
 
 mod api;
+mod availability;
 mod block_buffer;
 mod cache_client;
 #[cfg(test)]
@@ -42,9 +44,10 @@ mod peers;
 mod pipeline;
 mod playback_meter;
 mod playout;
+mod quota;
 mod relay;
-mod repair;
 mod reporter;
+mod requests;
 mod sealing;
 mod session;
 mod stream_view;

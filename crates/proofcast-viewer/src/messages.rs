@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use proofcast_proto::wire::{Message, Purpose, Signal};
+use proofcast_proto::wire::{DeliveryMode, Message, Purpose, Signal};
 use proofcast_proto::{
-    Accusation, BlockId, Content, PeerId, RelayStatement, Signature, Slot, Time,
+    Accusation, BlockId, ConnectionId, Content, PeerId, RelayStatement, Signature, Slot, Time,
 };
 
 /// The destination of a message.
@@ -21,6 +21,8 @@ pub enum Recipient {
     Splitter,
     /// One splitter of the group, by UDP.
     SplitterAt(SocketAddr),
+    /// The active splitter, on a media connection.
+    SplitterOn(ConnectionId),
 }
 
 pub(crate) type OutgoingSignal = (Recipient, Signal);
@@ -101,7 +103,7 @@ pub(crate) enum StreamUpdate {
     },
 }
 
-/// The properties of the path to the active splitter on which repair depends.
+/// The properties of the path to the active splitter on which requests depend.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct PathStatus {
     /// The shortest round trip to a splitter, or zero until the first pong.
@@ -109,7 +111,8 @@ pub(crate) struct PathStatus {
     /// The time from a block's seal after which the splitter counts its bursts as late.
     pub max_burst_delay: Duration,
     pub is_tunneled: bool,
-    pub is_fed_directly: bool,
+    /// `None` until the first pong.
+    pub mode: Option<DeliveryMode>,
 }
 
 /// How soon after the previous ping a requested ping may be sent.
@@ -126,7 +129,7 @@ impl Recipient {
     pub(crate) fn get_address(self) -> Option<SocketAddr> {
         match self {
             Self::PeerAt(_, address) | Self::SplitterAt(address) => Some(address),
-            Self::Peer(_) | Self::Splitter => None,
+            Self::Peer(_) | Self::Splitter | Self::SplitterOn(_) => None,
         }
     }
 }

@@ -15,6 +15,7 @@ const STARTUP_DURATION: Duration = millis(3_000);
 /// Playback counts as stalled after this long without media. A failover takes less.
 const STALL_TIMEOUT: Duration = millis(3_000);
 
+#[derive(Clone)]
 pub(crate) struct PlaybackMeter {
     phase: StreamPhase,
     /// Media from before this time does not count.
@@ -75,6 +76,17 @@ impl PlaybackMeter {
             next_sequence: 0,
             has_match_ended: false,
         }
+    }
+
+    /// Returns the next reports without consuming them. Three cover the 120 s that a splitter accepts at once.
+    pub fn list_unacknowledged_reports(&self) -> Vec<PlaybackReport> {
+        let mut meter = self.clone();
+        let reports = std::iter::from_fn(|| {
+            let report = meter.poll_report(meter.reported_sources)?;
+            meter.acknowledge_report(report.sequence);
+            Some(report)
+        });
+        reports.take(3).collect()
     }
 
     pub fn totals(&self) -> SecondCounts {

@@ -5,7 +5,9 @@ use std::net::SocketAddr;
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 
-use proofcast_proto::wire::{EpochStart, Hello, Message, Purpose, RosterEntry, RosterUpdate};
+use proofcast_proto::wire::{
+    EdgeQuotas, EpochStart, Hello, Message, Purpose, RosterEntry, RosterUpdate,
+};
 use proofcast_proto::{
     BlockHeader, BlockId, CHUNK_SIZE, Certificate, Content, ContentKind, DeliveryParameters, Epoch,
     EpochCertificate, RelayStatement, Role, SealedBlock, SecretKey, Slot, StreamId, Time,
@@ -33,7 +35,6 @@ pub const BLOCK_SIZE: usize = DATA_COUNT * CHUNK_SIZE;
 pub const HELLO: Hello = Hello {
     needs_reply: false,
     accepts_bursts: true,
-    serves_repair: true,
 };
 
 /// Epoch 1, a team that is reachable from time 0, and an empty block buffer.
@@ -54,7 +55,7 @@ impl Fixture {
         );
         let mut peers = create_peer_table(&create_config(), peer_count);
         for index in 0..peer_count {
-            peers.handle_hello(Time::ZERO, Slot(index), get_address(index), HELLO, true);
+            peers.handle_hello(Time::ZERO, Slot(index), get_address(index), HELLO);
         }
         Self {
             epochs,
@@ -154,6 +155,12 @@ pub fn create_entry(index: u16) -> RosterEntry {
         address: get_address(index),
         needs_small_datagrams: false,
         is_offline: false,
+        is_bounded: false,
+        is_receive_only: false,
+        quotas: Some(EdgeQuotas {
+            download_percent: 15,
+            upload_percent: 15,
+        }),
     }
 }
 

@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use proofcast_proto::cache::{CachePath, VerifiedLiveDocument};
-use proofcast_proto::wire::{Datagram, Message, Origin, PendingFragment, Signal};
+use proofcast_proto::wire::{Datagram, DeliveryMode, Message, Origin, PendingFragment, Signal};
 use proofcast_proto::{ConnectionId, DatagramOutcome, PeerId, Slot, Time, TimerTable, millis};
 
 use crate::api::{
@@ -19,18 +19,19 @@ use crate::cache_client::{CacheClient, CacheResponse};
 use crate::egress::{EgressScheduler, Transmit};
 use crate::event_queue::EventQueue;
 use crate::messages::{Arrival, PingUrgency, Recipient, StreamUpdate};
-use crate::peers::{HelloOutcome, PeerChange, PeerTable};
+use crate::peers::{PeerChange, PeerTable};
 use crate::pipeline::{MediaPipeline, PipelineEvent};
 use crate::playback_meter::Sources;
 use crate::reporter::ForgeryReporter;
+use crate::requests::Source;
 use crate::session::{PingReport, ResumeState, SessionEvent, SplitterPaths, SplitterSession};
 use crate::stream_view::StreamView;
 
 /// The timers of all parts are checked on one tick, so that they cost one wakeup.
 const TICK_INTERVAL: Duration = millis(20);
 
-/// Exceeds the three round trips of a join on an ordinary link.
-const ADMISSION_TIMEOUT: Duration = millis(500);
+/// The same for a viewer that requests the stream. Each hop waits for three ticks: announcement, request and reply.
+const REQUEST_TICK_INTERVAL: Duration = millis(10);
 
 /// Covers a join that loses its first SYN, at the last of a link's addresses.
 const CACHE_CHECK_TIMEOUT: Duration = millis(3_000);
@@ -58,8 +59,7 @@ enum Timer {
     Tick,
     /// Runs for one play deadline from the end of the match, in which the last blocks are repaired.
     Leave,
-    /// Once it has expired, a viewer without a session takes every block from the cache.
-    Admission,
+
     /// Once it has expired, a viewer that no splitter has answered plays what its cache supplies.
     CacheCheck,
 }
@@ -70,7 +70,7 @@ impl Viewer {
         let mut random = StdRng::from_seed(seed);
         let mut timers = TimerTable::default();
         timers.set_deadline(Timer::Tick, now);
-        timers.set_deadline(Timer::Admission, now + ADMISSION_TIMEOUT);
+
         timers.set_deadline(Timer::CacheCheck, now + CACHE_CHECK_TIMEOUT);
         Self {
             peer_id: config.identity.public_key(),
@@ -127,10 +127,12 @@ impl Viewer {
     pub(crate) fn dequeue_message(&mut self, now: Time) -> Option<(Recipient, Message)> {
         self.run_pipeline(now, |media, view, _| media.decode_blocks(view));
         self.session.paths()?;
-        let view = self.session.create_view(now, &self.peers);
-        let (slots, has_media) = (self.peers.reachable_slots(), self.media.relay().has_media());
-        let pop_media = |class| self.media.poll_media(view, class);
-        match (self.egress).poll_transmit(now, slots, has_media, pop_media)? {
+        let (select_recipient, has_media) = (
+            |index| self.peers.select_padding_recipient(index),
+            self.media.relay().has_media(),
+        );
+        let pop_media = |class| self.media.poll_media(now, class);
+        match (self.egress).poll_transmit(now, select_recipient, has_media, pop_media)? {
             Transmit::Message(recipient, message) => Some((recipient, message)),
             Transmit::TrainPing(train) => {
                 let ping = self.session.create_train_ping(now, train)?;
@@ -158,7 +160,8 @@ impl Viewer {
             self.session.seal_message(address, message, datagram)?
         };
         if sealed.destination.is_none() {
-            self.events.extend(self.session.tunnel_datagram(datagram));
+            self.events
+                .extend(self.session.tunnel_datagram(recipient, datagram));
         } else if sealed.second_fragment.is_some() {
             self.second_fragment = PendingFragment(sealed.second_fragment.zip(sealed.destination));
         }
@@ -201,9 +204,11 @@ impl Viewer {
             }
             (Origin::Peer(slot), Some(source), message) => {
                 self.peers.record_contact(now, slot, source);
-                (self.peers.get_peer_id(slot))
-                    .filter(|peer_id| !self.reporter.has_proof(*peer_id))
-                    .and_then(|peer_id| Arrival::from_peer(now, slot, peer_id, message))
+                (self.peers.get_peer(slot).map(|peer| peer.entry()))
+                    .filter(|entry| {
+                        !entry.is_receive_only && !self.reporter.has_proof(entry.peer_id)
+                    })
+                    .and_then(|entry| Arrival::from_peer(now, slot, entry.peer_id, message))
                     .map_or(DatagramOutcome::Ignored, |arrival| {
                         self.run_pipeline(now, |media, view, _| media.handle_content(view, arrival))
                     })
@@ -215,8 +220,8 @@ impl Viewer {
                 let can_upload = self.egress.uplink().capacity_kbps() != Some(0);
                 match message {
                     Message::Signal(signal) => self.handle_splitter_signal(now, source, signal),
-                    message => self.run_pipeline(now, |media, view, random| {
-                        media.handle_splitter_media(view, message, can_upload, random)
+                    message => self.run_pipeline(now, |media, view, _| {
+                        media.handle_splitter_media(view, message, can_upload)
                     }),
                 }
             }
@@ -234,29 +239,19 @@ impl Viewer {
     ) -> DatagramOutcome {
         let is_proven_address = self.peers.record_contact(now, slot, source);
         let reply = match signal {
-            Signal::Hello(hello) => {
-                let serves_repair = self.egress.uplink().serves_repair();
-                match (self.peers).handle_hello(now, slot, source, hello, serves_repair) {
-                    HelloOutcome::Accepted(reply) => {
-                        self.media.set_serves_repair(slot, hello.serves_repair);
-                        reply
-                    }
-                    HelloOutcome::Ignored => None,
-                }
+            Signal::Hello(hello) => self.peers.handle_hello(now, slot, source, hello),
+            Signal::PathChallenge(cookie) => {
+                self.peers.handle_path_challenge(slot);
+                Some(Signal::PathResponse(cookie))
             }
-            Signal::PathChallenge(cookie) => Some(Signal::PathResponse(cookie)),
             Signal::PathResponse(cookie) => {
                 self.peers.handle_path_response(now, slot, source, cookie);
                 None
             }
-            // Media goes only to an address that the teammate has proven.
-            Signal::RepairRequest(_) | Signal::Subscribe { .. } if !is_proven_address => {
-                return DatagramOutcome::Ignored;
-            }
-            Signal::RepairRequest(_) | Signal::Subscribe { .. } | Signal::Unavailable { .. } => {
-                let slot = Some(slot);
+            // Media goes only to a neighbor, at an address that it has proven.
+            Signal::Block(signal) if is_proven_address && self.peers.get_quotas(slot).is_some() => {
                 self.run_pipeline(now, |media, view, _| {
-                    media.handle_signal(view, slot, signal)
+                    media.handle_signal(view, Source::Neighbor(slot), &signal)
                 })
             }
             _ => return DatagramOutcome::Ignored,
@@ -275,9 +270,9 @@ impl Viewer {
         signal: Signal,
     ) -> DatagramOutcome {
         match signal {
-            Signal::Unavailable { .. } => {
+            Signal::Block(signal) => {
                 self.run_pipeline(now, |media, view, _| {
-                    media.handle_signal(view, None, signal)
+                    media.handle_signal(view, Source::Splitter, &signal)
                 });
                 DatagramOutcome::Accepted
             }
@@ -302,6 +297,8 @@ impl Viewer {
             self.session.finish_cache_check();
         }
         self.session.advance_search(now, &mut self.random);
+        self.session
+            .maintain_media_connections(now, !self.media.requests().has_reliable_cache());
         self.route_session_events(now);
         let paths = self.session.paths();
         if let (None, Some(cache)) = (paths, &mut self.cache) {
@@ -312,19 +309,24 @@ impl Viewer {
                 .map(|epoch| epoch.certificate().lineage);
             self.events.extend(cache.poll_live_request(now, lineage));
         }
-        let path = paths.map(SplitterPaths::get_status).unwrap_or_default();
-        if let Some(paths) = paths.filter(|_| !path.is_tunneled) {
-            let serves_repair = self.egress.uplink().serves_repair();
-            let hellos = self.peers.poll_hellos(now, serves_repair, &mut self.random);
-            self.egress.push_signals(hellos);
-            if paths.is_mtu_known() && self.peers.is_in_mesh(now) {
+        let path = paths.map(SplitterPaths::get_status);
+        if let Some(paths) = paths.filter(|paths| !paths.is_tunneled()) {
+            let requests = self.media.requests();
+            self.peers
+                .set_accepts_bursts(now, requests.accepts_bursts(now));
+            for slot in requests.list_unreliable_neighbors(&self.peers) {
+                self.peers.check_reachability(now, slot);
+            }
+            self.egress
+                .push_signals(self.peers.poll_hellos(now, &mut self.random));
+            if paths.is_mtu_known() && self.peers.can_calibrate(now) {
                 self.egress.calibrate_uplink(now);
             }
         }
         let uplink_kbps = self.egress.uplink().estimate_capacity_kbps();
-        let lacks_team = self.lacks_team(now);
+        let connections = self.session.media_connections().to_vec();
         let requests = self.run_pipeline(now, |media, view, random| {
-            media.finish_tick(view, path, lacks_team, uplink_kbps, random)
+            media.finish_tick(view, path, &connections, uplink_kbps, random)
         });
         if self.session.paths().is_none() {
             return;
@@ -332,49 +334,44 @@ impl Viewer {
         self.egress.push_signals(requests);
         if self.session.poll_receipt_timer(now) {
             let view = self.session.create_view(now, &self.peers);
-            self.egress.push_signals(self.media.create_receipts(view));
+            self.egress.push_signals(
+                self.media
+                    .create_receipts(view, path.and_then(|path| path.mode)),
+            );
         }
         self.submit_reports(now);
     }
 
-    /// Returns whether the viewer's teammates cannot supply the stream.
-    fn lacks_team(&self, now: Time) -> bool {
-        let Some(paths) = self.session.paths() else {
-            return self.timers.is_expired(Timer::Admission, now);
-        };
-        paths.is_tunneled()
-            || (self.peers.is_settled(now) && self.peers.reachable_slots().is_empty())
-            || self.media.requests().needs_direct_feed(now)
-    }
-
-    fn get_media_path(&self, now: Time) -> MediaPath {
-        match self.session.paths().map(SplitterPaths::get_status) {
-            _ if self.lacks_team(now) && self.media.requests().has_reliable_cache() => {
-                MediaPath::Cache
-            }
-            Some(path) if path.is_tunneled => MediaPath::Tls,
-            Some(path) if path.is_fed_directly => MediaPath::Direct,
-            _ if self.peers.is_subscriber() => MediaPath::Subscription,
-            _ => MediaPath::Mesh,
+    fn get_media_path(&self) -> MediaPath {
+        let (path, requests) = (
+            self.session
+                .paths()
+                .map(SplitterPaths::get_status)
+                .unwrap_or_default(),
+            self.media.requests(),
+        );
+        match path.mode.filter(|_| !path.is_tunneled) {
+            Some(DeliveryMode::Direct) => MediaPath::Direct,
+            Some(DeliveryMode::Mesh) if self.peers.gets_bursts() => MediaPath::Mesh,
+            Some(_) if requests.has_reliable_neighbor(&self.peers) => MediaPath::Neighbors,
+            _ if requests.has_reliable_cache() => MediaPath::Cache,
+            _ if path.is_tunneled => MediaPath::Tls,
+            _ => MediaPath::Direct,
         }
     }
 
     fn create_ping_report(&mut self, now: Time) -> Option<PingReport> {
         let is_ping_due = now >= self.session.paths()?.get_next_ping_at();
-        let is_settled = self.peers.is_settled(now);
+
         let sources = Sources {
-            path: self.get_media_path(now),
+            path: self.get_media_path(),
             peer_byte_count: self.counters.peer_byte_count,
             cache_byte_count: self.counters.cache_byte_count,
         };
         Some(PingReport {
-            uplink_kbps: if is_settled && !self.peers.is_in_mesh(now) {
-                Some(0)
-            } else {
-                self.egress.uplink().capacity_kbps()
-            },
-            needs_direct_feed: self.lacks_team(now),
-            has_cache: self.media.requests().has_reliable_cache(),
+            uplink_kbps: self.egress.uplink().capacity_kbps(),
+            mesh_role: self.peers.get_mesh_role(now),
+            nat: self.peers.get_nat_behavior(),
             needs_block_keys: self.cache.is_some(),
             playback_report: self.media.poll_playback_report(is_ping_due, sources),
         })
@@ -457,7 +454,7 @@ impl Viewer {
                 self.reporter.remove_forgers(&mut update);
                 for change in self.peers.apply_update(now, update) {
                     if let PeerChange::Added(slot, _) = change {
-                        self.media.add_peer(slot);
+                        self.media.reset_slot(slot);
                     }
                     self.events.push_back(change.into());
                 }
@@ -483,12 +480,7 @@ impl Viewer {
             SessionEvent::BlockKeys(keys) => {
                 (self.cache.iter_mut()).for_each(|cache| cache.insert_keys(keys))
             }
-            // The viewer's network is unchanged, and detecting its limits again would take seconds.
-            SessionEvent::SessionReplaced { needed_direct_feed } => {
-                if needed_direct_feed || self.peers.is_subscriber() {
-                    self.media.request_direct_feed(now);
-                }
-            }
+            SessionEvent::DownlinkSample(delay) => self.media.record_queue_delay(now, delay),
             SessionEvent::SplitterChanged => self.reporter.schedule_resubmission(now),
             SessionEvent::AddressChanged => self.peers.reset_reachability(now),
             SessionEvent::UplinkSample(sample) => self.egress.handle_sample(now, sample),
@@ -522,6 +514,8 @@ impl ViewerProtocol for Viewer {
                 let resume = ResumeState {
                     own_entry: self.peers.own_entry(),
                     revisions: self.peers.list_revisions(),
+                    playback_reports: self.media.meter().list_unacknowledged_reports(),
+                    neighbors: self.peers.neighbor_slots().to_vec(),
                     played: lineage.and_then(|lineage| playout.get_played_position(now, lineage)),
                 };
                 self.session.handle_opened(now, connection, resume);
@@ -559,7 +553,13 @@ impl ViewerProtocol for Viewer {
     }
 
     fn handle_timeout(&mut self, now: Time) {
-        if !self.is_stopped() && self.timers.poll_periodic(Timer::Tick, now, TICK_INTERVAL) {
+        if !self.is_stopped() && self.timers.is_expired(Timer::Tick, now) {
+            let interval = if self.get_media_path() == MediaPath::Neighbors {
+                REQUEST_TICK_INTERVAL
+            } else {
+                TICK_INTERVAL
+            };
+            self.timers.set_deadline(Timer::Tick, now + interval);
             self.run_tick(now);
             if self.timers.is_expired(Timer::Leave, now) && !self.events.is_holding_media() {
                 self.session.finish_match(now);
@@ -581,7 +581,10 @@ impl ViewerProtocol for Viewer {
 
     fn poll_idle_timeout(&self) -> Option<Time> {
         let send_at = self.egress.poll_timeout(self.media.relay().has_media());
-        if send_at.is_some() || self.reporter.has_reports() || self.peers.is_subscriber() {
+        let mode = self.session.paths()?.get_status().mode;
+        let is_pushed =
+            mode == Some(DeliveryMode::Direct) || self.get_media_path() == MediaPath::Mesh;
+        if send_at.is_some() || self.reporter.has_reports() || !is_pushed {
             return None;
         }
         let deadlines = [
@@ -615,7 +618,7 @@ impl ViewerProtocol for Viewer {
             peer_id: self.peer_id.to_string(),
             state: (self.session).get_state(last_tick_at, is_playing),
             problem: None,
-            path: self.get_media_path(last_tick_at),
+            path: self.get_media_path(),
             epoch: self.session.epochs().current().map(|epoch| epoch.number()),
             team_size: self.peers.peer_count() + usize::from(paths.is_some()),
             reachable_peer_count: self.peers.reachable_slots().len(),
@@ -627,6 +630,9 @@ impl ViewerProtocol for Viewer {
                 expelled_peer_count: self.counters.expelled_peer_count,
                 uploaded_byte_count: self.counters.uploaded_byte_count,
                 downloaded_byte_count: self.counters.downloaded_byte_count,
+                peer_byte_count: self.counters.peer_byte_count,
+                splitter_byte_count: self.counters.splitter_byte_count,
+                cache_byte_count: self.counters.cache_byte_count,
                 datagrams: self.counters.datagrams,
                 ..self.media.get_counters()
             },

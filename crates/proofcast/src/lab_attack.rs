@@ -42,7 +42,7 @@ pub struct Arguments {
 enum Preset {
     /// Sign and send forged chunks, with or without a relay turn
     Forge,
-    /// Drop all relay and repair data, and claim success
+    /// Drop all bursts and replies, and claim success
     Withhold,
     /// Report honest teammates with false proofs
     Accuse,

@@ -10,10 +10,10 @@ use proofcast_store::Store;
 
 use crate::stream_arguments::StreamArguments;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A running group publishes its record every second, and a failover takes at most 3 s.
-const GROUP_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+pub const GROUP_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Exceeds two complete end sequences at the longest play deadline.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(60);

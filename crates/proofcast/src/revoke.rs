@@ -3,6 +3,7 @@
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use anyhow::{Context, ensure};
 use proofcast_node::config::ConfigFile;
@@ -11,8 +12,10 @@ use proofcast_node::key_file::{
 };
 use proofcast_node::records::write_record;
 use proofcast_proto::{Proof, PublicKey, Revocation, StreamId};
-use proofcast_splitter::DurableRecord;
+use proofcast_splitter::{DurableRecord, decode_group_status};
 use proofcast_store::{BAN_PAGE_SIZE, BanCursor, Store};
+
+use crate::matches::{GROUP_SILENCE_TIMEOUT, POLL_INTERVAL};
 
 #[derive(clap::Args)]
 pub struct RevokeArguments {
@@ -34,7 +37,7 @@ pub struct PublishArguments {
     /// The splitter.toml that names the store
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// Publish it even if the config still uses the key, which stops the splitters that do
+    /// Publish it even if the config or a running splitter uses the key; such splitters stop
     #[arg(long)]
     force: bool,
 }
@@ -74,12 +77,40 @@ pub fn publish_revocation(arguments: PublishArguments) -> anyhow::Result<()> {
         arguments.config.display()
     );
     let mut store = config.open_store()?;
+    if !arguments.force {
+        ensure_key_is_unused(&mut *store, subject)?;
+    }
     write_record(&mut *store, DurableRecord::Revocation(revocation))?;
     eprintln!(
         "Key {subject} is revoked. Any peer listed below stays banned on a proof under that key."
     );
     print_dependent_bans(&mut *store, subject)
         .context("the revocation is stored, but the bans could not be listed")
+}
+
+/// The directory also keeps the records of stopped groups, so only one that changes counts.
+fn ensure_key_is_unused(store: &mut dyn Store, key: PublicKey) -> anyhow::Result<()> {
+    let (started_at, key) = (Instant::now(), key.to_string());
+    let mut unchanged_groups = store.list_all_groups()?;
+    while !unchanged_groups.is_empty() && started_at.elapsed() < GROUP_SILENCE_TIMEOUT {
+        std::thread::sleep(POLL_INTERVAL);
+        let running_groups: Vec<_>;
+        (unchanged_groups, running_groups) = (store.list_all_groups()?.into_iter())
+            .partition(|group| unchanged_groups.contains(group));
+        let addresses = Vec::from_iter(
+            (running_groups.iter())
+                .filter_map(|group| decode_group_status(&group.record))
+                .flat_map(|status| status.splitters)
+                .filter(|splitter| (splitter.state.as_ref()).is_some_and(|state| state.key == key))
+                .map(|splitter| splitter.address),
+        );
+        ensure!(
+            addresses.is_empty(),
+            "key {key} is in use by the splitters at {}; first restart them with a new key, or pass --force to stop them",
+            addresses.join(", ")
+        );
+    }
+    Ok(())
 }
 
 fn load_subject(argument: &str, root_key: PublicKey) -> anyhow::Result<PublicKey> {

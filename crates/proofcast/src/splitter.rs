@@ -84,6 +84,8 @@ async fn run_splitter(arguments: Arguments, connection_runtime: &Handle) -> anyh
         })
         .transpose()?;
     let origin_counters = origin.as_ref().map(|origin| origin.counters().clone());
+    let key = options.config.certificate.subject;
+    info!("release {}, splitter key {key}", env!("CARGO_PKG_VERSION"));
     let mut driver = SplitterDriver::new(ParallelNetwork, options)?;
     if let Some(origin) = origin {
         info!("serving blocks to caches on {}", origin.local_address());
@@ -145,7 +147,7 @@ fn log_event(event: &SplitterEvent) {
             has_deficit: true,
         } => {
             warn!(
-                "the uplinks of team {team_index} cannot carry the stream; sending the rest within fallback_kbps"
+                "the uplinks of team {team_index} cannot carry the stream; sending the rest within the spare uplink"
             );
         }
         SplitterEvent::CapacityChanged { team_index, .. } => {

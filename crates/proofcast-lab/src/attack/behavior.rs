@@ -1,5 +1,7 @@
 //! One entry of a scenario's `behaviors` list.
 
+use std::num::NonZeroU32;
+
 use serde::{Deserialize, Serialize};
 
 use super::Selector;
@@ -28,6 +30,8 @@ pub struct Behavior {
     pub rate_per_s: Option<f64>,
     pub probability: Option<f64>,
     pub max_message_count: Option<u64>,
+    /// `forge`, `withhold` and `delay` act only on one block in this many, the same for all attackers.
+    pub block_period: Option<NonZeroU32>,
     pub active_s: Option<f64>,
     pub inactive_s: Option<f64>,
     /// Without it, `forge` alters relayed data, and `withhold` and `delay` act on all data.
@@ -88,7 +92,7 @@ pub enum Mode {
     AlternatingMtu,
     SplitterFailed,
     SplitterAlive,
-
+    FalseAnnouncement,
     Chunks,
     Proofs,
     PeerControl,
@@ -103,13 +107,16 @@ pub enum Mode {
     Subscription,
     ManifestCopy,
     UnknownPeerProof,
+    PacedRequest,
+    Crash,
+    PowerLoss,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Channel {
     Relay,
-    /// Repair replies, subscriptions and relayed parity.
+    /// Replies to requests, and relayed parity.
     Repair,
     Unsolicited,
 }
@@ -146,6 +153,7 @@ impl Behavior {
             rate_per_s: None,
             probability: None,
             max_message_count: None,
+            block_period: None,
             active_s: None,
             inactive_s: None,
             channel: None,
@@ -243,6 +251,7 @@ impl BehaviorKind {
                 AlternatingMtu,
                 SplitterFailed,
                 SplitterAlive,
+                FalseAnnouncement,
             ],
             Self::Replay => &[
                 Chunks,
@@ -260,7 +269,9 @@ impl BehaviorKind {
                 Subscription,
                 ManifestCopy,
                 UnknownPeerProof,
+                PacedRequest,
             ],
+            Self::Reconnect => &[Crash, PowerLoss],
             _ => &[],
         }
     }

@@ -42,7 +42,7 @@ impl Captures {
             Some(relay),
             &Message::Relay {
                 signature,
-                purpose: Purpose::Burst,
+                purpose: Purpose::Burst | Purpose::Stripe,
                 ..
             },
         ) = (sender, message)

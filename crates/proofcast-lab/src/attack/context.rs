@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use proofcast_proto::wire::{Message, Signal, ViewerMessage, encode_message};
+use proofcast_proto::wire::{EdgeQuotas, Message, Signal, ViewerMessage, encode_message};
 use proofcast_proto::{ChunkNumber, PeerId, Slot, Time, VerifiedEpoch};
 use proofcast_viewer::lab::{Recipient, ViewerHooks};
 use proofcast_viewer::{Viewer, ViewerConfig, ViewerEvent};
@@ -118,7 +118,7 @@ impl Context {
                 .viewer
                 .get_teammate(slot)
                 .is_some_and(|entry| self.is_target(behavior, &entry.peer_id)),
-            Recipient::Splitter | Recipient::SplitterAt(_) => {
+            Recipient::Splitter | Recipient::SplitterAt(_) | Recipient::SplitterOn(_) => {
                 behavior.targets == Selector::Splitter
             }
         }
@@ -152,6 +152,15 @@ impl Context {
             .map(Recipient::Peer)
     }
 
+    /// Returns the neighbors among the targets of `behavior`.
+    pub fn list_target_neighbors(&self, behavior: &Behavior) -> Vec<(Slot, EdgeQuotas)> {
+        Vec::from_iter(self.viewer.neighbor_slots().iter().filter_map(|&slot| {
+            let entry = (self.viewer.get_teammate(slot))
+                .filter(|entry| self.is_target(behavior, &entry.peer_id))?;
+            Some((slot, entry.quotas?))
+        }))
+    }
+
     pub fn generate_bytes(&mut self, length: usize) -> Vec<u8> {
         let mut bytes = vec![0; length];
         self.random.fill(&mut bytes[..]);
@@ -182,7 +191,7 @@ impl Context {
     ) -> Option<()> {
         let destination = match recipient {
             Recipient::Peer(slot) => self.viewer.get_teammate(slot)?.address,
-            Recipient::Splitter => self.splitter_address?,
+            Recipient::Splitter | Recipient::SplitterOn(_) => self.splitter_address?,
             Recipient::PeerAt(_, address) | Recipient::SplitterAt(address) => address,
         };
         self.queue_transmit(

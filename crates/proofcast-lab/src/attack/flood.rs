@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use proofcast_proto::wire::{
-    Join, MAX_DATAGRAM_SIZE, Message, Purpose, RepairRequest, Signal, ViewerMessage, encode_message,
+    BlockSignal, Join, MAX_DATAGRAM_SIZE, Message, Purpose, Signal, ViewerMessage, encode_message,
 };
 use proofcast_proto::{
-    CHUNK_SIZE, ConnectionId, Content, ContentKind, MAX_BLOCK_CHUNKS, PROTOCOL_VERSION,
+    CHUNK_SIZE, ConnectionId, Content, ContentKind, ContentSet, MAX_BLOCK_CHUNKS, PROTOCOL_VERSION,
     RelayStatement,
 };
 use proofcast_viewer::lab::{Recipient, ViewerHooks};
@@ -15,7 +15,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::context::Context;
-use super::{Behavior, Mode, accuse};
+use super::{Behavior, Mode, Selector, accuse};
 
 /// Above every number that the honest viewer gives to a connection.
 const FIRST_CONNECTION_ID: u64 = 1 << 32;
@@ -38,8 +38,16 @@ impl Flooder {
     ) -> Option<()> {
         let send = match mode {
             Mode::MalformedMessage => send_malformed_message,
-            Mode::RepairRequest => request_whole_block,
-            Mode::Subscription => subscribe_to_stream,
+            // Only neighbors answer requests, so the flood wastes none on other teammates.
+            Mode::RepairRequest | Mode::Subscription if behavior.targets != Selector::Splitter => {
+                let (slot, _) = *context
+                    .list_target_neighbors(behavior)
+                    .choose(&mut context.random)?;
+                return request_whole_block(context, Recipient::Peer(slot));
+            }
+            Mode::RepairRequest | Mode::Subscription => request_whole_block,
+            // It follows the blocks, and not `rate_per_s`.
+            Mode::PacedRequest => return None,
             Mode::ManifestCopy => send_manifest_copy,
             Mode::UnknownPeerProof => {
                 let proof = accuse::create_unknown_peer_proof(context)?;
@@ -70,6 +78,7 @@ impl Flooder {
                     ticket: context.config.ticket.clone(),
                     resume: None,
                     played: None,
+                    max_peer_count: None,
                 }));
                 message.truncate(message.len() - usize::from(mode == Mode::IncompleteJoin));
                 context.events.push_back(ViewerEvent::SendControl {
@@ -105,29 +114,33 @@ impl Flooder {
 
 /// Asks for every chunk of a block that is old enough for `recipient` to hold all of it.
 pub(super) fn request_whole_block(context: &mut Context, recipient: Recipient) -> Option<()> {
-    let request = RepairRequest {
-        id: context.random.random(),
-        block: context
-            .captures
-            .get_recent_manifest(context.random.random_range(3..10))?
-            .header()
-            .block,
-        chunk_mask: u64::MAX,
-        count: MAX_BLOCK_CHUNKS as u8,
-        includes_manifest: true,
-    };
-    context.send_signal(recipient, Signal::RepairRequest(request));
+    let block = context
+        .captures
+        .get_recent_manifest(context.random.random_range(3..10))?
+        .header()
+        .block;
+    context.send_signal(
+        recipient,
+        Signal::Block(BlockSignal::create_request(block, ContentSet::ALL)),
+    );
     Some(())
 }
 
-fn subscribe_to_stream(context: &mut Context, recipient: Recipient) -> Option<()> {
-    context.send_signal(
-        recipient,
-        Signal::Subscribe {
-            chunk_mask: u64::MAX,
-            includes_manifests: true,
-        },
-    );
+/// Asks each targeted neighbor for just the part of a complete block that its quota allows.
+pub(super) fn request_quotas(context: &mut Context, behavior: &Behavior) -> Option<()> {
+    let manifest = context.captures.get_recent_manifest(4)?;
+    let (block, data_count) = (manifest.header().block, manifest.data_count());
+    for (slot, quotas) in context.list_target_neighbors(behavior) {
+        // Random rounding keeps the mean at the quota.
+        let count = (data_count * usize::from(quotas.download_percent)
+            + context.random.random_range(0..100))
+            / 100;
+        let request = BlockSignal::create_request(
+            block,
+            ContentSet::from_block(count) - ContentSet::MANIFEST,
+        );
+        context.send_signal(Recipient::Peer(slot), Signal::Block(request));
+    }
     Some(())
 }
 

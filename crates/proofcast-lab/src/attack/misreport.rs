@@ -1,7 +1,7 @@
 //! `misreport`: false claims in pings, greetings, receipts and liveness replies.
 
-use proofcast_proto::wire::{Receipt, Signal};
-use proofcast_proto::{ContentKind, DeliveryParameters, Time};
+use proofcast_proto::wire::{BlockSignal, Receipt, Signal};
+use proofcast_proto::{BlockId, ContentKind, ContentSet, DeliveryParameters, Time};
 use proofcast_viewer::lab::Recipient;
 
 use super::context::Context;
@@ -25,8 +25,7 @@ pub(super) fn falsify_signal(
         (Mode::InflatedCapacity, Signal::Ping(ping)) => {
             ping.uplink_kbps = Some(INFLATED_UPLINK_KBPS)
         }
-        (Mode::InflatedCapacity, Signal::Hello(hello)) => hello.serves_repair = true,
-        (Mode::DirectFeed, Signal::Ping(ping)) => ping.needs_direct_feed = true,
+
         (Mode::AlternatingMtu, Signal::Ping(ping)) => {
             ping.needs_small_datagrams = ping.id.is_multiple_of(2)
         }
@@ -76,6 +75,26 @@ pub(super) fn send_unsolicited(context: &mut Context, mode: Mode) -> Option<()> 
     Some(())
 }
 
+/// Requests all of `block` from the splitter, as a viewer would that no teammate supplies.
+pub(super) fn request_direct_feed(context: &mut Context, block: BlockId) {
+    context.send_signal(
+        Recipient::Splitter,
+        Signal::Block(BlockSignal::create_request(block, ContentSet::ALL)),
+    );
+}
+
+/// Announces all of `block` and the next before anyone else can, to attract the requests.
+pub(super) fn announce_blocks(context: &mut Context, behavior: &Behavior, block: BlockId) {
+    for (slot, _) in context.list_target_neighbors(behavior) {
+        for block in [block, block.get_next()] {
+            context.send_signal(
+                Recipient::Peer(slot),
+                Signal::Block(BlockSignal::create_announcement(block, ContentSet::ALL)),
+            );
+        }
+    }
+}
+
 /// Claims that every burst arrived, which covers for colluders and suppresses redispatch.
 pub(super) fn claim_success(context: &Context, receipt: &mut Receipt) {
     let (chunk_mask, manifest_mask) = get_sent_masks(context, receipt);
@@ -103,6 +122,7 @@ fn deny_bursts(context: &Context, behavior: &Behavior, receipt: &mut Receipt) {
         }
     }
     receipt.is_incomplete = true;
+    receipt.held = ContentSet::from_chunks(receipt.chunk_mask) | ContentSet::MANIFEST;
 }
 
 /// Returns the chunks and the manifest copies that the receipt's block has.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use proofcast_proto::wire::{Message, Purpose, Signal};
-use proofcast_proto::{Content, ContentKind, PACKET_SIZE};
+use proofcast_proto::{BlockId, Content, ContentKind, PACKET_SIZE};
 use proofcast_viewer::lab::Recipient;
 
 use super::activity::Activity;
@@ -11,7 +11,7 @@ use super::context::{Context, Transmit};
 use super::flood::Flooder;
 use super::forge::Forger;
 use super::replay::Archive;
-use super::{Behavior, BehaviorKind, Channel, ChunkFilter, Mode, accuse, misreport};
+use super::{Behavior, BehaviorKind, Channel, ChunkFilter, Mode, accuse, flood, misreport};
 
 /// The rate of a behavior that generates messages and has no `rate_per_s`.
 const DEFAULT_RATE_PER_S: f64 = 10.0;
@@ -30,6 +30,8 @@ pub(super) struct Strategy {
     forger: Forger,
     /// Least recently used first. A mode concerns only some signals, so each signal takes the first that fits.
     misreport_modes: Vec<Mode>,
+    /// The newest block that [`Self::handle_new_blocks`] has acted on.
+    newest_block: BlockId,
 }
 
 impl Strategy {
@@ -41,6 +43,7 @@ impl Strategy {
             misreport_modes: activity.behavior.modes.clone(),
             activity,
             forger: Forger::default(),
+            newest_block: BlockId::default(),
         }
     }
 
@@ -107,6 +110,7 @@ impl Strategy {
         is_expelled: bool,
     ) {
         use BehaviorKind::{Accuse, Flood, Forge, Misreport, Replay};
+        self.handle_new_blocks(context);
         let newest_chunk = context.captures.newest_chunk.as_ref();
         let default_rate_per_s = match (self.kind(), self.activity.behavior.channel) {
             (Forge, _)
@@ -131,6 +135,30 @@ impl Strategy {
                 && self.generate_message(context, flooder).is_none()
             {
                 self.activity.cancel_message();
+            }
+        }
+    }
+
+    /// Runs the modes that act once on each block.
+    fn handle_new_blocks(&mut self, context: &mut Context) {
+        while let Some((&block, _)) = context
+            .captures
+            .manifests
+            .range(self.newest_block.get_next()..)
+            .next()
+        {
+            self.newest_block = block;
+            let (behavior, is_active) = (
+                &self.activity.behavior,
+                self.activity.is_active(context.convert_time(context.now)),
+            );
+            for mode in behavior.modes.iter().filter(|_| is_active) {
+                match mode {
+                    Mode::DirectFeed => misreport::request_direct_feed(context, block),
+                    Mode::FalseAnnouncement => misreport::announce_blocks(context, behavior, block),
+                    Mode::PacedRequest => _ = flood::request_quotas(context, behavior),
+                    _ => {}
+                }
             }
         }
     }
@@ -177,9 +205,9 @@ impl Strategy {
                 let is_chunk = content.kind() == ContentKind::Chunk;
                 let is_in_channel = match behavior.channel {
                     None if behavior.kind != Forge => true,
-                    None | Some(Channel::Relay) => *purpose == Purpose::Burst,
+                    None | Some(Channel::Relay) => *purpose != Purpose::Reply,
                     Some(Channel::Repair) => {
-                        *purpose != Purpose::Burst
+                        *purpose == Purpose::Reply
                             || (behavior.kind == Forge
                                 && is_chunk
                                 && context.captures.is_parity(content.number()))
@@ -187,6 +215,9 @@ impl Strategy {
                     Some(Channel::Unsolicited) => false,
                 };
                 is_in_channel
+                    && behavior
+                        .block_period
+                        .is_none_or(|period| content.number().block().sequence() % period == 0)
                     && match behavior.chunks {
                         ChunkFilter::All => is_chunk || behavior.kind != Forge,
                         ChunkFilter::Keyframes => is_chunk && has_keyframe_data(content),
@@ -194,8 +225,8 @@ impl Strategy {
                     }
             }
             // Silence costs the requester a timeout, where a refusal would cost one round trip.
-            (Withhold | Delay, Message::Signal(Signal::Unavailable { .. })) => {
-                behavior.channel != Some(Channel::Relay)
+            (Withhold | Delay, Message::Signal(Signal::Block(signal))) => {
+                !signal.refused.is_empty() && behavior.channel != Some(Channel::Relay)
             }
             _ => false,
         };

@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use proofcast_proto::wire::{Message, Origin, Purpose, Signal, SplitterMessage, decode_message};
+use proofcast_proto::wire::{Message, Origin, Signal, SplitterMessage, decode_message};
 use proofcast_proto::{
-    BlockId, ChunkNumber, ConnectionId, Content, ContentKind, DatagramOutcome, Time,
+    BlockId, ChunkNumber, ConnectionId, Content, ContentKind, ContentSet, DatagramOutcome, Time,
 };
 use proofcast_viewer::{ControlEvent, Viewer, ViewerProtocol, lab};
 
@@ -87,8 +87,9 @@ impl<'a> Gate<'a> {
             }
             Err(_) => return,
         };
-        if let Message::Signal(Signal::RepairRequest(request)) = &mut message {
-            request.chunk_mask &= self.verifier.get_servable_mask(request.block);
+        if let Message::Signal(Signal::Block(request)) = &mut message {
+            request.requested -=
+                ContentSet::from_chunks(!self.verifier.get_servable_mask(request.block));
         }
         let Some(chunk) = get_chunk(&message).cloned() else {
             viewer.handle_message(now, source, origin, message);
@@ -147,31 +148,18 @@ impl<'a> Gate<'a> {
         now: Time,
         datagram: &mut Vec<u8>,
     ) -> Option<SocketAddr> {
-        loop {
-            let destination = viewer.poll_transmit(now, datagram)?;
-            let Some(message) = peek_message(self.authority.stream, datagram) else {
-                return Some(destination);
-            };
-            let authenticator = get_chunk(&message).and_then(|chunk| {
-                self.verifier
-                    .find_authenticator(self.authority, chunk.number())
-            });
-            // A subscriber gets neither manifests nor decoded chunks that lack a signature.
-            if authenticator.is_some()
-                || !matches!(
-                    message,
-                    Message::Relay {
-                        purpose: Purpose::Subscription,
-                        ..
-                    }
-                )
-            {
-                wrap_datagram(self.authority.config.scheme, &message, datagram, |_| {
-                    authenticator
-                });
-                return Some(destination);
-            }
-        }
+        let destination = viewer.poll_transmit(now, datagram)?;
+        let Some(message) = peek_message(self.authority.stream, datagram) else {
+            return Some(destination);
+        };
+        let authenticator = get_chunk(&message).and_then(|chunk| {
+            self.verifier
+                .find_authenticator(self.authority, chunk.number())
+        });
+        wrap_datagram(self.authority.config.scheme, &message, datagram, |_| {
+            authenticator
+        });
+        Some(destination)
     }
 
     fn remember_fragment(&mut self, datagram: &[u8], authenticator: Option<Authenticator>) {

@@ -145,3 +145,18 @@ fn draw_active_failure(random: &mut SmallRng, at_s: f64) -> Vec<Fault> {
     }
     faults
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn random_outages_lose_no_record() {
+        let thread_count = std::thread::available_parallelism().unwrap();
+        let summary = crate::campaign::run_campaign(
+            super::create_outage_scenario,
+            1..21,
+            thread_count,
+            |_| {},
+        );
+        assert_eq!(summary.failures, []);
+    }
+}

@@ -7,7 +7,7 @@ use std::time::Duration;
 use proofcast_proto::Time;
 
 use super::audience::NO_TEAM;
-use super::{Checker, Scope};
+use super::{Checker, Scope, find_quantile};
 use crate::history::{Event, Latency, Record};
 use crate::plan::{Node, Plan};
 
@@ -91,6 +91,42 @@ impl Checker<'_> {
             }
         }
         latency
+    }
+
+    /// Returns the 99th percentile, over faults and affected viewers, of the milliseconds from a fault
+    /// until the viewer verifies a chunk that was produced after it.
+    pub(super) fn measure_viewer_recovery(&self, scope: &Scope) -> Option<f64> {
+        let (times, mut samples) = (self.source.chunk_times(), Vec::new());
+        for fault in (self.server_faults.iter())
+            .filter(|fault| scope.interval.contains(&fault.interval.start))
+        {
+            let (start, scope) = (
+                fault.interval.start,
+                Scope {
+                    interval: fault.interval.start..Time::MAX,
+                    ..scope.clone()
+                },
+            );
+            let first_chunk = self.source.find_chunks(&scope.interval).start;
+            for (viewer, spans) in self.select_spans(&scope) {
+                let mut chunks = spans.into_iter().flat_map(|span| span.chunks).peekable();
+                if chunks.peek() == Some(&first_chunk)
+                    && fault.affects_team(self.plan, viewer.get_team(start))
+                {
+                    let verified_times = chunks.filter_map(|chunk| {
+                        let latency = Some(viewer.get_latency(chunk))
+                            .filter(|latency| *latency != Latency::MISSING)?;
+                        Some(times[chunk] + Duration::from_millis(latency.verified_ms.into()))
+                    });
+                    let recovered_at = verified_times.min().unwrap_or(self.plan.end_at);
+                    samples.push(
+                        (recovered_at - start.max(times[first_chunk] - MAX_FRAME_INTERVAL))
+                            .as_millis() as f64,
+                    );
+                }
+            }
+        }
+        find_quantile(samples, 0.99)
     }
 
     /// Returns, for each chunk that is due in `scope`, when it was produced and when the first viewer

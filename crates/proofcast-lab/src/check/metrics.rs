@@ -94,6 +94,10 @@ impl Checker<'_> {
                 convert_to_ms(self.measure_failover_latency(event_scope)),
             ),
             (
+                FailoverLatencyP99Ms,
+                Some(self.measure_viewer_recovery(event_scope).unwrap_or(0.0)),
+            ),
+            (
                 FailoverMissedChunkCount,
                 Some(
                     self.measure_spans(&whole_run, |span| span.is_failover)
@@ -126,7 +130,9 @@ impl Checker<'_> {
             ExpulsionLatencyMaxMs if self.measure_expulsion_latency(scope).is_none() => {
                 self.expects_expulsions()
             }
-            FailoverLatencyMaxMs if self.measure_failover_latency(scope).is_none() => {
+            FailoverLatencyMaxMs | FailoverLatencyP99Ms
+                if self.measure_failover_latency(scope).is_none() =>
+            {
                 self.expects_failovers()
             }
             FailoverMissedChunkCount if self.server_faults.is_empty() => self.expects_failovers(),

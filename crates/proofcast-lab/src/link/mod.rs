@@ -96,5 +96,6 @@ fn create_host_class(deployment: &Deployment) -> LinkClass {
         nat: NatKind::None,
         peers_per_address: 1,
         cpu_limit_cores: None,
+        max_peer_count: None,
     }
 }

@@ -87,6 +87,7 @@ mod tests {
             ticket: None,
             resume: None,
             played: None,
+            max_peer_count: None,
         }));
         joins.handle_event(
             now,

@@ -63,6 +63,7 @@ mod tests {
         let throttle = Throttle {
             clock,
             cpu_limit_cores: None,
+
             pauses: vec![Time::MIN..end],
         };
         assert!(throttle.run_future(async { clock.now() }).await >= end);

@@ -5,6 +5,7 @@ use std::time::Duration;
 use proofcast_proto::Time;
 
 use super::{Plan, Session};
+use crate::attack::Mode;
 use crate::scenario::{AfterExpulsion, AttackerGroup, BehaviorKind};
 use crate::time::convert_to_time;
 
@@ -110,7 +111,13 @@ impl<'a> Lifecycle<'a> {
             self.generation += 1;
             self.banned_at = None;
         }
-        Some(Transition::Stop(Exit::Crash))
+        let mut behaviors = self.group.iter().flat_map(|group| &group.behaviors);
+        let is_silent = behaviors.any(|behavior| behavior.modes.contains(&Mode::PowerLoss));
+        Some(Transition::Stop(if is_silent {
+            Exit::PowerLoss
+        } else {
+            Exit::Crash
+        }))
     }
 
     fn replaces_identity(&self) -> bool {

@@ -150,6 +150,9 @@ impl Plan {
         let mut config = ViewerConfig::new(self.stream, splitters, identity);
         config.monitor_credential = (self.peers[peer_index].role == PeerRole::Monitor)
             .then(|| Certificate::issue(&self.root_key, Role::Monitor, peer_id));
+        config.max_peer_count = self.scenario.link_classes[self.peers[peer_index].link_class]
+            .max_peer_count
+            .map(usize::from);
         proofcast_viewer::lab::set_pull_repair(&mut config, self.scenario.protocol.pull_repair);
         config
     }

@@ -64,6 +64,7 @@ pub enum Metric {
     LostRecordCount,
     UnscheduledExitCount,
     FailoverLatencyMaxMs,
+    FailoverLatencyP99Ms,
     FailoverMissedChunkCount,
     OffloadRatio,
     ViewerUploadRatioMean,

@@ -94,6 +94,8 @@ pub enum FaultKind {
     MatchEnd {},
     /// The operator runs `proofcast match start`.
     MatchStart {},
+    /// The HTTP cache holds every request until its timeout, and then fails it.
+    CacheOutage {},
     MonitorCrash {},
     SourceStall {
         #[serde(default = "get_default::<f64, 4>")]

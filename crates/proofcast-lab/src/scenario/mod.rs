@@ -268,6 +268,8 @@ pub struct LinkClass {
     #[serde(default = "get_default::<usize, 1>")]
     pub peers_per_address: usize,
     pub cpu_limit_cores: Option<f64>,
+    /// The `--max-peers` of the class's viewers.
+    pub max_peer_count: Option<u16>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Serialize, PartialEq, Eq)]

@@ -5,9 +5,9 @@ use std::num::{NonZeroU32, NonZeroUsize};
 use super::validate::MIN_SPLITTER_UPLINK_KBPS;
 use super::{PopulationAction, Scenario};
 
-/// The multiple of the peak bitrate that a splitter needs for one team of any size: the stream, its
-/// parity and its bursts.
-const TEAM_UPLINK_FACTOR: f64 = 2.0;
+/// One team's share of a splitter's uplink, as a multiple of the peak bitrate. It does not depend on
+/// the team's size.
+const TEAM_UPLINK_FACTOR: f64 = 8.0;
 
 impl Scenario {
     /// Scales the audience down to about `max_team_size` viewers and attackers per team.

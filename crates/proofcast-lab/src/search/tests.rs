@@ -28,7 +28,7 @@ fn mutants_are_valid_inside_the_envelope_and_survive_rendering() {
     let base = Base::new(create_scenario()).unwrap();
     let mut features = BTreeSet::new();
     let mut donor = base.get_scenario().clone();
-    for seed in 0..6 {
+    for seed in 0..12 {
         let random = &mut create_generator(seed, "test", 0);
         let mut scenario = base.get_scenario().clone();
         for _ in 0..100 {

@@ -4,6 +4,7 @@
 //! not depend on how far other threads have run.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -14,8 +15,9 @@ use proofcast_splitter::Publication;
 
 use crate::history::{Event, Record, Traffic};
 use crate::plan::Node;
+use crate::scenario::{Fault, FaultKind};
 use crate::sync::lock_mutex;
-use crate::time::{SECOND, get_next_second};
+use crate::time::{SECOND, convert_to_time, get_next_second};
 
 /// As at the production origin.
 const BLOCK_RETENTION: Duration = millis(12_000);
@@ -26,6 +28,7 @@ const LIVE_RETENTION: Duration = SECOND;
 pub(super) struct Cache {
     /// From an origin to the cache.
     fill_delay: Duration,
+    outages: Vec<Range<Time>>,
     /// By the time of visibility, and the order of publication.
     entries: Mutex<BTreeMap<(Time, usize), Entry>>,
 }
@@ -40,8 +43,14 @@ struct Entry {
 }
 
 impl Cache {
-    pub fn new(fill_delay: Duration) -> Self {
+    pub fn new(fill_delay: Duration, faults: &[Fault]) -> Self {
+        let outages = faults
+            .iter()
+            .filter(|fault| fault.kind == FaultKind::CacheOutage {});
         Self {
+            outages: outages
+                .map(|fault| fault.get_interval(convert_to_time(fault.at_s)))
+                .collect(),
             fill_delay,
             entries: Mutex::default(),
         }
@@ -77,6 +86,9 @@ impl Cache {
     }
 
     pub fn read_body(&self, now: Time, path: CachePath) -> Option<Bytes> {
+        if self.outages.iter().any(|outage| outage.contains(&now)) {
+            return None;
+        }
         let retention = if matches!(path, CachePath::Block(_)) {
             BLOCK_RETENTION
         } else {

@@ -168,6 +168,7 @@ impl OwnsBuffers for SplitterEvent {
     fn get_buffers(&mut self) -> (Option<&mut Bytes>, Option<&mut String>) {
         match self {
             Self::SendControl { message: bytes, .. }
+            | Self::SpoolQuarantine(bytes)
             | Self::SendServer { message: bytes, .. }
             | Self::BlockSealed {
                 manifest: bytes, ..

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use proofcast_proto::Time;
 use proofcast_splitter::{Command, FeedEvent, SplitterEvent};
-use proofcast_store::{MemoryStore, Record};
+use proofcast_store::MemoryStore;
 
 use super::endpoint::Endpoint;
 use super::network::{Notice, Outbox};
 use super::splitter_process::SplitterProcess;
-use super::store_client::{deliver_output, list_new_bans};
+use super::store_client::{Spool, deliver_output, list_new_bans};
 use super::{Context, START_AT};
 use crate::history::Event;
 use crate::plan::Node;
@@ -28,7 +28,7 @@ pub(super) struct Host<'a> {
     pub endpoint: Endpoint<'a>,
     pub process: Option<SplitterProcess<'a>>,
     /// The spooled records that the last process left for the next.
-    spool: Vec<Record>,
+    spool: Spool,
     /// When the next process starts, if none is running then.
     start_at: Time,
     paused_until: Time,
@@ -47,7 +47,7 @@ impl<'a> Host<'a> {
             index,
             endpoint,
             process: None,
-            spool: Vec::new(),
+            spool: Spool::default(),
             start_at: START_AT + context.plan.hosts[index].get_start_delay(),
             paused_until: Time::MIN,
             feed_lost_until: Time::MIN,
@@ -192,7 +192,7 @@ impl<'a> Host<'a> {
             FaultKind::SplitterClockStep { offset_s } => self.wall_clock_offset_s += offset_s,
             FaultKind::StandbyReplacement {} if self.process.is_none() => {
                 // Only a replacement starts a process after a power loss, so the disk is lost here.
-                self.spool.clear();
+                self.spool = Spool::default();
                 self.start_at = now;
             }
             _ => {}

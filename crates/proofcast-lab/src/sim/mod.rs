@@ -69,7 +69,7 @@ pub fn simulate_plan(
     let thread_count = (plan.peers.len() / MIN_PEERS_PER_THREAD).clamp(1, max_thread_count.get());
     let network = Network::new(plan);
     let context = Context {
-        cache: Cache::new(network.get_fill_delay()),
+        cache: Cache::new(network.get_fill_delay(), &plan.scenario.faults),
         plan,
         source,
         network,

@@ -11,7 +11,7 @@ use crate::scenario::{Metric, Scenario};
 use crate::sync::lock_mutex;
 
 const SCENARIO_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios");
-/// The test's CPU time is proportional to this: about 5 minutes for 50 files in the dev profile.
+/// The test's CPU time is proportional to this: about 8 minutes for 70 files in the dev profile.
 const MAX_TEAM_SIZE: NonZeroUsize = NonZeroUsize::new(20).unwrap();
 /// The duration of match_night.toml. Only three_hours.toml is longer.
 const MAX_DURATION_S: NonZeroU32 = NonZeroU32::new(120).unwrap();
@@ -30,9 +30,11 @@ const PROMISED_MAXIMA: [(Metric, f64); 9] = [
 ];
 
 /// The metrics that are not asserted, by file or directory.
-const EXCEPTIONS: [(&str, Metric); 2] = [
-    // These files record the conditions under which promise 4 does not hold.
-    ("limits", Metric::OnTimeRatio),
+const EXCEPTIONS: [(&str, Metric); 3] = [
+    // The flush exceeds the downlinks, which puts the file outside the envelope.
+    ("limits/long_flushed_stall.toml", Metric::OnTimeRatio),
+    // The file requires a full team's offload, and one copy for 20 viewers already costs more.
+    ("saturated_splitter.toml", Metric::OffloadRatio),
     // Some forgers sign only a number that the failed splitter never issues, so no manifest can
     // prove the forgery. The file fails in the same way at full size.
     (

@@ -6,14 +6,13 @@ use std::time::Duration;
 use proofcast_node::records::decode_record;
 use proofcast_proto::{ConnectionId, Epoch, PeerId, Time};
 use proofcast_splitter::{Command, ConnectionEvent, Splitter, SplitterEvent, StoreEvent};
-use proofcast_store::Record;
 
 use super::cache::Cache;
 use super::endpoint::Endpoint;
 use super::heap::Metered;
 use super::network::{Notice, Outbox};
 use super::server_links::ServerLinks;
-use super::store_client::StoreClient;
+use super::store_client::{Spool, StoreClient};
 use super::tcp::{ConnectionKey, TcpEvent};
 use super::{Context, ProcessClock, round_deadline};
 use crate::attack::{AttackerNotice, SharedCapture};
@@ -50,7 +49,7 @@ pub(super) struct SplitterProcess<'a> {
 }
 
 impl<'a> SplitterProcess<'a> {
-    pub fn new(now: Time, context: &'a Context<'a>, host_index: usize, spool: Vec<Record>) -> Self {
+    pub fn new(now: Time, context: &'a Context<'a>, host_index: usize, spool: Spool) -> Self {
         let plan = context.plan;
         let create_config = || {
             let mut config = plan.create_splitter_config(host_index);
@@ -71,7 +70,9 @@ impl<'a> SplitterProcess<'a> {
             splitter: Metered::new(context.heap_probe, || {
                 let mut splitter = Splitter::new(Time::ZERO, create_config(), seed)
                     .expect("a valid scenario gives a valid configuration");
-                for record in spool.iter().filter_map(decode_record) {
+                let quarantine = StoreEvent::QuarantineRecovered(spool.quarantine.clone());
+                splitter.handle_store(Time::ZERO, quarantine);
+                for record in spool.records.iter().filter_map(decode_record) {
                     splitter.handle_store(Time::ZERO, StoreEvent::RecordRecovered(record));
                 }
                 if plan.scenario.deployment.cdn_delay_ms.is_some() {
@@ -182,6 +183,7 @@ impl<'a> SplitterProcess<'a> {
                     self.cache
                         .insert_publication(now, endpoint.node, publication)
                 }
+                SplitterEvent::SpoolQuarantine(bytes) => self.store.spool_quarantine(bytes),
                 SplitterEvent::ReserveEpochs { .. }
                 | SplitterEvent::CommitBan(_)
                 | SplitterEvent::MergeRecord(_)

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use proofcast_node::records::{encode_ban, encode_record, list_event_batches};
 use proofcast_proto::{PublicKey, Time};
 use proofcast_splitter::{Splitter, SplitterEvent};
@@ -12,13 +13,20 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The round trips of one run inside a data centre, on a healthy disk.
 const RUN_DURATION: Duration = Duration::from_millis(4);
 
+/// What a process keeps on its host's disk.
+#[derive(Default)]
+pub(super) struct Spool {
+    pub records: Vec<Record>,
+    pub quarantine: Bytes,
+}
+
 pub(super) struct StoreClient {
     synchronizer: Synchronizer,
     /// The requests for the next run, each with the host's Unix time in seconds.
     requests: Vec<(SplitterEvent, f64)>,
-    /// The records on the host's disk. A write reaches the page cache at once, which a
+    /// A write reaches the page cache at once, which a
     /// crash preserves, and a power loss destroys the disk. So the sync latency has no effect.
-    spool: Vec<Record>,
+    spool: Spool,
     released_ban_count: u64,
     is_running: bool,
     /// When the current run ends, or the next one starts.
@@ -26,9 +34,9 @@ pub(super) struct StoreClient {
 }
 
 impl StoreClient {
-    pub fn new(now: Time, spool: Vec<Record>) -> Self {
+    pub fn new(now: Time, spool: Spool) -> Self {
         let mut synchronizer = Synchronizer::new();
-        for record in &spool {
+        for record in &spool.records {
             synchronizer.merge_record(record.clone());
         }
         Self {
@@ -43,7 +51,7 @@ impl StoreClient {
 
     pub fn push_request(&mut self, now: Time, request: SplitterEvent, unix_seconds: f64) {
         let unix_ms = convert_to_ban_time(unix_seconds);
-        self.spool.extend(match &request {
+        self.spool.records.extend(match &request {
             SplitterEvent::CommitBan(ban) => Some(encode_ban(ban.clone(), unix_ms).into()),
             SplitterEvent::MergeRecord(record) => Some(encode_record(record.clone(), unix_ms)),
             _ => None,
@@ -54,8 +62,12 @@ impl StoreClient {
         }
     }
 
+    pub fn spool_quarantine(&mut self, bytes: Bytes) {
+        self.spool.quarantine = bytes;
+    }
+
     /// Returns what the process leaves on its host's disk.
-    pub fn into_spool(self) -> Vec<Record> {
+    pub fn into_spool(self) -> Spool {
         self.spool
     }
 
@@ -82,6 +94,7 @@ impl StoreClient {
         if let Some(committed_count) = output.committed_ban_count {
             let previous_count = std::mem::replace(&mut self.released_ban_count, committed_count);
             self.spool
+                .records
                 .extract_if(.., |record| matches!(record, Record::Ban(_)))
                 .take((committed_count - previous_count) as usize)
                 .for_each(drop);

@@ -59,9 +59,8 @@ impl<'a> ViewerProcess<'a> {
                 .then(|| ViewerRecorder::new(plan, context.source, peer_index)),
             protocol: Metered::new(context.heap_probe.filter(|_| attack.is_none()), || {
                 let mut config = plan.create_viewer_config(peer_index, generation);
-                // An attacker does more harm on the splitter's fallback budget than on an unlimited cache.
-                config.has_cache =
-                    attack.is_none() && plan.scenario.deployment.cdn_delay_ms.is_some();
+                // The `direct_feed` misreport makes an attacker request the stream from the splitter as well.
+                config.has_cache = plan.scenario.deployment.cdn_delay_ms.is_some();
                 let machine = PeerMachine::new(Time::ZERO, config, attack, seed);
                 Box::new(Protocol {
                     machine,
@@ -198,6 +197,7 @@ impl<'a> ViewerProcess<'a> {
                         ticket: None,
                         resume: None,
                         played: None,
+                        max_peer_count: None,
                     };
                     endpoint
                         .tcp

@@ -24,7 +24,7 @@ const TRAFFIC_FIELDS = [
 const NETWORK_FIELDS = ["path", "team_size", "uplink_kbps", ...TRAFFIC_FIELDS];
 const PATH_LABELS = {
   mesh: "Peer mesh",
-  subscription: "Selected peers",
+  neighbors: "Neighbors",
   cache: "HTTP cache",
   direct: "Splitter (UDP)",
   tls: "Splitter (TLS)",

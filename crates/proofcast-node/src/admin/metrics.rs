@@ -1,7 +1,9 @@
 //! The Prometheus text exposition of one process. The number of series is bounded.
 
 use proofcast_proto::wire::DatagramCounts;
-use proofcast_splitter::{Readiness, SplitterCounters, SplitterRole, SplitterStatus, TeamStatus};
+use proofcast_splitter::{
+    ProcessState, Readiness, SplitterCounters, SplitterRole, SplitterStatus, TeamStatus,
+};
 
 use crate::origin::OriginCounters;
 
@@ -67,7 +69,13 @@ pub(super) fn render_metrics(status: &SplitterStatus) -> String {
         let value = u8::from(status.readiness == readiness);
         text += &format!("proofcast_readiness{{state=\"{state}\"}} {value}\n");
     }
-    text
+    let ProcessState { key, version, .. } = status.get_own_state();
+    text += &format_metadata(
+        "splitter_info",
+        "gauge",
+        "Always 1. The labels are the public key and the release of this process.",
+    );
+    text + &format!("proofcast_splitter_info{{key=\"{key}\",version=\"{version}\"}} 1\n")
 }
 
 pub(super) fn render_origin_metrics(counters: &OriginCounters) -> String {

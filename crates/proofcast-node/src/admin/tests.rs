@@ -106,6 +106,8 @@ fn build_group(name: &str, viewer_count: usize) -> GroupStatus {
             role,
             readiness: Readiness::Ready,
             feed_idle_ms: Some(4),
+            key: "ab".repeat(32),
+            version: "1.2.3".to_owned(),
             feed_kbps: 3_000,
             certificate_remaining_s: Some(400 * 86_400),
             ..ProcessState::default()
@@ -314,11 +316,14 @@ fn token_protects_every_path_except_health() {
 #[test]
 fn metrics_pass_promtool() {
     let text = String::from_utf8(TestServer::start(None).get_path("/metrics").into_body()).unwrap();
+    let key = "ab".repeat(32);
+    let info_line = format!("proofcast_splitter_info{{key=\"{key}\",version=\"1.2.3\"}} 1");
     for line in [
         "proofcast_epoch 1800000001",
         "proofcast_viewers 500",
         "proofcast_readiness{state=\"ready\"} 1",
         "proofcast_unmonitored_teams 1",
+        &info_line,
     ] {
         assert!(text.contains(&format!("\n{line}\n")), "{line}");
     }
@@ -391,6 +396,8 @@ fn dashboard_renders_all_groups_and_bans_in_chromium() {
     assert_dashboard(
         build_status(),
         &[
+            "abababababababab",
+            "1.2.3",
             "badge ok\">active<",
             "aria-label=\"Alerts\"></ul>",
             "<strong>1,500</strong>",

@@ -140,6 +140,9 @@ impl<N: Network> SplitterDriver<N> {
         for record in recovered_records.iter().filter_map(decode_record) {
             splitter.handle_store(clock.now(), StoreEvent::RecordRecovered(record));
         }
+        for bytes in spool.take_recovered_quarantines() {
+            splitter.handle_store(clock.now(), StoreEvent::QuarantineRecovered(bytes.into()));
+        }
         let convert_error = |transport| {
             move |cause| SplitterError::Bind {
                 transport,
@@ -388,6 +391,7 @@ impl<N: Network> SplitterDriver<N> {
             SplitterEvent::MergeRecord(record) => {
                 self.store.merge_record(record, (self.get_wall_time)())
             }
+            SplitterEvent::SpoolQuarantine(bytes) => self.store.spool_quarantine(bytes.into()),
             SplitterEvent::KeyRevoked(key) => self.trust.revoke_key(key),
             SplitterEvent::PublishGroup { name, record } => {
                 self.store.publish_group(name, record.into())

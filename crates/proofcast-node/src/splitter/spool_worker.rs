@@ -17,6 +17,7 @@ pub struct SpoolWorker {
 
 enum Request {
     Push(Record),
+    ReplaceQuarantine(Vec<u8>),
     Release { committed_count: u64 },
 }
 
@@ -29,6 +30,10 @@ impl SpoolWorker {
 
     pub fn push_record(&self, record: Record) {
         let _ = self.requests.send(Request::Push(record));
+    }
+
+    pub fn replace_quarantine(&self, content: Vec<u8>) {
+        let _ = self.requests.send(Request::ReplaceQuarantine(content));
     }
 
     pub fn release_bans(&self, committed_count: u64) {
@@ -46,6 +51,7 @@ fn serve_requests(mut spool: Spool, requests: &Receiver<Request>) {
         for request in first_request.into_iter().chain(requests.try_iter()) {
             match request {
                 Request::Push(record) => spool.push_record(record),
+                Request::ReplaceQuarantine(content) => spool.replace_quarantine(content),
                 Request::Release { committed_count } => spool.release_bans(committed_count),
             }
         }

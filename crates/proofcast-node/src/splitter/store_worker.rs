@@ -82,6 +82,10 @@ impl StoreWorker {
         self.send_request(|synchronizer| synchronizer.merge_record(record));
     }
 
+    pub fn spool_quarantine(&self, content: Vec<u8>) {
+        self.spool.replace_quarantine(content);
+    }
+
     pub fn publish_group(&self, name: String, record: Vec<u8>) {
         self.send_request(|synchronizer| synchronizer.publish_group(name, record));
     }

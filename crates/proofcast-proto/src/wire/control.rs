@@ -7,7 +7,7 @@ use bytes::Bytes;
 use proofcast_media::StartupHeader;
 use serde::{Deserialize, Serialize};
 
-use super::{Refusal, WaitingPass};
+use super::{PlaybackReport, Refusal, WaitingPass};
 use crate::cache::BlockKeyPair;
 use crate::{
     BlockId, Certificate, ControlStreamId, DeliveryParameters, Epoch, EpochCertificate,
@@ -23,6 +23,12 @@ pub const MAX_TICKET_SIZE: usize = 8 * 1024;
 /// Together they span the largest skew between two groups' feeds.
 pub const LANDMARK_INTERVAL: Duration = Duration::from_millis(160);
 pub const MAX_LANDMARK_COUNT: usize = 52;
+
+/// Enough that an eighth of a team is within one hop of nearly everyone, and few enough for a browser.
+pub const MAX_NEIGHBOR_COUNT: usize = 32;
+
+/// At a round trip of 110 ms and 1.5% loss, one TCP connection carries about 1 Mb/s.
+pub const MEDIA_CONNECTION_COUNT: usize = 6;
 
 /// Fits the largest roster.
 pub const MAX_SPLITTER_MESSAGE_SIZE: usize = 128 * 1024;
@@ -101,10 +107,12 @@ pub struct Join {
     pub resume: Option<Box<Resume>>,
     /// `None` if the viewer has played nothing yet, from a session or from a cache.
     pub played: Option<Box<PlayedPosition>>,
+    /// The most teammates that the viewer can exchange datagrams with.
+    pub max_peer_count: Option<u16>,
 }
 
 /// What a viewer that is already watching holds.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Resume {
     pub match_number: MatchNumber,
     pub session: SessionId,
@@ -114,6 +122,10 @@ pub struct Resume {
     pub own_entry: Option<(Slot, u32)>,
     /// The revision of the roster entry in each slot, or 0. The splitter sends only the differences.
     pub revisions: Vec<u32>,
+    /// A successor of the splitter restores the edges that both ends claim.
+    pub neighbors: Vec<Slot>,
+    /// Unacknowledged. They count only if the match has ended, since no ping can follow then.
+    pub playback_reports: Vec<PlaybackReport>,
 }
 
 /// How far a viewer has played.
@@ -190,6 +202,34 @@ pub struct RosterEntry {
     pub needs_small_datagrams: bool,
     /// Set during an outage of many members, so that relays spend no uplink on them.
     pub is_offline: bool,
+    /// Whether the member or the recipient has a peer limit, so that neither bursts to the other as part of the mesh.
+    pub is_bounded: bool,
+    /// Whether the member's address has caused so many bans that nobody accepts content from it.
+    pub is_receive_only: bool,
+    /// Set if the member is a neighbor of the recipient.
+    pub quotas: Option<EdgeQuotas>,
+}
+
+/// What two neighbors may request from each other, in percent of the stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EdgeQuotas {
+    /// What the recipient may request.
+    pub download_percent: u8,
+    pub upload_percent: u8,
+}
+
+/// A first join without credentials or limits.
+impl Default for Join {
+    fn default() -> Self {
+        Self {
+            version: crate::PROTOCOL_VERSION,
+            monitor_credential: None,
+            ticket: None,
+            resume: None,
+            played: None,
+            max_peer_count: None,
+        }
+    }
 }
 
 impl Join {

@@ -10,7 +10,7 @@ pub(super) const TAG_SIZE: usize = 12;
 /// The type byte, slot, signature, number and MAC around a relayed payload.
 const RELAY_OVERHEAD: usize = 1 + 2 + 64 + 8 + TAG_SIZE;
 
-const IP_AND_UDP_HEADER_SIZE: usize = 28;
+pub const IP_AND_UDP_HEADER_SIZE: usize = 28;
 
 /// A relayed full chunk. With IPv6 and UDP headers it is 1,451 bytes, which fits PPPoE.
 pub const MAX_DATAGRAM_SIZE: usize = CHUNK_SIZE + RELAY_OVERHEAD;
@@ -70,19 +70,36 @@ pub enum Message {
 /// Why a teammate sent a content. No receiver ever bursts it again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
+    /// A turn, to a slice of the mesh.
     Burst = 0,
-    Repair = 1,
-    Subscription = 2,
+    /// The answer to a request.
+    Reply = 1,
+    /// A turn that is part of a stripe, to the neighbors.
+    Stripe = 2,
 }
 
-/// The members whose slot is congruent to `index` modulo `count`.
+/// The teammates that a burst is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scope {
+    Mesh,
+    Neighbors,
+}
+
+/// The members of `scope` whose slot is congruent to `index` modulo `count`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Slice {
+    pub scope: Scope,
     pub index: u8,
     pub count: u8,
 }
 
 impl Slice {
+    pub const WHOLE_MESH: Self = Self {
+        scope: Scope::Mesh,
+        index: 0,
+        count: 1,
+    };
+
     pub fn contains(self, slot: Slot) -> bool {
         slot.0.checked_rem(self.count.into()) == Some(self.index.into())
     }
@@ -116,14 +133,18 @@ impl<'a> Datagram<'a> {
             let mut sequence = None;
             let message = match type_byte >> 1 & 7 {
                 code @ 0..=2 => Message::Relay {
-                    purpose: [Purpose::Burst, Purpose::Repair, Purpose::Subscription]
-                        [usize::from(code)],
+                    purpose: [Purpose::Burst, Purpose::Reply, Purpose::Stripe][usize::from(code)],
                     signature: Signature::read(reader)?,
                     content: read_content(reader)?,
                 },
-                3 => Message::Turn {
+                code @ (3 | 7) => Message::Turn {
                     tag: reader.read_array()?,
                     slice: Slice {
+                        scope: if code == 3 {
+                            Scope::Mesh
+                        } else {
+                            Scope::Neighbors
+                        },
                         index: reader.read_u8()?,
                         count: reader.read_u8()?,
                     },
@@ -136,12 +157,11 @@ impl<'a> Datagram<'a> {
                     sequence = Some(reader.read_u32()?);
                     Message::Signal(decode_message(reader.read_remainder())?)
                 }
-                6 => Message::Fragment {
+                _ => Message::Fragment {
                     id: reader.read_u16()?,
                     is_last: flag == 1,
                     bytes: Bytes::copy_from_slice(reader.read_remainder()),
                 },
-                _ => return Err(Malformed("unknown datagram type")),
             };
             let payload_size = message
                 .content()
@@ -173,7 +193,7 @@ impl Message {
             (_, Some(content)) => content.payload().len() + RELAY_OVERHEAD + IP_AND_UDP_HEADER_SIZE,
             (Self::Signal(signal), _) if signal.is_padded() => CHUNK_WIRE_SIZE,
             (Self::Signal(Signal::Segment(segment)), _) => segment.bytes.len() + 64,
-            _ => 64,
+            _ => 80,
         }
     }
 
@@ -183,7 +203,10 @@ impl Message {
             Self::Relay {
                 content, purpose, ..
             } => (*purpose as u8, content.kind() as u8),
-            Self::Turn { content, .. } => (3, content.kind() as u8),
+            Self::Turn { content, slice, .. } => (
+                if slice.scope == Scope::Mesh { 3 } else { 7 },
+                content.kind() as u8,
+            ),
             Self::Direct { content } => (4, content.kind() as u8),
             Self::Signal(_) => (5, 0),
             Self::Fragment { is_last, .. } => (6, u8::from(*is_last)),

@@ -11,12 +11,15 @@ mod turn_key;
 mod waiting_pass;
 
 pub use control::{
-    EpochStart, Join, LANDMARK_INTERVAL, Landmark, MAX_LANDMARK_COUNT, MAX_SPLITTER_MESSAGE_SIZE,
-    MAX_TICKET_SIZE, MAX_VIEWER_MESSAGE_SIZE, Notice, PlayedPosition, Resume, RosterDelta,
-    RosterEntry, RosterUpdate, SplitterMessage, ViewerMessage, Welcome,
+    EdgeQuotas, EpochStart, Join, LANDMARK_INTERVAL, Landmark, MAX_LANDMARK_COUNT,
+    MAX_NEIGHBOR_COUNT, MAX_SPLITTER_MESSAGE_SIZE, MAX_TICKET_SIZE, MAX_VIEWER_MESSAGE_SIZE,
+    MEDIA_CONNECTION_COUNT, Notice, PlayedPosition, Resume, RosterDelta, RosterEntry, RosterUpdate,
+    SplitterMessage, ViewerMessage, Welcome,
 };
 pub use datagram::CHUNK_WIRE_SIZE;
-pub use datagram::{Datagram, MAX_DATAGRAM_SIZE, Message, Origin, Purpose, Slice};
+pub use datagram::{
+    Datagram, IP_AND_UDP_HEADER_SIZE, MAX_DATAGRAM_SIZE, Message, Origin, Purpose, Scope, Slice,
+};
 pub use link::Link;
 pub use link::PendingFragment;
 pub use link::compute_cookie;
@@ -25,7 +28,8 @@ pub use reader::Malformed;
 pub(crate) use reader::Reader;
 pub use refusal::{Refusal, TicketError};
 pub use signal::{
-    Hello, MIN_PING_INTERVAL, Ping, Pong, RECEIPT_INTERVAL, Receipt, RepairRequest, Signal,
+    BlockSignal, DeliveryMode, Hello, MIN_PING_INTERVAL, MeshRole, NatBehavior, Ping, Pong,
+    RECEIPT_INTERVAL, Receipt, Signal,
 };
 pub use turn_key::TurnKey;
 pub use waiting_pass::WaitingPass;

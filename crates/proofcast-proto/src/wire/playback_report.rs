@@ -25,13 +25,13 @@ pub enum MediaPath {
     /// Teammates relay it in bursts.
     #[default]
     Mesh,
-    /// A few teammates forward it under subscriptions.
-    Subscription,
+    /// The viewer requests it from its neighbors.
+    Neighbors,
     /// The splitter sends it by UDP.
     Direct,
-    /// The splitter sends it through the control connection, because UDP is blocked.
+    /// The splitter sends it on several TLS connections, because UDP is blocked.
     Tls,
-    /// Whole blocks from the HTTP cache.
+    /// The viewer requests it from the HTTP cache.
     Cache,
 }
 
@@ -56,7 +56,7 @@ impl MediaPath {
     /// In declaration order, so `path as usize` is the index of `path`.
     pub const ALL: [Self; 5] = [
         Self::Mesh,
-        Self::Subscription,
+        Self::Neighbors,
         Self::Direct,
         Self::Tls,
         Self::Cache,

@@ -37,6 +37,11 @@ pub enum Refusal {
     MatchEnded,
     #[error("the last match has ended, and the next has not started")]
     NoMatch,
+    /// Not an answer to a join: the viewer stays a member, and plays once the splitter has the uplink.
+    #[error(
+        "no other viewer supplies this one, probably because its network blocks UDP, and the splitter has no uplink left for it"
+    )]
+    FallbackExhausted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -86,6 +91,7 @@ impl Refusal {
             Self::NotActive => "not_active",
             Self::MatchEnded => "match_ended",
             Self::NoMatch => "no_match",
+            Self::FallbackExhausted => "fallback_exhausted",
         }
     }
 
@@ -98,6 +104,7 @@ impl Refusal {
                 | Self::RateLimited
                 | Self::NotActive
                 | Self::NoMatch
+                | Self::FallbackExhausted
         )
     }
 }

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::PlaybackReport;
 use crate::cache::BlockKeyPair;
 use crate::{
-    Accusation, Acknowledgement, BlockId, Epoch, EpochCertificate, Revocation, Segment, Time,
+    Accusation, Acknowledgement, BlockId, ContentSet, Epoch, EpochCertificate, Revocation, Segment,
+    Slot, Time,
 };
 
 /// About one block. A multiple of the viewer's tick.
@@ -26,18 +27,10 @@ pub enum Signal {
     PathResponse([u8; 8]),
     /// Between members: filler for measuring the sender's uplink.
     Padding,
-    /// To a member or the splitter.
-    RepairRequest(RepairRequest),
-    /// Answers a request that is `missing_count` contents short of what it asked for.
-    Unavailable {
-        request_id: u8,
-        missing_count: u8,
-    },
-    /// Between members: asks for the data chunks in `chunk_mask` of every block for a short lease.
-    Subscribe {
-        chunk_mask: u64,
-        includes_manifests: bool,
-    },
+    /// Between neighbors, and between a viewer and the splitter.
+    Block(BlockSignal),
+    /// From a viewer to the splitter: the neighbors that ignore its hellos.
+    Unreachable(Vec<Slot>),
     /// From a viewer to a splitter.
     Ping(Ping),
     Pong(Pong),
@@ -68,20 +61,55 @@ pub enum Signal {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Hello {
     pub needs_reply: bool,
-    /// False while the sender is fed by subscriptions.
+    /// False while the sender's downlink is too narrow for the bursts of the mesh.
     pub accepts_bursts: bool,
-    /// Whether the sender's uplink is fit for answering repair requests.
-    pub serves_repair: bool,
 }
 
-/// Asks for any `count` of the chunks in `chunk_mask`, lowest index first.
+/// A request, a refusal or an announcement for one block. Each tells what its sender holds.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct RepairRequest {
-    pub id: u8,
+pub struct BlockSignal {
     pub block: BlockId,
-    pub chunk_mask: u64,
-    pub count: u8,
-    pub includes_manifest: bool,
+    pub held: ContentSet,
+    pub requested: ContentSet,
+    /// The contents of the recipient's request that will not be sent.
+    pub refused: ContentSet,
+    /// Asks for one announcement, once the recipient holds something that the sender lacks.
+    pub needs_announcement: bool,
+}
+
+/// How the splitter spreads blocks through a team.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DeliveryMode {
+    /// The team is too small for relays, so the splitter sends each member every chunk.
+    #[default]
+    Direct,
+    /// Relays burst single chunks to the mesh.
+    Mesh,
+    /// Relays burst stripes to their neighbors, who announce them to theirs.
+    Stripes,
+}
+
+/// What a member without a peer limit can do in the mesh.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MeshRole {
+    #[default]
+    Full,
+    /// Its downlink is too narrow for bursts.
+    SendOnly,
+    /// It reaches too few members to relay to the mesh.
+    Partial,
+}
+
+/// What a viewer has observed of its own NAT.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NatBehavior {
+    #[default]
+    Unknown,
+    /// It passes datagrams from ports that the viewer has not sent to.
+    Open,
+    /// It uses another port for each destination, so only open NATs pass its datagrams.
+    Symmetric,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -100,10 +128,8 @@ pub struct Ping {
     /// The measured uplink: `None` until measured, 0 if the viewer does not relay.
     pub uplink_kbps: Option<u32>,
     pub needs_small_datagrams: bool,
-    /// Set while the teammates that the viewer reaches do not supply the stream.
-    pub needs_direct_feed: bool,
-    /// Set while an HTTP cache works for the viewer, which then needs no direct feed even without UDP.
-    pub has_cache: bool,
+    pub mesh_role: MeshRole,
+    pub nat: NatBehavior,
     /// Set if the viewer's link names a cache.
     pub needs_block_keys: bool,
     pub is_padded: bool,
@@ -127,7 +153,11 @@ pub struct Pong {
     pub is_sampled: bool,
     /// Wrapping count of the roster updates sent on the control connection, if there is one.
     pub roster_update_count: Option<u8>,
-    pub is_fed_directly: bool,
+    pub mode: DeliveryMode,
+    /// Set while the splitter has no uplink for the viewer's requests.
+    pub is_fallback_refused: bool,
+    /// How long the pong waited for the splitter's uplink.
+    pub hold_time_ms: u16,
     /// The sequence of the ping's playback report, if that has been counted.
     pub acknowledged_report: Option<u16>,
     /// Whether this splitter has sealed any media.
@@ -143,6 +173,8 @@ pub struct Receipt {
     pub block: BlockId,
     pub chunk_mask: u64,
     pub manifest_mask: u8,
+    /// What the viewer holds from all sources, if it still lacks data.
+    pub held: ContentSet,
     /// Whether the viewer still lacks data of the block.
     pub is_incomplete: bool,
 }
@@ -175,26 +207,32 @@ impl Ping {
     }
 }
 
-impl RepairRequest {
-    /// Yields what to send given the chunks in `available_mask`: `None` for the manifest, then indices.
-    pub fn select_contents(
-        &self,
-        available_mask: u64,
-    ) -> impl Iterator<Item = Option<usize>> + use<> {
-        let indices =
-            crate::id::iterate_mask(self.chunk_mask & available_mask).take(self.count.into());
-        self.includes_manifest
-            .then_some(None)
-            .into_iter()
-            .chain(indices.map(Some))
+impl BlockSignal {
+    pub fn create_announcement(block: BlockId, held: ContentSet) -> Self {
+        Self {
+            block,
+            held,
+            requested: ContentSet::EMPTY,
+            refused: ContentSet::EMPTY,
+            needs_announcement: false,
+        }
     }
 
-    /// Returns the signal that completes a reply of `sent_count` contents, if it is short.
-    pub fn create_shortfall_signal(&self, sent_count: u8) -> Option<Signal> {
-        let missing_count = self.count.saturating_add(self.includes_manifest.into()) - sent_count;
-        (missing_count > 0).then_some(Signal::Unavailable {
-            request_id: self.id,
-            missing_count,
+    pub fn create_request(block: BlockId, requested: ContentSet) -> Self {
+        Self {
+            requested,
+            ..Self::create_announcement(block, ContentSet::EMPTY)
+        }
+    }
+
+    /// Returns the answer of a source that holds `held`, unless it has `served` the whole request.
+    pub fn create_refusal(&self, held: ContentSet, served: ContentSet) -> Option<Signal> {
+        let refused = self.requested - served;
+        (!refused.is_empty()).then(|| {
+            Signal::Block(Self {
+                refused,
+                ..Self::create_announcement(self.block, held)
+            })
         })
     }
 }

@@ -1,14 +1,15 @@
-//! Viewers' control connections, and which member each belongs to.
+//! Viewers' connections, and which member each belongs to.
 
 use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use proofcast_proto::wire::MEDIA_CONNECTION_COUNT;
 use proofcast_proto::{ConnectionId, PeerId, SessionId, Time, millis};
 
 use crate::group_addresses::AddressVersion;
 
-/// A connection that has not been admitted by then is closed.
+/// A connection that has neither been admitted nor carried a request for this long is closed.
 const JOIN_TIMEOUT: Duration = millis(5_000);
 
 /// Exceeds the longest reconnect window after a takeover.
@@ -20,6 +21,8 @@ pub struct ConnectionTable {
     attachments: HashMap<SessionId, Attachment>,
     /// When each member without a connection lost it.
     detached_at: HashMap<SessionId, Time>,
+    /// The media connections of each member without UDP, with their last use, least recent first.
+    media_connections: HashMap<PeerId, Vec<(ConnectionId, Time)>>,
     /// Oldest first.
     join_deadlines: VecDeque<(Time, ConnectionId)>,
 }
@@ -74,9 +77,31 @@ impl ConnectionTable {
             .push_back((now + JOIN_TIMEOUT, connection.id));
     }
 
+    /// Keeps `connection` open for requests. The member's least recently used one times out instead.
+    pub fn record_media_request(&mut self, now: Time, connection: Connection) {
+        let connections = self
+            .media_connections
+            .entry(connection.peer_id)
+            .or_default();
+        connections.retain(|(id, _)| *id != connection.id);
+        connections.push((connection.id, now));
+        if connections.len() > MEDIA_CONNECTION_COUNT {
+            connections.remove(0);
+        }
+    }
+
     /// Returns the session that the connection belonged to.
     pub fn remove_connection(&mut self, now: Time, id: ConnectionId) -> Option<SessionId> {
-        let session = self.connections.remove(&id)?.session?;
+        let Connection {
+            peer_id, session, ..
+        } = self.connections.remove(&id)?;
+        if let Some(connections) = self.media_connections.get_mut(&peer_id) {
+            connections.retain(|(other, _)| *other != id);
+            if connections.is_empty() {
+                self.media_connections.remove(&peer_id);
+            }
+        }
+        let session = session?;
         self.attachments.remove(&session);
         self.detached_at.insert(session, now);
         Some(session)
@@ -135,13 +160,21 @@ impl ConnectionTable {
             let (_, id) = self
                 .join_deadlines
                 .pop_front_if(|(deadline, _)| now >= *deadline)?;
-            if self
-                .connections
-                .get(&id)
-                .is_some_and(|connection| connection.session.is_none())
+            let Some(Connection {
+                peer_id,
+                session: None,
+                ..
+            }) = self.connections.get(&id)
+            else {
+                continue;
+            };
+            let mut media_connections = self.media_connections.get(peer_id).into_iter().flatten();
+            if !media_connections
+                .any(|(other, used_at)| *other == id && now - *used_at < JOIN_TIMEOUT)
             {
                 return Some(id);
             }
+            self.join_deadlines.push_back((now + JOIN_TIMEOUT, id));
         }
     }
 }

@@ -5,13 +5,15 @@ use std::net::SocketAddr;
 
 use proofcast_proto::rate_limit::TokenBucket;
 use proofcast_proto::wire::{Join, Refusal, TicketError, WaitingPass};
-use proofcast_proto::{AccountId, PeerId, RevocationList, Role, SessionId, StreamId, Time};
+use proofcast_proto::{
+    AccountId, MatchNumber, PeerId, RevocationList, Role, SessionId, StreamId, Time,
+};
 
 use super::bans::{Backoff, BanDebts};
 use super::connection_table::Connection;
 use super::directory::Directory;
 use super::join_limiter::JoinLimiter;
-use super::member_table::MemberTable;
+use super::member_table::{MemberTable, RelaySource};
 use super::placement::compute_placement_hash;
 use super::source_address::{SourceAddress, get_address_prefix};
 use crate::config::{SplitterConfig, TicketVerifier};
@@ -57,6 +59,8 @@ pub struct Applicant {
     /// `None` if the limits on prefixes do not apply to the viewer.
     pub source: Option<SourceAddress>,
     pub is_monitor: bool,
+    pub is_receive_only: bool,
+    pub max_peer_count: Option<u16>,
 }
 
 /// The state of the group on which a decision depends.
@@ -66,6 +70,7 @@ pub struct JoinConditions<'a> {
     pub unix_time_s: u64,
     pub service: Service,
     pub match_state: MatchState,
+    pub late_report_match: Option<MatchNumber>,
     /// False while the group is full or draining.
     pub has_vacancy: bool,
     pub bans: &'a BanSet,
@@ -163,7 +168,7 @@ impl AdmissionController {
         let applicant = match request.applicant {
             Some(applicant) => applicant,
             None => {
-                let applicant = self.check_credentials(request, conditions.unix_time_s)?;
+                let mut applicant = self.check_credentials(request, conditions.unix_time_s)?;
                 let JoinConditions {
                     directory,
                     has_vacancy,
@@ -175,13 +180,13 @@ impl AdmissionController {
                 {
                     return Ok(Decision::Redirect(addresses));
                 }
-                let is_exempt = applicant.is_monitor
-                    || applicant.account.is_some()
-                    || members
-                        .find_record(peer_id)
-                        .is_some_and(|record| record.source == applicant.source);
-                if !is_exempt {
-                    self.check_backoff(applicant, conditions, members)?;
+                if let Some(record) = members
+                    .find_record(peer_id)
+                    .filter(|record| record.source == applicant.source)
+                {
+                    applicant.is_receive_only = record.is_receive_only;
+                } else if !applicant.is_monitor && applicant.account.is_none() {
+                    self.apply_backoff(&mut applicant, conditions, members);
                     self.take_prefix_token(now, request.connection, members)?;
                 }
                 applicant
@@ -214,6 +219,23 @@ impl AdmissionController {
             account,
             unix_time_s,
         ))
+    }
+
+    /// Returns whether the reports of a viewer that missed the end count. It needs what an admission needs.
+    pub fn accepts_late_reports(
+        &mut self,
+        request: &JoinRequest,
+        conditions: JoinConditions,
+        members: &MemberTable,
+    ) -> bool {
+        (request.join.resume.as_ref())
+            .is_some_and(|resume| Some(resume.match_number) == conditions.late_report_match)
+            && self
+                .take_prefix_token(conditions.now, request.connection, members)
+                .is_ok()
+            && self
+                .check_credentials(request, conditions.unix_time_s)
+                .is_ok()
     }
 
     pub fn record_admission(&mut self, now: Time, applicant: Applicant) {
@@ -256,6 +278,8 @@ impl AdmissionController {
             source: SourceAddress::new(connection.address.ip())
                 .filter(|_| self.prefix_fairness && account.is_none() && !is_monitor),
             is_monitor,
+            is_receive_only: false,
+            max_peer_count: join.max_peer_count,
         })
     }
 
@@ -284,14 +308,16 @@ impl AdmissionController {
             .or_insert(TokenBucket::new(REJOINS_PER_SECOND, REJOIN_BURST))
     }
 
-    fn check_backoff(
+    /// Bans at an address never refuse another identity. They only keep it from relaying, so that it
+    /// can cause no further ban.
+    fn apply_backoff(
         &mut self,
-        applicant: Applicant,
+        applicant: &mut Applicant,
         conditions: JoinConditions,
         members: &MemberTable,
-    ) -> Result<(), Refusal> {
+    ) {
         let Some(source) = applicant.source else {
-            return Ok(());
+            return;
         };
         let JoinConditions { now, ban_debts, .. } = conditions;
         let member_count = members.prefixes().count_members(source.prefix());
@@ -305,7 +331,16 @@ impl AdmissionController {
                 .try_take(now, 1.0),
             Backoff::Blocked => false,
         };
-        check_condition(is_allowed, Refusal::RateLimited)
+        if !is_allowed {
+            // An identity that has just relayed stays accountable to the address that it did so from.
+            match members.find_relay_source(now, applicant.peer_id) {
+                Some(RelaySource {
+                    source,
+                    is_recent: true,
+                }) => applicant.source = source,
+                _ => applicant.is_receive_only = true,
+            }
+        }
     }
 
     fn take_prefix_token(

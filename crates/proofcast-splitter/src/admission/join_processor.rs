@@ -96,6 +96,10 @@ impl JoinProcessor {
     ) -> Option<JoinOutcome> {
         let now = conditions.now;
         let decoded = match decode_message(bytes) {
+            Ok(ViewerMessage::Tunnel(datagram)) => {
+                membership.handle_media_request(now, connection, datagram, outbox);
+                return None;
+            }
             Ok(ViewerMessage::Join(join)) => Some((join, None)),
             Ok(ViewerMessage::JoinAfterWait(join, pass)) => Some((join, Some(pass))),
             _ => None,
@@ -122,6 +126,7 @@ impl JoinProcessor {
                     outbox,
                 );
             }
+
             _ => membership.close_connection(now, connection.id, outbox),
         }
         None
@@ -246,6 +251,19 @@ impl JoinProcessor {
                     outbox.send_control(connection.id, SplitterMessage::WaitingPass(pass));
                 }
                 (Some(Refusal::NoMatch.into()), None)
+            }
+            (Err(Refusal::MatchEnded), _) => {
+                if self
+                    .controller
+                    .accepts_late_reports(&request, conditions, membership.members())
+                    && let Some(resume) = request.join.resume
+                {
+                    outbox.send_to_shard(ShardInput::CountLateReports {
+                        peer_id: connection.peer_id,
+                        resume,
+                    });
+                }
+                (Some(Refusal::MatchEnded.into()), None)
             }
             (Err(refusal), _) => {
                 let is_deferred = refusal == Refusal::AtCapacity

@@ -3,14 +3,28 @@
 use std::collections::{BTreeSet, HashMap};
 use std::net::IpAddr;
 
-use proofcast_proto::{AccountId, PeerId, SessionId, Slot, Time};
+use std::time::Duration;
 
-use super::departure_log::{Departure, DepartureLog};
+use proofcast_proto::{AccountId, PeerId, SessionId, Slot, Time, millis};
+
+use super::departure_log::DepartureLog;
 use super::prefix_table::PrefixTable;
 use crate::event::BanKey;
 use crate::record::{Location, MemberRecord, MemberState, PrefixOrdinal};
 use crate::server_message::TeamUpdate;
 use crate::slot_map::SlotMap;
+
+/// Exceeds the time from a forgery to its report, with a failover in between. An identity that left a
+/// blocked address earlier counts as never admitted, or the address could collect identities for
+/// ten minutes and then have them all banned.
+const MAX_REPORT_DELAY: Duration = millis(30_000);
+
+/// Where an identity was last allowed to relay from.
+pub struct RelaySource {
+    pub source: Option<super::SourceAddress>,
+    /// Whether an honest report against it may still arrive.
+    pub is_recent: bool,
+}
 
 #[derive(Default)]
 pub struct MemberTable {
@@ -128,14 +142,28 @@ impl MemberTable {
             .map_or(&[], Vec::as_slice)
     }
 
-    pub fn find_departure(&self, peer_id: PeerId) -> Option<Departure> {
-        self.departures.find_departure(peer_id)
+    /// Returns `None` for an identity that is unknown, or known only as a receive-only member.
+    pub fn find_relay_source(&self, now: Time, peer_id: PeerId) -> Option<RelaySource> {
+        if let Some(record) = self
+            .find_record(peer_id)
+            .filter(|record| !record.is_receive_only)
+        {
+            return Some(RelaySource {
+                source: record.source,
+                is_recent: true,
+            });
+        }
+        let departure = self.departures.find_departure(peer_id)?;
+        Some(RelaySource {
+            source: departure.source,
+            is_recent: now - departure.departed_at <= MAX_REPORT_DELAY,
+        })
     }
 
     /// Returns what a ban of `peer_id` covers, if it is or recently was a member.
     pub fn find_ban_key(&self, peer_id: PeerId) -> Option<BanKey> {
         let account = (self.find_record(peer_id).map(|record| record.account))
-            .or_else(|| Some(self.find_departure(peer_id)?.account))?;
+            .or_else(|| Some(self.departures.find_departure(peer_id)?.account))?;
         Some(BanKey {
             peer_id,
             account,
@@ -202,7 +230,10 @@ impl MemberTable {
     }
 
     pub fn remove_record(&mut self, now: Time, session: SessionId) {
-        if let Some(record) = self.take_record(session) {
+        if let Some(record) = self
+            .take_record(session)
+            .filter(|record| !record.is_receive_only)
+        {
             self.departures.record_departure(now, &record);
         }
     }

@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 
+use bytes::Bytes;
 use proofcast_proto::wire::{Refusal, Resume, SplitterMessage, Welcome};
 use proofcast_proto::{ConnectionId, MatchNumber, SessionId, Time};
 use rand::rngs::StdRng;
@@ -92,6 +93,8 @@ impl Membership {
             placement_hash,
             source,
             is_monitor,
+            is_receive_only,
+            max_peer_count,
         } = applicant;
         if let Some(previous) = self.members.find_record(peer_id) {
             self.remove_member(now, previous.session, Some(Refusal::Replaced), outbox);
@@ -114,6 +117,8 @@ impl Membership {
                     .select_ordinal(&self.members, source.prefix())
             }),
             is_monitor,
+            is_receive_only,
+            max_peer_count,
             nonce: self.random.random(),
             state: MemberState::default(),
         };
@@ -172,6 +177,22 @@ impl Membership {
 
     pub fn handle_connection_opened(&mut self, now: Time, connection: Connection) {
         self.connections.insert_connection(now, connection);
+    }
+
+    /// Passes on a datagram from a connection that has not joined, if its key is that of a member without UDP.
+    pub fn handle_media_request(
+        &mut self,
+        now: Time,
+        connection: Connection,
+        datagram: Bytes,
+        outbox: &mut Outbox,
+    ) {
+        if let Some(record) = (self.members.find_record(connection.peer_id))
+            .filter(|record| record.state.address.is_none())
+        {
+            self.connections.record_media_request(now, connection);
+            outbox.update_member(record.session, MemberInput::Tunnel(connection.id, datagram));
+        }
     }
 
     /// The member stays in its team for a while, because it may resume on a new connection.

@@ -274,7 +274,7 @@ impl Admission {
                         outbox.update_member(session, MemberInput::Report(proof))
                     }
                     Ok(ViewerMessage::Tunnel(datagram)) => {
-                        outbox.update_member(session, MemberInput::Tunnel(datagram))
+                        outbox.update_member(session, MemberInput::Tunnel(id, datagram))
                     }
                     Ok(ViewerMessage::Leave) => {
                         self.membership.remove_member(now, session, None, outbox)
@@ -396,6 +396,7 @@ impl Admission {
             unix_time_s: self.records.trust().unix_time_s().unwrap_or(0),
             service,
             match_state: self.matches.state(),
+            late_report_match: self.matches.get_late_report_match(now),
             has_vacancy: self.has_vacancy(),
             bans: self.records.bans(),
             ban_debts: self.enforcer.debts(),
@@ -411,12 +412,14 @@ impl Admission {
             match output {
                 RecordOutput::Apply(record) => self.apply_record(now, record, outbox),
                 RecordOutput::Confirm { reporter, peer_id } => {
-                    let message = SplitterMessage::BanConfirmed(peer_id);
-                    self.membership.send_message(reporter, message, outbox)
+                    outbox.update_member(reporter, MemberInput::BanConfirmed(peer_id))
                 }
                 RecordOutput::Commit(ban) => outbox.push_event(SplitterEvent::CommitBan(ban)),
                 RecordOutput::Merge(record) => {
                     outbox.push_event(SplitterEvent::MergeRecord(record))
+                }
+                RecordOutput::SpoolQuarantine(bytes) => {
+                    outbox.push_event(SplitterEvent::SpoolQuarantine(bytes))
                 }
                 RecordOutput::SendToGroup(message) => {
                     outbox.send_to_group(&ServerMessage::Record(message))

@@ -532,27 +532,31 @@ impl Cluster {
 
     /// Returns how long a standby of `rank` leaves to better ones, or `None` if it must not take over.
     fn get_takeover_delay(&self, now: Time, rank: TakeoverRank) -> Option<Duration> {
-        // A standby without the members can neither ask nor serve them, so it defers to one that can.
+        // A standby without the members can neither ask nor serve them, so it defers to one that may.
+        // No viewer would tell it of that one's takeover, and its own would drop every member.
+        let unheard_count = self.count_undiscovered_standbys(now);
         if rank == TakeoverRank::NoMembers
-            && self
-                .servers
-                .list_successors(now)
-                .any(|other| other.rank < rank)
+            && (unheard_count > 0
+                || (self.servers.list_successors(now)).any(|other| other.rank < rank))
         {
             return None;
         }
         let own = Successor::new(rank, now - self.started_at, self.config.server_index);
-        let mut better_count = (self.servers.list_successors(now))
+        let better_count = (self.servers.list_successors(now))
             .filter(|other| *other < own)
             .count();
-        // A process that has just started may not hear the other standbys yet.
-        if now - self.started_at < DISCOVERY_TIMEOUT {
-            let heard_count = (self.servers.list_heartbeats(now))
-                .filter(|(_, heartbeat)| heartbeat.active.is_none())
-                .count();
-            better_count += self.config.servers.len().saturating_sub(2 + heard_count);
+        Some(RANK_DELAY * (better_count + unheard_count) as u32)
+    }
+
+    /// Counts the standbys that may be running, but have not dialed this process since its start.
+    fn count_undiscovered_standbys(&self, now: Time) -> usize {
+        if now - self.started_at >= DISCOVERY_TIMEOUT {
+            return 0;
         }
-        Some(RANK_DELAY * better_count as u32)
+        let heard_count = (self.servers.list_heartbeats(now))
+            .filter(|(_, heartbeat)| heartbeat.active.is_none())
+            .count();
+        self.config.servers.len().saturating_sub(2 + heard_count)
     }
 
     fn is_outranked_by(&self, now: Time, other: &ActiveState, local: LocalState) -> bool {

@@ -166,6 +166,18 @@ fn leader_whose_heartbeats_are_lost_is_replaced_only_once_its_beacons_stop() {
 }
 
 #[test]
+fn new_standby_without_members_takes_over_only_after_the_discovery_timeout() {
+    let mut group = Group::start();
+    group.run_partitioned([0, 0, 0], true);
+    group.clusters[2] = Cluster::new(group.now, create_config(2), [9; 32]);
+    group.clusters[2].handle_epochs_reserved(Epoch(10_000));
+    // Process 2 hears the leader for 100 ms, gets no snapshot, and never hears process 1.
+    assert_eq!(group.run_ticks(10, [0, 1, 0], true), [0]);
+    assert_eq!(group.run_ticks(130, [0, 1, 2], true), [0, 1]);
+    assert_eq!(group.run_ticks(20, [0, 1, 2], true), [0, 1, 2]);
+}
+
+#[test]
 fn only_the_older_standby_takes_over_just_after_the_other_has_restarted() {
     for is_handover in [true, false] {
         let mut group = Group::start();

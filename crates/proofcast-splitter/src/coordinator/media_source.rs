@@ -3,10 +3,10 @@
 use proofcast_media::StartupHeader;
 use proofcast_proto::{SealedBlock, StreamId, Time};
 
-use super::rate_meter::RateMeter;
 use crate::cluster::{ServerTable, Standby};
 use crate::ingest::{Ingest, PacketBatch};
 use crate::outbox::Outbox;
+use crate::rate_meter::RateMeter;
 use crate::server_message::{MediaMessage, ServerMessage};
 
 pub struct MediaSource {

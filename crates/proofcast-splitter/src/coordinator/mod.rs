@@ -2,7 +2,7 @@
 
 mod media_source;
 mod publisher;
-mod rate_meter;
+
 mod seal_statistics;
 mod view;
 
@@ -157,6 +157,9 @@ impl Coordinator {
             }
             StoreEvent::RecordRecovered(record) => {
                 self.update_records(now, RecordInput::Recovered(record))
+            }
+            StoreEvent::QuarantineRecovered(bytes) => {
+                self.update_records(now, RecordInput::QuarantineRecovered(bytes))
             }
             StoreEvent::RecordStored(record) => {
                 self.update_records(now, RecordInput::Record(record))

@@ -2,7 +2,7 @@
 
 use proofcast_proto::Time;
 
-use super::rate_meter::RateMeter;
+use crate::rate_meter::RateMeter;
 use crate::status::SplitterCounters;
 
 #[derive(Default)]

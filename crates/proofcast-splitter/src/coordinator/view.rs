@@ -229,13 +229,13 @@ impl CoordinatorView<'_> {
             admission.members(),
         );
         let get_state = |index| match index == config.server_index {
-            true => Some(own_state),
+            true => Some(own_state.clone()),
             false => servers
                 .get_heartbeat(now, index)
-                .map(|heartbeat| heartbeat.state),
+                .map(|heartbeat| heartbeat.state.clone()),
         };
         let active_state = match own_state.role {
-            SplitterRole::Active => own_state,
+            SplitterRole::Active => own_state.clone(),
             SplitterRole::Standby => servers
                 .find_active_index(now)
                 .and_then(get_state)
@@ -293,6 +293,8 @@ impl CoordinatorView<'_> {
             sealed_kbps: stream.get_rate_kbps(now),
             certificate_remaining_s: trust.get_certificate_remaining_s(),
             revoked_key_count: trust.revocations().list_revocations().len(),
+            key: self.config.certificate.subject.to_string(),
+            version: env!("CARGO_PKG_VERSION").to_owned(),
         }
     }
 

@@ -62,6 +62,7 @@ pub enum RecordInput {
     Record(DurableRecord),
     /// From the spool.
     Recovered(DurableRecord),
+    QuarantineRecovered(Bytes),
     /// From the store's log. `has_members` says whether anyone could be expelled.
     BansStored {
         keys: Vec<BanKey>,
@@ -97,6 +98,7 @@ pub enum RecordOutput {
     },
     Commit(Ban),
     Merge(DurableRecord),
+    SpoolQuarantine(Bytes),
     SendToGroup(RecordMessage),
     SendToServer(usize, RecordMessage),
 }
@@ -160,6 +162,7 @@ impl RecordSet {
             RecordInput::Proven(ban) => self.add_pending_ban(now, ban),
             RecordInput::Record(record) => self.merge_records([record]),
             RecordInput::Recovered(record) => self.recover_record(record),
+            RecordInput::QuarantineRecovered(bytes) => self.quarantine.recover_snapshot(&bytes),
             RecordInput::BansStored { keys, has_members } => {
                 self.insert_stored_keys(keys, has_members)
             }
@@ -201,13 +204,21 @@ impl RecordSet {
         None
     }
 
+    /// The quarantine comes after the other outputs, so a released record is spooled before it is dropped there.
     pub fn poll_output(&mut self, now: Time) -> Option<RecordOutput> {
-        self.outputs.pop_front().or_else(|| {
-            let (_, key) = self
-                .commit_deadlines
-                .pop_front_if(|(deadline, _)| now >= *deadline)?;
-            Some(RecordOutput::Apply(key.into()))
-        })
+        self.outputs
+            .pop_front()
+            .or_else(|| {
+                self.quarantine
+                    .poll_snapshot()
+                    .map(RecordOutput::SpoolQuarantine)
+            })
+            .or_else(|| {
+                let (_, key) = self
+                    .commit_deadlines
+                    .pop_front_if(|(deadline, _)| now >= *deadline)?;
+                Some(RecordOutput::Apply(key.into()))
+            })
     }
 
     /// Returns whether `record` is valid and adds anything to the set, be it only a proof.

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
+use proofcast_proto::wire::{decode_message, encode_message};
 use proofcast_proto::{Proof, PublicKey};
 
 use super::recent_bans::MAX_BAN_COUNT;
@@ -15,6 +17,8 @@ const MAX_RECORDS_PER_SENDER: usize = 4 * MAX_BAN_COUNT;
 pub struct Quarantine {
     /// By the sender's certified key, oldest first, without proofs.
     records: BTreeMap<PublicKey, Vec<DurableRecord>>,
+    /// Whether `records` differs from the last snapshot.
+    has_changed: bool,
 }
 
 impl Quarantine {
@@ -30,24 +34,48 @@ impl Quarantine {
             DurableRecord::Ban(ban) => (ban.key.into(), extract_proven_ban(ban, trust)),
             DurableRecord::Match(_) | DurableRecord::Epoch(_) => (record, None),
         };
+        self.insert_record(sender, held);
+        proven.map(DurableRecord::Ban)
+    }
+
+    /// Returns the records of the senders that are not revoked, and drops the others.
+    pub fn release_records(&mut self, trust: &TrustPolicy) -> Vec<DurableRecord> {
+        self.has_changed |= !self.records.is_empty();
+        (std::mem::take(&mut self.records).into_iter())
+            .filter(|(sender, _)| !trust.revocations().contains_key(*sender))
+            .flat_map(|(_, records)| records)
+            .collect()
+    }
+
+    /// Returns the encoded records for the spool after each change, or no bytes if none is left.
+    pub fn poll_snapshot(&mut self) -> Option<Bytes> {
+        std::mem::take(&mut self.has_changed).then(|| match self.records.is_empty() {
+            true => Bytes::new(),
+            false => encode_message(&self.records),
+        })
+    }
+
+    /// Adds the records in a result of [`Self::poll_snapshot`].
+    pub fn recover_snapshot(&mut self, snapshot: &[u8]) {
+        let senders: BTreeMap<_, Vec<_>> = decode_message(snapshot).unwrap_or_default();
+        for (sender, records) in senders {
+            for record in records {
+                self.insert_record(sender, record);
+            }
+        }
+    }
+
+    fn insert_record(&mut self, sender: PublicKey, record: DurableRecord) {
         let records = self.records.entry(sender).or_default();
-        if !records.contains(&held) {
-            records.push(held);
+        if !records.contains(&record) {
+            records.push(record);
+            self.has_changed = true;
         }
         if records.len() > MAX_RECORDS_PER_SENDER {
             let is_ban =
                 |record: &_| matches!(record, DurableRecord::Ban(ban) if !ban.key.is_pardon);
             records.remove(records.iter().position(is_ban).unwrap_or(0));
         }
-        proven.map(DurableRecord::Ban)
-    }
-
-    /// Returns the records of the senders that are not revoked, and drops the others.
-    pub fn release_records(&mut self, trust: &TrustPolicy) -> Vec<DurableRecord> {
-        (std::mem::take(&mut self.records).into_iter())
-            .filter(|(sender, _)| !trust.revocations().contains_key(*sender))
-            .flat_map(|(_, records)| records)
-            .collect()
     }
 }
 

@@ -181,6 +181,39 @@ fn only_self_proving_records_are_accepted_until_the_store_clears_their_sender() 
 }
 
 #[test]
+fn quarantine_outlasts_a_restart_in_its_stored_format() {
+    let [mut first, sender, mut restarted] = [0, 1, 0].map(create_set);
+    let records = list_records()[2..].to_vec();
+    let pardon = [&[0][..], &[3; 32], &[1], &[3; 32], &[1, 0]].concat();
+    let match_and_epoch = [2, 2, 1, 3, 0xbc, 5];
+    let snapshot =
+        Bytes::from([&[1][..], &sender.own_key.0, &[3], &pardon, &match_and_epoch].concat());
+    let input = create_input(&sender, 1, create_offer(records.clone(), false));
+    assert_eq!(
+        apply_input(&mut first, Time::ZERO, input),
+        [RecordOutput::SpoolQuarantine(snapshot.clone())]
+    );
+
+    restarted.handle_input(Time::ZERO, RecordInput::QuarantineRecovered(snapshot));
+    let outputs = apply_input(
+        &mut restarted,
+        Time::ZERO,
+        RecordInput::Loaded {
+            read_at: Time::ZERO,
+        },
+    );
+    assert!(
+        records
+            .into_iter()
+            .all(|record| outputs.contains(&Merge(record)))
+    );
+    assert_eq!(
+        outputs.last(),
+        Some(&RecordOutput::SpoolQuarantine(Bytes::new()))
+    );
+}
+
+#[test]
 fn proof_under_a_key_that_the_spool_lists_as_revoked_bans_nobody() {
     let mut group = Group::new(&[]);
     group.apply_input(

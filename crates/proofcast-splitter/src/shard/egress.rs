@@ -1,51 +1,101 @@
-//! Orders and paces what a shard sends.
+//! Orders and paces every byte on the splitter's uplink.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::time::Duration;
 
-use proofcast_proto::rate_limit::Pacer;
-use proofcast_proto::wire::{CHUNK_WIRE_SIZE, Message, Signal};
-use proofcast_proto::{SessionId, Time};
+use proofcast_proto::rate_limit::{Pacer, TokenBucket, compute_send_duration};
+use proofcast_proto::wire::{CHUNK_WIRE_SIZE, IP_AND_UDP_HEADER_SIZE, Message, Resume, Signal};
+use proofcast_proto::{ConnectionId, PeerId, SessionId, Time};
 
-/// The TLS, TCP and IP headers of a control message.
-const CONTROL_OVERHEAD: usize = 80;
+use crate::rate_meter::RateMeter;
+
+/// The TLS, TCP and IP headers of one TCP segment, and its payload.
+const TCP_OVERHEAD: usize = 80;
+const TCP_SEGMENT_SIZE: usize = 1_200;
 
 /// Each queue holds one second of the uplink, within these bounds. The upper one fits a takeover
 /// announcement for each of 200,000 viewers.
 const MIN_QUEUE_LENGTH: usize = 2_048;
 const MAX_QUEUE_LENGTH: usize = 400_000;
 
+/// The share of the uplink within which notices and signals precede turns. So a wave of expulsions
+/// does not make turns late, and a backlog of turns does not make viewers take late pongs for a failure.
+const SIGNAL_SHARE: f64 = 0.25;
+
+/// That share may be spent this many seconds at a time, which covers the announcements of a takeover.
+const SIGNAL_BURST_SECONDS: f64 = 0.3;
+
+/// Strict priority between classes. Heartbeats, other messages between splitters and small control
+/// messages precede them all: they are sent at once, and only charged.
 pub struct EgressScheduler {
-    /// Signals and relay turns, on which whole teams depend.
-    urgent_queue: VecDeque<Transmit>,
-    /// Media for single viewers.
-    direct_queue: VecDeque<Transmit>,
+    /// Indexed by [`Class`].
+    queues: [VecDeque<(SessionId, Transmit)>; Class::Fallback as usize + 1],
     pacer: Pacer,
+    /// In bytes.
+    signal_budget: TokenBucket,
     rate_kbps: u32,
     max_queue_length: usize,
+    /// Of everything but the fallback class.
+    essential_meter: RateMeter,
+    /// The TCP bytes that bypassed the queues since the last poll.
+    uncharged_byte_count: usize,
     datagram_byte_count: u64,
     control_byte_count: u64,
 }
 
-pub struct Transmit {
-    pub session: SessionId,
-    pub message: Message,
-    /// Overrides the member's path.
-    pub reply_address: Option<SocketAddr>,
+pub enum Transmit {
+    /// With the path that overrides the member's.
+    Message(Message, Option<Path>),
+    BanConfirmation(ConnectionId, PeerId),
+    /// The roster is created when it is sent, so none is wasted on a connection that has closed.
+    Roster {
+        connection: ConnectionId,
+        resume: Option<Box<Resume>>,
+    },
+}
+
+/// How a datagram travels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Path {
+    Udp(SocketAddr),
+    Tunnel(ConnectionId),
+}
+
+/// Highest priority first, beyond [`SIGNAL_SHARE`]. Per-member budgets bound what one member adds to a class.
+#[derive(Clone, Copy)]
+enum Class {
+    Turn,
+    /// Pongs and refusals.
+    Signal,
+    /// Takeovers, expulsions and roster deltas.
+    Notice,
+    /// Rosters, and other messages on control connections that can wait.
+    BulkControl,
+    /// Media for single viewers.
+    Fallback,
 }
 
 impl EgressScheduler {
     pub fn new(uplink_kbps: u32) -> Self {
         let chunks_per_second = uplink_kbps as usize * 125 / CHUNK_WIRE_SIZE;
+        let signal_rate = f64::from(uplink_kbps) * 125.0 * SIGNAL_SHARE;
         Self {
-            urgent_queue: VecDeque::new(),
-            direct_queue: VecDeque::new(),
+            queues: Default::default(),
             pacer: Pacer::new(),
-            datagram_byte_count: 0,
-            control_byte_count: 0,
+            signal_budget: TokenBucket::new(signal_rate, signal_rate * SIGNAL_BURST_SECONDS),
+            // The rest is for TLS handshakes, acknowledgements and retransmissions.
             rate_kbps: uplink_kbps / 20 * 19,
             max_queue_length: chunks_per_second.clamp(MIN_QUEUE_LENGTH, MAX_QUEUE_LENGTH),
+            essential_meter: RateMeter::default(),
+            uncharged_byte_count: 0,
+            datagram_byte_count: 0,
+            control_byte_count: 0,
         }
+    }
+
+    pub fn rate_kbps(&self) -> u32 {
+        self.rate_kbps
     }
 
     pub fn datagram_byte_count(&self) -> u64 {
@@ -56,23 +106,35 @@ impl EgressScheduler {
         self.control_byte_count
     }
 
+    pub fn has_queued_notices(&self) -> bool {
+        !self.queues[Class::Notice as usize].is_empty()
+    }
+
+    /// Returns how long the queued turns take to send.
+    pub fn get_turn_backlog(&self) -> Duration {
+        compute_send_duration(
+            self.queues[Class::Turn as usize].len() * CHUNK_WIRE_SIZE,
+            self.rate_kbps,
+        )
+    }
+
+    /// Returns the rate that the other classes leave for the fallback.
+    pub fn get_spare_kbps(&self, now: Time) -> u32 {
+        self.rate_kbps
+            .saturating_sub(self.essential_meter.get_rate_kbps(now))
+    }
+
     /// Drops `message` if its queue is full.
-    pub fn push_message(
-        &mut self,
-        session: SessionId,
-        message: Message,
-        reply_address: Option<SocketAddr>,
-    ) {
-        let queue = match message {
-            Message::Direct { .. } => &mut self.direct_queue,
-            _ => &mut self.urgent_queue,
+    pub fn push_message(&mut self, session: SessionId, message: Message, path: Option<Path>) {
+        let class = match &message {
+            Message::Signal(Signal::Segment(_)) => Class::Notice,
+            Message::Turn { .. } => Class::Turn,
+            Message::Direct { .. } => Class::Fallback,
+            _ => Class::Signal,
         };
+        let queue = &mut self.queues[class as usize];
         if queue.len() < self.max_queue_length {
-            queue.push_back(Transmit {
-                session,
-                message,
-                reply_address,
-            });
+            queue.push_back((session, Transmit::Message(message, path)));
         }
     }
 
@@ -80,73 +142,133 @@ impl EgressScheduler {
         self.push_message(session, Message::Signal(signal), None);
     }
 
-    pub fn clear_queues(&mut self) {
-        self.urgent_queue.clear();
-        self.direct_queue.clear();
+    pub fn push_roster(
+        &mut self,
+        session: SessionId,
+        connection: ConnectionId,
+        resume: Option<Box<Resume>>,
+    ) {
+        self.queues[Class::BulkControl as usize]
+            .push_back((session, Transmit::Roster { connection, resume }));
     }
 
-    /// Returns the next message that pacing allows. Record it if it is sent.
-    pub fn poll_transmit(&mut self, now: Time) -> Option<Transmit> {
+    /// A forger's whole team reports it, so one ban takes hundreds of these.
+    pub fn push_ban_confirmation(
+        &mut self,
+        session: SessionId,
+        connection: ConnectionId,
+        peer_id: PeerId,
+    ) {
+        let queue = &mut self.queues[Class::BulkControl as usize];
+        if queue.len() < self.max_queue_length {
+            queue.push_back((session, Transmit::BanConfirmation(connection, peer_id)));
+        }
+    }
+
+    pub fn clear_queues(&mut self) {
+        self.queues.iter_mut().for_each(VecDeque::clear);
+    }
+
+    /// Returns the next item that pacing allows. Record its bytes if it is sent.
+    pub fn poll_transmit(&mut self, now: Time) -> Option<(SessionId, Transmit)> {
+        if let byte_count @ 1.. = std::mem::take(&mut self.uncharged_byte_count) {
+            self.essential_meter.record_bytes(now, byte_count);
+            self.pacer.record_send(now, byte_count, self.rate_kbps);
+        }
         if !self.pacer.can_send(now) {
             return None;
         }
-        self.urgent_queue
-            .pop_front()
-            .or_else(|| self.direct_queue.pop_front())
+        let mut is_within_share = |(_, transmit): &mut (SessionId, Transmit)| matches!(transmit, Transmit::Message(message, _) if self.signal_budget.try_take(now, message.estimate_wire_size() as f64));
+        [Class::Signal, Class::Notice]
+            .into_iter()
+            .find_map(|class| self.queues[class as usize].pop_front_if(&mut is_within_share))
+            .or_else(|| self.queues.iter_mut().find_map(VecDeque::pop_front))
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        let is_idle = self.urgent_queue.is_empty() && self.direct_queue.is_empty();
-        (!is_idle).then(|| self.pacer.idle_at())
+        (!self.queues.iter().all(VecDeque::is_empty)).then(|| self.pacer.idle_at())
     }
 
-    pub fn record_datagram(&mut self, now: Time, message: &Message, byte_count: usize) {
-        self.datagram_byte_count += byte_count as u64;
-        self.pacer
-            .record_send(now, message.estimate_wire_size(), self.rate_kbps);
-    }
-
-    /// Control traffic shares the uplink, but a surge of it must not stall the media for long.
-    pub fn record_control_message(&mut self, now: Time, byte_count: usize) {
-        self.control_byte_count += byte_count as u64;
-        if self.pacer.can_send(now) {
-            self.pacer
-                .record_send(now, byte_count + CONTROL_OVERHEAD, self.rate_kbps);
+    /// Records `message`, which was sent on `path` as `byte_count` bytes.
+    pub fn record_message(&mut self, now: Time, message: &Message, path: Path, byte_count: usize) {
+        let (total, wire_size) = match path {
+            Path::Udp(_) => (
+                &mut self.datagram_byte_count,
+                byte_count + IP_AND_UDP_HEADER_SIZE,
+            ),
+            Path::Tunnel(_) => (&mut self.control_byte_count, compute_tcp_size(byte_count)),
+        };
+        *total += byte_count as u64;
+        self.pacer.record_send(now, wire_size, self.rate_kbps);
+        if !matches!(message, Message::Direct { .. }) {
+            self.essential_meter.record_bytes(now, wire_size);
         }
     }
+
+    pub fn record_control_message(&mut self, byte_count: usize) {
+        self.control_byte_count += byte_count as u64;
+        self.record_other_traffic(byte_count);
+    }
+
+    /// Records TCP bytes to another splitter or to a cache.
+    pub fn record_other_traffic(&mut self, byte_count: usize) {
+        self.uncharged_byte_count += compute_tcp_size(byte_count);
+    }
+}
+
+fn compute_tcp_size(byte_count: usize) -> usize {
+    byte_count + (byte_count * TCP_OVERHEAD / TCP_SEGMENT_SIZE).max(TCP_OVERHEAD)
 }
 
 #[cfg(test)]
 mod tests {
     use proofcast_proto::millis;
+    use proofcast_proto::wire::{MAX_DATAGRAM_SIZE, Slice};
 
     use super::*;
     use crate::test_support::create_block;
 
     #[test]
-    fn signal_overtakes_direct_media_and_the_rate_stays_below_the_uplink() {
+    fn classes_leave_in_order_and_other_traffic_counts_toward_the_uplink() {
         let mut egress = EgressScheduler::new(10_000);
         let content = create_block(0, 1, 0).chunks.remove(0);
         for _ in 0..2_000 {
             egress.push_message(
-                SessionId(1),
+                SessionId(4),
                 Message::Direct {
                     content: content.clone(),
                 },
                 None,
             );
         }
+        egress.push_roster(SessionId(3), ConnectionId(0), None);
         egress.push_signal(SessionId(2), Signal::PingRequest);
-        let (mut sessions, mut byte_count) = (Vec::new(), 0);
-        for now in (0..1_000).map(|time_ms| Time::ZERO + millis(time_ms)) {
-            while let Some(transmit) = egress.poll_transmit(now) {
-                egress.record_datagram(now, &transmit.message, 0);
-                byte_count += transmit.message.estimate_wire_size();
-                sessions.push(transmit.session);
+        egress.push_message(
+            SessionId(1),
+            Message::Turn {
+                content,
+                tag: [0; 8],
+                slice: Slice::WHOLE_MESH,
+            },
+            None,
+        );
+        let (mut sessions, path) = (Vec::new(), Path::Udp(([192, 0, 2, 1], 1).into()));
+        for time_ms in 0..1_000 {
+            // 4.1 Mb/s with its headers.
+            if time_ms % 10 == 0 {
+                egress.record_other_traffic(4_800);
+            }
+            let now = Time::ZERO + millis(time_ms);
+            while let Some((session, transmit)) = egress.poll_transmit(now) {
+                if let Transmit::Message(message, _) = transmit {
+                    egress.record_message(now, &message, path, MAX_DATAGRAM_SIZE);
+                }
+                sessions.push(session.0);
             }
         }
-        assert_eq!(sessions[0], SessionId(2));
-        assert!((9_400..9_700).contains(&(byte_count / 125)), "{byte_count}");
+        assert_eq!(sessions[..4], [2, 1, 3, 4]);
+        let rate_kbps = sessions.len() * CHUNK_WIRE_SIZE / 125;
+        assert!((5_300..5_600).contains(&rate_kbps), "{rate_kbps}");
         egress.clear_queues();
         assert_eq!(egress.poll_timeout(), None);
     }

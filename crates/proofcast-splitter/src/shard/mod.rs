@@ -5,6 +5,8 @@
 mod egress;
 mod epoch_state;
 mod expiring_map;
+mod fallback_server;
+mod ping_responder;
 mod playback_ledger;
 mod session;
 mod session_table;
@@ -14,34 +16,37 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use proofcast_proto::cache::BlockKeySchedule;
+
+use proofcast_proto::rate_limit::FairBudget;
 use proofcast_proto::wire::{
-    Datagram, EpochStart, Message, Notice, Origin, PendingFragment, Ping, Pong, Resume, Signal,
-    SplitterMessage, compute_cookie, encode_message,
+    BlockSignal, Datagram, DeliveryMode, EpochStart, Message, Notice, Origin, PendingFragment,
+    Resume, Signal, SplitterMessage, encode_message,
 };
 use proofcast_proto::{
-    ConnectionId, ControlStream, ControlStreamId, DatagramOutcome, PeerId, Revocation, SessionId,
-    Time, TimerTable, Urgency, millis,
+    ConnectionId, ControlStream, ControlStreamId, DatagramOutcome, PeerId, Revocation, SealedBlock,
+    SessionId, Time, TimerTable, Urgency, millis,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use self::egress::{EgressScheduler, Transmit};
+use self::egress::{EgressScheduler, Path, Transmit};
 use self::epoch_state::{EpochState, ShardRole};
 use self::expiring_map::ExpiringMap;
+use self::fallback_server::FallbackServer;
+use self::ping_responder::{PingContext, PingResponder};
 pub use self::playback_ledger::SourceTotals;
-use self::playback_ledger::{PlaybackLedger, ReportOutcome};
-use self::session::{Route, Session};
+use self::session::Session;
 use self::session_table::SessionTable;
 use crate::block_archive::BlockArchive;
 use crate::config::{SplitterConfig, TeamConfig};
 use crate::event::SplitterEvent;
+use crate::fallback_budget::Requester;
 use crate::group_addresses::select_address;
 use crate::message::{
     Activation, MemberInput, Report, ShardCounters, ShardInput, ShardOutput, ShardStatus,
 };
 use crate::record::{Location, MemberRecord};
-use crate::team::{FallbackBudget, Member, Presence, RelayScore, Team, TeamOutput};
+use crate::team::{Member, Presence, RelayScore, Team, TeamLoad, TeamOutput};
 use crate::tick::{TICK_INTERVAL, VISITS_PER_TEAM_AND_TICK, was_paused};
 
 /// At kickoff every visit has changes to send. Beyond this count the visits slow down and the deltas
@@ -59,17 +64,21 @@ const MAX_PEERS_PER_NOTICE: usize = 35;
 /// A new member gets the keys of this many sealed blocks, which reach back to its start point.
 const KEY_BACKLOG_BLOCK_COUNT: u32 = 192;
 
+/// The epoch certificates of all members that are verified, at two signatures each: about 1% of a
+/// core. One genuine certificate suffices, and the fair share lets it pass a flood.
+const CERTIFICATES_PER_SECOND: f64 = 100.0;
+const CERTIFICATE_BURST: f64 = 32.0;
+
 pub struct Shard {
     team_config: TeamConfig,
-    cookie_secret: [u8; 32],
-    key_schedule: Option<BlockKeySchedule>,
+    pings: PingResponder,
     random: StdRng,
     epoch: EpochState,
     teams: Vec<Team>,
     sessions: SessionTable,
+    certificate_budget: FairBudget,
     blocks: BlockArchive,
-    fallback: FallbackBudget,
-    playback_ledger: PlaybackLedger,
+    fallback: FallbackServer,
     /// Of the members that have left, by placement hash, so that a rejoin clears no demotion.
     departed_scores: ExpiringMap<u64, RelayScore>,
     egress: EgressScheduler,
@@ -92,8 +101,8 @@ enum Timer {
 #[derive(Clone, Copy)]
 pub enum Source {
     Udp(SocketAddr),
-    /// On the control connection of this session.
-    Tunnel(SessionId),
+    /// On a connection of this session.
+    Tunnel(SessionId, ConnectionId),
 }
 
 impl Shard {
@@ -103,16 +112,14 @@ impl Shard {
         timers.set_deadline(Timer::Tick, now);
         Self {
             team_config: TeamConfig::new(config),
-            // A viewer reads a changed cookie as a NAT rebinding, so no restart may change it.
-            cookie_secret: blake3::derive_key("proofcast 1 cookie", &config.placement_secret),
-            key_schedule: config.create_key_schedule(),
+            pings: PingResponder::new(config),
             random: StdRng::from_seed(seed),
             epoch: EpochState::default(),
             teams: Vec::new(),
             sessions: SessionTable::default(),
+            certificate_budget: FairBudget::new(CERTIFICATES_PER_SECOND, CERTIFICATE_BURST),
             blocks: BlockArchive::default(),
-            fallback: FallbackBudget::new(limits.fallback_kbps.min(limits.uplink_kbps / 4 * 3)),
-            playback_ledger: PlaybackLedger::default(),
+            fallback: FallbackServer::new(now, config),
             departed_scores: ExpiringMap::default(),
             egress: EgressScheduler::new(limits.uplink_kbps),
             second_fragment: PendingFragment::default(),
@@ -150,7 +157,7 @@ impl Shard {
             ShardInput::SendControl {
                 connection,
                 message,
-            } => self.send_control(now, connection, &message),
+            } => self.send_control(connection, &message),
             ShardInput::CloseConnection(connection) => self
                 .events
                 .push_back(SplitterEvent::Disconnect { connection }),
@@ -162,20 +169,28 @@ impl Shard {
                 self.teams[team_index].start_liveness_check(now);
                 self.drain_team(team_index);
             }
-            ShardInput::KeyRevoked(revocation) => self.announce_revocation(now, *revocation),
+            ShardInput::KeyRevoked(revocation) => self.announce_revocation(*revocation),
             ShardInput::MatchStarted => self.epoch.record_match_start(),
+            ShardInput::CountLateReports { peer_id, resume } => {
+                self.pings.count_late_reports(now, peer_id, &resume)
+            }
             ShardInput::PlanBlock { stream_kbps } => {
-                let demands = self
-                    .teams
-                    .iter_mut()
-                    .map(|team| team.plan_block(now, stream_kbps));
+                let uplink_kbps = f64::from(self.egress.rate_kbps()) / self.teams.len() as f64;
+                let load = TeamLoad {
+                    stream_kbps,
+                    uplink_kbps,
+                    turn_backlog: self.egress.get_turn_backlog(),
+                };
+                let demands = self.teams.iter_mut().map(|team| team.plan_block(now, load));
                 self.outputs
                     .push_back(ShardOutput::BlockPlanned(demands.collect()));
             }
             ShardInput::DispatchBlock(block) => {
                 self.epoch.record_block(&block);
+                self.fallback
+                    .allocate_rate(now, &block, self.egress.get_spare_kbps(now));
                 for team_index in 0..self.teams.len() {
-                    self.teams[team_index].dispatch_block(now, &block, &mut self.fallback);
+                    self.teams[team_index].dispatch_block(now, &block);
                     self.drain_team(team_index);
                 }
                 self.blocks.insert_block(block, now);
@@ -201,10 +216,13 @@ impl Shard {
         if self.epoch.is_active() {
             self.visit_members(now);
             for team_index in 0..self.teams.len() {
-                self.teams[team_index].handle_tick(now, &self.blocks, &mut self.fallback);
+                self.teams[team_index].handle_tick(now, &self.blocks);
                 self.drain_team(team_index);
             }
-            self.send_segments(now);
+            // A segment that still waits for the uplink must not be retransmitted.
+            if !self.egress.has_queued_notices() {
+                self.send_segments(now);
+            }
         }
         self.outputs
             .push_back(ShardOutput::Status(Box::new(self.get_status(now))));
@@ -217,29 +235,33 @@ impl Shard {
 
     /// Replaces `datagram` with the next datagram and returns its destination.
     pub fn poll_transmit(&mut self, now: Time, datagram: &mut Vec<u8>) -> Option<SocketAddr> {
-        if let Some(address) = self.second_fragment.poll_transmit(datagram) {
-            return Some(address);
-        }
-        loop {
-            let transmit = self.egress.poll_transmit(now)?;
-            match self.seal_message(&transmit, datagram) {
-                Some(Route::Udp {
-                    address,
-                    second_fragment,
-                }) => {
-                    let second_size = second_fragment.as_ref().map_or(0, Vec::len);
-                    let size = datagram.len() + second_size;
-                    self.egress.record_datagram(now, &transmit.message, size);
-                    self.second_fragment = PendingFragment(second_fragment.zip(Some(address)));
-                    return Some(address);
+        let mut destination = self.second_fragment.poll_transmit(datagram);
+        while destination.is_none() {
+            match self.egress.poll_transmit(now)? {
+                (id, Transmit::Roster { connection, resume }) => {
+                    self.send_roster(now, id, connection, resume.as_deref())
                 }
-                Some(Route::Tunnel(connection)) => {
-                    let message = SplitterMessage::Tunnel(Bytes::copy_from_slice(datagram));
-                    self.send_control(now, connection, &message);
+                (_, Transmit::BanConfirmation(connection, peer_id)) => {
+                    self.send_control(connection, &SplitterMessage::BanConfirmed(peer_id))
                 }
-                None => {}
+                (id, Transmit::Message(message, path)) => {
+                    destination = self.send_message(now, id, message, path, datagram)
+                }
             }
         }
+        destination
+    }
+
+    /// Charges the uplink for one cache's fetch of `block`. It has those of a predecessor already.
+    pub fn record_publication(&mut self, block: &SealedBlock) {
+        if self.epoch.epoch() == Some(block.header.block.epoch()) {
+            self.record_other_traffic(block.media.len());
+        }
+    }
+
+    /// Charges the uplink for bytes that the driver sends outside the shard's queues.
+    pub fn record_other_traffic(&mut self, byte_count: usize) {
+        self.egress.record_other_traffic(byte_count);
     }
 
     pub fn poll_output(&mut self) -> Option<ShardOutput> {
@@ -251,19 +273,25 @@ impl Shard {
     }
 
     pub fn get_status(&self, now: Time) -> ShardStatus {
+        let mut teams = Vec::from_iter(self.teams.iter().map(|team| team.get_summary(now)));
+        for team_index in self.fallback.budget().list_fed_members() {
+            if let Some(team) = teams
+                .get_mut(team_index)
+                .filter(|team| team.status.mode != DeliveryMode::Direct)
+            {
+                team.status.direct_count += 1;
+            }
+        }
         ShardStatus {
-            teams: self
-                .teams
-                .iter()
-                .map(|team| team.get_summary(now))
-                .collect(),
+            teams,
             member_heard_at: self.member_heard_at,
             counters: ShardCounters {
-                fallback_chunk_count: self.fallback.granted_chunk_count(),
-                dropped_fallback_chunk_count: self.fallback.refused_chunk_count(),
-                viewer_second_count: self.playback_ledger.second_count(),
-                errored_viewer_second_count: self.playback_ledger.errored_second_count(),
-                sources: self.playback_ledger.sources(),
+                fallback_chunk_count: self.fallback.budget().granted_chunk_count(),
+                repair_chunk_count: self.fallback.budget().granted_chunk_count(),
+                dropped_fallback_chunk_count: self.fallback.budget().refused_chunk_count(),
+                viewer_second_count: self.pings.playback_ledger().second_count(),
+                errored_viewer_second_count: self.pings.playback_ledger().errored_second_count(),
+                sources: self.pings.playback_ledger().sources(),
                 sent_datagram_byte_count: self.egress.datagram_byte_count(),
                 sent_control_byte_count: self.egress.control_byte_count(),
                 ..self.counters
@@ -283,17 +311,17 @@ impl Shard {
                 let stream_id = resume.as_ref().and_then(|resume| resume.control_stream);
                 let new_id = ControlStreamId(self.random.random());
                 if let Some(stream_id) = session.select_stream(stream_id, new_id) {
-                    self.send_control(now, connection, &SplitterMessage::OpenStream(stream_id));
+                    self.send_control(connection, &SplitterMessage::OpenStream(stream_id));
                 }
-                if let Some(schedule) = self.key_schedule
+                if let Some(schedule) = self.pings.key_schedule()
                     && let Some(keys) = self
                         .epoch
                         .derive_block_keys(schedule, KEY_BACKLOG_BLOCK_COUNT)
                 {
-                    self.send_control(now, connection, &SplitterMessage::BlockKeys(keys));
+                    self.send_control(connection, &SplitterMessage::BlockKeys(keys));
                 }
                 self.teams[team_index].handle_presence(now, slot, Presence::Connected);
-                self.send_roster(now, id, resume.as_deref());
+                self.egress.push_roster(id, connection, resume);
             }
             // Most such members have crashed. One that has not is heard again within a round trip.
             MemberInput::Disconnected => {
@@ -303,20 +331,27 @@ impl Shard {
                     self.egress.push_signal(id, Signal::PingRequest);
                 }
             }
+            MemberInput::BanConfirmed(peer_id) => {
+                if let Some(connection) = session.connection() {
+                    self.egress.push_ban_confirmation(id, connection, peer_id);
+                }
+            }
             MemberInput::Redirected => team.handle_presence(now, slot, Presence::Redirected),
             MemberInput::Moved { location, nonce } => {
                 session.set_location(location);
-                if let Some(mut member) = team.remove_member(slot, false) {
+                if let Some(mut member) = team.remove_member(now, slot, false) {
                     member.enter_team(now, nonce, &mut self.random);
                     self.outputs
                         .push_back(ShardOutput::StateChanged(id, member.state()));
-                    self.teams[location.team_index].insert_member(location.slot, member);
-                    self.send_roster(now, id, None);
+                    self.teams[location.team_index].insert_member(now, location.slot, member);
+                    if let Some(connection) = session.connection() {
+                        self.egress.push_roster(id, connection, None);
+                    }
                 }
             }
             MemberInput::Removed { is_expelled } => {
                 if let Some(score) = team
-                    .remove_member(slot, is_expelled)
+                    .remove_member(now, slot, is_expelled)
                     .and_then(Member::into_penalty)
                 {
                     self.departed_scores
@@ -324,8 +359,8 @@ impl Shard {
                 }
                 self.sessions.remove_session(id);
             }
-            MemberInput::Tunnel(datagram) => {
-                _ = self.handle_datagram(now, Source::Tunnel(id), &datagram)
+            MemberInput::Tunnel(connection, datagram) => {
+                _ = self.handle_datagram(now, Source::Tunnel(id, connection), &datagram)
             }
             MemberInput::Report(proof) => {
                 let output = ShardOutput::Report(id, Report::Proof(proof));
@@ -342,9 +377,9 @@ impl Shard {
         let session = self.sessions.remove_session(record.session);
         let mut member = (session.as_ref().map(Session::location))
             .and_then(|previous| {
-                self.teams[previous.team_index].remove_member(previous.slot, false)
+                self.teams[previous.team_index].remove_member(now, previous.slot, false)
             })
-            .unwrap_or_else(|| Member::new(now, record));
+            .unwrap_or_else(|| Member::new(now, record, self.team_config.capacity));
         member.apply_record(now, record);
         if session.is_none()
             && let Some(score) = self.departed_scores.remove(&record.placement_hash)
@@ -354,7 +389,7 @@ impl Shard {
             self.outputs
                 .push_back(ShardOutput::StateChanged(record.session, member.state()));
         }
-        self.teams[location.team_index].insert_member(location.slot, member);
+        self.teams[location.team_index].insert_member(now, location.slot, member);
         let mut session = session.unwrap_or_else(|| Session::new(record, location));
         session.set_location(location);
         self.sessions.insert_session(record.session, session);
@@ -391,17 +426,17 @@ impl Shard {
 
     fn announce_expulsions(&mut self, now: Time, team_index: usize, peer_ids: &[PeerId]) {
         let urgency = Urgency::Urgent(ControlStream::DEFAULT_TIMEOUT);
+        let recipients = self.teams[team_index].take_expulsion_recipients();
         for peer_ids in peer_ids.chunks(MAX_PEERS_PER_NOTICE) {
             let notice = Notice::Expel(peer_ids.to_vec());
-            for member in self.teams[team_index].members().values() {
-                self.sessions
-                    .push_notice(now, member.session(), &notice, urgency);
+            for session in &recipients {
+                self.sessions.push_notice(now, *session, &notice, urgency);
             }
         }
         self.send_segments(now);
     }
 
-    fn announce_revocation(&mut self, now: Time, revocation: Revocation) {
+    fn announce_revocation(&mut self, revocation: Revocation) {
         self.epoch.record_revocation(revocation);
         let members = self.teams.iter().flat_map(|team| team.members().values());
         for id in Vec::from_iter(members.map(Member::session)) {
@@ -411,7 +446,7 @@ impl Shard {
                 .and_then(|session| session.connection())
             {
                 Some(connection) => {
-                    self.send_control(now, connection, &SplitterMessage::Revocation(revocation))
+                    self.send_control(connection, &SplitterMessage::Revocation(revocation))
                 }
                 None => self
                     .egress
@@ -428,9 +463,11 @@ impl Shard {
     ) -> Result<(), DatagramOutcome> {
         let stream = self.team_config.stream;
         let datagram = Datagram::parse(stream, bytes).map_err(|_| DatagramOutcome::Malformed)?;
-        let (id, address) = match (datagram.origin, source) {
-            (Origin::Viewer(id), Source::Udp(address)) => (id, Some(address)),
-            (Origin::Viewer(id), Source::Tunnel(owner)) if id == owner => (id, None),
+        let (id, path) = match (datagram.origin, source) {
+            (Origin::Viewer(id), Source::Udp(address)) => (id, Path::Udp(address)),
+            (Origin::Viewer(id), Source::Tunnel(owner, connection)) if id == owner => {
+                (id, Path::Tunnel(connection))
+            }
             _ => return Err(DatagramOutcome::Unauthenticated),
         };
         let session = self
@@ -440,10 +477,26 @@ impl Shard {
         let Location { team_index, slot } = session.location();
         let team = &mut self.teams[team_index];
         match session.open_signal(now, stream, datagram)? {
-            Signal::Ping(ping) => self.handle_ping(now, id, address, &ping),
+            Signal::Ping(ping) => {
+                if self.epoch.is_active() {
+                    self.member_heard_at = Some(now);
+                }
+                let context = PingContext {
+                    epoch: &self.epoch,
+                    session,
+                    team,
+                    egress: &mut self.egress,
+                    is_fallback_refused: self.fallback.budget().is_refused(id),
+                };
+                self.pings.handle_ping(now, context, id, path, &ping);
+                self.sessions.schedule_stream(id);
+            }
             Signal::Receipts(receipts) if team.handle_receipts(now, slot, &receipts) => {}
-            Signal::RepairRequest(request) if self.epoch.is_active() => {
-                team.handle_repair_request(now, slot, &request, &self.blocks, &mut self.fallback)
+            Signal::Block(request) if self.epoch.is_active() => {
+                self.handle_request(now, id, path, &request)
+            }
+            Signal::Unreachable(neighbors) if self.epoch.is_active() => {
+                team.handle_unreachable(now, slot, &neighbors)
             }
             Signal::Segment(segment) if self.epoch.is_active() => {
                 let reports = session
@@ -466,6 +519,9 @@ impl Shard {
                 manifest,
             }),
             Signal::Superseded(certificate) if Some(certificate.epoch) > self.epoch.epoch() => {
+                if !session.take_certificate_token(now, &mut self.certificate_budget) {
+                    return Err(DatagramOutcome::RateLimited);
+                }
                 self.outputs.push_back(ShardOutput::Superseded(certificate))
             }
             _ => return Err(DatagramOutcome::Ignored),
@@ -474,68 +530,45 @@ impl Shard {
         Ok(())
     }
 
-    /// `address` is the ping's unproven source, or `None` for the control connection.
-    fn handle_ping(&mut self, now: Time, id: SessionId, address: Option<SocketAddr>, ping: &Ping) {
+    fn handle_request(&mut self, now: Time, id: SessionId, path: Path, request: &BlockSignal) {
         let Some(session) = self.sessions.get_session(id) else {
             return;
         };
-        let (location, roster_update_count) = (session.location(), session.roster_update_count());
-        let team = &mut self.teams[location.team_index];
-        let cookie = address.map(|address| compute_cookie(&self.cookie_secret, id.0, address));
-        let is_path_proven = cookie.is_none_or(|cookie| cookie == ping.cookie);
-        let mut acknowledged_report = None;
-        if self.epoch.is_active() {
-            self.member_heard_at = Some(now);
-        }
-        if is_path_proven {
-            session.set_own_path(address);
-            if let Some(revocation) = self.epoch.select_revocation(ping.epoch) {
-                let message = Message::Signal(Signal::Revocation(Box::new(revocation)));
-                self.egress.push_message(id, message, address);
-            }
-            if let ShardRole::Standby { next_epoch_key, .. } = self.epoch.role() {
-                session.derive_turn_key(next_epoch_key);
-            } else {
-                team.handle_ping(now, location.slot, address, ping);
-                acknowledged_report = ping.playback_report.filter(|report| {
-                    let outcome =
-                        self.playback_ledger
-                            .handle_report(now, session.peer_id(), id, *report);
-                    outcome != ReportOutcome::RateLimited
-                });
-                session.handle_acknowledgement(now, ping.acknowledgement);
-                self.sessions.schedule_stream(id);
-            }
-        }
-        let Some(reply) = team.create_ping_reply(location.slot) else {
-            return;
+        let Location { team_index, slot } = session.location();
+        let member = &self.teams[team_index].members()[slot];
+        let has_udp = member.state().address.is_some();
+        // Media goes only to a proven address, and never on the control connection.
+        let path = match path {
+            Path::Udp(_) if has_udp => None,
+            Path::Tunnel(connection) if session.connection() != Some(connection) => Some(path),
+            _ => return,
         };
-        let pong = Pong {
-            ping_id: ping.id,
-            cookie: cookie.unwrap_or_default(),
-            received_at: now,
-            next_block: self.epoch.next_block(),
-            max_burst_delay_ms: reply.max_burst_delay.as_millis() as u16,
-            ping_interval_ms: reply.ping_interval.as_millis() as u16,
-            is_sampled: reply.is_sampled,
-            roster_update_count,
-            is_fed_directly: reply.is_fed_directly,
-            acknowledged_report: acknowledged_report.map(|report| report.sequence),
-            has_stream_started: self.epoch.has_stream_started(),
-            block_keys: (self.key_schedule)
-                .filter(|_| ping.needs_block_keys && is_path_proven)
-                .and_then(|schedule| self.epoch.derive_block_keys(schedule, 0)),
-            // Only a proven address gets a large reply, so a spoofed ping amplifies nothing.
-            is_padded: ping.needs_padded_reply && ping.is_padded && is_path_proven,
+        let requester = Requester {
+            session: id,
+            team_index,
+            prefix: session.prefix(),
+            has_udp,
+            entered_team_at: member.entered_team_at(),
         };
-        self.egress
-            .push_message(id, Message::Signal(Signal::Pong(pong)), address);
+        for message in self
+            .fallback
+            .serve_request(now, requester, &self.blocks, request)
+        {
+            self.egress.push_message(id, message, path);
+        }
     }
 
     /// Visits are spread evenly, so a new member is known to some teammates within milliseconds while
     /// each member still gets its roster deltas in batches.
     fn visit_members(&mut self, now: Time) {
         let mut delta_count = 0;
+        for team in &mut self.teams {
+            while let Some((slot, id)) = team.poll_urgent_member() {
+                delta_count += self
+                    .sessions
+                    .push_deltas(now, id, || team.poll_roster_delta(now, slot));
+            }
+        }
         for round in 0..VISITS_PER_TEAM_AND_TICK {
             for team in self
                 .teams
@@ -548,13 +581,9 @@ impl Shard {
                 if self.sessions.is_stream_stalled(now, id, self.resumed_at) {
                     self.outputs.push_back(ShardOutput::MemberTimedOut(id));
                 }
-                while self.sessions.has_stream_capacity(id)
-                    && let Some((delta, urgency)) = team.poll_roster_delta(slot)
-                {
-                    self.sessions
-                        .push_notice(now, id, &Notice::Roster(delta), urgency);
-                    delta_count += 1;
-                }
+                delta_count += self
+                    .sessions
+                    .push_deltas(now, id, || team.poll_roster_delta(now, slot));
             }
             if delta_count >= MAX_DELTAS_PER_TICK {
                 break;
@@ -589,9 +618,7 @@ impl Shard {
                 TeamOutput::Redispatched { chunk_count } => {
                     self.counters.redispatched_chunk_count += chunk_count as u64
                 }
-                TeamOutput::Repaired { chunk_count } => {
-                    self.counters.repair_chunk_count += chunk_count as u64
-                }
+
                 TeamOutput::CapacityChanged { has_deficit } => {
                     self.events.push_back(SplitterEvent::CapacityChanged {
                         team_index,
@@ -602,20 +629,57 @@ impl Shard {
         }
     }
 
-    fn seal_message(&mut self, transmit: &Transmit, datagram: &mut Vec<u8>) -> Option<Route> {
-        let session = self.sessions.get_session(transmit.session)?;
+    /// Replaces `datagram` with the authenticated `message` and returns its destination, unless the
+    /// message goes into a connection or its member has no path.
+    fn send_message(
+        &mut self,
+        now: Time,
+        id: SessionId,
+        mut message: Message,
+        path: Option<Path>,
+        datagram: &mut Vec<u8>,
+    ) -> Option<SocketAddr> {
+        if let Message::Signal(Signal::Pong(pong)) = &mut message {
+            pong.hold_time_ms =
+                u16::try_from((now - pong.received_at).as_millis()).unwrap_or(u16::MAX);
+        }
+        let session = self.sessions.get_session(id)?;
         let Location { team_index, slot } = session.location();
         let state = self.teams[team_index].members().get(slot)?.state();
-        session.seal_message(&transmit.message, state, transmit.reply_address, datagram)
+        let (path, second_fragment) = session.seal_message(&message, state, path, datagram)?;
+        let byte_count = datagram.len() + second_fragment.as_ref().map_or(0, Vec::len);
+        self.egress.record_message(now, &message, path, byte_count);
+        match path {
+            Path::Udp(address) => {
+                self.second_fragment = PendingFragment(second_fragment.zip(Some(address)));
+                Some(address)
+            }
+            Path::Tunnel(connection) => {
+                let message =
+                    encode_message(&SplitterMessage::Tunnel(Bytes::copy_from_slice(datagram)));
+                self.events.push_back(SplitterEvent::SendControl {
+                    connection,
+                    message,
+                });
+                None
+            }
+        }
     }
 
-    fn send_roster(&mut self, now: Time, id: SessionId, resume: Option<&Resume>) {
+    fn send_roster(
+        &mut self,
+        now: Time,
+        id: SessionId,
+        connection: ConnectionId,
+        resume: Option<&Resume>,
+    ) {
         if let Some(session) = self.sessions.get_session(id)
-            && let Some(connection) = session.count_roster_update()
+            && session.connection() == Some(connection)
             && let Location { team_index, slot } = session.location()
-            && let Some(roster) = self.teams[team_index].create_roster(slot, resume)
+            && let Some(roster) = self.teams[team_index].create_roster(now, slot, resume)
         {
-            self.send_control(now, connection, &SplitterMessage::Roster(roster));
+            session.count_roster_update();
+            self.send_control(connection, &SplitterMessage::Roster(roster));
         }
     }
 
@@ -625,9 +689,9 @@ impl Shard {
         }
     }
 
-    fn send_control(&mut self, now: Time, connection: ConnectionId, message: &SplitterMessage) {
+    fn send_control(&mut self, connection: ConnectionId, message: &SplitterMessage) {
         let message = encode_message(message);
-        self.egress.record_control_message(now, message.len());
+        self.egress.record_control_message(message.len());
         self.events.push_back(SplitterEvent::SendControl {
             connection,
             message,

@@ -1,9 +1,9 @@
 //! The authenticated channels between this process and one member.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use bytes::Bytes;
-use proofcast_proto::rate_limit::TokenBucket;
+use proofcast_proto::rate_limit::{FairBudget, TokenBucket, Usage};
 use proofcast_proto::wire::{
     Datagram, Link, Message, Notice, Origin, Signal, Slice, TurnKey, encode_message,
 };
@@ -12,6 +12,7 @@ use proofcast_proto::{
     PeerId, SecretKey, Segment, StreamId, Time, Urgency,
 };
 
+use super::egress::Path;
 use crate::record::{Location, MemberRecord, MemberState};
 
 /// Several times what an honest viewer sends.
@@ -23,10 +24,12 @@ const PADDED_SIGNAL_COST: f64 = 10.0;
 pub struct Session {
     peer_id: PeerId,
     placement_hash: u64,
+    prefix: Option<IpAddr>,
     location: Location,
     link: Link,
     turn_key: Option<TurnKey>,
     message_budget: TokenBucket,
+    certificate_usage: Usage,
     /// The address that this process has proven. Behind a symmetric NAT it differs from the roster's.
     own_path: Option<SocketAddr>,
     connection: Option<ConnectionId>,
@@ -39,24 +42,17 @@ pub struct Session {
     has_connected: bool,
 }
 
-/// Where a sealed datagram goes.
-pub enum Route {
-    Udp {
-        address: SocketAddr,
-        second_fragment: Option<Vec<u8>>,
-    },
-    Tunnel(ConnectionId),
-}
-
 impl Session {
     pub fn new(record: &MemberRecord, location: Location) -> Self {
         Self {
             peer_id: record.peer_id,
             placement_hash: record.placement_hash,
+            prefix: record.get_prefix(),
             location,
             link: Link::to_viewer(&record.session_key),
             turn_key: None,
             message_budget: TokenBucket::new(MESSAGES_PER_SECOND, MESSAGES_PER_SECOND),
+            certificate_usage: Usage::default(),
             own_path: None,
             connection: None,
             roster_update_count: 0,
@@ -72,6 +68,10 @@ impl Session {
 
     pub fn placement_hash(&self) -> u64 {
         self.placement_hash
+    }
+
+    pub fn prefix(&self) -> Option<IpAddr> {
+        self.prefix
     }
 
     pub fn location(&self) -> Location {
@@ -125,15 +125,18 @@ impl Session {
             .filter(|id| Some(*id) != claimed_id)
     }
 
-    /// Counts a roster update, and returns the connection to send it on.
-    pub fn count_roster_update(&mut self) -> Option<ConnectionId> {
+    pub fn count_roster_update(&mut self) {
         self.roster_update_count = self.roster_update_count.wrapping_add(1);
-        self.connection
     }
 
     /// Returns whether the member may send one more message.
     pub fn take_message_token(&mut self, now: Time) -> bool {
         self.message_budget.try_take(now, 1.0)
+    }
+
+    /// Takes a token of `budget` within the member's fair share.
+    pub fn take_certificate_token(&mut self, now: Time, budget: &mut FairBudget) -> bool {
+        budget.try_take(now, &mut self.certificate_usage)
     }
 
     /// Authenticates `datagram`, and charges it to the member's message budget.
@@ -155,28 +158,29 @@ impl Session {
             .ok_or(DatagramOutcome::RateLimited)
     }
 
-    /// Replaces `datagram` with the authenticated `message`. Returns `None` if the member has no path.
+    /// Replaces `datagram` with the authenticated `message`. Returns its path, which is the member's own
+    /// unless `path` is set, and its second fragment. Returns `None` if the member has no path.
     pub fn seal_message(
         &mut self,
         message: &Message,
         state: MemberState,
-        reply_address: Option<SocketAddr>,
+        path: Option<Path>,
         datagram: &mut Vec<u8>,
-    ) -> Option<Route> {
-        self.link.seal(Origin::Splitter, message, datagram);
-        let path = state
+    ) -> Option<(Path, Option<Vec<u8>>)> {
+        let udp_path = state
             .address
-            .map(|address| self.own_path.unwrap_or(address));
-        let Some(address) = reply_address.or(path) else {
-            return self.connection.map(Route::Tunnel);
-        };
-        let second_fragment = (state.needs_small_datagrams && message.content().is_some())
-            .then(|| self.link.split_datagram(Origin::Splitter, datagram))
-            .flatten();
-        Some(Route::Udp {
-            address,
-            second_fragment,
-        })
+            .map(|address| Path::Udp(self.own_path.unwrap_or(address)));
+        let path = path.or(udp_path).or(self.connection.map(Path::Tunnel))?;
+        self.link.seal(Origin::Splitter, message, datagram);
+        let needs_split = state.needs_small_datagrams
+            && message.content().is_some()
+            && matches!(path, Path::Udp(_));
+        Some((
+            path,
+            needs_split
+                .then(|| self.link.split_datagram(Origin::Splitter, datagram))
+                .flatten(),
+        ))
     }
 
     /// Returns the turn key under `epoch_key`. Only the first call for that key costs a key agreement.

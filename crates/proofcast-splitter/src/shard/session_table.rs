@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
-use proofcast_proto::wire::Notice;
+use proofcast_proto::wire::{Notice, RosterDelta};
 use proofcast_proto::{ControlStream, ControlStreamId, Segment, SessionId, Time, Urgency, millis};
 
 use super::session::Session;
@@ -49,8 +49,21 @@ impl SessionTable {
             .for_each(|session| session.reset_stream(None));
     }
 
-    pub fn has_stream_capacity(&self, id: SessionId) -> bool {
-        self.get_stream(id).is_some_and(ControlStream::has_capacity)
+    /// Sends roster deltas while the member's stream has capacity, and returns their count.
+    pub fn push_deltas(
+        &mut self,
+        now: Time,
+        id: SessionId,
+        mut poll_delta: impl FnMut() -> Option<(RosterDelta, Urgency)>,
+    ) -> usize {
+        let mut delta_count = 0;
+        while self.get_stream(id).is_some_and(ControlStream::has_capacity)
+            && let Some((delta, urgency)) = poll_delta()
+        {
+            self.push_notice(now, id, &Notice::Roster(delta), urgency);
+            delta_count += 1;
+        }
+        delta_count
     }
 
     /// Time before `resumed_at` does not count, because this process was not sending.

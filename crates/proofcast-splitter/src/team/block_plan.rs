@@ -3,15 +3,29 @@
 use std::time::Duration;
 
 use proofcast_proto::rate_limit::{INITIAL_UPLINK_KBPS, compute_send_duration};
-use proofcast_proto::wire::CHUNK_WIRE_SIZE;
+use proofcast_proto::wire::{CHUNK_WIRE_SIZE, DeliveryMode};
 use proofcast_proto::{Slot, millis};
 
+use super::stripe_plan::plan_stripes;
 use crate::delivery_config::DeliveryConfig;
 use crate::experiments::Schedule;
 use crate::record::RelayState;
 
 /// In a smaller team one relay carries too much of a block for parity to cover its loss.
 const MIN_MESH_SIZE: usize = 8;
+
+/// A mesh needs this share of the team's members, so that 20% attackers are at most a third of it.
+const MIN_MESH_RATIO: f64 = 0.6;
+
+/// A mesh needs relays whose uplinks add up to this multiple of its need. With less, bursts queue
+/// behind each other, while requests go to whoever has uplink to spare.
+const MIN_CAPACITY_FACTOR: f64 = 1.7;
+
+/// A team returns from stripes to the mesh once it exceeds both minima by this factor.
+const MESH_RETURN_MARGIN: f64 = 1.15;
+
+/// The part of a team's share of the splitter's uplink that its turns may take.
+const MAX_TURN_UPLINK_RATIO: f64 = 0.65;
 
 /// Wire bytes per stream byte: headers, manifests and parity.
 const TRAFFIC_FACTOR: f64 = 1.25;
@@ -24,9 +38,8 @@ const TARGET_CAPACITY_FACTOR: f64 = 2.2;
 /// fifth of a team holds under half of the turns wherever the others can carry the rest.
 const MAX_CAPPED_CONTRIBUTION: f64 = 5.0;
 
-/// A claimed uplink counts as at most this many members' need, and less after a demotion.
+/// A claimed uplink counts as at most this many members' need.
 const MAX_CLAIM_FACTOR: f64 = 12.0;
-const MAX_DEMOTED_CLAIM_FACTOR: f64 = 1.5;
 
 /// A relay's claim halves with every 4% of the reporters that miss its turns beyond the team's median.
 const MISS_RATE_EXPONENT: i32 = 16;
@@ -34,20 +47,11 @@ const MISS_RATE_EXPONENT: i32 = 16;
 /// Leaves a relay enough turns to restore its score, and a team on weak uplinks its capacity.
 const MIN_CLAIM_FACTOR: f64 = 0.5;
 
-/// Below this multiple of its need a team is overloaded, and demotions are short.
-const OVERLOADED_CAPACITY_FACTOR: f64 = 1.8;
-
-/// Below this multiple, the splitter takes turns itself and reserve members relay.
-const MIN_CAPACITY_FACTOR: f64 = 1.2;
-
-/// A member whose burst takes more than this part of the play deadline is only a reserve.
-const MAX_BURST_DEADLINE_RATIO: f64 = 0.4;
-
 /// With a smaller share of relays, the best-connected attackers would carry most of the stream.
 const MIN_RELAY_RATIO: f64 = 0.4;
 
-/// Bursts are halved once they exceed their budget by this factor.
-const SLOW_BURST_FACTOR: f64 = 1.25;
+/// A member whose burst takes more than this multiple of the budget never relays to the mesh.
+const MAX_BURST_BUDGET_FACTOR: f64 = 1.75;
 
 /// The excess over this round trip counts as part of a burst.
 const TYPICAL_ROUND_TRIP: Duration = millis(100);
@@ -59,9 +63,6 @@ const BASE_PARITY_RATIO: f64 = 0.03;
 const UNPROVEN_LOSS_RATIO: f64 = 0.25;
 const MAX_PARITY_RATIO: f64 = 0.3;
 
-/// The parity that [`TRAFFIC_FACTOR`] includes.
-const MIN_PARITY_LIMIT: f64 = 0.1;
-
 /// One more chunk of a block carries probes for every this many members that wait for one.
 const PROBE_BACKLOG_PER_CHUNK: usize = 24;
 const MAX_PROBE_CHUNK_COUNT: usize = 4;
@@ -72,8 +73,20 @@ pub struct PlanInput<'a> {
     pub members: &'a [RelayProfile],
     pub config: &'a DeliveryConfig,
     pub stream_kbps: f64,
+    /// How many copies of the stream the splitter's uplink can carry for the team.
+    pub max_copy_count: usize,
+    pub previous_mode: DeliveryMode,
     /// The share of a block's bursts that a typical member misses.
     pub loss_ratio: f64,
+}
+
+/// The stream, and one team's share of the splitter's uplink.
+#[derive(Clone, Copy, Default)]
+pub struct TeamLoad {
+    pub stream_kbps: f64,
+    pub uplink_kbps: f64,
+    /// How long earlier turns still occupy the splitter's uplink.
+    pub turn_backlog: Duration,
 }
 
 /// One member at the time of planning.
@@ -86,9 +99,14 @@ pub struct RelayProfile {
     pub state: RelayState,
     /// The share of reporters that have missed its recent turns.
     pub miss_rate: f64,
-    /// Whether it is in the mesh and not silent.
-    pub receives_bursts: bool,
-    pub is_offline: bool,
+    /// Whether it has a proven address and is not silent.
+    pub is_reachable: bool,
+    /// Whether it is reachable, holds the whole mesh, and reaches most of it.
+    pub is_in_mesh: bool,
+    /// False if its downlink is too narrow for bursts.
+    pub accepts_bursts: bool,
+    pub neighbor_count: usize,
+
     pub is_redirected: bool,
     pub is_in_grace_period: bool,
     /// Whether it is unproven, or its demotion has ended.
@@ -100,19 +118,21 @@ pub struct RelayProfile {
 /// How one block is spread through one team.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct BlockPlan {
-    /// How many relays share each chunk, or 0 if the splitter feeds the whole team.
+    pub mode: DeliveryMode,
+    /// The count of slices that the recipients of a burst are divided into.
     pub slice_count: u8,
+    /// How many relays get each chunk.
+    pub copy_count: usize,
     /// The members in one slice.
     pub burst_size: usize,
-    /// Each with its weight in kb/s, to which its share of the turns is proportional.
+    /// Each with its weight, to which its share of the turns is proportional.
     pub relays: Vec<(Slot, f64)>,
     /// Members that may get a chunk beyond the needed parity, to prove themselves.
     pub probe_slots: Vec<Slot>,
     pub parity_ratio: f64,
-    /// The share of turns for which the team has no uplink.
+    /// The share of the team's need that its uplinks cannot carry.
     pub shortfall_ratio: f64,
-    /// Whether the members that are not demoted lack spare uplink.
-    pub is_overloaded: bool,
+
     pub longest_burst: Duration,
     pub median_round_trip: Duration,
 }
@@ -137,18 +157,15 @@ enum Tier {
     ProvenFast,
     UnprovenFast,
     Slow,
-    /// Its demotion has ended.
+    /// Its demotion has ended, so it gets a probe.
     Retried,
-    /// New or too slow. It gets the turns that the splitter's fallback budget does not cover.
-    Reserve,
-    Demoted,
 }
 
 #[derive(Default)]
 struct Selection<'a> {
     relays: Vec<Candidate<'a>>,
     probe_slots: Vec<Slot>,
-    is_overloaded: bool,
+    capacity_kbps: f64,
 }
 
 /// The members that receive bursts, and the uplink that each of them and all together consume.
@@ -162,81 +179,102 @@ struct Demand {
 }
 
 pub fn plan_block(input: PlanInput) -> BlockPlan {
+    let members = input.members.iter().filter(|member| member.is_reachable);
+    let round_trips = Vec::from_iter(members.clone().map(|member| member.round_trip));
+    let mesh_size = members
+        .filter(|member| member.is_in_mesh && member.accepts_bursts)
+        .count();
+    let margin = if input.previous_mode == DeliveryMode::Stripes {
+        MESH_RETURN_MARGIN
+    } else {
+        1.0
+    };
+    // A direct feed needs no fallback, so it may take the whole uplink.
+    let fits_uplink =
+        round_trips.len() as f64 * MAX_TURN_UPLINK_RATIO <= input.max_copy_count as f64;
+    let plan = if round_trips.len() < MIN_MESH_SIZE && fits_uplink {
+        BlockPlan {
+            parity_ratio: BASE_PARITY_RATIO,
+            ..BlockPlan::default()
+        }
+    } else {
+        let has_mesh = mesh_size >= MIN_MESH_SIZE
+            && mesh_size as f64 >= round_trips.len() as f64 * MIN_MESH_RATIO * margin;
+        (has_mesh
+            .then(|| plan_bursts(input, mesh_size, MIN_CAPACITY_FACTOR * margin))
+            .flatten())
+        .unwrap_or_else(|| plan_stripes(input))
+    };
+    BlockPlan {
+        median_round_trip: find_median(round_trips, Duration::cmp),
+        ..plan
+    }
+}
+
+/// Plans single chunks, which their relays burst to `mesh_size` members. Returns `None` unless the
+/// relays' uplinks add up to `min_capacity_factor` times the need.
+fn plan_bursts(input: PlanInput, mesh_size: usize, min_capacity_factor: f64) -> Option<BlockPlan> {
     let PlanInput {
         members, config, ..
     } = input;
-    let receivers = members.iter().filter(|member| member.receives_bursts);
-    let round_trips = Vec::from_iter(receivers.clone().map(|member| member.round_trip));
-    let mesh_size = round_trips.len();
-    let median_round_trip = find_median(round_trips, Duration::cmp);
-    if mesh_size < MIN_MESH_SIZE {
-        return BlockPlan {
-            parity_ratio: BASE_PARITY_RATIO,
-            median_round_trip,
-            ..BlockPlan::default()
-        };
-    }
+    let mesh_members = members.iter().filter(|member| member.is_in_mesh);
     let member_kbps = input.stream_kbps.max(1.0) * TRAFFIC_FACTOR;
-    let proven = receivers
-        .clone()
-        .filter(|member| member.state == RelayState::Proven);
     let demand = Demand {
-        median_miss_rate: find_median(
-            proven.map(|member| member.miss_rate).collect(),
-            f64::total_cmp,
-        ),
+        median_miss_rate: find_median_miss_rate(mesh_members.clone()),
         mesh_size,
         member_kbps,
         team_kbps: member_kbps * mesh_size as f64,
     };
-    let slice_count = count_slices(members, config, mesh_size);
+    let slice_count = mesh_size
+        .div_ceil(config.max_burst_size as usize)
+        .min(input.max_copy_count);
     let burst_size = mesh_size.div_ceil(slice_count);
     let candidates =
-        receivers.filter_map(|member| create_candidate(member, config, burst_size, demand));
-    let (selection, weight_cap) = match config.experiments.schedule {
-        Schedule::Weighted => {
-            let selection = select_relays(candidates.collect(), config, demand);
-            let target_kbps = demand.team_kbps * TARGET_CAPACITY_FACTOR;
-            let weight_cap = find_weight_cap(&selection.relays, target_kbps);
-            (selection, weight_cap)
-        }
-        Schedule::RoundRobin => {
-            let relays = candidates
-                .filter(|relay| relay.tier != Tier::Demoted)
-                .collect();
-            (
-                Selection {
-                    relays,
-                    ..Selection::default()
-                },
-                1.0,
-            )
-        }
-    };
+        mesh_members.filter_map(|member| create_candidate(member, config, burst_size, demand));
+    let mut candidates = Vec::from_iter(candidates);
+    // The mesh must hold even if the best-connected fifth of the team is hostile.
+    candidates.sort_by(|left, right| right.uplink_kbps.total_cmp(&left.uplink_kbps));
+    let demoted_count = members
+        .iter()
+        .filter(|member| member.state == RelayState::Demoted)
+        .count();
+    let trusted = (candidates
+        .iter()
+        .filter(|candidate| candidate.tier != Tier::Retried))
+    .skip((members.len() / 5).saturating_sub(demoted_count));
+    let capacity_kbps: f64 = trusted
+        .map(|candidate| {
+            candidate
+                .uplink_kbps
+                .min(member_kbps * MAX_CAPPED_CONTRIBUTION)
+        })
+        .sum();
+    let selection = select_relays(candidates, demand);
+    if capacity_kbps < demand.team_kbps * min_capacity_factor {
+        return None;
+    }
     let relays = &selection.relays;
+    let weight_cap = match config.experiments.schedule {
+        Schedule::Weighted => find_weight_cap(relays, demand.team_kbps * TARGET_CAPACITY_FACTOR),
+        Schedule::RoundRobin => 1.0,
+    };
     let get_weight = |relay: &Candidate| relay.uplink_kbps.min(weight_cap);
-    let settled_relays = relays.iter().filter(|relay| relay.tier < Tier::Reserve);
-    let settled_kbps: f64 = settled_relays.map(get_weight).sum();
-    BlockPlan {
+    Some(BlockPlan {
+        mode: DeliveryMode::Mesh,
         slice_count: slice_count as u8,
+        copy_count: slice_count,
         burst_size,
         relays: Vec::from_iter(
             relays
                 .iter()
                 .map(|relay| (relay.profile.slot, get_weight(relay))),
         ),
-        parity_ratio: compute_parity_ratio(relays, weight_cap, input.loss_ratio, demand),
-        shortfall_ratio: match config.experiments.schedule {
-            Schedule::Weighted => {
-                (1.0 - settled_kbps / (demand.team_kbps * MIN_CAPACITY_FACTOR)).max(0.0)
-            }
-            Schedule::RoundRobin => 0.0,
-        },
-        is_overloaded: selection.is_overloaded,
+        parity_ratio: compute_parity_ratio(relays, weight_cap, input.loss_ratio),
+
         longest_burst: (relays.iter().map(|relay| relay.burst_duration).max()).unwrap_or_default(),
-        median_round_trip,
         probe_slots: selection.probe_slots,
-    }
+        ..BlockPlan::default()
+    })
 }
 
 /// Returns how long one chunk to `burst_size` members occupies an uplink.
@@ -247,11 +285,45 @@ pub fn compute_burst_duration(burst_size: usize, uplink_kbps: Option<u32>) -> Du
     )
 }
 
-impl BlockPlan {
-    pub fn is_fed_directly(&self) -> bool {
-        self.slice_count == 0
+impl PlanInput<'_> {
+    /// Returns the share of the team's need that its members' uplinks cannot carry.
+    pub fn compute_uplink_shortfall(self) -> f64 {
+        let members = self.members.iter().filter(|member| member.is_reachable);
+        let needed_kbps =
+            self.stream_kbps.max(1.0) * TRAFFIC_FACTOR * members.clone().count() as f64;
+        let uplinks =
+            members.map(|member| f64::from(member.uplink_kbps.unwrap_or(INITIAL_UPLINK_KBPS)));
+        (1.0 - uplinks.sum::<f64>() / needed_kbps).max(0.0)
+    }
+}
+
+impl TeamLoad {
+    /// Returns what the turns for `copy_count` copies leave. It is positive, so rosters never stop.
+    pub fn compute_spare_kbps(self, copy_count: usize) -> f64 {
+        (self.uplink_kbps - self.stream_kbps * TRAFFIC_FACTOR * copy_count as f64)
+            .max(self.uplink_kbps / 10.0)
     }
 
+    pub fn get_max_copy_count(self) -> usize {
+        ((self.uplink_kbps * MAX_TURN_UPLINK_RATIO / (self.stream_kbps.max(1.0) * TRAFFIC_FACTOR))
+            as usize)
+            .max(1)
+    }
+}
+
+impl RelayProfile {
+    pub fn can_relay(&self) -> bool {
+        self.uplink_kbps != Some(0) && !self.is_redirected
+    }
+
+    /// Returns how many members' need its uplink may count as, given how often its turns are missed.
+    pub fn compute_claim_factor(&self, median_miss_rate: f64) -> f64 {
+        let excess_miss_rate = (self.miss_rate - median_miss_rate).max(0.0);
+        (MAX_CLAIM_FACTOR * (1.0 - excess_miss_rate).powi(MISS_RATE_EXPONENT)).max(MIN_CLAIM_FACTOR)
+    }
+}
+
+impl BlockPlan {
     pub fn get_parity_demand(&self) -> ParityDemand {
         let probe_chunk_count = self.probe_slots.len().div_ceil(PROBE_BACKLOG_PER_CHUNK);
         ParityDemand {
@@ -285,8 +357,17 @@ impl ParityDemand {
     }
 }
 
+/// Returns the median of the proven relays among `members`.
+pub fn find_median_miss_rate<'a>(members: impl Iterator<Item = &'a RelayProfile>) -> f64 {
+    let proven = members.filter(|member| member.state == RelayState::Proven);
+    find_median(
+        proven.map(|member| member.miss_rate).collect(),
+        f64::total_cmp,
+    )
+}
+
 /// Returns zero for no `values`.
-fn find_median<T: Copy + Default>(
+pub fn find_median<T: Copy + Default>(
     mut values: Vec<T>,
     compare: fn(&T, &T) -> std::cmp::Ordering,
 ) -> T {
@@ -296,56 +377,33 @@ fn find_median<T: Copy + Default>(
     }
 }
 
-/// Returns how many relays share each chunk. Twice as many cost the splitter twice the turns, so they
-/// are used only where even the smallest relay set would exceed the burst budget.
-fn count_slices(members: &[RelayProfile], config: &DeliveryConfig, mesh_size: usize) -> usize {
-    let count = mesh_size.div_ceil(config.max_burst_size as usize);
-    let burst_bits = mesh_size.div_ceil(count) * CHUNK_WIRE_SIZE * 8;
-    let min_uplink_kbps = burst_bits as f64 / f64::from(config.burst_budget_ms) / SLOW_BURST_FACTOR;
-    let (mut fast_count, mut measured_count) = (0.0, 0.0);
-    for member in members {
-        if let Some(uplink_kbps @ 1..) = member.uplink_kbps
-            && member.state != RelayState::Demoted
-            && !member.is_offline
-        {
-            measured_count += 1.0;
-            fast_count += f64::from(f64::from(uplink_kbps) >= min_uplink_kbps);
-        }
-    }
-    if fast_count < measured_count * MIN_RELAY_RATIO {
-        (count * 2).min(u8::MAX.into())
-    } else {
-        count
-    }
-}
-
 fn create_candidate<'a>(
     profile: &'a RelayProfile,
     config: &DeliveryConfig,
     burst_size: usize,
     demand: Demand,
 ) -> Option<Candidate<'a>> {
-    if profile.uplink_kbps == Some(0) || profile.is_redirected {
+    if !profile.can_relay() {
         return None;
     }
     let burst_duration = compute_burst_duration(burst_size, profile.uplink_kbps)
         + profile.round_trip.saturating_sub(TYPICAL_ROUND_TRIP);
-    let is_too_slow =
-        burst_duration > (config.parameters().play_deadline()).mul_f64(MAX_BURST_DEADLINE_RATIO);
+
     let tier = match profile.state {
-        RelayState::Demoted if !profile.awaits_probe => Tier::Demoted,
-        _ if is_too_slow || profile.is_in_grace_period => Tier::Reserve,
+        _ if profile.is_in_grace_period
+            || burst_duration
+                > millis(config.burst_budget_ms.into()).mul_f64(MAX_BURST_BUDGET_FACTOR) =>
+        {
+            return None;
+        }
+        RelayState::Demoted if !profile.awaits_probe => return None,
         RelayState::Demoted => Tier::Retried,
         _ if burst_duration > millis(config.burst_budget_ms.into()) => Tier::Slow,
         RelayState::Proven => Tier::ProvenFast,
         RelayState::Unproven => Tier::UnprovenFast,
     };
-    let excess_miss_rate = (profile.miss_rate - demand.median_miss_rate).max(0.0);
-    let max_claim_factor = match tier {
-        Tier::Retried | Tier::Demoted => MAX_DEMOTED_CLAIM_FACTOR,
-        _ => (MAX_CLAIM_FACTOR * (1.0 - excess_miss_rate).powi(MISS_RATE_EXPONENT))
-            .max(MIN_CLAIM_FACTOR),
-    };
+
+    let max_claim_factor = profile.compute_claim_factor(demand.median_miss_rate);
     let claimed_kbps = f64::from(profile.uplink_kbps.unwrap_or(INITIAL_UPLINK_KBPS));
     Some(Candidate {
         profile,
@@ -355,47 +413,25 @@ fn create_candidate<'a>(
     })
 }
 
-/// Takes candidates by tier until the team has the capacity that the next tier would be needed for.
-fn select_relays<'a>(
-    mut candidates: Vec<Candidate<'a>>,
-    config: &DeliveryConfig,
-    demand: Demand,
-) -> Selection<'a> {
+/// Takes every proven and fast candidate, and further ones by tier until the team has its target capacity.
+fn select_relays(mut candidates: Vec<Candidate>, demand: Demand) -> Selection {
     candidates.sort_by_key(|candidate| (candidate.tier, candidate.burst_duration));
-    let burst_budget = millis(config.burst_budget_ms.into());
-    let mut selection = Selection {
-        is_overloaded: true,
-        ..Selection::default()
-    };
-    let (mut capacity_kbps, mut capped_capacity_kbps) = (0.0, 0.0);
+    let mut selection = Selection::default();
     for candidate in candidates {
-        let lacks_relays =
-            (selection.relays.len() as f64) < demand.mesh_size as f64 * MIN_RELAY_RATIO;
         let is_needed = match candidate.tier {
             Tier::ProvenFast => true,
             Tier::UnprovenFast | Tier::Slow => {
-                capped_capacity_kbps < demand.team_kbps * TARGET_CAPACITY_FACTOR
-                    || (lacks_relays && candidate.burst_duration <= burst_budget * 2)
+                selection.capacity_kbps < demand.team_kbps * TARGET_CAPACITY_FACTOR
+                    || (selection.relays.len() as f64) < demand.mesh_size as f64 * MIN_RELAY_RATIO
             }
-            Tier::Retried => capped_capacity_kbps < demand.team_kbps * OVERLOADED_CAPACITY_FACTOR,
-            Tier::Reserve
-                if candidate.burst_duration <= config.parameters().play_deadline() / 2 =>
-            {
-                capacity_kbps < demand.team_kbps * MIN_CAPACITY_FACTOR
-            }
-            // Their turns mostly fail, which costs more than a full uplink at the others.
-            Tier::Reserve | Tier::Demoted => capacity_kbps < demand.team_kbps,
+            Tier::Retried => false,
         };
         if is_needed {
-            capacity_kbps += candidate.uplink_kbps;
-            capped_capacity_kbps +=
-                (candidate.uplink_kbps).min(demand.member_kbps * MAX_CAPPED_CONTRIBUTION);
-            selection.is_overloaded &= candidate.tier > Tier::Slow
-                || capped_capacity_kbps < demand.team_kbps * OVERLOADED_CAPACITY_FACTOR;
+            selection.capacity_kbps += candidate
+                .uplink_kbps
+                .min(demand.member_kbps * MAX_CAPPED_CONTRIBUTION);
             selection.relays.push(candidate);
-        } else if matches!(candidate.tier, Tier::UnprovenFast | Tier::Retried)
-            && candidate.profile.is_probe_due
-        {
+        } else if candidate.tier != Tier::Slow && candidate.profile.is_probe_due {
             selection.probe_slots.push(candidate.profile.slot);
         }
     }
@@ -419,29 +455,22 @@ fn find_weight_cap(relays: &[Candidate], total_kbps: f64) -> f64 {
 }
 
 /// Covers the expected loss, or the loss of the heaviest relay if that is more.
-fn compute_parity_ratio(
-    relays: &[Candidate],
-    weight_cap: f64,
-    loss_ratio: f64,
-    demand: Demand,
-) -> f64 {
+fn compute_parity_ratio(relays: &[Candidate], weight_cap: f64, loss_ratio: f64) -> f64 {
     let (mut total_weight, mut unproven_weight, mut largest_weight) =
         (f64::MIN_POSITIVE, 0.0, 0.0f64);
     for relay in relays {
         let weight = relay.uplink_kbps.min(weight_cap);
         total_weight += weight;
         largest_weight = largest_weight.max(weight);
-        if relay.profile.state != RelayState::Proven || relay.tier == Tier::Reserve {
+        if relay.profile.state != RelayState::Proven {
             unproven_weight += weight;
         }
     }
-    // Parity that the uplinks cannot carry only delays the data.
-    let capacity_kbps: f64 = relays.iter().map(|relay| relay.uplink_kbps).sum();
-    let spare_ratio = capacity_kbps / demand.team_kbps - MIN_CAPACITY_FACTOR + MIN_PARITY_LIMIT;
+
     let expected_loss = loss_ratio.max(unproven_weight / total_weight * UNPROVEN_LOSS_RATIO);
     (expected_loss + BASE_PARITY_RATIO)
         .max(largest_weight / total_weight)
-        .min(spare_ratio.clamp(MIN_PARITY_LIMIT, MAX_PARITY_RATIO))
+        .min(MAX_PARITY_RATIO)
 }
 
 #[cfg(test)]

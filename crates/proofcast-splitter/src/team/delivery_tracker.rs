@@ -7,6 +7,7 @@ use proofcast_proto::wire::{RECEIPT_INTERVAL, Receipt};
 use proofcast_proto::{BlockId, ContentKind, SessionId, Slot, Time};
 
 use super::dispatch::{Assignment, Dispatch, SliceOutcome};
+use super::neighbor_graph::NeighborGraph;
 use super::relay_score::TurnResult;
 
 /// The weight of one turn in the team's loss estimate, which thus spans about six blocks.
@@ -22,7 +23,6 @@ pub struct DeliveryTracker {
     /// Oldest first.
     dispatches: Vec<Dispatch>,
     loss_ratio: f64,
-    data_lacked_at: Option<Time>,
 }
 
 /// The result of one evaluation round of one block.
@@ -39,12 +39,7 @@ impl DeliveryTracker {
         self.loss_ratio
     }
 
-    /// When a slice last lacked more of a block than parity covers.
-    pub fn data_lacked_at(&self) -> Option<Time> {
-        self.data_lacked_at
-    }
-
-    /// Returns the oldest block that the team lacked at last report, and that has unevaluated turns.
+    /// Returns the oldest block that the team lacked at last report.
     pub fn find_incomplete_block(&self) -> Option<BlockId> {
         let mut dispatches = self.dispatches.iter();
         Some(
@@ -76,10 +71,15 @@ impl DeliveryTracker {
     }
 
     /// Evaluates the turns on which most reporters have had the time to report.
-    pub fn evaluate_blocks(&mut self, now: Time, median_round_trip: Duration) -> Vec<Evaluation> {
+    pub fn evaluate_blocks(
+        &mut self,
+        now: Time,
+        median_round_trip: Duration,
+        graph: &NeighborGraph,
+    ) -> Vec<Evaluation> {
         let covered_until = now - (RECEIPT_INTERVAL + median_round_trip * 3 / 2);
         let evaluations = Vec::from_iter(self.dispatches.iter_mut().filter_map(|dispatch| {
-            let slices = dispatch.evaluate_assignments(covered_until)?;
+            let slices = dispatch.evaluate_assignments(covered_until, graph)?;
             Some(Evaluation {
                 block: dispatch.block(),
                 relays: evaluate_relays(&slices),
@@ -92,9 +92,6 @@ impl DeliveryTracker {
                     self.loss_ratio +=
                         (f64::from(!turn.was_delivered) - self.loss_ratio) * LOSS_GAIN;
                 }
-            }
-            if outcome.exceeds_parity {
-                self.data_lacked_at = Some(now);
             }
         }
         evaluations
@@ -134,8 +131,8 @@ fn evaluate_relays(outcomes: &[SliceOutcome]) -> Vec<(Slot, SessionId, TurnResul
 
 #[cfg(test)]
 mod tests {
-    use proofcast_proto::millis;
     use proofcast_proto::wire::Slice;
+    use proofcast_proto::{ContentSet, millis};
 
     use super::TurnResult::{Delivered, Failed, FailedWithOthers};
     use super::*;
@@ -147,14 +144,19 @@ mod tests {
     /// is a count of reporters and their chunk mask.
     fn evaluate_receipts(groups: &[(usize, u64)]) -> (DeliveryTracker, Evaluation) {
         let mut tracker = DeliveryTracker::default();
-        tracker.add_dispatch(Dispatch::new(BLOCK, Time::ZERO + millis(1_500), 1, 2));
+        tracker.add_dispatch(Dispatch::new(
+            BLOCK,
+            Time::ZERO + millis(1_500),
+            [Slice::WHOLE_MESH].into_iter(),
+            2,
+        ));
         for number in 0..=10 {
             let assignment = Assignment {
                 slot: Slot(number),
                 session: SessionId(number.into()),
                 kind: [ContentKind::Chunk, ContentKind::Manifest][usize::from(number / 10)],
-                index: usize::from(number % 10),
-                slice: Slice { index: 0, count: 1 },
+                index_mask: 1 << (number % 10),
+                slice: Slice::WHOLE_MESH,
                 due_at: Time::ZERO,
                 is_in_grace_period: false,
             };
@@ -166,17 +168,26 @@ mod tests {
                 block: BLOCK,
                 chunk_mask,
                 manifest_mask: (chunk_mask != 0).into(),
+                held: if chunk_mask == 0 {
+                    ContentSet::EMPTY
+                } else {
+                    ContentSet::from_chunks(chunk_mask) | ContentSet::MANIFEST
+                },
                 is_incomplete: chunk_mask.count_ones() < 8,
             };
             tracker.add_receipts(Slot(number), &[receipt], Time::ZERO);
         }
         assert!(
             tracker
-                .evaluate_blocks(Time::ZERO, Duration::ZERO)
+                .evaluate_blocks(Time::ZERO, Duration::ZERO, &NeighborGraph::default())
                 .is_empty()
         );
         let evaluation = tracker
-            .evaluate_blocks(Time::ZERO + RECEIPT_INTERVAL, Duration::ZERO)
+            .evaluate_blocks(
+                Time::ZERO + RECEIPT_INTERVAL,
+                Duration::ZERO,
+                &NeighborGraph::default(),
+            )
             .remove(0);
         (tracker, evaluation)
     }
@@ -194,7 +205,7 @@ mod tests {
         for false_mask in [0, ALL_CHUNKS ^ 0b110, ALL_CHUNKS, u64::MAX] {
             let (tracker, evaluation) = evaluate_receipts(&[(6, ALL_CHUNKS ^ 1), (4, false_mask)]);
             assert_eq!(list_failures(&evaluation), [(0, Failed)]);
-            assert_eq!(evaluation.slices[0].missing_contents, []);
+            assert_eq!(evaluation.slices[0].missing_contents, ContentSet::EMPTY);
             assert_eq!(tracker.find_incomplete_block(), None);
         }
     }
@@ -225,19 +236,16 @@ mod tests {
         );
         assert_eq!(
             evaluation.slices[0].missing_contents,
-            [1, 2, 3].map(|index| (ContentKind::Chunk, index))
+            ContentSet::from_chunks(0b111)
         );
         assert_eq!(tracker.find_incomplete_block(), Some(BLOCK));
-        assert!(tracker.data_lacked_at().is_some() && tracker.loss_ratio() > 0.01);
+        assert!(tracker.loss_ratio() > 0.01);
     }
 
     #[test]
     fn missing_manifest_blames_only_its_relay() {
         let (_, evaluation) = evaluate_receipts(&[(5, 0)]);
         assert_eq!(list_failures(&evaluation), [(10, Failed)]);
-        assert_eq!(
-            evaluation.slices[0].missing_contents,
-            [(ContentKind::Manifest, 0)]
-        );
+        assert_eq!(evaluation.slices[0].missing_contents, ContentSet::MANIFEST);
     }
 }

@@ -2,11 +2,17 @@
 //!
 //! Receipts are only claims, so they decide turns and never membership, and only by majority.
 
-use proofcast_proto::wire::{RECEIPT_INTERVAL, Receipt, Slice};
-use proofcast_proto::{BlockId, ContentKind, SessionId, Slot, Time};
+use proofcast_proto::wire::{RECEIPT_INTERVAL, Receipt, Scope, Slice};
+use proofcast_proto::{BlockId, ContentKind, ContentSet, SessionId, Slot, Time, iterate_mask};
+
+use super::member::SETTLING_TIME;
+use super::neighbor_graph::NeighborGraph;
 
 /// No turn is evaluated on fewer independent receipts.
 const MIN_REPORTER_COUNT: usize = 3;
+
+/// A claim counts once one in this many reporters makes it, which 20% liars cannot do alone.
+const QUORUM_DIVISOR: usize = 3;
 
 pub struct Dispatch {
     block: BlockId,
@@ -14,31 +20,33 @@ pub struct Dispatch {
     expires_at: Time,
     parity_count: usize,
     slices: Vec<SliceState>,
-    /// Whether a slice lacked data in the last round.
+    /// Whether a slice has needed a redispatch, and still lacked data in the last round.
     is_incomplete: bool,
-    /// `None` once every turn is evaluated.
+    /// `None` once every turn is evaluated and the block is complete.
     next_round_at: Option<Time>,
     /// Each member's latest receipt, with the latest sending time of the bursts that it covers.
     receipts: Vec<(Slot, Receipt, Time)>,
 }
 
-#[derive(Clone, Default)]
+/// Stripes spread through the whole team, so they have one state however their turns are sliced.
 struct SliceState {
+    slice: Slice,
     unevaluated: Vec<Assignment>,
     /// The indices that have ever been assigned.
     chunk_mask: u64,
     manifest_mask: u64,
-    /// The chunks that failed and were not sent again.
-    failed_indices: Vec<usize>,
+    /// The contents of recent turns, and when each turn is due.
+    in_flight: Vec<(ContentSet, Time)>,
 }
 
-/// One turn: a content that a relay is to send to a slice.
+/// One turn: a content or a stripe that a relay is to send to a slice.
 #[derive(Clone, Copy, Debug)]
 pub struct Assignment {
     pub slot: Slot,
     pub session: SessionId,
     pub kind: ContentKind,
-    pub index: usize,
+    /// The indices of the chunks, or of the manifest's copy.
+    pub index_mask: u64,
     pub slice: Slice,
     /// When the burst should have left the relay's link.
     pub due_at: Time,
@@ -50,10 +58,8 @@ pub struct Assignment {
 pub struct SliceOutcome {
     pub slice: Slice,
     pub turns: Vec<(Assignment, TurnOutcome)>,
-    /// Whether most reporters lack data, with more failed chunks than parity covers.
-    pub exceeds_parity: bool,
     /// The contents that the slice needs again.
-    pub missing_contents: Vec<(ContentKind, usize)>,
+    pub missing_contents: ContentSet,
 }
 
 #[derive(Clone, Copy)]
@@ -72,12 +78,25 @@ struct Reporter {
 }
 
 impl Dispatch {
-    pub fn new(block: BlockId, expires_at: Time, slice_count: u8, parity_count: usize) -> Self {
+    /// `slices` must partition the team, in index order.
+    pub fn new(
+        block: BlockId,
+        expires_at: Time,
+        slices: impl Iterator<Item = Slice>,
+        parity_count: usize,
+    ) -> Self {
+        let create_state = |slice| SliceState {
+            slice,
+            unevaluated: Vec::new(),
+            chunk_mask: 0,
+            manifest_mask: 0,
+            in_flight: Vec::new(),
+        };
         Self {
             block,
             expires_at,
             parity_count,
-            slices: vec![SliceState::default(); slice_count.into()],
+            slices: slices.map(create_state).collect(),
             is_incomplete: false,
             next_round_at: None,
             receipts: Vec::new(),
@@ -97,14 +116,19 @@ impl Dispatch {
     }
 
     pub fn add_assignment(&mut self, assignment: Assignment) {
-        let due_at = assignment.due_at;
+        let Assignment {
+            due_at, index_mask, ..
+        } = assignment;
         self.next_round_at = Some(self.next_round_at.map_or(due_at, |time| time.min(due_at)));
-        let slice = &mut self.slices[usize::from(assignment.slice.index)];
-        *match assignment.kind {
-            ContentKind::Chunk => &mut slice.chunk_mask,
-            ContentKind::Manifest => &mut slice.manifest_mask,
-        } |= 1 << assignment.index;
-        slice.unevaluated.push(assignment);
+        let slice_index = usize::from(assignment.slice.index) % self.slices.len();
+        let state = &mut self.slices[slice_index];
+        let (mask, contents) = match assignment.kind {
+            ContentKind::Chunk => (&mut state.chunk_mask, ContentSet::from_chunks(index_mask)),
+            ContentKind::Manifest => (&mut state.manifest_mask, ContentSet::MANIFEST),
+        };
+        *mask |= index_mask;
+        state.in_flight.push((contents, due_at));
+        state.unevaluated.push(assignment);
     }
 
     /// Takes this block's entry of `receipts`, which cover the bursts sent by `covered_until`.
@@ -119,17 +143,56 @@ impl Dispatch {
 
     /// Evaluates the turns that were due by `covered_until`, which a typical member's latest receipt
     /// covers. So a fast relay's failure is known without waiting for the slowest burst of the block.
-    pub fn evaluate_assignments(&mut self, covered_until: Time) -> Option<Vec<SliceOutcome>> {
+    pub fn evaluate_assignments(
+        &mut self,
+        covered_until: Time,
+        graph: &NeighborGraph,
+    ) -> Option<Vec<SliceOutcome>> {
         if !self.is_round_due(covered_until) {
             return None;
         }
-        self.is_incomplete = false;
-        let count = self.slices.len() as u8;
-        let outcomes =
-            (0..count).map(|index| self.evaluate_slice(Slice { index, count }, covered_until));
+        let mut needs_round = false;
+        let outcomes = self.slices.iter_mut().map(|state| {
+            let receipts = (self.receipts.iter())
+                .filter(|(slot, _, time)| state.slice.contains(*slot) && *time >= covered_until);
+            let mut reporters = Vec::from_iter(receipts.map(|&(slot, receipt, _)| Reporter {
+                slot,
+                receipt,
+                weight: 1.0,
+            }));
+            let holdings = (reporters.iter())
+                .filter(|reporter| reporter.receipt.is_incomplete)
+                .map(|reporter| reporter.receipt.held);
+            let holdings = Vec::from_iter(holdings);
+            // In a mesh, what a majority holds is one request away for the others.
+            let divisor = if state.slice.scope == Scope::Mesh {
+                2
+            } else {
+                QUORUM_DIVISOR
+            };
+            let is_incomplete =
+                holdings.len() >= MIN_REPORTER_COUNT && holdings.len() * divisor > reporters.len();
+            needs_round |= is_incomplete;
+            state
+                .in_flight
+                .retain(|(_, due_at)| *due_at > covered_until);
+            let missing_contents = match is_incomplete {
+                true => state.find_missing_contents(&holdings, self.parity_count),
+                false => ContentSet::EMPTY,
+            };
+            self.is_incomplete |= !missing_contents.is_empty();
+            SliceOutcome {
+                slice: state.slice,
+                turns: state.evaluate_turns(&mut reporters, covered_until, graph),
+                missing_contents,
+            }
+        });
         let outcomes = outcomes.collect();
+        self.is_incomplete &= needs_round;
         let assignments = self.slices.iter().flat_map(|slice| &slice.unevaluated);
-        self.next_round_at = (assignments.map(|assignment| assignment.due_at).min())
+        self.next_round_at = (assignments.map(|assignment| assignment.due_at))
+            .chain(needs_round.then_some(covered_until))
+            .min()
             .map(|due_at| due_at.max(covered_until + RECEIPT_INTERVAL));
         Some(outcomes)
     }
@@ -137,99 +200,100 @@ impl Dispatch {
     fn is_round_due(&self, covered_until: Time) -> bool {
         self.next_round_at.is_some_and(|time| covered_until >= time)
     }
+}
 
-    fn evaluate_slice(&mut self, slice: Slice, covered_until: Time) -> SliceOutcome {
-        let (reporters, lacks_manifest) = self.select_reporters(slice, covered_until);
-        let state = &mut self.slices[usize::from(slice.index)];
+impl SliceState {
+    /// Returns the rarest contents, as far as the members with the incomplete `holdings` need them
+    /// beyond what they can request from each other.
+    fn find_missing_contents(&self, holdings: &[ContentSet], parity_count: usize) -> ContentSet {
+        let in_flight: ContentSet = self
+            .in_flight
+            .iter()
+            .map(|(contents, _)| *contents)
+            .collect();
+        let count_holders = |index| {
+            let content = ContentSet::from_index(index);
+            holdings
+                .iter()
+                .filter(|held| held.intersects(content))
+                .count()
+        };
+        // A viewer holds chunks only once their manifest has arrived. A stripe has its own copy.
+        if self.manifest_mask != 0 && count_holders(None) * 2 < holdings.len() {
+            return ContentSet::MANIFEST - in_flight;
+        }
+        let mut chunks = Vec::from_iter(
+            iterate_mask(self.chunk_mask).map(|index| (count_holders(Some(index)), index)),
+        );
+        chunks.sort_unstable();
+        let max_count = chunks.last().map_or(0, |(count, _)| *count);
+        chunks.retain(|(count, index)| {
+            count * QUORUM_DIVISOR <= max_count && in_flight.chunk_mask() >> index & 1 == 0
+        });
+        // One parity chunk is left for each viewer's own loss.
+        chunks.truncate((chunks.len() + 1).saturating_sub(parity_count));
+        chunks.into_iter().map(|(_, index)| Some(index)).collect()
+    }
+
+    fn evaluate_turns(
+        &mut self,
+        reporters: &mut Vec<Reporter>,
+        covered_until: Time,
+        graph: &NeighborGraph,
+    ) -> Vec<(Assignment, TurnOutcome)> {
+        // A member gets too few stripes of a block for its receipt to be compared with others.
+        let lacks_manifest =
+            self.slice.scope == Scope::Mesh && self.weigh_reporters(reporters) == 0;
         let mut turns = Vec::new();
-        state.unevaluated.retain(|assignment| {
-            // A viewer counts chunks only once their manifest has arrived.
+        self.unevaluated.retain(|assignment| {
             let is_due = assignment.due_at <= covered_until
                 && (!lacks_manifest || assignment.kind == ContentKind::Manifest);
             let result = is_due
-                .then(|| assignment.check_delivery(&reporters))
+                .then(|| assignment.check_delivery(reporters, graph))
                 .flatten();
             turns.extend(result.map(|outcome| (*assignment, outcome)));
             result.is_none()
         });
-        let failed_chunks = (turns.iter()).filter(|(assignment, outcome)| {
-            assignment.kind == ContentKind::Chunk && !outcome.was_delivered
-        });
-        state
-            .failed_indices
-            .extend(failed_chunks.map(|(assignment, _)| assignment.index));
-
-        let incomplete_reporters = reporters
-            .iter()
-            .filter(|reporter| reporter.receipt.is_incomplete);
-        let is_incomplete = incomplete_reporters.count() * 2 > reporters.len();
-        self.is_incomplete |= is_incomplete;
-        let exceeds_parity = is_incomplete && state.failed_indices.len() > self.parity_count;
-        let missing_contents = if lacks_manifest {
-            Vec::from_iter(
-                turns
-                    .iter()
-                    .map(|(assignment, _)| (assignment.kind, assignment.index)),
-            )
-        } else if exceeds_parity {
-            // One parity chunk is left for each viewer's own loss.
-            let indices = state
-                .failed_indices
-                .drain(self.parity_count.saturating_sub(1)..);
-            indices.map(|index| (ContentKind::Chunk, index)).collect()
-        } else {
-            Vec::new()
-        };
-        SliceOutcome {
-            slice,
-            turns,
-            exceeds_parity,
-            missing_contents,
-        }
+        turns
     }
 
-    /// Returns the recent receipts from `slice`, without those that miss far more than the others:
-    /// their senders have an outage of their own, or lie. Also returns whether most are empty.
-    fn select_reporters(&self, slice: Slice, covered_until: Time) -> (Vec<Reporter>, bool) {
+    /// Removes the reporters that miss far more than the others: they have an outage of their own,
+    /// or lie. Returns the bursts that the median reporter got.
+    fn weigh_reporters(&self, reporters: &mut Vec<Reporter>) -> u32 {
         // Only assigned bursts count, or liars could exceed every honest receipt with unsent ones.
-        let assigned = &self.slices[usize::from(slice.index)];
-        let count_arrivals = |receipt: &Receipt| {
-            (receipt.chunk_mask & assigned.chunk_mask).count_ones()
-                + (u64::from(receipt.manifest_mask) & assigned.manifest_mask).count_ones()
+        let count_arrivals = |Reporter { receipt, .. }: &Reporter| {
+            (receipt.chunk_mask & self.chunk_mask).count_ones()
+                + (u64::from(receipt.manifest_mask) & self.manifest_mask).count_ones()
         };
-        let mut reporters: Vec<_> = (self.receipts.iter())
-            .filter(|(slot, _, time)| slice.contains(*slot) && *time >= covered_until)
-            .map(|(slot, receipt, _)| (*slot, *receipt))
-            .collect();
-        reporters.sort_by_key(|(_, receipt)| count_arrivals(receipt));
-        // Liars and the monitors that they serve can fill a quartile, but not a half.
-        let median =
-            (reporters.get(reporters.len() / 2)).map_or(0, |(_, receipt)| count_arrivals(receipt));
-        reporters.retain(|(_, receipt)| count_arrivals(receipt) * 3 >= median);
-        let reporters = reporters.into_iter().map(|(slot, receipt)| {
-            let ratio = f64::from(count_arrivals(&receipt) + 1) / f64::from(median + 1);
-            Reporter {
-                slot,
-                receipt,
-                weight: ratio.min(1.0).powi(2),
-            }
-        });
-        (reporters.collect(), median == 0)
+        reporters.sort_by_key(count_arrivals);
+        let median = reporters.get(reporters.len() / 2).map_or(0, count_arrivals);
+        reporters.retain(|reporter| count_arrivals(reporter) * 3 >= median);
+        for reporter in reporters {
+            let ratio = f64::from(count_arrivals(reporter) + 1) / f64::from(median + 1);
+            reporter.weight = ratio.min(1.0).powi(2);
+        }
+        median
     }
 }
 
 impl Assignment {
     /// Returns `None` if there are too few reporters.
-    fn check_delivery(&self, reporters: &[Reporter]) -> Option<TurnOutcome> {
-        let reporters = reporters
-            .iter()
-            .filter(|reporter| reporter.slot != self.slot);
+    fn check_delivery(&self, reporters: &[Reporter], graph: &NeighborGraph) -> Option<TurnOutcome> {
+        let reporters = reporters.iter().filter(|Reporter { slot, .. }| {
+            self.slice.contains(*slot)
+                && match self.slice.scope {
+                    Scope::Mesh => *slot != self.slot,
+                    Scope::Neighbors => {
+                        graph.has_edge_since(self.slot, *slot, self.due_at - SETTLING_TIME * 2)
+                    }
+                }
+        });
         let misses = reporters.clone().filter(|Reporter { receipt, .. }| {
             let mask = match self.kind {
                 ContentKind::Chunk => receipt.chunk_mask,
                 ContentKind::Manifest => receipt.manifest_mask.into(),
             };
-            mask >> self.index & 1 == 0
+            mask & self.index_mask == 0
         });
         let add_reporter =
             |(count, weight), reporter: &Reporter| (count + 1, weight + reporter.weight);

@@ -3,12 +3,13 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use proofcast_proto::wire::{Ping, RosterEntry};
+use proofcast_proto::wire::{MAX_NEIGHBOR_COUNT, MeshRole, NatBehavior, Ping, RosterEntry};
 use proofcast_proto::{BlockId, PeerId, SessionId, Slot, Time, millis};
 use rand::Rng;
 
 use super::block_plan::{RelayProfile, compute_burst_duration};
 use super::liveness::Liveness;
+use super::neighbor_graph::NodeProfile;
 use super::relay_score::{RelayScore, TurnResult};
 use crate::record::{MemberRecord, MemberState};
 
@@ -34,6 +35,10 @@ pub struct Member {
     session: SessionId,
     peer_id: PeerId,
     is_monitor: bool,
+    is_receive_only: bool,
+    /// `None` for a member that holds the whole mesh.
+    max_peer_count: Option<u16>,
+    team_hash: u64,
     nonce: u32,
     entered_team_at: Time,
     revision: u32,
@@ -44,8 +49,7 @@ pub struct Member {
     liveness: Liveness,
     score: RelayScore,
     is_redirected: bool,
-    /// Whether the fallback budget did not cover the last block that the member needed directly.
-    is_direct_feed_refused: bool,
+
     is_sampled: bool,
     sample_expires_at: Time,
     /// When the turns assigned so far should have left the member's uplink.
@@ -59,7 +63,8 @@ pub struct Member {
 struct Claims {
     address: Option<SocketAddr>,
     needs_small_datagrams: bool,
-    needs_direct_feed: bool,
+    mesh_role: MeshRole,
+    nat: NatBehavior,
     uplink_kbps: Option<u32>,
 }
 
@@ -76,11 +81,16 @@ pub enum Presence {
 }
 
 impl Member {
-    pub fn new(now: Time, record: &MemberRecord) -> Self {
+    pub fn new(now: Time, record: &MemberRecord, team_capacity: usize) -> Self {
         let mut member = Self {
             session: record.session,
             peer_id: record.peer_id,
             is_monitor: record.is_monitor,
+            is_receive_only: record.is_receive_only,
+            max_peer_count: record
+                .max_peer_count
+                .filter(|count| usize::from(*count) + 1 < team_capacity),
+            team_hash: record.get_team_hash(),
             nonce: 0,
             entered_team_at: now,
             revision: 0,
@@ -90,7 +100,7 @@ impl Member {
             liveness: Liveness::new(now),
             score: RelayScore::new(now),
             is_redirected: false,
-            is_direct_feed_refused: false,
+
             is_sampled: false,
             sample_expires_at: now,
             busy_until: now,
@@ -133,7 +143,8 @@ impl Member {
             revision: self.revision,
             address: self.claims.address,
             needs_small_datagrams: self.claims.needs_small_datagrams,
-            needs_direct_feed: self.claims.needs_direct_feed,
+            mesh_role: self.claims.mesh_role,
+            nat: self.claims.nat,
             is_offline: self.is_offline,
             uplink_kbps: self.claims.uplink_kbps,
             relay_state: self.score.state(),
@@ -150,22 +161,51 @@ impl Member {
             address: self.claims.address?,
             is_offline: self.is_offline,
             needs_small_datagrams: self.claims.needs_small_datagrams,
+            is_bounded: self.is_bounded(),
+            is_receive_only: self.is_receive_only,
+            quotas: None,
         })
     }
 
-    pub fn create_profile(&self, now: Time, slot: Slot, is_overloaded: bool) -> RelayProfile {
+    pub fn create_node_profile(&self, now: Time) -> NodeProfile {
+        NodeProfile {
+            rank_hash: self.team_hash,
+            is_bounded: self.is_bounded(),
+            nonce: self.nonce,
+            max_degree: self.max_peer_count.map_or(MAX_NEIGHBOR_COUNT, |count| {
+                MAX_NEIGHBOR_COUNT.min(count.into())
+            }),
+            uplink_kbps: self.claims.uplink_kbps,
+            nat: self.claims.nat,
+            is_ipv6: self.claims.address.map(|address| address.is_ipv6()),
+            is_silent: self.liveness.is_silent(now),
+        }
+    }
+
+    pub fn create_profile(
+        &self,
+        now: Time,
+        slot: Slot,
+        neighbor_count: usize,
+        is_roster_lagging: bool,
+    ) -> RelayProfile {
         RelayProfile {
             slot,
             uplink_kbps: self.claims.uplink_kbps,
             round_trip: self.round_trip,
             state: self.score.state(),
             miss_rate: self.score.miss_rate(),
-            receives_bursts: self.is_in_mesh() && !self.liveness.is_silent(now),
-            is_offline: self.is_offline,
+            is_reachable: self.is_reachable(now),
+            is_in_mesh: self.is_reachable(now)
+                && !is_roster_lagging
+                && !self.is_bounded()
+                && self.claims.mesh_role != MeshRole::Partial,
+            accepts_bursts: self.accepts_bursts(),
+            neighbor_count,
             is_redirected: self.is_redirected,
             is_in_grace_period: self.is_in_grace_period(now),
-            awaits_probe: self.score.awaits_probe(now, is_overloaded),
-            is_probe_due: self.score.awaits_probe(now, false)
+            awaits_probe: self.score.awaits_probe(now),
+            is_probe_due: self.score.awaits_probe(now)
                 && now - self.entered_team_at >= FIRST_PROBE_DELAY
                 && now - self.busy_until >= PROBE_INTERVAL,
         }
@@ -176,14 +216,17 @@ impl Member {
         self.claims.uplink_kbps.is_none() || now - self.entered_team_at < SETTLING_TIME
     }
 
-    /// A member that relays stays in the mesh while it needs a direct feed too.
-    pub fn is_in_mesh(&self) -> bool {
-        let claims = &self.claims;
-        claims.address.is_some() && !(claims.needs_direct_feed && claims.uplink_kbps == Some(0))
+    /// Returns whether the member holds only its neighbors.
+    pub fn is_bounded(&self) -> bool {
+        self.max_peer_count.is_some()
     }
 
-    pub fn has_direct_feed(&self) -> bool {
-        self.claims.needs_direct_feed && !self.is_direct_feed_refused
+    pub fn is_reachable(&self, now: Time) -> bool {
+        self.claims.address.is_some() && !self.liveness.is_silent(now)
+    }
+
+    pub fn accepts_bursts(&self) -> bool {
+        !self.is_bounded() && self.claims.mesh_role != MeshRole::SendOnly
     }
 
     pub fn has_delivered_since(&self, block: BlockId) -> bool {
@@ -198,7 +241,8 @@ impl Member {
         self.claims = Claims {
             address: state.address,
             needs_small_datagrams: state.needs_small_datagrams,
-            needs_direct_feed: state.needs_direct_feed,
+            mesh_role: state.mesh_role,
+            nat: state.nat,
             uplink_kbps: state.uplink_kbps,
         };
         self.score
@@ -245,9 +289,13 @@ impl Member {
         self.claims = Claims {
             address,
             needs_small_datagrams: ping.needs_small_datagrams,
-            needs_direct_feed: ping.needs_direct_feed || (address.is_none() && !ping.has_cache),
+            mesh_role: ping.mesh_role,
+            nat: ping.nat,
+
             // Each change goes to the standbys, so small ones are ignored.
-            uplink_kbps: if ping.has_similar_uplink(self.claims.uplink_kbps) {
+            uplink_kbps: if self.is_receive_only {
+                Some(0)
+            } else if ping.has_similar_uplink(self.claims.uplink_kbps) {
                 self.claims.uplink_kbps
             } else {
                 ping.uplink_kbps
@@ -267,10 +315,6 @@ impl Member {
 
     pub fn set_ping_interval(&mut self, ping_interval: Duration) {
         self.liveness.set_ping_interval(ping_interval);
-    }
-
-    pub fn set_direct_feed_refused(&mut self, is_refused: bool) {
-        self.is_direct_feed_refused = is_refused;
     }
 
     pub fn mark_offline(&mut self) {
@@ -294,7 +338,7 @@ impl Member {
     }
 
     /// Returns whether `result` demotes the member.
-    pub fn record_result(&mut self, now: Time, result: TurnResult, is_overloaded: bool) -> bool {
-        self.score.record_result(now, result, is_overloaded)
+    pub fn record_result(&mut self, now: Time, result: TurnResult) -> bool {
+        self.score.record_result(now, result)
     }
 }

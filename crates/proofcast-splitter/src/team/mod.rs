@@ -7,49 +7,44 @@ mod block_plan;
 mod deficit_monitor;
 mod delivery_tracker;
 mod dispatch;
-mod fallback_budget;
+
 mod liveness;
 mod member;
+mod neighbor_graph;
 mod output;
 mod relay_planner;
 mod relay_score;
-mod repair_budget;
 mod roster_log;
+mod stripe_plan;
 #[cfg(test)]
 mod tests;
+mod turn_scheduler;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use proofcast_proto::wire::{
-    Ping, Receipt, RepairRequest, Resume, RosterDelta, RosterUpdate, Signal, Slice,
+    DeliveryMode, Ping, Receipt, Resume, RosterDelta, RosterUpdate, Signal,
 };
-use proofcast_proto::{
-    Content, ContentKind, SealedBlock, SessionId, Slot, Time, TimerTable, Urgency, create_mask,
-    millis,
-};
+use proofcast_proto::{SealedBlock, SessionId, Slot, Time, TimerTable, Urgency, millis};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-pub use self::block_plan::ParityDemand;
-use self::block_plan::{PlanInput, plan_block};
+pub use self::block_plan::{ParityDemand, TeamLoad};
 use self::deficit_monitor::DeficitMonitor;
-use self::delivery_tracker::{DeliveryTracker, Evaluation};
-use self::dispatch::{Assignment, Dispatch, SliceOutcome};
-pub use self::fallback_budget::FallbackBudget;
-use self::fallback_budget::FallbackUse;
+use self::delivery_tracker::Evaluation;
 pub use self::liveness::{LIVENESS_CHECK_DURATION, compute_ping_interval};
-use self::member::BURST_ALLOWANCE;
 pub use self::member::{Member, Presence, SETTLING_TIME};
+use self::neighbor_graph::NeighborGraph;
 pub use self::output::{PingReply, TeamOutput, TeamSummary};
-use self::relay_planner::{RelayPlanner, Sender};
 pub use self::relay_score::RelayScore;
 use self::relay_score::TurnResult;
-use self::repair_budget::{RepairBudget, Requester};
 use self::roster_log::RosterLog;
+use self::turn_scheduler::{TurnContext, TurnScheduler};
 use crate::block_archive::BlockArchive;
 use crate::config::TeamConfig;
+
 use crate::record::RelayState;
 use crate::slot_map::SlotMap;
 use crate::status::TeamStatus;
@@ -57,9 +52,6 @@ use crate::status::TeamStatus;
 /// How many members send receipts at a time, beside the monitors; twice as many in a team of one
 /// slice. With 20% liars, the majority of a slice's sample lies in under one case in a thousand.
 const REPORTERS_PER_SLICE: f64 = 24.0;
-
-/// From the end of a burst to its last arrival, plus the path from the splitter to the relay.
-const PATH_ALLOWANCE: Duration = millis(100);
 
 /// Fits three requests into [`LIVENESS_CHECK_DURATION`].
 const PING_REQUEST_INTERVAL: Duration = millis(90);
@@ -75,15 +67,14 @@ pub struct Team {
     random: StdRng,
     members: SlotMap<Member>,
     roster: RosterLog,
-    planner: RelayPlanner,
-    tracker: DeliveryTracker,
-    repair_budget: RepairBudget,
+    graph: NeighborGraph,
+    turns: TurnScheduler,
+    /// The neighbors of the members that were expelled since the last announcement.
+    forger_neighbors: BTreeSet<Slot>,
     deficit_monitor: DeficitMonitor,
     timers: TimerTable<Timer>,
     counts: MemberCounts,
-    /// As of the last block.
-    stream_kbps: f64,
-    max_burst_delay: Duration,
+
     last_visited_slot: Slot,
     outputs: VecDeque<TeamOutput>,
 }
@@ -99,7 +90,6 @@ enum Timer {
 struct MemberCounts {
     silent: usize,
     demoted: usize,
-    fed_directly: usize,
 }
 
 impl Team {
@@ -109,14 +99,13 @@ impl Team {
             random: StdRng::from_seed(seed),
             members: SlotMap::default(),
             roster: RosterLog::default(),
-            planner: RelayPlanner::default(),
-            tracker: DeliveryTracker::default(),
-            repair_budget: RepairBudget::new(),
+            graph: NeighborGraph::default(),
+            turns: TurnScheduler::default(),
+            forger_neighbors: BTreeSet::new(),
             deficit_monitor: DeficitMonitor::default(),
             timers: TimerTable::default(),
             counts: MemberCounts::default(),
-            stream_kbps: 0.0,
-            max_burst_delay: Duration::ZERO,
+
             last_visited_slot: Slot(0),
             outputs: VecDeque::new(),
         }
@@ -131,7 +120,7 @@ impl Team {
     }
 
     pub fn get_summary(&self, now: Time) -> TeamSummary {
-        let plan = self.planner.plan();
+        let plan = self.turns.plan();
         let absent_members = self
             .members
             .values()
@@ -140,7 +129,12 @@ impl Team {
             status: TeamStatus {
                 relay_count: plan.relays.len(),
                 demoted_count: self.counts.demoted,
-                direct_count: self.counts.fed_directly,
+                direct_count: if plan.mode == DeliveryMode::Direct {
+                    self.members.len()
+                } else {
+                    0
+                },
+                mode: plan.mode,
                 parity_ratio: plan.parity_ratio,
                 shortfall_ratio: plan.shortfall_ratio,
                 ..TeamStatus::default()
@@ -151,20 +145,34 @@ impl Team {
             } else {
                 absent_members.count()
             },
-            incomplete_block: self.tracker.find_incomplete_block(),
+            incomplete_block: self.turns.find_incomplete_block(),
         }
     }
 
-    pub fn insert_member(&mut self, slot: Slot, member: Member) {
-        self.roster.set_entry(slot, member.create_roster_entry());
+    pub fn insert_member(&mut self, now: Time, slot: Slot, member: Member) {
+        self.graph
+            .set_profile(now, slot, member.create_node_profile(now));
+        self.roster
+            .set_entry(slot, member.create_roster_entry(), &self.graph);
         self.members.insert(slot, member);
     }
 
-    pub fn remove_member(&mut self, slot: Slot, is_expelled: bool) -> Option<Member> {
-        self.roster.remove_member(slot, is_expelled);
-        self.planner.remove_member(slot);
-        self.repair_budget.remove_member(slot);
+    pub fn remove_member(&mut self, now: Time, slot: Slot, is_expelled: bool) -> Option<Member> {
+        self.forger_neighbors
+            .extend(self.graph.list_neighbors(slot).filter(|_| is_expelled));
+        self.roster.remove_member(slot, is_expelled, &self.graph);
+        self.update_graph(|graph| graph.remove_member(now, slot));
+        self.turns.remove_member(slot);
         self.members.remove(slot)
+    }
+
+    /// Returns the members that may hold a forger that was expelled since the last call.
+    pub fn take_expulsion_recipients(&mut self) -> Vec<SessionId> {
+        let neighbors = std::mem::take(&mut self.forger_neighbors);
+        let members = (self.members.iter()).filter(|(slot, _)| {
+            neighbors.contains(slot) || !self.roster.sees_only_neighbors(*slot)
+        });
+        members.map(|(_, member)| member.session()).collect()
     }
 
     /// Starts delivery after a time in which no pings were passed in. Every member but those with
@@ -180,7 +188,8 @@ impl Team {
 
     /// Forgets the outstanding turns, and what each member has been told.
     pub fn stop_delivery(&mut self) {
-        self.tracker.clear_dispatches();
+        self.turns.clear_dispatches();
+        self.graph.clear_edges();
         self.roster.clear_cursors();
     }
 
@@ -192,27 +201,38 @@ impl Team {
 
     /// Takes what a member says of itself. `address` is proven, or `None` for the control connection.
     pub fn handle_ping(&mut self, now: Time, slot: Slot, address: Option<SocketAddr>, ping: &Ping) {
-        let reporter_count =
-            REPORTERS_PER_SLICE * f64::from(self.planner.plan().slice_count.max(2));
+        let reporter_count = REPORTERS_PER_SLICE * self.turns.plan().copy_count.max(2) as f64;
         let sample_probability = (reporter_count / self.members.len() as f64).min(1.0);
         if let Some(member) = self.members.get_mut(slot) {
             member.update_sample(now, sample_probability, &mut self.random);
         }
         self.roster.acknowledge_version(slot, ping.roster_version);
-        self.update_member(slot, |member| member.handle_ping(now, address, ping));
+        self.update_member(now, slot, |member| member.handle_ping(now, address, ping));
+        if self.graph.count_neighbors(slot) == 0 {
+            self.update_graph(|graph| graph.maintain_member(now, slot));
+        }
+    }
+
+    /// Replaces the `neighbors` that the member in `slot` cannot reach.
+    pub fn handle_unreachable(&mut self, now: Time, slot: Slot, neighbors: &[Slot]) {
+        self.update_graph(|graph| {
+            neighbors
+                .iter()
+                .for_each(|neighbor| graph.handle_unreachable(now, slot, *neighbor))
+        });
     }
 
     /// The member is held to the ping interval in the reply from now on.
     pub fn create_ping_reply(&mut self, slot: Slot) -> Option<PingReply> {
         let ping_interval = compute_ping_interval(self.members.len());
-        let is_team_fed_directly = self.planner.plan().is_fed_directly();
+        let mode = self.turns.plan().mode;
         let member = self.members.get_mut(slot)?;
         member.set_ping_interval(ping_interval);
         Some(PingReply {
             ping_interval,
-            max_burst_delay: self.max_burst_delay,
-            is_sampled: member.is_sampled() && !is_team_fed_directly,
-            is_fed_directly: is_team_fed_directly || member.has_direct_feed(),
+            max_burst_delay: self.turns.get_max_burst_delay(&self.config),
+            is_sampled: member.is_sampled() && mode != DeliveryMode::Direct,
+            mode,
         })
     }
 
@@ -222,66 +242,44 @@ impl Team {
         let reporter = (self.members.get(slot))
             .filter(|member| member.is_sampled() && !member.liveness().is_silent(now));
         if let Some(member) = reporter {
-            self.tracker
+            self.turns
                 .add_receipts(slot, receipts, now - member.round_trip());
         }
         reporter.is_some()
     }
 
-    pub fn handle_repair_request(
+    /// Returns the first roster update after a join or a move. With `resume`, it may hold only differences.
+    pub fn create_roster(
         &mut self,
         now: Time,
         slot: Slot,
-        request: &RepairRequest,
-        blocks: &BlockArchive,
-        fallback: &mut FallbackBudget,
-    ) {
-        let Some(member) = self.members.get(slot) else {
-            return;
-        };
-        let session = member.session();
-        let requester = Requester {
-            slot,
-            is_fed_directly: self.planner.plan().is_fed_directly() || member.has_direct_feed(),
-            data_lacked_at: self.tracker.data_lacked_at(),
-        };
-        let mut sent_count = 0;
-        if let Some(block) = blocks.get_block(request.block) {
-            let indices = request.select_contents(create_mask(block.chunks.len()));
-            for index in
-                indices.take_while(|_| self.repair_budget.try_take(now, requester, fallback))
-            {
-                let content = match index {
-                    Some(index) => block.chunks[index].clone(),
-                    None => block.create_manifest_content(self.config.stream, 0),
-                };
-                self.outputs
-                    .push_back(TeamOutput::Direct { session, content });
-                sent_count += 1;
-            }
-        }
-        self.outputs.push_back(TeamOutput::Repaired {
-            chunk_count: usize::from(sent_count),
+        resume: Option<&Resume>,
+    ) -> Option<RosterUpdate> {
+        let member = self.members.get(slot)?;
+        let (own_entry, is_bounded) = ((slot, member.nonce()), member.is_bounded());
+        let resume = resume.filter(|resume| resume.own_entry == Some(own_entry));
+        let claimed = resume.map_or(Vec::new(), |resume| {
+            self.roster.list_claimed_neighbors(resume)
         });
-        let signal = request.create_shortfall_signal(sent_count);
-        self.outputs
-            .extend(signal.map(|signal| TeamOutput::Signal { session, signal }));
+        self.update_graph(|graph| graph.synchronize_member(now, slot, &claimed));
+        Some(self.roster.create_snapshot(
+            now,
+            own_entry,
+            is_bounded,
+            self.random.random(),
+            resume,
+            &self.graph,
+        ))
     }
 
-    /// Returns the first roster update after a join or a move. With `resume`, it may hold only differences.
-    pub fn create_roster(&mut self, slot: Slot, resume: Option<&Resume>) -> Option<RosterUpdate> {
-        let own_entry = (slot, self.members.get(slot)?.nonce());
-        let revisions = resume
-            .filter(|resume| resume.own_entry == Some(own_entry))
-            .map(|resume| &resume.revisions[..]);
-        Some(
-            self.roster
-                .create_snapshot(own_entry, self.random.random(), revisions),
-        )
+    /// Returns a member whose roster delta must not wait for its visit.
+    pub fn poll_urgent_member(&mut self) -> Option<(Slot, SessionId)> {
+        std::iter::from_fn(|| self.roster.poll_urgent_slot())
+            .find_map(|slot| Some((slot, self.members.get(slot)?.session())))
     }
 
-    pub fn poll_roster_delta(&mut self, slot: Slot) -> Option<(RosterDelta, Urgency)> {
-        self.roster.poll_delta(slot)
+    pub fn poll_roster_delta(&mut self, now: Time, slot: Slot) -> Option<(RosterDelta, Urgency)> {
+        self.roster.poll_delta(now, slot, &self.graph)
     }
 
     /// Checks the liveness of the next slot's member, and returns it unless it has timed out.
@@ -295,10 +293,15 @@ impl Team {
             self.outputs.push_back(TeamOutput::TimedOut(session));
             return None;
         }
+        let profile = member.create_node_profile(now);
         let has_outage = self.counts.silent as f64 > self.members.len() as f64 * OUTAGE_RATIO;
         if has_outage && member.liveness().is_silent(now - OFFLINE_DELAY) {
-            self.update_member(slot, Member::mark_offline);
+            self.update_member(now, slot, Member::mark_offline);
         }
+        self.update_graph(|graph| {
+            graph.set_profile(now, slot, profile);
+            graph.maintain_member(now, slot);
+        });
         Some((slot, session))
     }
 
@@ -313,105 +316,80 @@ impl Team {
     }
 
     /// Runs the timers, demotes the relays that failed, and sends their chunks through others.
-    pub fn handle_tick(&mut self, now: Time, blocks: &BlockArchive, fallback: &mut FallbackBudget) {
+    pub fn handle_tick(&mut self, now: Time, blocks: &BlockArchive) {
         if self.timers.poll_expired(Timer::LivenessCheckEnd, now) {
             self.timers.stop_timer(Timer::PingRequest);
         } else if self.timers.is_expired(Timer::PingRequest, now) {
             self.request_pings(now);
         }
-        for evaluation in self
-            .tracker
-            .evaluate_blocks(now, self.planner.plan().median_round_trip)
-        {
+        for evaluation in self.turns.evaluate_blocks(now, &self.graph) {
             self.score_relays(now, &evaluation);
             let block = (blocks.get_block(evaluation.block))
                 .filter(|_| self.config.delivery.experiments.redispatch);
             for outcome in evaluation.slices {
                 if let Some(block) = block.filter(|_| !outcome.missing_contents.is_empty()) {
-                    self.redispatch_contents(now, block, outcome, fallback);
+                    self.schedule_turns(now, |turns, context, random| {
+                        turns.update_plan(context, random);
+                        turns.redispatch_contents(context, block, outcome);
+                    });
                 }
             }
         }
-        self.tracker.remove_finished(now);
     }
 
     /// Plans the block that [`Self::dispatch_block`] is passed next.
-    pub fn plan_block(&mut self, now: Time, stream_kbps: f64) -> ParityDemand {
-        self.stream_kbps = stream_kbps;
-        self.update_plan(now);
-        self.planner.plan().get_parity_demand()
+    pub fn plan_block(&mut self, now: Time, load: TeamLoad) -> ParityDemand {
+        self.counts = MemberCounts::default();
+        for member in self.members.values() {
+            self.counts.silent += usize::from(member.liveness().is_silent(now));
+            self.counts.demoted += usize::from(member.state().relay_state == RelayState::Demoted);
+        }
+        self.turns.set_load(now, load);
+        self.roster
+            .set_spare_uplink(now, load.compute_spare_kbps(self.turns.plan().copy_count));
+        self.schedule_turns(now, |turns, context, random| {
+            turns.update_plan(context, random)
+        });
+        self.turns.plan().get_parity_demand()
     }
 
-    pub fn dispatch_block(
-        &mut self,
-        now: Time,
-        block: &SealedBlock,
-        fallback: &mut FallbackBudget,
-    ) {
-        let (plan, delivery) = (self.planner.plan(), &self.config.delivery);
-        let (demand, parameters) = (plan.get_parity_demand(), delivery.parameters());
-        let data_count = block.data_count();
-        let sent_count =
-            (data_count + demand.count_parity_chunks(delivery, data_count)).min(block.chunks.len());
-        let (chunks, spare_chunks) = block.chunks.split_at(sent_count);
-        let manifests: Vec<Content> = (0..delivery.manifest_copy_count as usize)
-            .filter(|_| !delivery.experiments.omits_manifests || block.chunks.is_empty())
-            .map(|index| block.create_manifest_content(self.config.stream, index))
-            .collect();
-
-        self.max_burst_delay = (plan.longest_burst + PATH_ALLOWANCE + BURST_ALLOWANCE)
-            .min(parameters.play_deadline() / 2);
-        let has_deficit = plan.shortfall_ratio > 0.0;
+    pub fn dispatch_block(&mut self, now: Time, block: &SealedBlock) {
+        let has_deficit = self.turns.plan().shortfall_ratio > 0.0;
         if self.deficit_monitor.record_sample(now, has_deficit) {
             self.outputs
                 .push_back(TeamOutput::CapacityChanged { has_deficit });
         }
-        let (count, expires_at) = (plan.slice_count, now + parameters.get_receipt_window());
-        let dispatch = Dispatch::new(
-            block.header.block,
-            expires_at,
-            count,
-            sent_count - data_count,
-        );
-        self.tracker.add_dispatch(dispatch);
-
-        let slices = (0..count).map(|index| Slice { index, count });
-        for content in manifests.iter().chain(chunks) {
-            for slice in slices.clone() {
-                self.assign_turn(now, content, slice, fallback);
-            }
-        }
-        self.feed_direct_members(now, manifests.first(), chunks, data_count, fallback);
-        for content in spare_chunks.iter().take(demand.probe_chunk_count) {
-            for slice in slices.clone() {
-                if let Some(slot) = self.planner.take_probe() {
-                    self.send_turn(now, slot, content, slice);
-                }
-            }
-        }
+        self.schedule_turns(now, |turns, context, _| {
+            turns.dispatch_block(context, block)
+        });
     }
 
-    fn update_plan(&mut self, now: Time) {
-        let is_overloaded = self.planner.plan().is_overloaded;
-        let (mut profiles, counts) = (Vec::with_capacity(self.members.len()), &mut self.counts);
-        (counts.silent, counts.demoted) = (0, 0);
-        for (slot, member) in self.members.iter() {
-            let profile = member.create_profile(now, slot, is_overloaded);
-            counts.silent += usize::from(member.liveness().is_silent(now));
-            counts.demoted += usize::from(profile.state == RelayState::Demoted);
-            profiles.push(profile);
+    fn schedule_turns(
+        &mut self,
+        now: Time,
+        schedule: impl FnOnce(&mut TurnScheduler, &mut TurnContext, &mut StdRng),
+    ) {
+        let mut context = TurnContext {
+            now,
+            config: &self.config,
+            graph: &self.graph,
+            roster: &self.roster,
+            members: &mut self.members,
+            outputs: &mut self.outputs,
+        };
+        schedule(&mut self.turns, &mut context, &mut self.random);
+    }
+
+    /// Applies `update`, and passes the edges that it changed on to the roster.
+    fn update_graph(&mut self, update: impl FnOnce(&mut NeighborGraph)) {
+        update(&mut self.graph);
+        for change in self.graph.take_changes() {
+            self.roster.record_edge_change(change);
         }
-        let plan = plan_block(PlanInput {
-            members: &profiles,
-            config: &self.config.delivery,
-            stream_kbps: self.stream_kbps,
-            loss_ratio: self.tracker.loss_ratio(),
-        });
-        self.planner.set_plan(plan, &mut self.random);
     }
 
     /// Applies `update`, and passes what it changed on to the roster and to the owner.
-    fn update_member(&mut self, slot: Slot, update: impl FnOnce(&mut Member)) {
+    fn update_member(&mut self, now: Time, slot: Slot, update: impl FnOnce(&mut Member)) {
         let Some(member) = self.members.get_mut(slot) else {
             return;
         };
@@ -419,9 +397,15 @@ impl Team {
         update(member);
         if member.create_roster_entry() != previous_entry {
             member.renew_revision(&mut self.random);
-            self.roster.set_entry(slot, member.create_roster_entry());
+            self.roster
+                .set_entry(slot, member.create_roster_entry(), &self.graph);
         }
-        let (session, state) = (member.session(), member.state());
+        let (session, state, profile) = (
+            member.session(),
+            member.state(),
+            member.create_node_profile(now),
+        );
+        self.update_graph(|graph| graph.set_profile(now, slot, profile));
         if state != previous_state {
             self.outputs
                 .push_back(TeamOutput::StateChanged { session, state });
@@ -451,7 +435,7 @@ impl Team {
                 member.record_turn(evaluation.block, outcome.was_delivered, miss_ratio);
             }
         }
-        let is_overloaded = self.planner.plan().is_overloaded;
+
         let demotes = self.config.delivery.experiments.demotion;
         for &(slot, session, result) in &evaluation.relays {
             let result = if demotes {
@@ -460,140 +444,12 @@ impl Team {
                 TurnResult::Delivered
             };
             let mut demoted_peer = None;
-            self.update_member(slot, |member| {
-                if member.session() == session && member.record_result(now, result, is_overloaded) {
+            self.update_member(now, slot, |member| {
+                if member.session() == session && member.record_result(now, result) {
                     demoted_peer = Some(member.peer_id());
                 }
             });
             self.outputs.extend(demoted_peer.map(TeamOutput::Demoted));
         }
-    }
-
-    fn redispatch_contents(
-        &mut self,
-        now: Time,
-        block: &SealedBlock,
-        outcome: SliceOutcome,
-        fallback: &mut FallbackBudget,
-    ) {
-        let chunk_count = outcome.missing_contents.len();
-        self.outputs
-            .push_back(TeamOutput::Redispatched { chunk_count });
-        self.update_plan(now);
-        // The relays that have delivered since the seal are not part of whatever failed.
-        self.planner.prefer_relays(chunk_count / 2, |slot| {
-            (self.members.get(slot))
-                .is_some_and(|member| member.has_delivered_since(block.header.block))
-        });
-        for (kind, index) in outcome.missing_contents {
-            let content = match kind {
-                ContentKind::Chunk => block.chunks[index].clone(),
-                ContentKind::Manifest => block.create_manifest_content(self.config.stream, index),
-            };
-            self.assign_turn(now, &content, outcome.slice, fallback);
-        }
-    }
-
-    /// Gives `content` for `slice` to the next relay. Where the team lacks the uplink, the splitter
-    /// sends it to the slice itself.
-    fn assign_turn(
-        &mut self,
-        now: Time,
-        content: &Content,
-        slice: Slice,
-        fallback: &mut FallbackBudget,
-    ) {
-        match self
-            .planner
-            .take_turn(|chunk_count| fallback.try_take(now, chunk_count, FallbackUse::Turn))
-        {
-            Some(Sender::Relay(slot)) => self.send_turn(now, slot, content, slice),
-            Some(Sender::Splitter) => {
-                let members = (self.members.iter())
-                    .filter(|(slot, member)| slice.contains(*slot) && member.is_in_mesh());
-                self.outputs
-                    .extend(members.map(|(_, member)| create_direct(member, content)));
-            }
-            None => {}
-        }
-    }
-
-    fn send_turn(&mut self, now: Time, slot: Slot, content: &Content, slice: Slice) {
-        let Some(member) = self.members.get_mut(slot) else {
-            return;
-        };
-        let session = member.session();
-        let assignment = Assignment {
-            slot,
-            session,
-            kind: content.kind(),
-            index: content.number().index(),
-            slice,
-            due_at: member.schedule_burst(now, self.planner.plan().burst_size),
-            is_in_grace_period: member.is_in_grace_period(now),
-        };
-        self.tracker
-            .add_assignment(content.number().block(), assignment);
-        self.outputs
-            .push_back(TeamOutput::Turn(session, content.clone(), slice));
-    }
-
-    /// Anyone can claim to need a direct feed. So the budget goes first to the members that have no
-    /// other path, and among them to those that have been in the team longest.
-    fn feed_direct_members(
-        &mut self,
-        now: Time,
-        manifest: Option<&Content>,
-        chunks: &[Content],
-        data_count: usize,
-        fallback: &mut FallbackBudget,
-    ) {
-        let (is_small_team, is_alone) = (
-            self.planner.plan().is_fed_directly(),
-            self.members.len() == 1,
-        );
-        let mut members = Vec::from_iter(self.members.values_mut().filter(|member| {
-            (member.state().needs_direct_feed || (is_small_team && member.is_in_mesh()))
-                && !member.liveness().is_silent(now)
-        }));
-        let has_udp = |member: &Member| member.state().address.is_some();
-        members.sort_by_key(|member| {
-            (
-                has_udp(member),
-                member.is_in_mesh(),
-                member.entered_team_at(),
-            )
-        });
-        self.counts.fed_directly = 0;
-        for member in members {
-            // TLS loses nothing, so it needs no parity.
-            let chunks = if has_udp(member) {
-                chunks
-            } else {
-                &chunks[..data_count]
-            };
-            let purpose = if member.is_in_mesh() {
-                FallbackUse::MeshMember
-            } else {
-                FallbackUse::OnlyPath
-            };
-            let is_fed = (is_small_team && member.is_in_mesh())
-                || is_alone
-                || fallback.try_take(now, chunks.len() + 1, purpose);
-            member.set_direct_feed_refused(!is_fed);
-            if is_fed {
-                self.counts.fed_directly += 1;
-                let contents = manifest.into_iter().chain(chunks);
-                self.outputs
-                    .extend(contents.map(|content| create_direct(member, content)));
-            }
-        }
-    }
-}
-
-fn create_direct(member: &Member, content: &Content) -> TeamOutput {
-    TeamOutput::Direct {
-        session: member.session(),
-        content: content.clone(),
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use proofcast_proto::wire::{Signal, Slice};
+use proofcast_proto::wire::{DeliveryMode, Signal, Slice};
 use proofcast_proto::{BlockId, Content, PeerId, SessionId};
 
 use crate::record::MemberState;
@@ -30,9 +30,7 @@ pub enum TeamOutput {
     Redispatched {
         chunk_count: usize,
     },
-    Repaired {
-        chunk_count: usize,
-    },
+
     CapacityChanged {
         has_deficit: bool,
     },
@@ -43,7 +41,7 @@ pub struct PingReply {
     pub ping_interval: Duration,
     pub max_burst_delay: Duration,
     pub is_sampled: bool,
-    pub is_fed_directly: bool,
+    pub mode: DeliveryMode,
 }
 
 #[derive(Clone, Default)]

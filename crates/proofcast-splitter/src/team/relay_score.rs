@@ -10,11 +10,6 @@ use crate::record::RelayState;
 const FIRST_DEMOTION_DURATION: Duration = millis(8_000);
 const MAX_DEMOTION_LEVEL: u8 = 8;
 
-/// In a team that lacks uplink, honest relays fail from overload, and each demotion overloads the
-/// rest. So demotions there last 1 to 8 s.
-const OVERLOADED_DEMOTION_DIVISOR: u32 = 8;
-const MAX_OVERLOADED_DEMOTION_LEVEL: u8 = 4;
-
 /// A failed turn adds this to the score and a delivered one subtracts 1. So a member is demoted
 /// after two failures in a row, or when more than a quarter of its turns keep failing.
 const FAILURE_WEIGHT: u8 = 3;
@@ -93,20 +88,16 @@ impl RelayScore {
     }
 
     /// Returns whether one delivered turn would make the member a proven relay.
-    pub fn awaits_probe(&self, now: Time, is_overloaded: bool) -> bool {
+    pub fn awaits_probe(&self, now: Time) -> bool {
         let factor = 1 << self.demotion_level.min(MAX_DEMOTION_LEVEL) >> 1;
-        let divisor = if is_overloaded {
-            OVERLOADED_DEMOTION_DIVISOR
-        } else {
-            1
-        };
+
         self.state != RelayState::Proven
-            && now - self.demoted_at >= FIRST_DEMOTION_DURATION * factor / divisor
+            && now - self.demoted_at >= FIRST_DEMOTION_DURATION * factor
     }
 
     /// Returns whether `result` demotes the member.
-    pub fn record_result(&mut self, now: Time, result: TurnResult, is_overloaded: bool) -> bool {
-        if self.state == RelayState::Demoted && !self.awaits_probe(now, is_overloaded) {
+    pub fn record_result(&mut self, now: Time, result: TurnResult) -> bool {
+        if self.state == RelayState::Demoted && !self.awaits_probe(now) {
             return false;
         }
         if result == TurnResult::Delivered {
@@ -125,14 +116,10 @@ impl RelayScore {
         {
             return false;
         }
-        let max_level = if is_overloaded {
-            MAX_OVERLOADED_DEMOTION_LEVEL
-        } else {
-            MAX_DEMOTION_LEVEL
-        };
+
         self.failure_score = 0;
         self.state = RelayState::Demoted;
-        self.demotion_level += u8::from(self.demotion_level < max_level);
+        self.demotion_level += u8::from(self.demotion_level < MAX_DEMOTION_LEVEL);
         self.demoted_at = now;
         true
     }
@@ -145,7 +132,7 @@ mod tests {
 
     fn find_demotion_index(results: impl IntoIterator<Item = TurnResult>) -> Option<usize> {
         let mut score = RelayScore::new(Time::ZERO);
-        (results.into_iter()).position(|result| score.record_result(Time::ZERO, result, false))
+        (results.into_iter()).position(|result| score.record_result(Time::ZERO, result))
     }
 
     #[test]
@@ -171,17 +158,14 @@ mod tests {
     }
 
     #[test]
-    fn demotions_double_and_stay_short_in_an_overloaded_team() {
-        for (is_overloaded, expected_s) in [(false, [8, 16, 32, 64, 128]), (true, [1, 2, 4, 8, 8])]
-        {
-            let (mut score, mut now) = (RelayScore::new(Time::ZERO), Time::ZERO);
-            for duration_s in expected_s {
-                assert!(score.record_result(now, Failed, is_overloaded));
-                now = now + Duration::from_secs(duration_s);
-                score.record_result(now - millis(1), Delivered, is_overloaded);
-                assert_eq!(score.state(), RelayState::Demoted);
-                assert!(score.awaits_probe(now, is_overloaded));
-            }
+    fn demotions_double() {
+        let (mut score, mut now) = (RelayScore::new(Time::ZERO), Time::ZERO);
+        for duration_s in [8, 16, 32, 64, 128] {
+            assert!(score.record_result(now, Failed));
+            now = now + Duration::from_secs(duration_s);
+            score.record_result(now - millis(1), Delivered);
+            assert_eq!(score.state(), RelayState::Demoted);
+            assert!(score.awaits_probe(now));
         }
     }
 }

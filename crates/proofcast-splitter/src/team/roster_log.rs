@@ -1,49 +1,140 @@
-//! A team's roster as its members see it, and how far each has been told.
+//! A team's roster as each member sees it, and how far each has been told.
+//!
+//! A member sees its neighbors. The members without a peer limit also see each other. That takes
+//! the square of the team's size in entries, so they are sent within a budget, after the neighbors.
 
-use proofcast_proto::wire::{RosterDelta, RosterEntry, RosterUpdate};
-use proofcast_proto::{ControlStream, Slot, Urgency};
+use std::collections::BTreeSet;
 
+use proofcast_proto::rate_limit::TokenBucket;
+use proofcast_proto::wire::{MAX_NEIGHBOR_COUNT, Resume, RosterDelta, RosterEntry, RosterUpdate};
+use proofcast_proto::{ControlStream, Slot, Time, Urgency};
+
+use super::neighbor_graph::{EdgeChange, NeighborGraph};
 use crate::slot_map::SlotMap;
 
-/// With IPv6 addresses, this many entries take half of [`ControlStream::MAX_MESSAGE_SIZE`].
+/// With IPv6 addresses, this many entries take just over half of [`ControlStream::MAX_MESSAGE_SIZE`].
 const MAX_ENTRIES_PER_DELTA: usize = 120;
 
-#[derive(Default)]
+/// The entries of the mesh take at most this part of the uplink that the team's turns leave.
+const MESH_UPLINK_RATIO: f64 = 0.5;
+
+/// The wire size of an entry with an IPv4 address.
+const ENTRY_SIZE: f64 = 56.0;
+
+/// Two snapshots of a full team.
+const MIN_BURST_ENTRY_COUNT: f64 = 1_000.0;
+
 pub struct RosterLog {
+    /// In entries.
+    mesh_budget: TokenBucket,
     entries: SlotMap<RosterEntry>,
-    /// The version at which each slot last changed, in ascending order.
-    changes: Vec<(u64, Slot)>,
-    version: u64,
+    /// The version at which each slot of the mesh last changed, in ascending order.
+    mesh_changes: Vec<(u64, Slot)>,
+    mesh_version: u64,
     expulsion_version: u64,
     /// Of the members that have been sent a snapshot.
     cursors: SlotMap<Cursor>,
+    /// The members whose next delta must not wait for their visit.
+    urgent_slots: BTreeSet<Slot>,
 }
 
 struct Cursor {
-    /// Added to versions on the wire, so that those of another team or splitter never match.
-    offset: u32,
-    sent_version: u64,
+    /// It starts at a random value, so that those of another team or splitter never match.
+    wire_version: u32,
+    /// `None` for a member that sees only its neighbors.
+    sent_mesh_version: Option<u64>,
+    /// The current and former neighbors whose changes have not been sent.
+    changed_neighbors: Vec<Slot>,
+    /// The slots of the mesh that the snapshot had no budget for.
+    deferred_slots: Vec<Slot>,
+    is_urgent: bool,
     /// The snapshot travels on the control connection, so a delta could overtake it until then.
     is_snapshot_acknowledged: bool,
 }
 
-impl RosterLog {
-    pub fn set_entry(&mut self, slot: Slot, entry: Option<RosterEntry>) {
-        if self.entries.remove(slot) != entry {
-            self.version += 1;
-            self.changes.retain(|(_, changed)| *changed != slot);
-            self.changes.push((self.version, slot));
+impl Default for RosterLog {
+    fn default() -> Self {
+        Self {
+            // Nothing competes for the uplink before the first block.
+            mesh_budget: TokenBucket::new(MIN_BURST_ENTRY_COUNT * 20.0, MIN_BURST_ENTRY_COUNT),
+            entries: SlotMap::default(),
+            mesh_changes: Vec::new(),
+            mesh_version: 0,
+            expulsion_version: 0,
+            cursors: SlotMap::default(),
+            urgent_slots: BTreeSet::new(),
         }
+    }
+}
+
+impl RosterLog {
+    pub fn set_spare_uplink(&mut self, now: Time, spare_kbps: f64) {
+        let rate = spare_kbps * 125.0 * MESH_UPLINK_RATIO / ENTRY_SIZE;
+        self.mesh_budget
+            .set_rate(now, rate, (rate / 10.0).max(MIN_BURST_ENTRY_COUNT));
+    }
+
+    /// Returns whether the member in `slot` lacks too much of the mesh to relay to it.
+    pub fn is_lagging(&self, slot: Slot) -> bool {
+        self.cursors.get(slot).is_some_and(|cursor| {
+            let unsent_count =
+                cursor.deferred_slots.len() + cursor.select_unsent(&self.mesh_changes).len();
+            unsent_count > MAX_NEIGHBOR_COUNT.max(self.entries.len() / 5)
+        })
+    }
+
+    /// Returns the neighbors that `resume` claims, and whose current revision it knows. Revisions are
+    /// random, so a false claim reveals no address.
+    pub fn list_claimed_neighbors(&self, resume: &Resume) -> Vec<Slot> {
+        Vec::from_iter(resume.neighbors.iter().copied().filter(|slot| {
+            let revision = resume.revisions.get(usize::from(slot.0));
+            self.entries
+                .get(*slot)
+                .is_some_and(|entry| revision == Some(&entry.revision))
+        }))
+    }
+
+    /// Returns whether the member in `slot` is known to see only its current neighbors.
+    pub fn sees_only_neighbors(&self, slot: Slot) -> bool {
+        (self.cursors.get(slot)).is_some_and(|cursor| {
+            cursor.is_snapshot_acknowledged && cursor.sent_mesh_version.is_none()
+        })
+    }
+
+    pub fn set_entry(&mut self, slot: Slot, entry: Option<RosterEntry>, graph: &NeighborGraph) {
+        let previous = self.entries.remove(slot);
         if let Some(entry) = entry {
             self.entries.insert(slot, entry);
         }
+        if previous == entry {
+            return;
+        }
+        if previous.iter().chain(&entry).any(|entry| !entry.is_bounded) {
+            self.mesh_version += 1;
+            self.mesh_changes.retain(|(_, changed)| *changed != slot);
+            self.mesh_changes.push((self.mesh_version, slot));
+        }
+        for neighbor in graph.list_neighbors(slot) {
+            self.record_neighbor_change(neighbor, slot, true);
+        }
     }
 
-    pub fn remove_member(&mut self, slot: Slot, is_expelled: bool) {
+    pub fn record_edge_change(
+        &mut self,
+        EdgeChange {
+            ends: [left, right],
+            is_urgent,
+        }: EdgeChange,
+    ) {
+        self.record_neighbor_change(left, right, is_urgent);
+        self.record_neighbor_change(right, left, is_urgent);
+    }
+
+    pub fn remove_member(&mut self, slot: Slot, is_expelled: bool, graph: &NeighborGraph) {
         self.cursors.remove(slot);
-        self.set_entry(slot, None);
+        self.set_entry(slot, None, graph);
         if is_expelled {
-            self.expulsion_version = self.version;
+            self.expulsion_version = self.mesh_version;
         }
     }
 
@@ -52,82 +143,160 @@ impl RosterLog {
         self.cursors = SlotMap::default();
     }
 
-    /// Returns the whole roster, or only its differences from `known_revisions`, for the member with
-    /// the slot and nonce `own_entry`. `offset` must be random.
+    /// Returns the roster of the member with the slot and nonce `own_entry`, or only its differences
+    /// from `resume`. `wire_version` must be random.
     pub fn create_snapshot(
         &mut self,
+        now: Time,
         own_entry: (Slot, u32),
-        offset: u32,
-        known_revisions: Option<&[u32]>,
+        is_bounded: bool,
+        wire_version: u32,
+        resume: Option<&Resume>,
+        graph: &NeighborGraph,
     ) -> RosterUpdate {
-        let revisions = known_revisions.unwrap_or_default();
+        let cursor = Cursor {
+            wire_version,
+            sent_mesh_version: (!is_bounded).then_some(self.mesh_version),
+            changed_neighbors: Vec::new(),
+            deferred_slots: Vec::new(),
+            is_urgent: false,
+            is_snapshot_acknowledged: false,
+        };
+        self.cursors.insert(own_entry.0, cursor);
+        let revisions = resume.map_or(&[][..], |resume| &resume.revisions);
         // The member may know of slots that the previous splitter filled and never replicated.
         let slot_count = self.entries.slot_count().max(revisions.len());
         let entries = (0..slot_count).filter_map(|index| {
             let slot = Slot(index as u16);
-            let entry = self.entries.get(slot).copied();
-            let known_revision = revisions.get(index).copied().unwrap_or(0);
-            (entry.map_or(0, |entry| entry.revision) != known_revision).then_some((slot, entry))
+            let entry = self.get_visible_entry(own_entry.0, slot, graph);
+            let known = (
+                revisions.get(index).copied().unwrap_or(0),
+                resume.is_some_and(|resume| resume.neighbors.contains(&slot)),
+            );
+            (entry.map_or((0, false), |entry| (entry.revision, entry.quotas.is_some())) != known)
+                .then_some((slot, entry))
         });
-        let cursor = Cursor {
-            offset,
-            sent_version: self.version,
-            is_snapshot_acknowledged: false,
-        };
-        let update = RosterUpdate {
+        let mut entries = Vec::from_iter(entries);
+        if !is_bounded && !self.mesh_budget.try_take(now, entries.len() as f64) {
+            let deferred_slots = &mut self.cursors[own_entry.0].deferred_slots;
+            entries.retain_mut(|(slot, entry)| {
+                let is_deferred = entry.take_if(|entry| entry.quotas.is_none()).is_some();
+                deferred_slots.extend(is_deferred.then_some(*slot));
+                // The previous occupant is removed at once, because it may have been expelled.
+                !is_deferred || revisions.get(usize::from(slot.0)) > Some(&0)
+            });
+        }
+        RosterUpdate {
             own_entry: Some(own_entry),
-            is_snapshot: known_revisions.is_none(),
-            version: cursor.get_wire_version(),
-            entries: entries.collect(),
-        };
-        self.cursors.insert(own_entry.0, cursor);
-        update
+            is_snapshot: resume.is_none(),
+            version: wire_version,
+            entries,
+        }
     }
 
     /// Takes the version that the member in `slot` says it holds.
     pub fn acknowledge_version(&mut self, slot: Slot, wire_version: u32) {
         if let Some(cursor) = self.cursors.get_mut(slot) {
-            cursor.is_snapshot_acknowledged |= cursor.get_wire_version() == wire_version;
+            cursor.is_snapshot_acknowledged |= cursor.wire_version == wire_version;
+            self.urgent_slots.extend(cursor.is_urgent.then_some(slot));
         }
+    }
+
+    /// Returns a member for which [`Self::poll_delta`] is due now.
+    pub fn poll_urgent_slot(&mut self) -> Option<Slot> {
+        self.urgent_slots.pop_first()
     }
 
     /// Returns the next changes for the member in `slot`. However often a slot has changed, it
     /// appears once.
-    pub fn poll_delta(&mut self, slot: Slot) -> Option<(RosterDelta, Urgency)> {
+    pub fn poll_delta(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        graph: &NeighborGraph,
+    ) -> Option<(RosterDelta, Urgency)> {
         let cursor =
             (self.cursors.get_mut(slot)).filter(|cursor| cursor.is_snapshot_acknowledged)?;
-        let first_index =
-            (self.changes).partition_point(|(version, _)| *version <= cursor.sent_version);
-        let changes = self.changes[first_index..]
-            .chunks(MAX_ENTRIES_PER_DELTA)
-            .next()?;
-        let urgency = if cursor.sent_version < self.expulsion_version {
-            Urgency::Urgent(ControlStream::DEFAULT_TIMEOUT)
-        } else {
-            Urgency::Routine
-        };
-        let base_version = cursor.get_wire_version();
-        cursor.sent_version = changes.last()?.0;
-        let entries = (changes.iter()).map(|&(_, slot)| (slot, self.entries.get(slot).copied()));
+        let neighbor_count = cursor.changed_neighbors.len().min(MAX_ENTRIES_PER_DELTA);
+        let mut slots = BTreeSet::from_iter(cursor.changed_neighbors.drain(..neighbor_count));
+        let mut is_urgent = std::mem::take(&mut cursor.is_urgent);
+        let changes = cursor.select_unsent(&self.mesh_changes);
+        let mesh_count = (cursor.deferred_slots.len() + changes.len())
+            .min(MAX_ENTRIES_PER_DELTA - neighbor_count);
+        if mesh_count > 0 && self.mesh_budget.try_take(now, mesh_count as f64) {
+            is_urgent |= cursor.sent_mesh_version < Some(self.expulsion_version);
+            for (version, changed) in changes.iter().take(mesh_count) {
+                cursor.sent_mesh_version = Some(*version);
+                slots.insert(*changed);
+            }
+            slots.extend(
+                cursor
+                    .deferred_slots
+                    .drain(..mesh_count.saturating_sub(changes.len())),
+            );
+        }
+        if slots.is_empty() {
+            return None;
+        }
+        let base_version = cursor.wire_version;
+        cursor.wire_version = base_version.wrapping_add(1);
         let delta = RosterDelta {
             base_version,
-            version: cursor.get_wire_version(),
-            entries: entries.collect(),
+            version: cursor.wire_version,
+            entries: Vec::from_iter(
+                slots
+                    .into_iter()
+                    .map(|other| (other, self.get_visible_entry(slot, other, graph))),
+            ),
         };
-        Some((delta, urgency))
+        Some((
+            delta,
+            if is_urgent {
+                Urgency::Urgent(ControlStream::DEFAULT_TIMEOUT)
+            } else {
+                Urgency::Routine
+            },
+        ))
+    }
+
+    /// Returns the entry of `other` as the member in `slot` sees it.
+    fn get_visible_entry(
+        &self,
+        slot: Slot,
+        other: Slot,
+        graph: &NeighborGraph,
+    ) -> Option<RosterEntry> {
+        let (entry, quotas) = (self.entries.get(other)?, graph.get_quotas(slot, other));
+        let is_bounded = entry.is_bounded || self.cursors.get(slot)?.sent_mesh_version.is_none();
+        (!is_bounded || quotas.is_some()).then_some(RosterEntry {
+            is_bounded,
+            quotas,
+            ..*entry
+        })
+    }
+
+    fn record_neighbor_change(&mut self, slot: Slot, neighbor: Slot, is_urgent: bool) {
+        if let Some(cursor) = self.cursors.get_mut(slot) {
+            if !cursor.changed_neighbors.contains(&neighbor) {
+                cursor.changed_neighbors.push(neighbor);
+            }
+            cursor.is_urgent |= is_urgent;
+            self.urgent_slots.extend(is_urgent.then_some(slot));
+        }
     }
 }
 
 impl Cursor {
-    fn get_wire_version(&self) -> u32 {
-        self.offset.wrapping_add(self.sent_version as u32)
+    fn select_unsent<'a>(&self, mesh_changes: &'a [(u64, Slot)]) -> &'a [(u64, Slot)] {
+        let sent_version = self.sent_mesh_version.unwrap_or(u64::MAX);
+        &mesh_changes[mesh_changes.partition_point(|(version, _)| *version <= sent_version)..]
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use proofcast_proto::PublicKey;
     use proofcast_proto::wire::{Notice, encode_message};
+    use proofcast_proto::{PublicKey, millis};
     use rand::rngs::StdRng;
     use rand::{Rng, SeedableRng};
 
@@ -144,32 +313,50 @@ mod tests {
             address: "[2001:db8::1]:65535".parse().unwrap(),
             needs_small_datagrams: false,
             is_offline: false,
+            is_bounded: false,
+            is_receive_only: false,
+            quotas: None,
         }
     }
 
     #[test]
     fn deltas_and_partial_snapshots_reproduce_the_roster() {
         let mut random = StdRng::seed_from_u64(1);
-        let mut log = RosterLog::default();
+        let (mut log, graph) = (RosterLog::default(), &NeighborGraph::default());
         let (mut expected, mut replica) = (vec![None; 400], vec![None::<RosterEntry>; 400]);
         let mut version = 0;
         for round in 0..60 {
             for _ in 0..random.random_range(0..500) {
                 let index = random.random_range(0..expected.len());
                 expected[index] = random.random_bool(0.8).then(|| create_entry(round));
-                log.set_entry(Slot(index as u16), expected[index]);
+                log.set_entry(Slot(index as u16), expected[index], graph);
             }
             let mut entries = Vec::new();
+            let now = Time::ZERO + millis(2_000) * round;
+            // Every second snapshot finds the budget spent.
+            if round % 20 == 10 {
+                assert!(log.mesh_budget.try_take(now, MIN_BURST_ENTRY_COUNT));
+            }
             if round % 10 == 0 {
                 let revisions = replica
                     .iter()
                     .map(|entry| entry.map_or(0, |entry| entry.revision));
-                let revisions = Vec::from_iter(revisions);
-                let update = log.create_snapshot(OWN_ENTRY, u32::MAX - round, Some(&revisions));
+                let resume = Resume {
+                    revisions: revisions.collect(),
+                    ..Resume::default()
+                };
+                let update = log.create_snapshot(
+                    now,
+                    OWN_ENTRY,
+                    false,
+                    u32::MAX - round,
+                    Some(&resume),
+                    graph,
+                );
                 (version, entries) = (update.version, update.entries);
                 log.acknowledge_version(Slot(0), version);
             }
-            while let Some((delta, _)) = log.poll_delta(Slot(0)) {
+            while let Some((delta, _)) = log.poll_delta(now + millis(1_000), Slot(0), graph) {
                 assert_eq!(
                     std::mem::replace(&mut version, delta.version),
                     delta.base_version
@@ -188,19 +375,21 @@ mod tests {
 
     #[test]
     fn deltas_wait_for_the_snapshot_and_only_an_expulsion_is_urgent() {
-        let mut log = RosterLog::default();
-        let version = log.create_snapshot(OWN_ENTRY, 7, None).version;
-        log.set_entry(Slot(1), Some(create_entry(1)));
+        let (mut log, graph) = (RosterLog::default(), &NeighborGraph::default());
+        let version = log
+            .create_snapshot(Time::ZERO, OWN_ENTRY, false, 7, None, graph)
+            .version;
+        log.set_entry(Slot(1), Some(create_entry(1)), graph);
         log.acknowledge_version(Slot(0), version + 1);
-        assert!(log.poll_delta(Slot(0)).is_none());
+        assert!(log.poll_delta(Time::ZERO, Slot(0), graph).is_none());
         log.acknowledge_version(Slot(0), version);
         assert!(matches!(
-            log.poll_delta(Slot(0)),
+            log.poll_delta(Time::ZERO, Slot(0), graph),
             Some((_, Urgency::Routine))
         ));
-        log.remove_member(Slot(1), true);
+        log.remove_member(Slot(1), true, graph);
         assert!(matches!(
-            log.poll_delta(Slot(0)),
+            log.poll_delta(Time::ZERO, Slot(0), graph),
             Some((_, Urgency::Urgent(_)))
         ));
     }

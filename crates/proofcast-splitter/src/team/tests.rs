@@ -1,11 +1,19 @@
 use std::collections::BTreeSet;
 
+use proofcast_proto::{ContentKind, ContentSet};
+
 use super::*;
 use crate::record::MemberRecord;
 use crate::test_support::{create_block, create_config};
 
 /// Every member has settled by this time.
 const START: Time = Time::from_micros(5_000_000);
+
+const LOAD: TeamLoad = TeamLoad {
+    stream_kbps: 3_000.0,
+    uplink_kbps: 1e6,
+    turn_backlog: Duration::ZERO,
+};
 
 /// Returns a team of proven relays whose slots equal their sessions.
 fn create_team(member_count: u16) -> Team {
@@ -14,8 +22,9 @@ fn create_team(member_count: u16) -> Team {
         let mut record = MemberRecord::create_numbered(number);
         record.state.relay_state = RelayState::Proven;
         team.insert_member(
+            Time::ZERO,
             Slot(number),
-            Member::new(Time::ZERO + millis(number.into()), &record),
+            Member::new(Time::ZERO + millis(number.into()), &record, 500),
         );
         send_ping(&mut team, START, number, true);
     }
@@ -37,13 +46,9 @@ fn drain_outputs(team: &mut Team) -> Vec<TeamOutput> {
 }
 
 /// Dispatches 48 data chunks with up to 8 of parity.
-fn send_block(team: &mut Team, fallback_kbps: u32) -> Vec<TeamOutput> {
-    team.plan_block(START, 3_000.0);
-    team.dispatch_block(
-        START,
-        &create_block(0, 48, 8),
-        &mut FallbackBudget::new(fallback_kbps),
-    );
+fn send_block(team: &mut Team) -> Vec<TeamOutput> {
+    team.plan_block(START, LOAD);
+    team.dispatch_block(START, &create_block(0, 48, 8));
     drain_outputs(team)
 }
 
@@ -66,7 +71,7 @@ fn list_direct_sessions(outputs: &[TeamOutput]) -> BTreeSet<u64> {
 
 #[test]
 fn team_of_seven_is_fed_directly_and_one_of_eight_relays_each_chunk_once() {
-    let outputs = send_block(&mut create_team(7), 0);
+    let outputs = send_block(&mut create_team(7));
     assert_eq!(
         (
             list_direct_sessions(&outputs).len(),
@@ -75,7 +80,7 @@ fn team_of_seven_is_fed_directly_and_one_of_eight_relays_each_chunk_once() {
         (7, vec![])
     );
 
-    let outputs = send_block(&mut create_team(8), 200_000);
+    let outputs = send_block(&mut create_team(8));
     let (relays, indices): (BTreeSet<_>, Vec<_>) = list_chunk_turns(&outputs).into_iter().unzip();
     // The parity covers the loss of one of the eight relays.
     assert_eq!((relays.len(), indices), (8, Vec::from_iter(0..54)));
@@ -83,36 +88,56 @@ fn team_of_seven_is_fed_directly_and_one_of_eight_relays_each_chunk_once() {
 }
 
 #[test]
-fn scarce_fallback_budget_goes_to_the_oldest_members_without_udp() {
-    let mut team = create_team(20);
-    for number in [17, 3, 9, 12] {
-        send_ping(&mut team, START, number, false);
+fn bounded_member_and_the_others_learn_of_each_other_only_as_neighbors() {
+    let (mut team, bounded) = (create_team(100), Slot(100));
+    let record = MemberRecord {
+        max_peer_count: Some(8),
+        ..MemberRecord::create_numbered(bounded.0)
+    };
+    team.insert_member(START, bounded, Member::new(START, &record, 500));
+    for number in 0..=bounded.0 {
+        team.create_roster(START, Slot(number), None);
+        send_ping(&mut team, START, number, true);
     }
+    let mut list_visible = |slot| {
+        Vec::from_iter(
+            team.create_roster(START, slot, None)
+                .unwrap()
+                .entries
+                .into_iter()
+                .map(|(other, _)| other),
+        )
+    };
+    let neighbors = list_visible(bounded);
+    assert_eq!(neighbors.len(), 8);
     assert_eq!(
-        list_direct_sessions(&send_block(&mut team, 3_500)),
-        [3, 9].into()
+        Vec::from_iter(
+            (0..bounded.0)
+                .map(Slot)
+                .filter(|slot| list_visible(*slot).contains(&bounded))
+        ),
+        neighbors
     );
-    let is_fed = [9, 12].map(|slot| team.create_ping_reply(Slot(slot)).unwrap().is_fed_directly);
-    assert_eq!(is_fed, [true, false]);
 }
 
 #[test]
 fn withholding_relays_are_demoted_and_their_chunks_go_through_the_others() {
     let (mut team, mut blocks) = (create_team(20), BlockArchive::default());
     let block = create_block(0, 48, 8);
-    let turns = list_chunk_turns(&send_block(&mut team, 0));
+    let turns = list_chunk_turns(&send_block(&mut team));
     let delivered_turns = turns.iter().filter(|(relay, _)| *relay >= 8);
     let chunk_mask: u64 = delivered_turns.map(|(_, index)| 1 << index).sum();
     let receipt = Receipt {
         block: block.header.block,
         chunk_mask,
         manifest_mask: 3,
+        held: ContentSet::from_chunks(chunk_mask) | ContentSet::MANIFEST,
         is_incomplete: true,
     };
     let now = START + millis(600);
     assert!((8..20).all(|slot| team.handle_receipts(now, Slot(slot), &[receipt])));
     blocks.insert_block(block.into(), START);
-    team.handle_tick(now, &blocks, &mut FallbackBudget::new(0));
+    team.handle_tick(now, &blocks);
 
     let outputs = drain_outputs(&mut team);
     let demoted = team
@@ -142,7 +167,7 @@ fn liveness_check_asks_three_times_and_counts_the_members_that_never_answer() {
         .step_by(10)
         .map(|time_ms| START + millis(time_ms))
     {
-        team.handle_tick(now, &BlockArchive::default(), &mut FallbackBudget::new(0));
+        team.handle_tick(now, &BlockArchive::default());
         send_ping(&mut team, now, 0, true);
         for output in drain_outputs(&mut team) {
             if let TeamOutput::Signal {
@@ -168,7 +193,7 @@ fn members_are_marked_offline_only_when_many_are_silent() {
     for (silent_count, expected) in [(2, 0), (3, 3)] {
         let (mut team, now) = (create_team(20), START + millis(2_000));
         (silent_count..20).for_each(|number| send_ping(&mut team, now, number, true));
-        team.plan_block(now, 3_000.0);
+        team.plan_block(now, LOAD);
         assert!((0..20).all(|_| team.visit_next_slot(now, START).is_some()));
         let offline_members = team
             .members()

@@ -127,11 +127,28 @@ fn repair_replies_are_not_relayed() {
             .repaired_chunk_count
             > 30
     );
-    let mut turn_digests = HashSet::new();
+    let (mut turn_digests, mut requests) = (HashSet::new(), HashSet::new());
     for datagram in &network.datagrams {
         match &datagram.message {
             Message::Turn { content, .. } if datagram.destination == address => {
                 turn_digests.insert(content.digest());
+            }
+            Message::Signal(Signal::Block(signal)) if datagram.destination == address => {
+                requests.extend(
+                    signal
+                        .requested
+                        .iter()
+                        .map(|index| (datagram.source, signal.block, index)),
+                );
+            }
+            Message::Relay {
+                content,
+                purpose: Purpose::Reply,
+                ..
+            } if datagram.source == address => {
+                let index =
+                    (content.kind() == ContentKind::Chunk).then(|| content.number().index());
+                assert!(requests.remove(&(datagram.destination, content.number().block(), index)))
             }
             Message::Relay { content, .. } if datagram.source == address => {
                 assert!(turn_digests.contains(content.digest()))
@@ -168,14 +185,7 @@ fn repair_request_is_valid_once_and_only_at_its_recipient() {
 #[test]
 fn unverified_chunks_are_not_forwarded() {
     let mut network = Network::start();
-    network.send_to_viewer(
-        2,
-        0,
-        &Message::Signal(Signal::Subscribe {
-            chunk_mask: u64::MAX,
-            includes_manifests: true,
-        }),
-    );
+
     let number = network.list_blocks()[0].0.get_next().get_chunk_number(0);
     let burst = network.create_burst(1, ContentKind::Chunk, number, b"forged");
     assert_eq!(
@@ -188,15 +198,20 @@ fn unverified_chunks_are_not_forwarded() {
     let turn = Message::Turn {
         content: burst.content().unwrap().clone(),
         tag: turn_key.compute_tag(burst.content().unwrap()),
-        slice: Slice { index: 0, count: 1 },
+        slice: Slice::WHOLE_MESH,
     };
     assert_eq!(
         network.send_to_viewer(1, 0, &turn),
         DatagramOutcome::Ignored
     );
-    network.run_for(1_000);
+    // The first request finds only the forgery, and the second the genuine chunk.
+    let request = BlockSignal::create_request(number.block(), ContentSet::from_index(Some(0)));
+    for _ in 0..2 {
+        network.send_to_viewer(2, 0, &Message::Signal(Signal::Block(request)));
+        network.run_for(500);
+    }
     let mut messages = network.datagrams.iter().map(|datagram| &datagram.message);
-    assert!(messages.clone().any(|message| matches!(message, Message::Relay { purpose: Purpose::Subscription, content, .. } if content.number() == number)));
+    assert!(messages.clone().any(|message| matches!(message, Message::Relay { purpose: Purpose::Reply, content, .. } if content.number() == number)));
     assert!(messages.all(|message| message.content() != burst.content()));
     assert_eq!(
         network.list_banned_peers(),
@@ -249,7 +264,6 @@ fn unproven_address_gets_no_media_and_no_roster_entry() {
     let hello = Hello {
         needs_reply: true,
         accepts_bursts: true,
-        serves_repair: true,
     };
     let signals = [
         Signal::Hello(hello),
@@ -352,11 +366,8 @@ fn playback_continues_across_every_chunk_number_boundary() {
 }
 
 fn create_repair_request(network: &Network) -> Message {
-    Message::Signal(Signal::RepairRequest(RepairRequest {
-        id: 0,
-        block: network.list_blocks()[1].0,
-        chunk_mask: u64::MAX,
-        count: 8,
-        includes_manifest: true,
-    }))
+    Message::Signal(Signal::Block(BlockSignal::create_request(
+        network.list_blocks()[1].0,
+        ContentSet::from_block(8),
+    )))
 }

@@ -1,5 +1,6 @@
 //! Well-formed messages that must not steer failover, receipts, repair, admission or bans.
 
+use proofcast_proto::ContentSet;
 use proofcast_proto::wire::*;
 use proofcast_proto::*;
 use proofcast_splitter::{ConnectionEvent, SplitterEvent};
@@ -45,6 +46,7 @@ fn minority_that_claims_unsent_chunks_demotes_nobody() {
                 block,
                 chunk_mask: u64::MAX << 16,
                 manifest_mask: u8::MAX << 4,
+                held: ContentSet::EMPTY,
                 is_incomplete: true,
             };
             for liar in 0..TEAM_SIZE / 3 {
@@ -87,7 +89,7 @@ fn extra_manifest_copies_do_not_postpone_repair() {
         network
             .datagrams
             .iter()
-            .any(|datagram| matches!(datagram.message, Message::Signal(Signal::RepairRequest(_))))
+            .any(|datagram| matches!(datagram.message, Message::Signal(Signal::Block(signal)) if !signal.requested.is_empty()))
     );
 }
 

@@ -122,3 +122,17 @@ fn viewer_tries_another_group_only_when_no_standby_takes_over() {
         assert_eq!(has_tried, expected, "after {duration_ms} ms");
     }
 }
+
+#[test]
+fn outage_before_the_end_is_counted_by_a_restarted_splitter() {
+    let mut network = Network::start();
+    network.active_index = 2;
+    network.run_for(12_000);
+    network.splitters = Network::create_without_feed(1, 2, 0, &Default::default()).splitters;
+    network.active_index = 0;
+    set_match_state(&mut network, 1, true);
+    network.run_for(12_000);
+    assert_team_has_ended(&network);
+    let counters = network.splitters[0].get_status(network.now).group.counters;
+    assert!(counters.errored_viewer_second_count >= 9 * TEAM_SIZE as u64);
+}

@@ -192,6 +192,7 @@ impl Network {
             ticket: None,
             resume: None,
             played: None,
+            max_peer_count: None,
         });
         let (splitter, connection) = (&mut self.splitters[0], ConnectionId(self.random.random()));
         splitter.handle_connection(

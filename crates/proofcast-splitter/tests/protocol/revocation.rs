@@ -122,6 +122,36 @@ fn higher_epoch_supersedes_the_active_splitter_only_until_its_certificate_expire
 }
 
 #[test]
+fn forged_certificates_share_one_budget_and_do_not_displace_a_genuine_one() {
+    let mut network = Network::start();
+    let genuine = create_stolen_epoch(&network, None).certificate().clone();
+    let forged = EpochCertificate {
+        epoch: Epoch(u32::MAX - 1),
+        ..genuine.clone()
+    };
+    let [genuine, forged] = [genuine, forged]
+        .map(|certificate| Message::Signal(Signal::Superseded(Box::new(certificate))));
+    let mut verified_count = 0;
+    // Each member stays within its own message budget.
+    for _ in 0..100 {
+        network.run_for(20);
+        for sender in 1..TEAM_SIZE {
+            let outcome = network.send_to_splitter(sender, 0, &forged);
+            verified_count += usize::from(outcome == DatagramOutcome::Accepted);
+        }
+    }
+    assert!(
+        verified_count <= 250,
+        "{verified_count} certificates in 2 s"
+    );
+    network.send_to_splitter(0, 0, &genuine);
+    assert_eq!(
+        network.splitters[0].get_status(network.now).role,
+        SplitterRole::Standby
+    );
+}
+
+#[test]
 fn proof_under_a_revoked_or_expired_key_verifies_but_bans_nobody() {
     let mut network = Network::start();
     let epoch = create_stolen_epoch(&network, NonZeroU64::new(1_000));
@@ -181,7 +211,7 @@ fn session_key_obtains_no_relay_signature_under_an_honest_epoch() {
         let turn = Message::Turn {
             content: content.clone(),
             tag: turn_key.unwrap().compute_tag(&content),
-            slice: Slice { index: 0, count: 1 },
+            slice: Slice::WHOLE_MESH,
         };
         network.send_as_splitter(0, &turn);
         network.run_for(100);

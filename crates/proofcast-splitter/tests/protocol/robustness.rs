@@ -212,14 +212,11 @@ impl Corpus {
         let rare_messages = [
             Message::Signal(Signal::PathChallenge([0; 8])),
             Message::Signal(Signal::PathResponse([0; 8])),
-            Message::Signal(Signal::Unavailable {
-                request_id: 1,
-                missing_count: 1,
-            }),
-            Message::Signal(Signal::Subscribe {
-                chunk_mask: 1,
-                includes_manifests: true,
-            }),
+            Message::Signal(Signal::Block(BlockSignal {
+                refused: ContentSet::MANIFEST,
+                ..BlockSignal::create_announcement(number.block(), ContentSet::ALL)
+            })),
+            Message::Signal(Signal::Unreachable(vec![Slot(1), Slot(2)])),
             Message::Signal(Signal::Superseded(Box::new(certificate))),
             Message::Fragment {
                 id: 0,

@@ -167,6 +167,7 @@ fn group_lists_a_standby_without_a_feed_and_an_unreachable_splitter() {
         [0, 1].map(|index| {
             splitters[index]
                 .state
+                .as_ref()
                 .map(|state| (state.role, state.readiness))
         })
     };

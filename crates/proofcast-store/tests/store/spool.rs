@@ -118,6 +118,29 @@ fn state_records_outlast_a_release_and_only_the_highest_keep_their_files() {
 }
 
 #[test]
+fn quarantine_belongs_to_one_stream_and_replaces_the_recovered_one() {
+    let directory = TempDir::new().unwrap();
+    let scope = proofcast_store::Scope {
+        broadcaster_id: STREAM_ID,
+        stream_id: [1; 32],
+    };
+    let mut expected = Vec::new();
+    for content in [vec![1], vec![2, 3], vec![]] {
+        let mut spool = Spool::open(&[directory.path().to_owned()], scope);
+        assert_eq!(spool.take_recovered_quarantines(), expected);
+        assert!(
+            open_spool(directory.path())
+                .take_recovered_quarantines()
+                .is_empty()
+        );
+        spool.replace_quarantine(content.clone());
+        spool.write_records().unwrap();
+        expected = vec![content];
+    }
+    assert!(list_files(directory.path()).is_empty());
+}
+
+#[test]
 fn streams_share_only_their_bans_and_revocations() {
     let scope = proofcast_store::Scope {
         broadcaster_id: STREAM_ID,

@@ -1,13 +1,13 @@
 //! The blocks of the last seconds: their manifests and verified chunks.
 
 use std::collections::BTreeMap;
-use std::ops::{Range, RangeInclusive};
+
 use std::time::Duration;
 
 use proofcast_proto::wire::Receipt;
 use proofcast_proto::{
-    BlockId, ChunkNumber, Content, ContentKind, StreamId, Time, VerifiedChunk, VerifiedManifest,
-    create_mask, erasure, millis,
+    BlockId, ChunkNumber, Content, ContentKind, ContentSet, DeliveryParameters, STRIPE_SIZE,
+    StreamId, Time, VerifiedChunk, VerifiedManifest, create_mask, erasure, millis,
 };
 
 /// A played block is kept for this long after its seal, to serve a new viewer's start point.
@@ -16,9 +16,11 @@ const RETENTION: Duration = millis(4_500);
 /// The most blocks that a gap can add. Older ones are past their deadline at any supported bitrate.
 const MAX_GAP_LENGTH: u64 = 128;
 
-/// Blocks of these ages have had their bursts, which ordinarily bring more than this share of the data.
-const BURST_SAMPLE_AGES: Range<Duration> = millis(500)..millis(1_200);
-const MIN_BURST_RATIO: f64 = 0.75;
+/// How many blocks after the expected one a viewer considers: 400 ms at the highest stream rate.
+pub(crate) const MAX_LOOKAHEAD: u64 = 16;
+
+/// The stream's rate is estimated from this many manifests, which span a keyframe interval at 3 Mb/s.
+const RATE_SAMPLE_COUNT: usize = 12;
 
 /// Keeps a `Receipts` signal within the minimum MTU.
 const MAX_RECEIPT_COUNT: usize = 48;
@@ -29,6 +31,8 @@ pub(crate) struct BlockBuffer {
     blocks: BTreeMap<BlockId, Block>,
     /// Blocks that have enough chunks to be decoded.
     undecoded_blocks: Vec<BlockId>,
+    /// The manifests and data chunks of every block whose manifest has arrived.
+    content_count: u64,
 }
 
 /// Only [`BlockBuffer`] changes a block.
@@ -48,21 +52,20 @@ impl BlockBuffer {
             stream,
             blocks: BTreeMap::new(),
             undecoded_blocks: Vec::new(),
+            content_count: 0,
         }
     }
 
     pub fn clear(&mut self) {
-        *self = Self::new(self.stream);
+        *self = Self {
+            content_count: self.content_count,
+            ..Self::new(self.stream)
+        };
     }
 
     /// Records that every block before `next` exists, and that `next` is sealed at about `sealed_at`.
-    /// Returns the blocks whose seal times were estimated, or `None` if a later block is known.
-    pub fn expect_block(
-        &mut self,
-        next: BlockId,
-        sealed_at: Time,
-        block_interval: Duration,
-    ) -> Option<RangeInclusive<BlockId>> {
+    /// Has no effect if a later block is known.
+    pub fn expect_block(&mut self, next: BlockId, sealed_at: Time, block_interval: Duration) {
         let epoch_range =
             BlockId::new(next.epoch(), 0)..=BlockId::new(next.epoch(), BlockId::MAX_SEQUENCE);
         let (newest, newest_sealed_at) = self
@@ -70,7 +73,9 @@ impl BlockBuffer {
             .range(epoch_range)
             .next_back()
             .map_or((next, sealed_at), |(id, block)| (*id, block.sealed_at));
-        let gap_length = next.0.checked_sub(newest.0)?;
+        let Some(gap_length) = next.0.checked_sub(newest.0) else {
+            return;
+        };
         let step = ((sealed_at - newest_sealed_at) / gap_length.clamp(1, u32::MAX.into()) as u32)
             .min(block_interval);
         let max_distance = gap_length.min(MAX_GAP_LENGTH);
@@ -85,7 +90,6 @@ impl BlockBuffer {
                 });
             block.sealed_at = block.sealed_at.max(estimate);
         }
-        Some(BlockId(next.0 - max_distance)..=next)
     }
 
     pub fn get_block(&self, id: BlockId) -> Option<&Block> {
@@ -96,6 +100,7 @@ impl BlockBuffer {
     pub fn set_manifest(&mut self, manifest: VerifiedManifest, sealed_at: Time) {
         if let Some(block) = self.blocks.get_mut(&manifest.header().block) {
             block.chunks = vec![None; manifest.chunk_count()];
+            self.content_count += manifest.data_count() as u64 + 1;
             block.manifest = Some(manifest);
             block.sealed_at = sealed_at;
         }
@@ -152,6 +157,11 @@ impl BlockBuffer {
                 block: *id,
                 chunk_mask: block.burst_chunk_mask,
                 manifest_mask: block.burst_manifest_mask as u8,
+                held: if block.is_complete() {
+                    ContentSet::EMPTY
+                } else {
+                    block.get_held()
+                },
                 is_incomplete: !block.is_complete(),
             })
             .take(MAX_RECEIPT_COUNT)
@@ -175,28 +185,67 @@ impl BlockBuffer {
         self.blocks.range(first..).map(|(id, block)| (*id, block))
     }
 
-    /// Counts the chunks of the blocks that were sealed in the last second.
-    pub fn count_recent_chunks(&self, now: Time) -> usize {
-        (self.blocks.values().rev())
-            .take_while(|block| now - block.sealed_at < millis(1_000))
-            .map(|block| block.chunks.len())
-            .sum()
+    pub fn content_count(&self) -> u64 {
+        self.content_count
     }
 
-    /// Returns whether bursts brought clearly less than the data of the recent blocks.
-    pub fn lacks_bursts(&self, now: Time) -> bool {
-        let (mut burst_count, mut data_count) = (0, 0);
-        for block in (self.blocks.values().rev())
-            .skip_while(|block| now - block.sealed_at < BURST_SAMPLE_AGES.start)
-            .take_while(|block| now - block.sealed_at < BURST_SAMPLE_AGES.end)
-        {
-            burst_count += block.burst_chunk_mask.count_ones();
-            data_count += block
-                .manifest
-                .as_ref()
-                .map_or(0, |manifest| manifest.data_count());
+    pub fn get_held(&self, id: BlockId) -> ContentSet {
+        self.get_block(id)
+            .map_or(ContentSet::EMPTY, Block::get_held)
+    }
+
+    /// Returns whether `id` is retained, or at most [`MAX_LOOKAHEAD`] after a retained block.
+    pub fn is_in_window(&self, id: BlockId) -> bool {
+        (self.blocks.range(..=id).next_back())
+            .is_some_and(|(known, _)| id.0 - known.0 <= MAX_LOOKAHEAD)
+    }
+
+    /// Returns the mean interval between the recent blocks, or [`Duration::MAX`] before the second.
+    pub fn estimate_block_interval(&self) -> Duration {
+        let mut headers = self
+            .list_recent_manifests()
+            .map(|manifest| manifest.header());
+        match (headers.next(), headers.last()) {
+            (Some(newest), Some(oldest)) => {
+                (newest.sealed_at - oldest.sealed_at) / (newest.block.0 - oldest.block.0) as u32
+            }
+            _ => Duration::MAX,
         }
-        f64::from(burst_count) < data_count as f64 * MIN_BURST_RATIO
+    }
+
+    /// Returns the most data chunks of a recent block, or those of a default block before the first.
+    pub fn estimate_data_count(&self) -> usize {
+        self.list_recent_manifests()
+            .map(|manifest| manifest.data_count())
+            .max()
+            .unwrap_or(8 * STRIPE_SIZE)
+    }
+
+    /// Returns the manifests and data chunks of one second of the stream.
+    pub fn estimate_content_rate(&self) -> f64 {
+        let (block_count, content_count) = (self.list_recent_manifests())
+            .fold((0, 0), |(blocks, contents), manifest| {
+                (blocks + 1, contents + manifest.data_count() + 1)
+            });
+        let default_interval = DeliveryParameters::default().block_interval();
+        let mean_count = content_count
+            .checked_div(block_count)
+            .unwrap_or(self.estimate_data_count());
+        mean_count as f64
+            / self
+                .estimate_block_interval()
+                .clamp(millis(1), default_interval)
+                .as_secs_f64()
+    }
+
+    /// Yields those of the newest epoch, newest first.
+    fn list_recent_manifests(&self) -> impl Iterator<Item = &VerifiedManifest> {
+        let epoch = self
+            .get_newest_manifest()
+            .map(|manifest| manifest.header().block.epoch());
+        (self.blocks.values().rev().filter_map(Block::manifest))
+            .take_while(move |manifest| Some(manifest.header().block.epoch()) == epoch)
+            .take(RATE_SAMPLE_COUNT)
     }
 
     pub fn get_newest_manifest(&self) -> Option<&VerifiedManifest> {
@@ -227,14 +276,17 @@ impl Block {
         self.manifest.as_ref()
     }
 
-    /// The indices of the verified chunks.
-    pub fn present_mask(&self) -> u64 {
-        self.present_mask
+    /// Returns the verified contents.
+    pub fn get_held(&self) -> ContentSet {
+        let manifest = self.manifest.as_ref().map(|_| ContentSet::MANIFEST);
+        ContentSet::from_chunks(self.present_mask) | manifest.unwrap_or_default()
     }
 
-    /// Returns whether bursts brought at most a third of the chunks.
-    pub fn has_few_bursts(&self) -> bool {
-        self.burst_chunk_mask.count_ones() as usize * 3 <= self.chunks.len()
+    /// Returns the contents that exist, or without a manifest all that may.
+    pub fn list_contents(&self) -> ContentSet {
+        (self.manifest.as_ref()).map_or(ContentSet::ALL, |manifest| {
+            ContentSet::from_block(manifest.chunk_count())
+        })
     }
 
     /// Returns when the block's first byte reached the splitter.
@@ -259,10 +311,6 @@ impl Block {
                 .data_count()
                 .saturating_sub(self.present_mask.count_ones() as usize),
         )
-    }
-
-    pub fn get_missing_mask(&self) -> u64 {
-        create_mask(self.chunks.len()) & !self.present_mask
     }
 
     pub fn is_complete(&self) -> bool {

@@ -36,9 +36,10 @@ fn gap_is_interpolated_and_bounded() {
     assert!(times.eq([100, 200, 300, 400].map(get_time)));
     assert!(blocks.is_sealed(get_block_id(3)) && !blocks.is_sealed(get_block_id(4)));
     assert!(blocks.is_stale(get_block_id(0)) && !blocks.is_stale(get_block_id(5)));
+    blocks.expect_block(get_block_id(2), get_time(500), millis(170));
     assert_eq!(
-        blocks.expect_block(get_block_id(2), get_time(500), millis(170)),
-        None
+        blocks.get_block(get_block_id(2)).unwrap().sealed_at(),
+        get_time(200)
     );
     blocks.expect_block(get_block_id(1_000_000), get_time(500), millis(170));
     assert_eq!(
@@ -65,15 +66,15 @@ fn receipts_list_bursts_and_not_repaired_chunks() {
     fixture.store_block(&create_block(0, 0), DATA_MASK);
     let (mut blocks, block) = (fixture.blocks, get_block_id(0));
     for index in 0..9 {
-        assert!(blocks.lacks_bursts(get_time(600)));
         blocks.record_burst(ContentKind::Chunk, block.get_chunk_number(index));
     }
-    assert!(!blocks.lacks_bursts(get_time(600)));
+
     blocks.record_burst(ContentKind::Manifest, block.get_chunk_number(1));
     let expected = Receipt {
         block,
         chunk_mask: 0x1ff,
         manifest_mask: 0b10,
+        held: ContentSet::EMPTY,
         is_incomplete: false,
     };
     assert_eq!(blocks.list_receipts(|time| time == Time::ZERO), [expected]);

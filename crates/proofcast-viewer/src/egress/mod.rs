@@ -10,7 +10,7 @@ use proofcast_proto::{Slot, Time};
 use crate::messages::{OutgoingSignal, Recipient};
 pub(crate) use uplink_estimator::{Train, UplinkEstimator, UplinkSample};
 
-/// While bursts wait, one in this many media datagrams may be a repair reply.
+/// While bursts wait, one in this many media datagrams may be a reply.
 const REPLY_PERIOD: usize = 3;
 
 /// Sends signals at once, then media at the uplink's rate, then calibration padding.
@@ -70,11 +70,11 @@ impl EgressScheduler {
     }
 
     /// Returns what may be sent at `now`. `has_media` says whether `pop_media` has a backlog.
-    /// Padding goes to the teammates in `reachable_slots`.
+    /// Padding goes to the teammates that `select_recipient` returns for consecutive indices.
     pub fn poll_transmit(
         &mut self,
         now: Time,
-        reachable_slots: &[Slot],
+        select_recipient: impl FnOnce(usize) -> Option<Slot>,
         has_media: bool,
         pop_media: impl FnOnce(MediaClass) -> Option<(Slot, Message)>,
     ) -> Option<Transmit> {
@@ -88,7 +88,7 @@ impl EgressScheduler {
         }
         if !self.uplink.is_train_full(now)
             && let Some((slot, message)) =
-                pop_media(self.select_class()).or_else(|| self.pop_padding(reachable_slots))
+                pop_media(self.select_class()).or_else(|| self.pop_padding(select_recipient))
         {
             self.uplink.record_media(now, message.estimate_wire_size());
             return Some(Transmit::Message(Recipient::Peer(slot), message));
@@ -107,12 +107,13 @@ impl EgressScheduler {
         }
     }
 
-    fn pop_padding(&mut self, slots: &[Slot]) -> Option<(Slot, Message)> {
-        if slots.is_empty() {
-            self.padding_count = 0;
-        }
-        self.padding_count = self.padding_count.checked_sub(1)?;
-        let slot = slots[self.media_poll_count % slots.len()];
+    fn pop_padding(
+        &mut self,
+        select_recipient: impl FnOnce(usize) -> Option<Slot>,
+    ) -> Option<(Slot, Message)> {
+        let remaining_count = std::mem::take(&mut self.padding_count).checked_sub(1)?;
+        let slot = select_recipient(self.media_poll_count)?;
+        self.padding_count = remaining_count;
         Some((slot, Message::Signal(Signal::Padding)))
     }
 }

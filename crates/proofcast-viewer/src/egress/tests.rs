@@ -11,7 +11,7 @@ fn media_is_paced_to_the_upload_limit_and_signals_are_not_delayed() {
     let mut byte_count = 0;
     for now in (0..=1_000).map(get_time) {
         while egress
-            .poll_transmit(now, &[], true, pop_full_size_message)
+            .poll_transmit(now, |_| None, true, pop_full_size_message)
             .is_some()
         {
             byte_count += CHUNK_WIRE_SIZE;
@@ -21,7 +21,7 @@ fn media_is_paced_to_the_upload_limit_and_signals_are_not_delayed() {
     let now = get_time(1_000);
     assert!(egress.poll_timeout(true) > Some(now));
     egress.push_signals([(Recipient::Splitter, Signal::PingRequest)]);
-    let transmit = egress.poll_transmit(now, &[], true, pop_full_size_message);
+    let transmit = egress.poll_transmit(now, |_| None, true, pop_full_size_message);
     assert!(matches!(
         transmit,
         Some(Transmit::Message(Recipient::Splitter, _))
@@ -33,7 +33,7 @@ fn calibration_sends_padding_to_teammates_and_then_a_ping() {
     let mut egress = EgressScheduler::new(Time::ZERO, None);
     egress.calibrate_uplink(Time::ZERO);
     let mut transmits: Vec<_> =
-        std::iter::from_fn(|| egress.poll_transmit(Time::ZERO, &[Slot(3)], false, |_| None))
+        std::iter::from_fn(|| egress.poll_transmit(Time::ZERO, |_| Some(Slot(3)), false, |_| None))
             .collect();
     assert!(matches!(transmits.pop(), Some(Transmit::TrainPing(_))));
     let expected = Transmit::Message(Recipient::Peer(Slot(3)), Message::Signal(Signal::Padding));

@@ -11,7 +11,8 @@ use rand::Rng;
 use rand::rngs::StdRng;
 
 use proofcast_proto::wire::{
-    Datagram, Hello, Link, Message, Origin, RosterEntry, RosterUpdate, Signal, compute_cookie,
+    Datagram, EdgeQuotas, Hello, Link, MeshRole, Message, NatBehavior, Origin, RosterEntry,
+    RosterUpdate, Scope, Signal, Slice, compute_cookie,
 };
 use proofcast_proto::{DatagramOutcome, PeerId, SecretKey, Slot, StreamId, Time, TimerTable};
 
@@ -27,7 +28,7 @@ pub(crate) struct PeerTable {
     stream: StreamId,
     identity: SecretKey,
     cookie_secret: [u8; 32],
-    max_peer_count: usize,
+
     /// The viewer's own slot and nonce.
     own_entry: Option<(Slot, u32)>,
     /// Indexed by slot.
@@ -36,7 +37,13 @@ pub(crate) struct PeerTable {
     /// Above every signal sequence of a dropped link: a member that returns may have kept its window.
     first_sequence: u32,
     reachable_slots: Vec<Slot>,
-    is_subscriber: bool,
+    neighbor_slots: Vec<Slot>,
+    /// The teammates in the mesh, and those of them that are reachable.
+    mesh_count: usize,
+    reachable_mesh_count: usize,
+    accepts_bursts: bool,
+    /// Whether a teammate has reached the viewer from an address that the viewer had not sent to.
+    has_open_nat: bool,
     timers: TimerTable<Timer>,
 }
 
@@ -44,14 +51,6 @@ pub(crate) struct PeerTable {
 pub(crate) enum PeerChange {
     Added(Slot, PeerId),
     Removed(PeerId),
-}
-
-#[derive(Debug, PartialEq)]
-pub(crate) enum HelloOutcome {
-    /// With the reply to send to the hello's source address.
-    Accepted(Option<Signal>),
-    /// The sender is unknown, or beyond the peer limit.
-    Ignored,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -68,13 +67,17 @@ impl PeerTable {
             stream: config.stream,
             identity: config.identity.clone(),
             cookie_secret,
-            max_peer_count: config.max_peer_count.unwrap_or(usize::MAX),
+
             own_entry: None,
             peers: Vec::new(),
             peer_count: 0,
             first_sequence: 0,
             reachable_slots: Vec::new(),
-            is_subscriber: false,
+            neighbor_slots: Vec::new(),
+            mesh_count: 0,
+            reachable_mesh_count: 0,
+            accepts_bursts: true,
+            has_open_nat: false,
             timers: TimerTable::default(),
         }
     }
@@ -111,9 +114,91 @@ impl PeerTable {
             .collect()
     }
 
-    /// Returns whether the viewer takes the stream by subscription instead of from bursts.
-    pub fn is_subscriber(&self) -> bool {
-        self.is_subscriber
+    pub fn neighbor_slots(&self) -> &[Slot] {
+        &self.neighbor_slots
+    }
+
+    /// Returns `None` unless the teammate in `slot` is a neighbor.
+    pub fn get_quotas(&self, slot: Slot) -> Option<EdgeQuotas> {
+        self.get_peer(slot)?.entry().quotas
+    }
+
+    pub fn list_reachable_neighbors(&self) -> impl Iterator<Item = Slot> {
+        let is_reachable = |slot: &Slot| self.get_peer(*slot).is_some_and(Peer::is_reachable);
+        self.neighbor_slots.iter().copied().filter(is_reachable)
+    }
+
+    /// Returns the reachable neighbors that the viewer may request media from, with their quotas.
+    pub fn list_suppliers(&self) -> impl Iterator<Item = (Slot, EdgeQuotas)> {
+        self.list_reachable_neighbors().filter_map(|slot| {
+            let entry = self.get_peer(slot)?.entry();
+            Some((
+                slot,
+                entry
+                    .quotas
+                    .filter(|quotas| quotas.download_percent > 0 && !entry.is_receive_only)?,
+            ))
+        })
+    }
+
+    /// Returns the teammates that a burst to `slice` goes to.
+    pub fn list_recipients(&self, slice: Slice) -> Vec<Slot> {
+        let mut slots = match slice.scope {
+            Scope::Mesh => Vec::from_iter(
+                self.list_slots()
+                    .filter(|slot| self.get_peer(*slot).is_some_and(Peer::accepts_bursts)),
+            ),
+            Scope::Neighbors => self.list_reachable_neighbors().collect(),
+        };
+        slots.retain(|slot| slice.contains(*slot));
+        slots
+    }
+
+    /// Returns the `index`th of the teammates that have downlink to spare for padding, in cyclic order.
+    pub fn select_padding_recipient(&self, index: usize) -> Option<Slot> {
+        let (earlier, later) = self
+            .reachable_slots
+            .split_at(index.checked_rem(self.reachable_slots.len())?);
+        let has_room = |slot: &&Slot| self.get_peer(**slot).is_some_and(Peer::has_spare_downlink);
+        later
+            .iter()
+            .chain(earlier)
+            .find(has_room)
+            .or(later.first())
+            .copied()
+    }
+
+    /// Returns whether some relays of the mesh send their bursts to the viewer.
+    pub fn gets_bursts(&self) -> bool {
+        self.accepts_bursts && self.reachable_mesh_count > 0
+    }
+
+    pub fn get_mesh_role(&self, now: Time) -> MeshRole {
+        match self.accepts_bursts {
+            _ if self.is_settled(now) && !self.reaches_mesh() => MeshRole::Partial,
+            true => MeshRole::Full,
+            false => MeshRole::SendOnly,
+        }
+    }
+
+    /// A minority of false challenges cannot make the NAT look symmetric.
+    pub fn get_nat_behavior(&self) -> NatBehavior {
+        let neighbors = self
+            .list_reachable_neighbors()
+            .filter_map(|slot| self.get_peer(slot));
+        match neighbors
+            .map(|peer| if peer.has_challenged_address() { 1 } else { -1 })
+            .sum::<i32>()
+        {
+            1.. => NatBehavior::Symmetric,
+            _ if self.has_open_nat => NatBehavior::Open,
+            _ => NatBehavior::Unknown,
+        }
+    }
+
+    /// Returns whether most teammates have had the time to answer, so their hellos do not disturb a calibration.
+    pub fn can_calibrate(&self, now: Time) -> bool {
+        self.is_settled(now + SETTLING_TIME / 2) && !self.reachable_slots.is_empty()
     }
 
     /// Returns whether every reachable teammate has had `SETTLING_TIME` to answer.
@@ -121,16 +206,9 @@ impl PeerTable {
         self.timers.is_expired(Timer::Settling, now)
     }
 
-    /// Returns whether the viewer reaches more than 60% of the team, which a relay must.
-    pub fn is_in_mesh(&self, now: Time) -> bool {
-        self.is_settled(now + SETTLING_TIME / 2)
-            && !self.is_subscriber
-            && self.reachable_slots.len() * 5 > self.peer_count * 3
-    }
-
-    /// Returns whether every relay of a block sealed at `sealed_at` should have reached the viewer.
+    /// Returns whether every relay of the mesh should have reached the viewer with a block sealed at `sealed_at`.
     pub fn expects_all_bursts(&self, sealed_at: Time) -> bool {
-        self.is_settled(sealed_at) && self.is_in_mesh(sealed_at)
+        self.is_settled(sealed_at) && self.accepts_bursts && self.reaches_mesh()
     }
 
     pub fn get_hello_deadline(&self) -> Option<Time> {
@@ -159,6 +237,10 @@ impl PeerTable {
                 changes.push(self.add_peer(now, slot, entry));
             }
         }
+        self.neighbor_slots = self
+            .list_slots()
+            .filter(|slot| self.get_quotas(*slot).is_some())
+            .collect();
         self.timers.set_deadline(Timer::Hello, now);
         changes
     }
@@ -199,42 +281,59 @@ impl PeerTable {
             peer.reset_reachability(now);
         }
         self.reachable_slots.clear();
+        (self.reachable_mesh_count, self.has_open_nat) = (0, false);
         self.timers
             .set_deadline(Timer::Settling, now + SETTLING_TIME);
         self.timers.set_deadline(Timer::Hello, now);
     }
 
-    /// Returns the hole-punching hellos and keepalives that are due.
-    pub fn poll_hellos(
-        &mut self,
-        now: Time,
-        serves_repair: bool,
-        random: &mut StdRng,
-    ) -> Vec<OutgoingSignal> {
-        self.update_mode(now);
-        let mut hellos = Vec::new();
-        if !self.timers.is_expired(Timer::Hello, now) || self.peers.is_empty() {
-            return hellos;
+    /// Tells the mesh whether to send its bursts to the viewer.
+    pub fn set_accepts_bursts(&mut self, now: Time, accepts_bursts: bool) {
+        if std::mem::replace(&mut self.accepts_bursts, accepts_bursts) != accepts_bursts {
+            self.peers
+                .iter_mut()
+                .flatten()
+                .for_each(|peer| peer.restart_hellos(now));
+            self.timers.set_deadline(Timer::Hello, now);
         }
-        let nat_entry_count = (self.peers.iter().flatten())
-            .filter(|peer| peer.holds_nat_entry(now))
-            .count();
-        let mut free_entry_count = self.max_peer_count.saturating_sub(nat_entry_count);
-        let is_limited = self.is_limited();
+    }
+
+    /// Finds out whether the neighbor in `slot`, which answers no requests, can still be reached.
+    pub fn check_reachability(&mut self, now: Time, slot: Slot) {
+        if self
+            .get_peer_mut(slot)
+            .is_some_and(|peer| peer.check_reachability(now))
+        {
+            self.timers.set_deadline(Timer::Hello, now);
+        }
+    }
+
+    /// Returns the hole-punching hellos and keepalives that are due, and the report of the neighbors
+    /// that ignore them.
+    pub fn poll_hellos(&mut self, now: Time, random: &mut StdRng) -> Vec<OutgoingSignal> {
+        if !self.timers.is_expired(Timer::Hello, now) || self.peers.is_empty() {
+            return Vec::new();
+        }
+        let (mut hellos, mut silent_neighbors) = (Vec::new(), Vec::new());
         let mut next_hello_at = now + KEEPALIVE_INTERVAL;
         let first_index = random.random_range(0..self.peers.len());
-        for index in (first_index..self.peers.len()).chain(0..first_index) {
-            let Some(peer) = (self.peers[index].as_mut())
-                .filter(|peer| !is_limited || peer.can_send_hello(now, free_entry_count > 0))
-            else {
+        // The neighbors come first, because a new member's first blocks depend on them.
+        let neighbor_indices = self.neighbor_slots.iter().map(|slot| usize::from(slot.0));
+        for index in neighbor_indices
+            .chain(first_index..self.peers.len())
+            .chain(0..first_index)
+        {
+            let Some(peer) = &mut self.peers[index] else {
                 continue;
             };
             if now >= peer.next_hello_at() && hellos.len() < MAX_HELLOS_PER_TICK {
                 let slot = Slot(index as u16);
-                free_entry_count -= usize::from(!peer.holds_nat_entry(now));
                 if peer.expire_reachability(now) {
                     self.reachable_slots.retain(|reachable| *reachable != slot);
+                    self.reachable_mesh_count -= usize::from(!peer.entry().is_bounded);
                 }
+                silent_neighbors
+                    .extend((peer.entry().quotas.is_some() && peer.is_silent(now)).then_some(slot));
                 let needs_reply = peer.schedule_next_hello(now);
                 let address = if needs_reply {
                     peer.entry().address
@@ -243,52 +342,62 @@ impl PeerTable {
                 };
                 let hello = Hello {
                     needs_reply,
-                    accepts_bursts: !self.is_subscriber,
-                    serves_repair,
+                    accepts_bursts: self.accepts_bursts,
                 };
                 hellos.push((Recipient::PeerAt(slot, address), Signal::Hello(hello)));
+                if address != peer.address() {
+                    hellos.push((Recipient::Peer(slot), Signal::Hello(hello)));
+                }
             }
             next_hello_at = next_hello_at.min(peer.next_hello_at());
         }
         self.timers.set_deadline(Timer::Hello, next_hello_at);
+        if !silent_neighbors.is_empty() {
+            hellos.push((Recipient::Splitter, Signal::Unreachable(silent_neighbors)));
+        }
         hellos
     }
 
     /// Records an authenticated datagram, and returns whether `source` is the teammate's proven address.
     pub fn record_contact(&mut self, now: Time, slot: Slot, source: SocketAddr) -> bool {
-        let Some(peer) = (self.get_allowed_peer(now, slot)).filter(|peer| peer.address() == source)
+        let Some(peer) = self
+            .get_peer_mut(slot)
+            .filter(|peer| peer.address() == source)
         else {
             return false;
         };
         if peer.record_datagram(now) {
+            self.reachable_mesh_count += usize::from(!peer.entry().is_bounded);
             self.reachable_slots.push(slot);
         }
         true
     }
 
-    /// `serves_repair` is the viewer's own flag, for the reply.
+    /// Returns the reply to send to `source`.
     pub fn handle_hello(
         &mut self,
         now: Time,
         slot: Slot,
         source: SocketAddr,
         hello: Hello,
-        serves_repair: bool,
-    ) -> HelloOutcome {
-        let Some(peer) = self.get_allowed_peer(now, slot) else {
-            return HelloOutcome::Ignored;
-        };
+    ) -> Option<Signal> {
+        let peer = self.get_peer_mut(slot)?;
         peer.set_accepts_bursts(hello.accepts_bursts);
         if source != peer.entry().address && source != peer.address() {
             let cookie = self.compute_path_cookie(slot, source);
-            return HelloOutcome::Accepted(cookie.map(Signal::PathChallenge));
+            return cookie.map(Signal::PathChallenge);
         }
         self.confirm_address(now, slot, source);
-        HelloOutcome::Accepted(hello.needs_reply.then_some(Signal::Hello(Hello {
+        hello.needs_reply.then_some(Signal::Hello(Hello {
             needs_reply: false,
-            accepts_bursts: !self.is_subscriber,
-            serves_repair,
-        })))
+            accepts_bursts: self.accepts_bursts,
+        }))
+    }
+
+    pub fn handle_path_challenge(&mut self, slot: Slot) {
+        if let Some(peer) = self.get_peer_mut(slot) {
+            peer.record_path_challenge();
+        }
     }
 
     pub fn handle_path_response(
@@ -299,6 +408,7 @@ impl PeerTable {
         cookie: [u8; 8],
     ) {
         if Some(cookie) == self.compute_path_cookie(slot, source) {
+            self.has_open_nat = true;
             self.confirm_address(now, slot, source);
         }
     }
@@ -319,21 +429,9 @@ impl PeerTable {
         Some(compute_cookie(&self.cookie_secret, nonce.into(), address))
     }
 
-    /// Returns whether the viewer may contact only a part of its team.
-    fn is_limited(&self) -> bool {
-        self.max_peer_count < self.peer_count
-    }
-
-    /// Switches to subscriptions under a peer limit, or while less than a third of the team is reachable.
-    fn update_mode(&mut self, now: Time) {
-        let is_subscriber = self.is_limited()
-            || (self.is_settled(now) && self.reachable_slots.len() * 3 < self.peer_count);
-        if std::mem::replace(&mut self.is_subscriber, is_subscriber) != is_subscriber {
-            for peer in self.peers.iter_mut().flatten() {
-                peer.advance_keepalive(now);
-            }
-            self.timers.set_deadline(Timer::Hello, now);
-        }
+    /// Returns whether the viewer reaches more than 60% of the mesh, which a relay to it must.
+    fn reaches_mesh(&self) -> bool {
+        self.reachable_mesh_count * 5 > self.mesh_count * 3
     }
 
     fn add_peer(&mut self, now: Time, slot: Slot, entry: RosterEntry) -> PeerChange {
@@ -342,12 +440,18 @@ impl PeerTable {
             .resize_with(self.peers.len().max(index + 1), || None);
         self.peers[index] = Some(Peer::new(now, entry));
         self.peer_count += 1;
+        self.mesh_count += usize::from(!entry.is_bounded);
         PeerChange::Added(slot, entry.peer_id)
     }
 
     fn clear_slot(&mut self, slot: Slot) -> Option<PeerChange> {
         let peer = self.peers.get_mut(usize::from(slot.0))?.take()?;
         self.peer_count -= 1;
+        if !peer.entry().is_bounded {
+            self.mesh_count -= 1;
+            self.reachable_mesh_count -= usize::from(self.reachable_slots.contains(&slot));
+        }
+        self.neighbor_slots.retain(|neighbor| *neighbor != slot);
         if let Some(link) = peer.link() {
             self.first_sequence = self.first_sequence.max(link.send_sequence());
         }
@@ -361,12 +465,6 @@ impl PeerTable {
 
     fn get_peer_mut(&mut self, slot: Slot) -> Option<&mut Peer> {
         self.peers.get_mut(usize::from(slot.0))?.as_mut()
-    }
-
-    /// Returns `None` for a teammate beyond the peer limit.
-    fn get_allowed_peer(&mut self, now: Time, slot: Slot) -> Option<&mut Peer> {
-        let is_limited = self.is_limited();
-        (self.get_peer_mut(slot)).filter(|peer| !is_limited || peer.holds_nat_entry(now))
     }
 
     /// Returns the teammate after deriving its link.

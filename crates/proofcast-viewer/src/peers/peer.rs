@@ -20,8 +20,8 @@ const REACHABILITY_TIMEOUT: Duration = millis(32_000);
 /// The delay before the second hello. It doubles up to `KEEPALIVE_INTERVAL`.
 const FIRST_HELLO_RETRY_DELAY: Duration = millis(400);
 
-/// With a peer limit, a teammate that ignores this many hellos gets none until its NAT entry expires.
-const MAX_LIMITED_HELLO_COUNT: u32 = 3;
+/// A neighbor that has ignored this many hellos, which takes 1.2 s, is reported as unreachable.
+const MAX_UNANSWERED_HELLO_COUNT: u32 = 2;
 
 pub(crate) struct Peer {
     entry: RosterEntry,
@@ -31,11 +31,13 @@ pub(crate) struct Peer {
     link: Option<Link>,
     /// `None` while the teammate is unreachable.
     last_received_at: Option<Time>,
-    hello_sent_at: Option<Time>,
+
     next_hello_at: Time,
     /// The number of the next hello that needs a reply, or 0 once the teammate has answered.
     hello_attempt: u32,
     accepts_bursts: bool,
+    /// Whether it sees the viewer at another address than the roster's.
+    has_challenged_address: bool,
 }
 
 impl Peer {
@@ -45,10 +47,11 @@ impl Peer {
             address: entry.address,
             link: None,
             last_received_at: None,
-            hello_sent_at: None,
+
             next_hello_at: now,
             hello_attempt: 1,
             accepts_bursts: true,
+            has_challenged_address: false,
         }
     }
 
@@ -60,12 +63,17 @@ impl Peer {
         self.address
     }
 
-    pub fn last_received_at(&self) -> Option<Time> {
-        self.last_received_at
+    pub fn is_reachable(&self) -> bool {
+        self.last_received_at.is_some() && !self.entry.is_offline
     }
 
+    pub(super) fn has_spare_downlink(&self) -> bool {
+        self.accepts_bursts
+    }
+
+    /// Returns whether the teammate gets the viewer's bursts to the mesh.
     pub fn accepts_bursts(&self) -> bool {
-        self.accepts_bursts && !self.entry.is_offline && self.last_received_at.is_some()
+        self.accepts_bursts && !self.entry.is_bounded && self.is_reachable()
     }
 
     pub(super) fn next_hello_at(&self) -> Time {
@@ -131,22 +139,31 @@ impl Peer {
     }
 
     pub(super) fn reset_reachability(&mut self, now: Time) {
-        self.last_received_at = None;
+        (self.last_received_at, self.has_challenged_address) = (None, false);
         self.restart_hellos(now);
     }
 
-    /// An unanswered hello occupies an entry too, until the router's timeout.
-    pub(super) fn holds_nat_entry(&self, now: Time) -> bool {
-        self.last_received_at.is_some() || self.hello_sent_at > Some(now - REACHABILITY_TIMEOUT)
+    /// Starts hellos to a teammate from which nothing has arrived for a while.
+    pub(super) fn check_reachability(&mut self, now: Time) -> bool {
+        let is_due = self.hello_attempt == 0 && self.last_received_at < Some(now - SETTLING_TIME);
+        if is_due {
+            self.restart_hellos(now);
+        }
+        is_due
     }
 
-    /// Returns whether a viewer with a peer limit may send a hello to the teammate.
-    pub(super) fn can_send_hello(&self, now: Time, has_free_nat_entry: bool) -> bool {
-        if self.holds_nat_entry(now) {
-            self.last_received_at.is_some() || self.hello_attempt <= MAX_LIMITED_HELLO_COUNT
-        } else {
-            has_free_nat_entry
-        }
+    /// Returns whether neither replies to hellos nor other datagrams arrive.
+    pub(super) fn is_silent(&self, now: Time) -> bool {
+        self.hello_attempt > MAX_UNANSWERED_HELLO_COUNT
+            && self.last_received_at < Some(now - SETTLING_TIME)
+    }
+
+    pub(super) fn has_challenged_address(&self) -> bool {
+        self.has_challenged_address
+    }
+
+    pub(super) fn record_path_challenge(&mut self) {
+        self.has_challenged_address = true;
     }
 
     /// Schedules the hello after the one sent at `now`, and returns whether that one needs a reply.
@@ -158,7 +175,7 @@ impl Peer {
             interval = interval.min(FIRST_HELLO_RETRY_DELAY * (1 << self.hello_attempt.min(8)) / 2);
             self.hello_attempt += 1;
         }
-        self.hello_sent_at = Some(now);
+
         self.next_hello_at = now + interval;
         needs_reply
     }
@@ -169,14 +186,7 @@ impl Peer {
         }
     }
 
-    /// Makes the next hello due at `now` if the teammate is reachable.
-    pub(super) fn advance_keepalive(&mut self, now: Time) {
-        if self.last_received_at.is_some() {
-            self.next_hello_at = now;
-        }
-    }
-
-    fn restart_hellos(&mut self, now: Time) {
+    pub(super) fn restart_hellos(&mut self, now: Time) {
         self.hello_attempt = 1;
         self.next_hello_at = now;
     }

@@ -1,5 +1,3 @@
-use std::collections::BTreeSet;
-
 use super::*;
 use crate::test_support::*;
 
@@ -7,10 +5,10 @@ use crate::test_support::*;
 fn collect_hellos(peers: &mut PeerTable, times_ms: std::ops::Range<u64>) -> Vec<(u64, SocketAddr)> {
     let (mut hellos, mut random) = (Vec::new(), create_random(1));
     for time_ms in times_ms.step_by(20) {
-        let signals = peers.poll_hellos(get_time(time_ms), true, &mut random);
+        let signals = peers.poll_hellos(get_time(time_ms), &mut random);
         assert!(signals.len() <= MAX_HELLOS_PER_TICK);
         for (recipient, _) in signals {
-            hellos.push((time_ms, recipient.get_address().unwrap()));
+            hellos.extend(recipient.get_address().map(|address| (time_ms, address)));
         }
     }
     hellos
@@ -55,28 +53,27 @@ fn unanswered_hellos_back_off_exponentially() {
 }
 
 #[test]
-fn peer_limit_bounds_the_nat_entries_and_selects_subscriptions() {
-    for (max_peer_count, expected_count) in [(None, 50), (Some(8), 8)] {
-        let mut peers = create_peer_table(
-            &ViewerConfig {
-                max_peer_count,
-                ..create_config()
-            },
-            50,
-        );
-        let hellos = collect_hellos(&mut peers, 0..1_400);
-        let addresses: BTreeSet<_> = hellos.iter().map(|(_, address)| address).collect();
-        assert_eq!(addresses.len(), expected_count);
-        assert_eq!(peers.is_subscriber(), max_peer_count.is_some());
-    }
+fn only_a_neighbor_that_ignores_two_hellos_is_reported() {
+    let (mut peers, mut random) = (create_peer_table(&create_config(), 2), create_random(1));
+    peers.handle_hello(Time::ZERO, Slot(0), get_address(0), HELLO);
+    let reports = [0, 400, 1_200].map(|time_ms| {
+        let mut signals = peers
+            .poll_hellos(get_time(time_ms), &mut random)
+            .into_iter();
+        signals.find_map(|(recipient, signal)| (recipient == Recipient::Splitter).then_some(signal))
+    });
+    assert_eq!(
+        reports,
+        [None, None, Some(Signal::Unreachable(vec![Slot(1)]))]
+    );
 }
 
 #[test]
 fn new_address_is_used_only_after_its_challenge_is_answered_from_there() {
     let (mut peers, now, slot) = (Fixture::new(1).peers, Time::ZERO, Slot(0));
     let (address, other_address) = (get_address(500), get_address(501));
-    let outcome = peers.handle_hello(now, slot, address, HELLO, true);
-    let HelloOutcome::Accepted(Some(Signal::PathChallenge(cookie))) = outcome else {
+    let outcome = peers.handle_hello(now, slot, address, HELLO);
+    let Some(Signal::PathChallenge(cookie)) = outcome else {
         panic!("{outcome:?}, expected a challenge")
     };
     assert!(!peers.record_contact(now, slot, address));
@@ -89,11 +86,13 @@ fn new_address_is_used_only_after_its_challenge_is_answered_from_there() {
 #[test]
 fn silent_teammates_become_unreachable_and_the_viewer_leaves_the_mesh() {
     let mut peers = Fixture::new(4).peers;
-    assert!(!peers.is_in_mesh(get_time(749)) && peers.is_in_mesh(get_time(750)));
+    assert!(
+        !peers.expects_all_bursts(get_time(1_499)) && peers.expects_all_bursts(get_time(1_500))
+    );
     peers.record_contact(get_time(30_000), Slot(2), get_address(2));
     collect_hellos(&mut peers, 30_000..40_000);
     assert_eq!(peers.reachable_slots(), [Slot(2)]);
-    assert!(peers.is_subscriber() && !peers.is_in_mesh(get_time(40_000)));
+    assert_eq!(peers.get_mesh_role(get_time(40_000)), MeshRole::Partial);
 }
 
 #[test]

@@ -1,17 +1,19 @@
 //! The path of a chunk: verifier, block buffer, then relay service and playout.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use rand::rngs::StdRng;
 
 use proofcast_proto::cache::BlockFetch;
-use proofcast_proto::wire::{Message, PlaybackReport, Purpose, Signal};
+use proofcast_proto::wire::{BlockSignal, DeliveryMode, Message, PlaybackReport, Purpose, Signal};
 use proofcast_proto::{
-    BlockId, Content, ContentKind, DatagramOutcome, RelayStatement, Slot, Time, VerifiedManifest,
-    create_mask, iterate_mask,
+    BlockId, ConnectionId, Content, ContentKind, ContentSet, DatagramOutcome, RelayStatement, Slot,
+    Time, VerifiedManifest, create_mask, iterate_mask,
 };
 
 use crate::api::{ViewerConfig, ViewerCounters, ViewerEvent};
+use crate::availability::AvailabilityTable;
 use crate::block_buffer::{Block, BlockBuffer};
 use crate::egress::MediaClass;
 use crate::messages::{
@@ -20,18 +22,24 @@ use crate::messages::{
 use crate::playback_meter::{PlaybackMeter, Sources};
 use crate::playout::Playout;
 use crate::relay::RelayService;
-use crate::repair::{Delivery, DeliveryChannel, RepairView, RequestScheduler};
+use crate::requests::{OutgoingRequest, RequestScheduler, RequestView, Source};
 use crate::stream_view::StreamView;
 use crate::verifier::{ContentVerifier, Rejection};
+
+/// How long the sender of rejected content gets no credit in receipts.
+const MUTE_DURATION: Duration = Duration::from_secs(10);
 
 /// Connects the parts that handle media. Call [`Self::poll_event`] after each input.
 pub(crate) struct MediaPipeline {
     verifier: ContentVerifier,
     blocks: BlockBuffer,
+    availability: AvailabilityTable,
     requests: RequestScheduler,
     relay: RelayService,
     playout: Playout,
     meter: PlaybackMeter,
+    /// When content of each teammate was last rejected.
+    rejected_at: BTreeMap<Slot, Time>,
     /// A monitor checks the relay signature of every burst.
     is_monitor: bool,
     counters: ViewerCounters,
@@ -49,17 +57,15 @@ pub(crate) enum PipelineEvent {
 
 impl MediaPipeline {
     pub fn new(now: Time, config: &ViewerConfig) -> Self {
-        let mut requests = RequestScheduler::new(config.is_repair_enabled);
-        if config.has_cache {
-            requests.add_cache(now);
-        }
         Self {
             verifier: ContentVerifier::new(),
             blocks: BlockBuffer::new(config.stream),
-            requests,
+            availability: AvailabilityTable::default(),
+            requests: RequestScheduler::new(now, config.is_repair_enabled, config.has_cache),
             relay: RelayService::new(config.stream, config.identity.clone()),
             playout: Playout::default(),
             meter: PlaybackMeter::new(now),
+            rejected_at: BTreeMap::new(),
             is_monitor: config.monitor_credential.is_some(),
             counters: ViewerCounters::default(),
             events: VecDeque::new(),
@@ -108,8 +114,8 @@ impl MediaPipeline {
         self.events.pop_front()
     }
 
-    pub fn poll_media(&mut self, view: StreamView, class: MediaClass) -> Option<(Slot, Message)> {
-        self.relay.poll_media(view, class)
+    pub fn poll_media(&mut self, now: Time, class: MediaClass) -> Option<(Slot, Message)> {
+        self.relay.poll_media(now, class)
     }
 
     /// A report is immutable, so a new one is created only when a ping is due.
@@ -126,69 +132,69 @@ impl MediaPipeline {
     }
 
     /// Returns the receipts of the recent blocks for which the viewer expected every burst.
-    pub fn create_receipts(&self, view: StreamView) -> Option<OutgoingSignal> {
+    pub fn create_receipts(
+        &self,
+        view: StreamView,
+        mode: Option<DeliveryMode>,
+    ) -> Option<OutgoingSignal> {
         let window = view.now - view.delivery.get_receipt_window()..view.now;
         let receipts = self.blocks.list_receipts(|sealed_at| {
-            window.contains(&sealed_at) && view.peers.expects_all_bursts(sealed_at)
+            window.contains(&sealed_at)
+                && match mode {
+                    Some(DeliveryMode::Stripes) => {
+                        view.peers.is_settled(sealed_at) && !view.peers.reachable_slots().is_empty()
+                    }
+                    _ => view.peers.expects_all_bursts(sealed_at),
+                }
         });
         (!receipts.is_empty()).then_some((Recipient::Splitter, Signal::Receipts(receipts)))
     }
 
     /// Discards what is known about the previous teammate in `slot`.
-    pub fn add_peer(&mut self, slot: Slot) {
-        self.requests.add_source(slot);
-        self.relay.add_peer(slot);
+    pub fn reset_slot(&mut self, slot: Slot) {
+        self.availability.remove_neighbor(slot);
+        self.requests.remove_neighbor(slot);
+        self.relay.remove_peer(slot);
+        self.rejected_at.remove(&slot);
     }
 
-    pub fn set_serves_repair(&mut self, slot: Slot, serves_repair: bool) {
-        self.requests.set_serves_repair(slot, serves_repair);
-    }
-
-    pub fn request_direct_feed(&mut self, now: Time) {
-        self.requests.request_direct_feed(now);
+    /// Records how long a pong waited in the downlink's queue.
+    pub fn record_queue_delay(&mut self, now: Time, delay: Duration) {
+        self.requests.record_queue_delay(now, delay, &self.blocks);
     }
 
     pub fn take_reply_token(&mut self, now: Time, slot: Slot) -> bool {
         self.relay.take_reply_token(now, slot)
     }
 
-    /// Handles a signal about repair or subscriptions, and returns the reply.
-    /// `source` is `None` for the splitter.
+    /// Handles a signal of a neighbor or the splitter, and returns the refusal to answer it with.
     pub fn handle_signal(
         &mut self,
         view: StreamView,
-        source: Option<Slot>,
-        signal: Signal,
+        sender: Source,
+        signal: &BlockSignal,
     ) -> Option<Signal> {
-        let now = view.now;
-        match (signal, source) {
-            (Signal::RepairRequest(request), Some(slot)) => {
-                self.decode_blocks(view);
-                return self.relay.serve_request(view, &self.blocks, slot, &request);
-            }
-            (
-                Signal::Subscribe {
-                    chunk_mask,
-                    includes_manifests,
-                },
-                Some(slot),
-            ) => (self.relay).handle_subscribe(now, slot, chunk_mask, includes_manifests),
-            (
-                Signal::Unavailable {
-                    request_id,
-                    missing_count,
-                },
-                _,
-            ) => (self.requests).handle_unavailable(
-                now,
-                &self.blocks,
-                source,
-                request_id,
-                missing_count,
-            ),
-            _ => {}
+        self.requests
+            .handle_refusal(view, &self.blocks, sender, signal);
+        let Source::Neighbor(slot) = sender else {
+            return None;
+        };
+        let mut served = ContentSet::EMPTY;
+        if !signal.requested.is_empty() {
+            self.decode_blocks(view);
+            served = self.relay.serve_request(view, &self.blocks, slot, signal);
         }
-        None
+        let held = self.blocks.get_held(signal.block);
+        let refusal = signal.create_refusal(held, served);
+        if self.blocks.is_in_window(signal.block) {
+            self.availability.handle_signal(view.now, slot, signal);
+            self.availability.record_announcement(
+                signal.block,
+                slot,
+                if refusal.is_some() { held } else { served },
+            );
+        }
+        refusal
     }
 
     pub fn handle_update(&mut self, view: StreamView, update: StreamUpdate) {
@@ -232,7 +238,6 @@ impl MediaPipeline {
         view: StreamView,
         message: Message,
         can_upload: bool,
-        random: &mut StdRng,
     ) -> DatagramOutcome {
         let (content, tag, slice) = match message {
             Message::Turn {
@@ -245,7 +250,7 @@ impl MediaPipeline {
             }
             _ => return DatagramOutcome::Ignored,
         };
-        let outcome = (self.relay).handle_turn(view, &content, tag, slice, can_upload, random);
+        let outcome = (self.relay).handle_turn(view, &content, tag, slice, can_upload);
         if outcome != DatagramOutcome::Accepted {
             return outcome;
         }
@@ -260,6 +265,18 @@ impl MediaPipeline {
     }
 
     pub fn handle_content(&mut self, view: StreamView, arrival: Arrival) -> DatagramOutcome {
+        let number = arrival.content.number();
+        if let Some(Sender {
+            purpose: Purpose::Stripe,
+            slot,
+            ..
+        }) = arrival.sender
+            && view.peers.get_quotas(slot).is_some()
+            && self.blocks.is_in_window(number.block())
+            && !self.is_muted(view.now, slot)
+        {
+            self.availability.record_stripe(arrival.received_at, number);
+        }
         let result = match arrival.content.kind() {
             ContentKind::Chunk => self.receive_chunk(view, arrival),
             ContentKind::Manifest => self.receive_manifest(view, arrival),
@@ -282,6 +299,7 @@ impl MediaPipeline {
         contents: Option<Vec<Content>>,
     ) {
         let (id, mut new_mask) = (fetch.block, 0);
+        let content_count = contents.as_ref().map(Vec::len);
         let is_valid = contents.is_some_and(|contents| {
             self.blocks.is_stale(id)
                 || (contents.into_iter())
@@ -294,11 +312,10 @@ impl MediaPipeline {
         self.advance_playout(view);
         self.counters.failed_fetch_count += u64::from(!is_valid);
         self.requests.finish_fetch(
-            view.now,
-            id,
-            is_valid,
+            view,
             &self.blocks,
-            view.delivery.play_deadline(),
+            &fetch,
+            content_count.filter(|_| is_valid),
         );
     }
 
@@ -316,21 +333,18 @@ impl MediaPipeline {
         (self.meter).handle_timeout(view.now, view.delivery.play_deadline());
     }
 
-    /// Plays or skips what is due, and returns the subscriptions and repair requests to send.
+    /// Plays or skips what is due, and returns the announcements and requests to send.
     pub fn finish_tick(
         &mut self,
         view: StreamView,
-        path: PathStatus,
-        lacks_team: bool,
+        path: Option<PathStatus>,
+        connections: &[ConnectionId],
         uplink_kbps: u32,
         random: &mut StdRng,
     ) -> Vec<OutgoingSignal> {
         let now = view.now;
-        let mut signals = Vec::new();
-        if !path.is_tunneled {
-            signals = self.requests.renew_subscriptions(now, view.peers, random);
-        }
-        (self.relay).update_limits(now, uplink_kbps, self.blocks.lacks_bursts(now));
+        self.relay.set_uplink(uplink_kbps);
+
         let overdue = self.verifier.check_overdue_chunks(view, &self.blocks);
         for forgery in overdue.forgeries {
             self.report_forgery(view, forgery.into());
@@ -338,25 +352,33 @@ impl MediaPipeline {
         (self.events).extend(overdue.ping.map(PipelineEvent::PingRequested));
         self.advance_playout(view);
         self.remove_expired_blocks(now);
-        let repair_view = RepairView {
-            now,
-            play_deadline: view.delivery.play_deadline(),
-            block_interval: view.delivery.block_interval(),
-            epoch: view.epochs.current().map(|epoch| epoch.number()),
+        let max_count = self.relay.count_affordable_announcements();
+        let mut signals =
+            self.availability
+                .poll_announcements(view, &self.blocks, max_count, random);
+        let request_view = RequestView {
+            stream: view,
             path,
-            peers: view.peers,
+            connections,
             blocks: &self.blocks,
+            availability: &self.availability,
             playout: &self.playout,
             verifier: &self.verifier,
         };
-        let fetches = self.requests.poll_fetches(&repair_view, lacks_team);
-        self.events.extend(
-            fetches
-                .into_iter()
-                .map(BlockFetch::for_whole_block)
-                .map(PipelineEvent::FetchRequested),
-        );
-        signals.extend(self.requests.poll_requests(&repair_view, random));
+        for request in self.requests.poll_requests(&request_view, random) {
+            match request {
+                OutgoingRequest::Signal(recipient, signal) => {
+                    signals.push((recipient, Signal::Block(signal)))
+                }
+                OutgoingRequest::Fetch(fetch) => {
+                    self.events.push_back(PipelineEvent::FetchRequested(fetch))
+                }
+            }
+        }
+        if self.requests.needs_queue_sample(now) {
+            self.events
+                .push_back(PipelineEvent::PingRequested(PingUrgency::Retry));
+        }
         signals
     }
 
@@ -423,10 +445,8 @@ impl MediaPipeline {
         if self.blocks.is_stale(arrival.content.number().block()) {
             return Err(Rejection::Ignored);
         }
-        let subscribed_count = (arrival.sender).map_or(0, |sender| {
-            self.requests.count_subscribed_chunks(sender.slot)
-        });
-        self.verifier.hold_chunk(view, arrival, subscribed_count)?;
+
+        self.verifier.hold_chunk(view, arrival)?;
         Ok(DatagramOutcome::Accepted)
     }
 
@@ -460,8 +480,7 @@ impl MediaPipeline {
         let next_sealed_at = sealed_at + view.delivery.block_interval();
         self.expect_block(view, id.get_next(), next_sealed_at);
         self.blocks.set_manifest(manifest, sealed_at);
-        self.requests.reset_block(id);
-        self.relay.serve_subscribers(view, &self.blocks, id, None);
+
         for arrival in self.verifier.take_pending_chunks(id) {
             self.handle_content(view, arrival);
         }
@@ -476,26 +495,32 @@ impl MediaPipeline {
         received_at: Time,
         is_new: bool,
     ) {
-        let channel = match sender {
-            Some(sender) if sender.purpose == Purpose::Burst => DeliveryChannel::Burst {
-                is_first: self.record_burst(view, statement, sender),
-            },
-            Some(sender) if sender.purpose == Purpose::Subscription => {
-                DeliveryChannel::Subscription
+        let id = statement.number.block();
+        let source = match sender {
+            None => Some(Source::Splitter),
+            Some(Sender {
+                purpose: Purpose::Reply,
+                slot,
+                ..
+            }) => Some(Source::Neighbor(slot)),
+            Some(_) => None,
+        };
+        let content = ContentSet::from_content(statement.kind, statement.number);
+        let was_requested = self
+            .requests
+            .record_content(received_at, source, id, content);
+        let is_first_burst = match sender {
+            None => is_new && !was_requested,
+            Some(sender) => {
+                source.is_none()
+                    && self.record_burst(view, statement, sender)
+                    && sender.purpose == Purpose::Burst
             }
-            _ => DeliveryChannel::Reply,
         };
-        let block = self.blocks.get_block(statement.number.block());
-        let delivery = Delivery {
-            source: sender.map(|sender| sender.slot),
-            channel,
-            kind: statement.kind,
-            number: statement.number,
-            received_at,
-            sealed_at: block.map(Block::sealed_at),
-            is_new,
-        };
-        let was_requested = self.requests.record_delivery(view.now, delivery);
+        if let Some(block) = self.blocks.get_block(id).filter(|_| is_first_burst) {
+            self.requests
+                .record_burst_delay(received_at - block.sealed_at());
+        }
         self.counters.repaired_chunk_count +=
             u64::from(was_requested && is_new && statement.kind == ContentKind::Chunk);
     }
@@ -513,7 +538,7 @@ impl MediaPipeline {
             && number.index() >= view.delivery.manifest_copy_count as usize;
         if is_unissued_copy
             || view.peers.get_peer(sender.slot).is_none()
-            || self.requests.is_muted(view.now, sender.slot)
+            || self.is_muted(view.now, sender.slot)
             || !self.blocks.is_burst_missing(kind, number)
         {
             return false;
@@ -522,20 +547,19 @@ impl MediaPipeline {
             && let Some(epoch) = view.epochs.get_epoch(number.epoch())
             && !statement.is_signed_by(epoch, &sender.peer_id, &sender.signature)
         {
-            self.requests.mute_source(view.now, sender.slot);
+            self.rejected_at.insert(sender.slot, view.now);
             return false;
         }
         self.blocks.record_burst(kind, number);
         true
     }
 
-    /// Passes the newly verified data chunks in `chunk_mask` to the subscribers and to playout.
+    /// Passes the newly verified data chunks in `chunk_mask` to playout.
     fn release_chunks(&mut self, view: StreamView, block: BlockId, chunk_mask: u64) {
         for index in iterate_mask(chunk_mask) {
             let number = block.get_chunk_number(index);
             self.counters.verified_chunk_count += 1;
             self.notify_driver(ViewerEvent::ChunkVerified { number });
-            (self.relay).serve_subscribers(view, &self.blocks, block, Some(index));
         }
         if self.playout.is_waiting_for(block, chunk_mask) {
             self.advance_playout(view);
@@ -556,10 +580,17 @@ impl MediaPipeline {
         }
     }
 
+    fn is_muted(&self, now: Time, slot: Slot) -> bool {
+        self.rejected_at
+            .get(&slot)
+            .is_some_and(|time| now - *time < MUTE_DURATION)
+    }
+
     fn report_forgery(&mut self, view: StreamView, forgery: Box<Forgery>) {
         let (Sender { slot, peer_id, .. }, number) = (forgery.sender, forgery.statement.number);
         if view.peers.get_peer_id(slot) == Some(peer_id) {
-            self.requests.mute_source(view.now, slot);
+            self.rejected_at.insert(slot, view.now);
+            self.requests.record_forgery(slot, number.block());
         }
         self.counters.forged_chunk_count += 1;
         self.notify_driver(ViewerEvent::ForgeryRejected { peer_id, number });
@@ -568,14 +599,13 @@ impl MediaPipeline {
 
     fn expect_block(&mut self, view: StreamView, block: BlockId, sealed_at: Time) {
         let block_interval = view.delivery.block_interval();
-        if let Some(updated) = self.blocks.expect_block(block, sealed_at, block_interval) {
-            self.requests.reset_failures(updated);
-        }
+        self.blocks.expect_block(block, sealed_at, block_interval);
     }
 
     fn remove_expired_blocks(&mut self, now: Time) {
         (self.blocks).remove_expired(now, self.playout.current_block());
         self.requests.retain_blocks(&self.blocks);
+        self.availability.retain_blocks(&self.blocks);
         self.relay.retain_blocks(&self.blocks);
     }
 

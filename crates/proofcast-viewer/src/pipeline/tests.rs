@@ -41,5 +41,5 @@ fn forged_chunk_before_the_manifest_is_reported_and_replaced_from_parity() {
         (forgery_count, pipeline.get_counters().decoded_chunk_count),
         (1, 1)
     );
-    assert!(pipeline.requests().is_muted(view.now, Slot(0)));
+    assert!(pipeline.is_muted(view.now, Slot(0)));
 }

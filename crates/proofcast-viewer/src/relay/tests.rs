@@ -3,11 +3,15 @@ use proofcast_proto::wire::TurnKey;
 use super::*;
 use crate::test_support::*;
 
-const ODD_SLOTS: Slice = Slice { index: 1, count: 2 };
+const ODD_SLOTS: Slice = Slice {
+    scope: Scope::Mesh,
+    index: 1,
+    count: 2,
+};
 
 fn create_service() -> (RelayService, Fixture) {
     let mut service = RelayService::new(get_stream(), create_key(VIEWER_KEY));
-    service.update_limits(Time::ZERO, 10_000, false);
+    service.set_uplink(10_000);
     let mut fixture = Fixture::new(6);
     fixture.store_block(&create_block(0, 0), 0b111);
     (service, fixture)
@@ -17,7 +21,7 @@ fn create_service() -> (RelayService, Fixture) {
 fn drain_media(service: &mut RelayService, view: StreamView) -> Vec<(u16, usize)> {
     let (epoch, peer_id) = (create_epoch(1), create_key(VIEWER_KEY).public_key());
     let mut sent = Vec::new();
-    while let Some((slot, message)) = service.poll_media(view, MediaClass::Burst) {
+    while let Some((slot, message)) = service.poll_media(view.now, MediaClass::Burst) {
         let Message::Relay {
             content, signature, ..
         } = message
@@ -35,17 +39,11 @@ fn send_turn(service: &mut RelayService, fixture: &Fixture, tag_key: u8) -> Data
     let content = &create_block(0, 0).chunks[0];
     let key = TurnKey::for_splitter(&create_key(tag_key), create_key(VIEWER_KEY).public_key());
     let (view, tag) = (fixture.create_view(0), key.unwrap().compute_tag(content));
-    service.handle_turn(view, content, tag, ODD_SLOTS, true, &mut create_random(1))
+    service.handle_turn(view, content, tag, ODD_SLOTS, true)
 }
 
-fn create_request(chunk_mask: u64) -> RepairRequest {
-    RepairRequest {
-        id: 9,
-        block: get_block_id(0),
-        chunk_mask,
-        count: chunk_mask.count_ones() as u8,
-        includes_manifest: false,
-    }
+fn create_request(chunk_mask: u64) -> BlockSignal {
+    BlockSignal::create_request(get_block_id(0), ContentSet::from_chunks(chunk_mask))
 }
 
 #[test]
@@ -76,17 +74,11 @@ fn burst_is_dropped_after_its_timeout() {
 }
 
 #[test]
-fn request_gets_the_held_chunks_and_a_count_of_the_others() {
+fn request_gets_only_the_held_chunks() {
     let (mut service, fixture) = create_service();
     let view = fixture.create_view(1_000);
     let reply = service.serve_request(view, &fixture.blocks, Slot(4), &create_request(0b11110));
-    assert_eq!(
-        reply,
-        Some(Signal::Unavailable {
-            request_id: 9,
-            missing_count: 2
-        })
-    );
+    assert_eq!(reply, ContentSet::from_chunks(0b110));
     assert_eq!(drain_media(&mut service, view), [(4, 1), (4, 2)]);
 }
 
@@ -94,42 +86,36 @@ fn request_gets_the_held_chunks_and_a_count_of_the_others() {
 fn request_flood_is_limited_and_leaves_budget_for_another_teammate() {
     let (mut service, fixture) = create_service();
     let (view, request) = (fixture.create_view(1_000), create_request(1));
-    let mut is_served = |slot| {
-        service
-            .serve_request(view, &fixture.blocks, slot, &request)
-            .is_none()
-    };
+    let mut is_served =
+        |slot| service.serve_request(view, &fixture.blocks, slot, &request) == request.requested;
     let served_count = (0..1_000).filter(|_| is_served(Slot(0))).count();
     assert!((1..66).contains(&served_count), "{served_count}");
     assert!(is_served(Slot(1)));
 }
 
 #[test]
-fn subscriber_gets_its_indices_until_the_lease_expires() {
+fn each_neighbor_gets_a_whole_stripe_before_the_next() {
     let (mut service, fixture) = create_service();
-    service.handle_subscribe(Time::ZERO, Slot(2), 0b10, false);
-    for (time_ms, expected) in [(1_699, vec![(2, 1)]), (1_700, Vec::new())] {
-        let view = fixture.create_view(time_ms);
-        service.update_limits(view.now, 10_000, false);
-        for index in [None, Some(0), Some(1), Some(2)] {
-            service.serve_subscribers(view, &fixture.blocks, get_block_id(0), index);
-        }
-        assert_eq!(drain_media(&mut service, view), expected);
+    let key =
+        TurnKey::for_splitter(&create_key(EPOCH_KEY), create_key(VIEWER_KEY).public_key()).unwrap();
+    let slice = Slice {
+        scope: Scope::Neighbors,
+        ..ODD_SLOTS
+    };
+    for content in &create_block(0, 0).chunks[..STRIPE_SIZE] {
+        service.handle_turn(
+            fixture.create_view(0),
+            content,
+            key.compute_tag(content),
+            slice,
+            true,
+        );
     }
-}
-
-#[test]
-fn new_teammate_does_not_inherit_the_subscription_of_its_slot() {
-    let (mut service, fixture) = create_service();
-    service.handle_subscribe(Time::ZERO, Slot(2), u64::MAX, true);
-    service.add_peer(Slot(2));
-    service.serve_subscribers(
-        fixture.create_view(1_000),
-        &fixture.blocks,
-        get_block_id(0),
-        Some(0),
+    let slots = std::iter::from_fn(|| Some(service.poll_media(Time::ZERO, MediaClass::Burst)?.0.0));
+    assert_eq!(
+        Vec::from_iter(slots),
+        [1, 5, 3].map(|slot| [slot; STRIPE_SIZE]).concat()
     );
-    assert!(!service.has_media());
 }
 
 #[test]

@@ -100,6 +100,11 @@ impl Connector {
         self.events.pop_front()
     }
 
+    pub fn allocate_id(&mut self) -> ConnectionId {
+        self.next_id.0 += 1;
+        self.next_id
+    }
+
     pub fn current_id(&self) -> Option<ConnectionId> {
         self.current.map(|connection| connection.id)
     }

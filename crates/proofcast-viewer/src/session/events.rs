@@ -1,9 +1,11 @@
 //! The inputs and outputs of a splitter session.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
 use proofcast_proto::cache::BlockKeyPair;
-use proofcast_proto::wire::{PlayedPosition, RosterUpdate};
+use proofcast_proto::wire::{PlaybackReport, PlayedPosition, RosterUpdate};
 use proofcast_proto::{PeerId, Slot};
 
 use crate::api::ViewerEvent;
@@ -27,16 +29,15 @@ pub(crate) enum SessionEvent {
     /// What the viewer has taken from its cache before its admission must not be played.
     CachedStreamRejected,
     BlockKeys(BlockKeyPair),
-    /// A new session replaces the previous one.
-    SessionReplaced {
-        needed_direct_feed: bool,
-    },
+
     /// Another splitter of the group has become active.
     SplitterChanged,
     /// The NAT has given the viewer another public address.
     AddressChanged,
     UplinkSample(UplinkSample),
-    /// A datagram from the control connection, not authenticated yet.
+    /// How long a pong waited in the downlink's queue.
+    DownlinkSample(Duration),
+    /// A datagram from a connection, not authenticated yet.
     TunneledDatagram(Bytes),
     /// The splitter has attested an accusation, and the ban is not durable yet.
     BanPending {
@@ -53,5 +54,7 @@ pub(crate) struct ResumeState {
     pub own_entry: Option<(Slot, u32)>,
     /// The revision of the roster entry in each slot, or 0.
     pub revisions: Vec<u32>,
+    pub neighbors: Vec<Slot>,
+    pub playback_reports: Vec<PlaybackReport>,
     pub played: Option<PlayedPosition>,
 }

@@ -4,6 +4,7 @@ mod connector;
 mod control_channel;
 mod epoch_follower;
 mod events;
+mod media_connections;
 mod paths;
 mod ticket_renewal;
 
@@ -34,6 +35,7 @@ use connector::Connector;
 use control_channel::ControlChannel;
 use epoch_follower::EpochFollower;
 pub(crate) use events::{ResumeState, SessionEvent};
+use media_connections::MediaConnections;
 pub(crate) use paths::{PingReport, SplitterPaths};
 use ticket_renewal::TicketRenewal;
 
@@ -50,7 +52,11 @@ pub(crate) struct SplitterSession {
     monitor_credential: Option<Certificate>,
     ticket: Option<String>,
     ticket_renewal: TicketRenewal,
+    max_peer_count: Option<u16>,
     connector: Connector,
+    media_connections: MediaConnections,
+    /// As of the last pong.
+    is_fallback_refused: bool,
     /// `None` before the first admission and after the session has stopped.
     paths: Option<SplitterPaths>,
     follower: EpochFollower,
@@ -78,6 +84,11 @@ impl SplitterSession {
             ticket: config.ticket.clone(),
             ticket_renewal: TicketRenewal::default(),
             connector: Connector::new(now, config.splitters.clone()),
+            max_peer_count: config
+                .max_peer_count
+                .and_then(|count| count.try_into().ok()),
+            media_connections: MediaConnections::default(),
+            is_fallback_refused: false,
             paths: None,
             follower: EpochFollower::new(config),
             channel: ControlChannel::default(),
@@ -158,13 +169,16 @@ impl SplitterSession {
 
     /// Sends a join on `connection`, unless the search no longer needs it.
     pub fn handle_opened(&mut self, now: Time, connection: ConnectionId, mut resume: ResumeState) {
-        if !self.connector.handle_opened(now, connection) {
+        if self.media_connections.handle_opened(connection)
+            || !self.connector.handle_opened(now, connection)
+        {
             return;
         }
         let join = Join {
             version: PROTOCOL_VERSION,
             monitor_credential: self.monitor_credential.clone(),
             ticket: self.ticket.clone(),
+            max_peer_count: self.max_peer_count,
             played: resume.played.take().map(Box::new),
             resume: self
                 .paths()
@@ -178,6 +192,7 @@ impl SplitterSession {
     }
 
     pub fn handle_closed(&mut self, now: Time, connection: ConnectionId) {
+        self.media_connections.handle_closed(now, connection);
         if self.connector.is_current(connection) {
             self.reconnect_control(now);
         }
@@ -208,6 +223,8 @@ impl SplitterSession {
             self.handle_join_reply(now, connection, message);
         } else if self.connector.is_current(connection) {
             self.handle_member_message(now, message, random);
+        } else if let SplitterMessage::Tunnel(bytes) = message {
+            self.push_event(SessionEvent::TunneledDatagram(bytes));
         }
     }
 
@@ -359,12 +376,30 @@ impl SplitterSession {
         )
     }
 
-    /// Returns the event that sends `datagram` on the control connection, if there is one.
-    pub fn tunnel_datagram(&self, datagram: &[u8]) -> Option<ViewerEvent> {
+    /// Returns the event that sends `datagram` on the connection of `recipient`, if there is one.
+    pub fn tunnel_datagram(&self, recipient: Recipient, datagram: &[u8]) -> Option<ViewerEvent> {
         Some(ViewerEvent::SendControl {
-            connection: self.control_connection()?,
+            connection: match recipient {
+                Recipient::SplitterOn(connection) => connection,
+                _ => self.control_connection()?,
+            },
             message: encode_message(&ViewerMessage::Tunnel(datagram.to_vec().into())),
         })
+    }
+
+    pub fn media_connections(&self) -> &[ConnectionId] {
+        self.media_connections.open_ids()
+    }
+
+    /// Keeps media connections open while the viewer has no UDP and `needs_splitter` is set.
+    pub fn maintain_media_connections(&mut self, now: Time, needs_splitter: bool) {
+        let paths = self
+            .paths()
+            .filter(|paths| needs_splitter && paths.is_tunneled());
+        let address = paths.map(SplitterPaths::active_address);
+        let events = (self.media_connections)
+            .maintain_connections(now, address, || self.connector.allocate_id());
+        self.push_events(events.into_iter().map(SessionEvent::Driver));
     }
 
     pub fn leave(&mut self) {
@@ -400,10 +435,8 @@ impl SplitterSession {
                 }
                 self.handle_refusal(now, refusal);
             }
-            SplitterMessage::Revocation(revocation) => {
-                if self.insert_revocation(revocation) {
-                    self.check_cached_stream();
-                }
+            SplitterMessage::Revocation(revocation) if self.insert_revocation(revocation) => {
+                self.check_cached_stream()
             }
             // A match that ends later was live for this viewer, which plays it to its end.
             SplitterMessage::LastEndedMatch(number) if !self.has_join_answer => {
@@ -494,10 +527,10 @@ impl SplitterSession {
         let Some(accepted) = self.follower.check_welcome(welcome) else {
             return self.connector.abandon_join(now, connection, &[]);
         };
-        if let Some(previous) = (self.paths).take_if(|paths| paths.session_id() != welcome.session)
+        if (self.paths)
+            .take_if(|paths| paths.session_id() != welcome.session)
+            .is_some()
         {
-            let needed_direct_feed = previous.needs_direct_feed();
-            self.push_event(SessionEvent::SessionReplaced { needed_direct_feed });
             self.connector.send_message(&ViewerMessage::Leave);
         }
         let Some(address) = self.connector.complete_join(connection) else {
@@ -641,6 +674,14 @@ impl SplitterSession {
             } else if let Some(notice) = self.follower.create_superseded_notice(block.epoch()) {
                 self.send_signal(Recipient::SplitterAt(result.address), notice);
             }
+        }
+        self.push_events(result.downlink_delay.map(SessionEvent::DownlinkSample));
+        if result.is_from_active
+            && !std::mem::replace(&mut self.is_fallback_refused, pong.is_fallback_refused)
+            && pong.is_fallback_refused
+            && is_tunneled
+        {
+            self.notify_driver(ViewerEvent::Refused(Refusal::FallbackExhausted));
         }
         if result.has_address_changed {
             self.push_event(SessionEvent::AddressChanged);

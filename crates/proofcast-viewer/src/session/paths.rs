@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use proofcast_proto::wire::{
-    Datagram, Link, MIN_PING_INTERVAL, Message, Origin, Ping, PlaybackReport, Pong,
-    RECEIPT_INTERVAL, Resume, Signal, Welcome,
+    Datagram, DeliveryMode, Link, MIN_PING_INTERVAL, MeshRole, Message, NatBehavior, Origin, Ping,
+    PlaybackReport, Pong, RECEIPT_INTERVAL, Resume, Signal, Welcome,
 };
 use proofcast_proto::{
     Acknowledgement, ClockOffset, ControlStreamId, DatagramOutcome, Epoch, MatchNumber, SessionId,
@@ -65,7 +65,7 @@ pub(crate) struct SplitterPaths {
     link: Link,
     /// The viewer's state that every ping reports.
     report: Ping,
-    is_fed_directly: bool,
+    mode: Option<DeliveryMode>,
     is_sampled: bool,
     timers: TimerTable<Timer>,
     max_burst_delay: Duration,
@@ -78,6 +78,7 @@ pub(crate) struct SplitterPaths {
     paths: Vec<Path>,
     pending_pings: VecDeque<PendingPing>,
     uplink_clock: ClockOffset,
+    downlink_clock: ClockOffset,
     /// When the last tunneled datagram or pong of the active splitter arrived.
     last_received_at: Time,
     /// When the oldest ping that the active splitter has not answered was sent.
@@ -95,8 +96,8 @@ pub(crate) struct SplitterPaths {
 pub(crate) struct PingReport {
     /// `None` until measured, 0 if the viewer does not relay.
     pub uplink_kbps: Option<u32>,
-    pub needs_direct_feed: bool,
-    pub has_cache: bool,
+    pub mesh_role: MeshRole,
+    pub nat: NatBehavior,
     pub needs_block_keys: bool,
     pub playback_report: Option<PlaybackReport>,
 }
@@ -118,6 +119,8 @@ pub(crate) struct PongResult {
     pub is_from_active: bool,
     pub ping_sent_at: Time,
     pub uplink_sample: Option<UplinkSample>,
+    /// The pong's one-way delay in excess of that of an empty path.
+    pub downlink_delay: Option<Duration>,
     pub has_address_changed: bool,
 }
 
@@ -156,13 +159,14 @@ impl SplitterPaths {
             match_number: welcome.match_number,
             link: Link::to_splitter(&welcome.session_key),
             report: Ping::default(),
-            is_fed_directly: false,
+            mode: None,
             is_sampled: false,
             timers,
             max_burst_delay: millis(welcome.delivery.play_deadline_ms.into()) / 2,
             paths: Vec::new(),
             pending_pings: VecDeque::new(),
             uplink_clock: ClockOffset::default(),
+            downlink_clock: ClockOffset::default(),
             last_received_at: now,
             pong_awaited_since: None,
             last_report: Ping::default(),
@@ -201,7 +205,7 @@ impl SplitterPaths {
             // The predecessor may be down during a rebinding, and must not report it on its return.
             self.paths[0].cookie = None;
             self.paths[..=index].rotate_right(1);
-            self.uplink_clock = ClockOffset::default();
+            (self.uplink_clock, self.downlink_clock) = Default::default();
         }
         self.paths[0].next_ping_at = now;
         self.report.epoch = epoch;
@@ -230,16 +234,12 @@ impl SplitterPaths {
         self.manifest_received_at
     }
 
-    pub fn needs_direct_feed(&self) -> bool {
-        self.report.needs_direct_feed
-    }
-
     pub fn get_status(&self) -> PathStatus {
         PathStatus {
             round_trip: self.round_trip.unwrap_or_default(),
             max_burst_delay: self.max_burst_delay,
             is_tunneled: self.is_tunneled(),
-            is_fed_directly: self.is_fed_directly,
+            mode: self.mode,
         }
     }
 
@@ -254,6 +254,8 @@ impl SplitterPaths {
             control_stream,
             own_entry: state.own_entry,
             revisions: state.revisions,
+            neighbors: state.neighbors,
+            playback_reports: state.playback_reports,
         }
     }
 
@@ -373,8 +375,7 @@ impl SplitterPaths {
     /// Returns the pings that are due. They and all later pings carry `report`.
     pub fn poll_pings(&mut self, now: Time, report: PingReport) -> Vec<OutgoingSignal> {
         self.report.uplink_kbps = report.uplink_kbps;
-        self.report.needs_direct_feed = report.needs_direct_feed && !report.has_cache;
-        self.report.has_cache = report.has_cache;
+        (self.report.mesh_role, self.report.nat) = (report.mesh_role, report.nat);
         self.report.needs_block_keys = report.needs_block_keys;
         self.report.playback_report = report.playback_report;
         self.advance_pings(now);
@@ -449,6 +450,7 @@ impl SplitterPaths {
             is_from_active,
             ping_sent_at: ping.sent_at,
             uplink_sample: None,
+            downlink_delay: None,
             has_address_changed: false,
         };
         if is_from_active {
@@ -474,6 +476,8 @@ impl SplitterPaths {
         if index == 0 {
             self.timers.stop_timer(Timer::UdpTimeout);
             self.timers.stop_timer(Timer::TunnelPing);
+            let sent_at = pong.received_at + millis(pong.hold_time_ms.into());
+            result.downlink_delay = Some(self.downlink_clock.add_sample(sent_at, now));
             result.uplink_sample = Some(UplinkSample {
                 queue_delay: self.uplink_clock.add_sample(ping.sent_at, pong.received_at),
                 train: ping.train,
@@ -482,7 +486,7 @@ impl SplitterPaths {
             result.has_address_changed =
                 previous_cookie.is_some_and(|cookie| cookie != pong.cookie);
             if result.has_address_changed {
-                self.uplink_clock = ClockOffset::default();
+                (self.uplink_clock, self.downlink_clock) = Default::default();
                 self.timers.set_deadline(Timer::MtuProbe, now);
                 // A standby that is down now must not report the same rebinding when it takes over.
                 self.paths[1..]
@@ -506,7 +510,9 @@ impl SplitterPaths {
     fn advance_pings(&mut self, now: Time) {
         let stall_duration = now - self.manifest_received_at;
         let is_report_changed = !self.report.has_similar_uplink(self.last_report.uplink_kbps);
-        if self.report.needs_direct_feed != self.last_report.needs_direct_feed {
+        if (self.report.mesh_role, self.report.nat)
+            != (self.last_report.mesh_role, self.last_report.nat)
+        {
             self.request_ping(PingUrgency::Immediate);
         }
         if stall_duration >= STALL_THRESHOLD || is_report_changed {
@@ -527,7 +533,7 @@ impl SplitterPaths {
         self.ping_interval =
             millis(pong.ping_interval_ms.into()).clamp(MIN_PING_INTERVAL, STANDBY_PING_INTERVAL);
         self.last_received_at = now;
-        self.is_fed_directly = pong.is_fed_directly;
+        self.mode = Some(pong.mode);
         self.is_sampled = pong.is_sampled;
         self.max_burst_delay = millis(pong.max_burst_delay_ms.into());
         if pong

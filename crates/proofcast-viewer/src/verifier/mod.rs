@@ -5,6 +5,7 @@ mod signature_budget;
 
 use std::time::Duration;
 
+use proofcast_proto::wire::MAX_NEIGHBOR_COUNT;
 use proofcast_proto::{
     BlockId, DatagramOutcome, RelayStatement, Time, VerifiedChunk, VerifiedEpoch, VerifiedManifest,
     millis,
@@ -17,6 +18,7 @@ use pending_chunks::PendingChunks;
 use signature_budget::SignatureBudget;
 
 /// The chunks that may wait for a manifest unchecked (3 MB), divided equally among the senders.
+/// The neighbors in a mesh divide as many again.
 const MAX_PENDING_CHUNKS: usize = 2_048;
 
 /// How many more chunks of one sender may wait if their relay signatures are valid. Unsigned
@@ -133,18 +135,13 @@ impl ContentVerifier {
         Err(self.record_forgery(now, sender, statement, kind).into())
     }
 
-    /// Keeps a chunk until its manifest arrives. `subscribed_count` is the number of chunks per block
-    /// that the viewer has subscribed to at the sender, which raises the sender's quota.
-    pub fn hold_chunk(
-        &mut self,
-        view: StreamView,
-        mut arrival: Arrival,
-        subscribed_count: usize,
-    ) -> Result<(), Rejection> {
+    /// Keeps a chunk until its manifest arrives. A neighbor sends whole stripes, so its quota is higher.
+    pub fn hold_chunk(&mut self, view: StreamView, mut arrival: Arrival) -> Result<(), Rejection> {
         let quota = match arrival.sender {
-            Some(_) => {
-                (MAX_PENDING_CHUNKS / (view.peers.peer_count() + 1)).max(1) + subscribed_count * 2
+            Some(sender) if view.peers.get_quotas(sender.slot).is_some() => {
+                MAX_PENDING_CHUNKS / (view.peers.peer_count() + 1).min(MAX_NEIGHBOR_COUNT)
             }
+            Some(_) => (MAX_PENDING_CHUNKS / (view.peers.peer_count() + 1)).max(1),
             None => MAX_PENDING_CHUNKS,
         };
         let held_count = self.pending_chunks.count_sender_chunks(&arrival);

@@ -26,9 +26,9 @@ fn chunks_beyond_the_quota_need_a_valid_signature_and_are_bounded() {
     let (mut verifier, fixture) = (ContentVerifier::new(), Fixture::new(127));
     let mut hold_chunk = |signing_key| {
         let arrival = create_arrival(create_forged_chunk(0, 0), signing_key);
-        verifier.hold_chunk(fixture.create_view(0), arrival, 0)
+        verifier.hold_chunk(fixture.create_view(0), arrival)
     };
-    assert!((0..MAX_PENDING_CHUNKS / 128).all(|_| hold_chunk(1).is_ok()));
+    assert!((0..MAX_PENDING_CHUNKS / MAX_NEIGHBOR_COUNT).all(|_| hold_chunk(1).is_ok()));
     assert!(matches!(hold_chunk(1), Err(Rejection::Forged(_))));
     assert!((0..SIGNED_CHUNK_ALLOWANCE).all(|_| hold_chunk(0).is_ok()));
     assert_eq!(hold_chunk(0), Err(Rejection::RateLimited));
@@ -40,7 +40,7 @@ fn only_a_signed_chunk_that_precedes_its_seal_causes_a_ping_and_an_accusation() 
         let (mut verifier, fixture) = (ContentVerifier::new(), Fixture::new(1));
         let arrival = create_arrival(create_forged_chunk(5, 0), signing_key);
         verifier
-            .hold_chunk(fixture.create_view(0), arrival, 0)
+            .hold_chunk(fixture.create_view(0), arrival)
             .unwrap();
         let overdue = verifier.check_overdue_chunks(fixture.create_view(250), &fixture.blocks);
         assert_eq!(overdue.ping, is_signed.then_some(PingUrgency::Immediate));

@@ -4,6 +4,7 @@ use std::fs;
 
 use anyhow::Result;
 use nix::sys::signal::Signal;
+use proofcast_local::wait_until;
 
 use crate::harness::{Harness, assert_failure, create_broadcast, edit_config};
 
@@ -34,8 +35,9 @@ fn revocation_during_play_loses_no_byte_and_no_ban() -> Result<()> {
         .get_splitter_process(1)
         .wait_for_log("expires within 3 days")?;
 
+    assert_failure(&mut harness, publish, "is in use by the splitters")?;
     assert_eq!(
-        harness.run_command(publish)?.trim(),
+        harness.run_command(&format!("{publish} --force"))?.trim(),
         forgers[0].peer_id.to_string()
     );
     harness.assert_takeover(1)?;
@@ -51,6 +53,31 @@ fn revocation_during_play_loses_no_byte_and_no_ban() -> Result<()> {
         harness.splitters[0].listen_address, harness.splitters[0].input_address
     );
     assert_failure(&mut harness, &restart, "revoked")
+}
+
+#[test]
+fn key_that_another_stream_uses_is_revoked_only_after_its_splitter_has_stopped() -> Result<()> {
+    let mut broadcast = create_broadcast(1)?;
+    let key = broadcast
+        .run_command("revoke splitter.cert --root-key root.key --output old.revocation")?;
+    let address = broadcast.splitters[0].listen_address;
+    let splitter = broadcast.spawn_command(&format!(
+        "splitter --config splitter.toml --stream other --listen {address} --admin 127.0.0.1:0 --input udp://{}",
+        broadcast.splitters[0].input_address
+    ))?;
+    splitter.wait_for_log(&format!("splitter key {}", key.trim()))?;
+    wait_until("the group is in the directory", || {
+        (broadcast.run_command("match start --config splitter.toml --stream other")).is_ok()
+    })?;
+    fs::remove_file(broadcast.get_path("splitter.cert"))?;
+    let publish = "publish-revocation old.revocation --config splitter.toml";
+    assert_failure(
+        &mut broadcast,
+        publish,
+        &format!("in use by the splitters at {address}"),
+    )?;
+    drop(splitter);
+    broadcast.run_command(publish).map(drop)
 }
 
 #[test]

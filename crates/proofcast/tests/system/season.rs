@@ -117,7 +117,7 @@ fn ban_and_pardon_account(harness: &mut Harness) -> Result<()> {
 
 fn revoke_active_key(harness: &mut Harness) -> Result<()> {
     harness.run_command("revoke splitter.cert --root-key root.key --output old.revocation")?;
-    harness.run_command("publish-revocation old.revocation --config splitter.toml")?;
+    harness.run_command("publish-revocation old.revocation --config splitter.toml --force")?;
     harness.splitters[1].wait_until_active()?;
     assert_eq!(harness.get_splitter_process(0).wait_for_exit()?, Some(1));
     for viewer in &harness.viewers {

@@ -118,6 +118,12 @@ impl Harness {
                 address: get_address(index),
                 needs_small_datagrams: false,
                 is_offline: false,
+                is_bounded: false,
+                is_receive_only: false,
+                quotas: Some(EdgeQuotas {
+                    download_percent: 50,
+                    upload_percent: 50,
+                }),
             };
             (Slot(index), Some(entry))
         });
@@ -203,7 +209,7 @@ impl Harness {
         let turn = Message::Turn {
             content: block.chunks[0].clone(),
             tag: turn_key.compute_tag(&block.chunks[0]),
-            slice: Slice { index: 0, count: 1 },
+            slice: Slice::WHOLE_MESH,
         };
         self.send_message(now, SPLITTER, turn);
         self.blocks.push(block);
@@ -224,14 +230,8 @@ impl Harness {
     /// Asks for one chunk that exists and one that does not.
     fn send_repair_request(&mut self, now: Time) {
         let block = self.blocks.last().unwrap().header.block;
-        let request = RepairRequest {
-            id: 0,
-            block,
-            chunk_mask: 0b110,
-            count: 2,
-            includes_manifest: false,
-        };
-        self.send_message(now, VIEWER, Message::Signal(Signal::RepairRequest(request)));
+        let request = BlockSignal::create_request(block, ContentSet::from_chunks(0b110));
+        self.send_message(now, VIEWER, Message::Signal(Signal::Block(request)));
     }
 
     fn collect_outputs(&mut self, time_ms: u64) {

@@ -89,15 +89,10 @@ fn withholding_follows_its_targets_schedule_and_filter() {
 #[test]
 fn withholder_leaves_repair_requests_unanswered() {
     let count_replies = |fields| {
-        Harness::run(fields).count_messages(|message| {
-            matches!(
-                message,
-                Message::Signal(Signal::Unavailable { .. })
-                    | Message::Relay {
-                        purpose: Purpose::Repair,
-                        ..
-                    }
-            )
+        Harness::run(fields).count_messages(|message| match message {
+            Message::Signal(Signal::Block(signal)) => !signal.refused.is_empty(),
+            Message::Relay { purpose, .. } => *purpose == Purpose::Reply,
+            _ => false,
         })
     };
     assert_eq!(
@@ -142,23 +137,21 @@ fn accusations_name_a_target_and_fail_at_the_intended_check() {
 }
 
 #[test]
-fn misreport_alters_every_ping_and_rotates_its_modes() {
+fn misreport_alters_every_ping_with_the_mode_that_concerns_it() {
     let harness = Harness::run(
-        "kind = 'misreport', modes = ['inflated_capacity', 'peer_departed', 'direct_feed']",
+        "kind = 'misreport', modes = ['inflated_capacity', 'peer_departed', 'splitter_failed']",
     );
     let claims: Vec<_> = harness
         .outputs
         .iter()
         .filter_map(|output| match &output.message {
-            Ok(Message::Signal(Signal::Ping(ping))) => {
-                Some((ping.uplink_kbps > Some(1_000_000), ping.needs_direct_feed))
-            }
+            Ok(Message::Signal(Signal::Ping(ping))) => Some(ping.uplink_kbps > Some(1_000_000)),
             _ => None,
         })
         .collect();
-    let expected = [(true, false), (false, true)].into_iter().cycle();
+
     assert!(claims.len() > 2);
-    assert_eq!(claims, Vec::from_iter(expected.take(claims.len())));
+    assert_eq!(claims, vec![true; claims.len()]);
 }
 
 #[test]
@@ -223,7 +216,10 @@ fn flood_divides_its_rate_among_the_modes() {
     let request_count = harness.count_messages(|message| {
         matches!(
             message,
-            Message::Signal(Signal::RepairRequest(RepairRequest { count: 64, .. }))
+            Message::Signal(Signal::Block(BlockSignal {
+                requested: ContentSet::ALL,
+                ..
+            }))
         )
     });
     let connection_count = harness
@@ -268,4 +264,27 @@ fn validation_names_the_invalid_field() {
     ] {
         assert_eq!(parse_behavior(fields).validate().unwrap_err(), expected);
     }
+}
+
+#[test]
+fn modes_that_follow_the_blocks_send_their_signals() {
+    let count_signals = |fields, is_selected: fn(&BlockSignal) -> bool| {
+        Harness::run(fields).count_messages(|message| matches!(message, Message::Signal(Signal::Block(signal)) if is_selected(signal)))
+    };
+    let assert_mode = |fields, is_selected| {
+        assert!(
+            count_signals(fields, is_selected) > count_signals("kind = 'accuse'", is_selected),
+            "{fields}"
+        );
+    };
+    assert_mode("kind = 'misreport', modes = ['direct_feed']", |signal| {
+        signal.requested == ContentSet::ALL
+    });
+    assert_mode(
+        "kind = 'misreport', modes = ['false_announcement']",
+        |signal| signal.held == ContentSet::ALL,
+    );
+    assert_mode("kind = 'flood', modes = ['paced_request']", |signal| {
+        !signal.requested.is_empty()
+    });
 }

@@ -11,12 +11,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use proofcast_proto::wire::{
-    Datagram, Link, Message, Notice, Origin, Receipt, RosterEntry, Signal, SplitterMessage,
-    ViewerMessage, decode_message, encode_message,
+    Datagram, Link, MeshRole, Message, Notice, Origin, Receipt, RosterEntry, Signal,
+    SplitterMessage, ViewerMessage, decode_message, encode_message,
 };
 use proofcast_proto::{
-    BlockId, ConnectionId, ControlStreamId, DatagramOutcome, Segment, SessionId, Slot, StreamId,
-    Time,
+    BlockId, ConnectionId, ContentSet, ControlStreamId, DatagramOutcome, Segment, SessionId, Slot,
+    StreamId, Time,
 };
 use proofcast_viewer::lab::{Recipient, ViewerHooks, set_pull_repair};
 use proofcast_viewer::{
@@ -169,7 +169,7 @@ impl LoadViewer {
             Signal::Ping(ping) => {
                 self.last_ping_id = ping.id;
                 ping.uplink_kbps = Some(CLAIMED_UPLINK_KBPS);
-                ping.needs_direct_feed = false;
+                ping.mesh_role = MeshRole::Full;
                 if let Some(proxy) = ping
                     .acknowledgement
                     .and_then(|own| self.stream_proxies.get(&own.stream_id))
@@ -220,6 +220,7 @@ impl LoadViewer {
                     block: BlockId(block),
                     chunk_mask: u64::MAX,
                     manifest_mask: u8::MAX,
+                    held: ContentSet::EMPTY,
                     is_incomplete: false,
                 }));
         }

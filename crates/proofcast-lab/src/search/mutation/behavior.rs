@@ -1,5 +1,7 @@
 //! Draws the parameters of one behavior.
 
+use std::num::NonZeroU32;
+
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -134,6 +136,7 @@ fn draw_parameter(
             );
         }
         Parameter::DutyCycle => {
+            behavior.block_period = NonZeroU32::new(choose_item(random, &[0, 0, 0, 3, 6, 12]));
             behavior.active_s = choose_optional_item(random, &PERIODS_S);
             behavior.inactive_s = behavior.active_s.map(|_| choose_item(random, &PERIODS_S));
         }

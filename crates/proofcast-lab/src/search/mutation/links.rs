@@ -103,7 +103,7 @@ pub(super) fn scale_uplinks(scenario: &mut Scenario, random: &mut SmallRng) {
 }
 
 fn mutate_link(class: &mut LinkClass, bitrate_kbps: f64, random: &mut SmallRng) {
-    match random.random_range(0..13) {
+    match random.random_range(0..14) {
         0..3 => class.nat = choose_item(random, &NATS),
         3..5 => {
             class.uplink_kbps = (bitrate_kbps
@@ -134,6 +134,7 @@ fn mutate_link(class: &mut LinkClass, bitrate_kbps: f64, random: &mut SmallRng) 
                 &[(1500, false), (1400, false), (1400, true), (1280, true)],
             )
         }
+        12 => class.max_peer_count = choose_item(random, &[None, Some(16), Some(32)]),
         _ => class.peers_per_address = choose_item(random, &[1, 4, 16]),
     }
 }

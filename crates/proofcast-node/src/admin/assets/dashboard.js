@@ -193,20 +193,22 @@ function renderGroups(status) {
       address,
       groupName: name,
       readiness: isStale ? groupState : getReadinessState(state),
-      ...(state && !isStale && { role: state.role, feed: getFeedState(state) }),
+      ...(state && !isStale && { role: state.role, feed: getFeedState(state), key: state.key, version: state.version }),
     })),
   );
   renderList("groups", groups, createGroupRow);
   renderList("splitters", splitters, createSplitterRow);
 }
 
-function createSplitterRow({ address, groupName, role = "–", feed: [className, feedText] = ["", "–"], readiness }) {
+function createSplitterRow({ address, groupName, role = "–", feed: [className, feedText] = ["", "–"], readiness, key, version = "–" }) {
   return createRow([
     createElement("code", {}, address),
     groupName,
     role,
     createElement("span", { className }, feedText),
     createBadge(readiness),
+    key ? createElement("code", { title: key }, key.slice(0, 16)) : "–",
+    version,
   ]);
 }
 

@@ -5,17 +5,15 @@ mod ban_debts;
 mod expulsion_queue;
 mod report_queue;
 
-use std::time::Duration;
-
 use proofcast_proto::rate_limit::FairBudget;
 use proofcast_proto::wire::SplitterMessage;
-use proofcast_proto::{Accusation, PeerId, Proof, SessionId, Time, millis};
+use proofcast_proto::{Accusation, PeerId, Proof, SessionId, Time};
 
 use self::ban_debts::Debtor;
 pub use self::ban_debts::{Backoff, BanDebts, DebtRecord};
 use self::expulsion_queue::ExpulsionQueue;
 use self::report_queue::{QueuedReport, ReportPriority, ReportQueue, ReporterId};
-use super::member_table::MemberTable;
+use super::member_table::{MemberTable, RelaySource};
 use super::membership::Membership;
 use crate::durable::{RecordInput, RecordSet};
 use crate::event::{Ban, BanKey, SplitterEvent};
@@ -34,11 +32,6 @@ const LOW_PRIORITY_CHECK_COST: usize = 8;
 /// group never admitted are rate-limited. Real ones follow a restart that forgot the rosters.
 const UNKNOWN_PEER_BANS_PER_SECOND: f64 = 1.0;
 const UNKNOWN_PEER_BAN_BURST: f64 = 1_000.0;
-
-/// Exceeds the time from a forgery to its report, with a failover in between. An identity that left a
-/// blocked address earlier counts as never admitted, or the address could collect identities for
-/// ten minutes and then have them all banned.
-const MAX_REPORT_DELAY: Duration = millis(30_000);
 
 /// A record takes less than 50 bytes, so a message stays within `MAX_SERVER_MESSAGE_SIZE`.
 const DEBTS_PER_MESSAGE: usize = 16_384;
@@ -254,7 +247,7 @@ impl BanEnforcer {
         priority
     }
 
-    /// Returns `None` unless `peer_id` is or recently was a member. No limit applies to such a ban.
+    /// Returns `None` unless `peer_id` is or recently was allowed to relay. No limit applies to such a ban.
     fn authorize_member_ban(
         &mut self,
         now: Time,
@@ -262,19 +255,10 @@ impl BanEnforcer {
         members: &MemberTable,
         outbox: &mut Outbox,
     ) -> Option<BanKey> {
-        let (source, is_late) = match members.find_record(peer_id) {
-            Some(record) => (record.source, false),
-            None => {
-                let departure = members.find_departure(peer_id)?;
-                (
-                    departure.source,
-                    now - departure.departed_at > MAX_REPORT_DELAY,
-                )
-            }
-        };
+        let RelaySource { source, is_recent } = members.find_relay_source(now, peer_id)?;
         if let Some(source) = source {
             let member_count = members.prefixes().count_members(source.prefix());
-            if is_late && self.debts.get_backoff(now, source, member_count) == Backoff::Blocked {
+            if !is_recent && self.debts.get_backoff(now, source, member_count) == Backoff::Blocked {
                 return None;
             }
             let debtors = [Debtor::Address(source), Debtor::Prefix(source.prefix())];

@@ -35,6 +35,7 @@ impl JoinRequest {
                 ticket: None,
                 resume: None,
                 played: None,
+                max_peer_count: None,
             },
             waiting_pass: None,
             applicant: None,
@@ -70,6 +71,7 @@ fn decide_join(
         unix_time_s: 0,
         service,
         match_state: MatchState::default(),
+        late_report_match: None,
         has_vacancy: true,
         bans: &bans,
         ban_debts: &BanDebts::default(),
@@ -98,7 +100,7 @@ fn each_service_level_admits_one_more_kind_of_viewer_and_none_admits_a_forger() 
                 session: SessionId(MEMBER_NUMBER.into()),
                 control_stream: None,
                 own_entry: None,
-                revisions: Vec::new(),
+                ..Resume::default()
             })
         });
         request

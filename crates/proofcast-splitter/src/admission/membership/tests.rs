@@ -41,6 +41,8 @@ impl Process {
             ..
         } = MemberRecord::create_numbered(number);
         let applicant = Applicant {
+            is_receive_only: false,
+            max_peer_count: None,
             peer_id,
             account,
             placement_hash,

@@ -17,8 +17,7 @@ fn forgers_with_new_keys_earn_one_ban_per_prefix_and_hour_across_failovers() {
             let previous_count = group.count_bans();
             for index in 0..400 * ATTACKER_PREFIX_COUNT {
                 let address_index = hour * 24 + index / ATTACKER_PREFIX_COUNT / 17;
-                if let Some(forger) = group.join_viewer(get_attacker_address(index, address_index))
-                {
+                if let Some(forger) = group.join_relay(get_attacker_address(index, address_index)) {
                     assert!(group.report_forger(reporter, forger));
                     assert_eq!(group.find_team(forger), None);
                 }
@@ -49,7 +48,7 @@ fn prefix_can_report_a_large_collection_of_identities_once() {
                 for join_count in [200; 53].into_iter().chain([2_000]) {
                     group.advance_time(Duration::from_secs(10));
                     for _ in 0..join_count {
-                        let Some(forger) = group.join_viewer(address) else {
+                        let Some(forger) = group.join_relay(address) else {
                             break;
                         };
                         group.remove_viewer(forger);
@@ -95,23 +94,30 @@ fn reports_of_never_admitted_identities_are_limited_by_the_reporters_prefix() {
 }
 
 #[test]
-fn forger_behind_a_carrier_nat_blocks_only_its_own_address() {
+fn forger_behind_a_carrier_nat_keeps_only_its_own_address_from_relaying_and_nobody_from_watching() {
     for (crowd_count, expected_ban_count) in [(0, 17), (1_000, 1_017)] {
         let mut group = Group::new(true);
         let reporter = group.join_viewer(REPORTER_ADDRESS.into()).unwrap();
         assert!(
             (0..crowd_count).all(|index| group.join_viewer(get_carrier_address(index)).is_some())
         );
-        while let Some(forger) = group.join_viewer(get_carrier_address(255)) {
+        while let Some(forger) = group.join_relay(get_carrier_address(255)) {
             assert!(group.report_forger(reporter, forger));
         }
         assert_eq!(group.count_bans(), expected_ban_count);
         assert_eq!(group.members().member_count(), crowd_count + 1);
-        assert!((0..3_200).all(|index| {
+        let newcomer = group.join_viewer(get_carrier_address(255)).unwrap();
+        assert!(
             group
-                .join_viewer(get_carrier_address(index % 255))
-                .is_some()
-        }));
+                .members()
+                .find_record(newcomer)
+                .unwrap()
+                .is_receive_only
+        );
+        assert!(
+            (0..3_200)
+                .all(|index| { group.join_relay(get_carrier_address(index % 255)).is_some() })
+        );
     }
 }
 
@@ -131,11 +137,9 @@ fn every_admitted_forger_of_a_blocked_address_is_banned_even_after_it_leaves() {
             .all(|forger| group.report_forger(reporter, *forger))
     );
     assert_eq!(group.members().member_count(), 1);
-    assert!((0..3_200).all(|index| {
-        group
-            .join_viewer(get_carrier_address(index % 255))
-            .is_some()
-    }));
+    assert!(
+        (0..3_200).all(|index| { group.join_relay(get_carrier_address(index % 255)).is_some() })
+    );
 }
 
 #[test]
@@ -143,11 +147,12 @@ fn member_cannot_transfer_its_ban_to_a_blocked_address() {
     let mut group = Group::new(true);
     let reporter = group.join_viewer(REPORTER_ADDRESS.into()).unwrap();
     let blocked_address = get_attacker_address(0, 0);
-    while let Some(forger) = group.join_viewer(blocked_address) {
+    while let Some(forger) = group.join_relay(blocked_address) {
         assert!(group.report_forger(reporter, forger));
     }
     let address = get_attacker_address(2, 0);
     let peer_id = group.join_viewer(address).unwrap();
-    assert!(!group.join_identity(peer_id, blocked_address));
-    assert!(group.join_identity(peer_id, address));
+    let source = group.members().find_record(peer_id).unwrap().source;
+    assert!(group.join_identity(peer_id, blocked_address));
+    assert_eq!(group.members().find_record(peer_id).unwrap().source, source);
 }

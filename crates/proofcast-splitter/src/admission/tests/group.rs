@@ -103,6 +103,22 @@ impl Group {
         self.join_identity(peer_id, address).then_some(peer_id)
     }
 
+    /// Returns the new identity if it may relay. One that is admitted as receive-only leaves again,
+    /// and a proof against it then counts as one against a stranger.
+    pub fn join_relay(&mut self, address: IpAddr) -> Option<PeerId> {
+        let peer_id = self.join_viewer(address)?;
+        if self.members().find_record(peer_id)?.is_receive_only {
+            self.remove_viewer(peer_id);
+            assert!(
+                self.members()
+                    .find_relay_source(self.now, peer_id)
+                    .is_none()
+            );
+            return None;
+        }
+        Some(peer_id)
+    }
+
     pub fn join_identity(&mut self, peer_id: PeerId, address: IpAddr) -> bool {
         let is_admitted = self.send_join(peer_id, address);
         if !is_admitted {
@@ -140,6 +156,7 @@ impl Group {
             ticket: (self.config.ticket_verifier.as_ref()).map(|_| peer_id.to_string()),
             resume: None,
             played: None,
+            max_peer_count: None,
         }));
         self.handle_connection(id, opened);
         self.handle_connection(id, ConnectionEvent::Message(&join))

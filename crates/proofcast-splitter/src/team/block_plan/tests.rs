@@ -18,8 +18,10 @@ fn create_members(groups: &[(usize, u32, RelayState)]) -> Vec<RelayProfile> {
                 round_trip: millis(40),
                 state,
                 miss_rate: 0.0,
-                receives_bursts: true,
-                is_offline: false,
+                is_reachable: true,
+                is_in_mesh: true,
+                accepts_bursts: true,
+                neighbor_count: 32,
                 is_redirected: false,
                 is_in_grace_period: false,
                 awaits_probe: state == Unproven,
@@ -33,21 +35,42 @@ fn create_plan(members: &[RelayProfile], loss_ratio: f64) -> BlockPlan {
         members,
         config: &DeliveryConfig::default(),
         stream_kbps: 3_000.0,
+        max_copy_count: 5,
+        previous_mode: DeliveryMode::Mesh,
         loss_ratio,
     })
 }
 
 #[test]
-fn slice_count_follows_the_team_size_and_doubles_on_slow_uplinks() {
+fn mode_and_slice_count_follow_the_team_size_and_the_uplinks() {
     for (count, uplink_kbps, expected) in [
-        (7, 20_000, 0),
-        (8, 20_000, 1),
-        (500, 20_000, 2),
-        (500, 8_000, 4),
+        (7, 20_000, (DeliveryMode::Direct, 0)),
+        (8, 20_000, (DeliveryMode::Mesh, 1)),
+        (500, 20_000, (DeliveryMode::Mesh, 2)),
+        (500, 6_000, (DeliveryMode::Stripes, 1)),
     ] {
         let plan = create_plan(&create_members(&[(count, uplink_kbps, Proven)]), 0.0);
-        assert_eq!(plan.slice_count, expected, "{count} at {uplink_kbps} kb/s");
+        assert_eq!(
+            (plan.mode, plan.slice_count),
+            expected,
+            "{count} at {uplink_kbps} kb/s"
+        );
     }
+}
+
+#[test]
+fn only_members_that_offer_the_mesh_get_no_more_turns_than_others() {
+    let mut members = create_members(&[(100, 1_000_000, Proven), (400, 20_000, Proven)]);
+    members[100..]
+        .iter_mut()
+        .for_each(|member| member.is_in_mesh = false);
+    let plan = create_plan(&members, 0.0);
+    assert_eq!((plan.mode, plan.relays.len()), (DeliveryMode::Stripes, 500));
+    assert!(
+        plan.relays
+            .iter()
+            .all(|(_, weight)| *weight == plan.relays[0].1)
+    );
 }
 
 #[test]
@@ -101,7 +124,7 @@ fn team_with_spare_uplink_only_probes_unproven_members_and_omits_demoted_ones() 
     assert!(plan.relays.len() == 100 && plan.relays.iter().all(|(slot, _)| slot.0 < 100));
     assert_eq!(plan.probe_slots, Vec::from_iter((100..130).map(Slot)));
     assert_eq!(plan.get_parity_demand().probe_chunk_count, 2);
-    assert_eq!((plan.is_overloaded, plan.shortfall_ratio), (false, 0.0));
+    assert_eq!((plan.mode, plan.shortfall_ratio), (DeliveryMode::Mesh, 0.0));
 }
 
 #[test]
@@ -110,11 +133,11 @@ fn parity_follows_the_loss_only_as_far_as_the_uplinks_allow() {
     let ratios = [0.0, 0.1, 0.9].map(|loss_ratio| create_plan(&members, loss_ratio).parity_ratio);
     assert_eq!(ratios, [0.03, 0.13, 0.3]);
 
-    // Half of the 4,500 kb/s per member below which the splitter takes turns.
-    let plan = create_plan(&create_members(&[(100, 2_250, Proven)]), 0.9);
+    // Half of the 3,750 kb/s that each member needs.
+    let plan = create_plan(&create_members(&[(100, 1_875, Proven)]), 0.9);
     assert_eq!(
-        (plan.parity_ratio, plan.shortfall_ratio, plan.is_overloaded),
-        (0.1, 0.5, true)
+        (plan.mode, plan.shortfall_ratio),
+        (DeliveryMode::Stripes, 0.5)
     );
 }
 
@@ -125,11 +148,13 @@ fn any_team_gets_a_valid_plan() {
         let mut members = create_members(&[(random.random_range(0..300), 0, Proven)]);
         for member in &mut members {
             let uplink_kbps = random.random::<u32>() >> random.random_range(0..32);
+            let is_reachable = random.random_bool(0.8);
             *member = RelayProfile {
                 uplink_kbps: random.random_bool(0.9).then_some(uplink_kbps),
                 round_trip: millis(random.random_range(0..800)),
                 state: [Unproven, Proven, Demoted][random.random_range(0..3)],
-                receives_bursts: random.random_bool(0.8),
+                is_reachable,
+                is_in_mesh: is_reachable && random.random_bool(0.8),
                 is_redirected: random.random_bool(0.1),
                 is_in_grace_period: random.random_bool(0.1),
                 awaits_probe: random.random(),
@@ -143,11 +168,15 @@ fn any_team_gets_a_valid_plan() {
         for (slot, weight) in &plan.relays {
             let member = &members[usize::from(slot.0)];
             assert!(
-                member.receives_bursts && !member.is_redirected && !plan.probe_slots.contains(slot)
+                member.is_reachable && !member.is_redirected && !plan.probe_slots.contains(slot)
             );
             let uplink_kbps = f64::from(member.uplink_kbps.unwrap_or(INITIAL_UPLINK_KBPS));
             assert!(
-                (1.0..=uplink_kbps.min(45_000.0)).contains(weight),
+                match plan.mode {
+                    DeliveryMode::Mesh => 1.0..=uplink_kbps.min(45_000.0),
+                    _ => MIN_CLAIM_FACTOR..=MAX_CLAIM_FACTOR,
+                }
+                .contains(weight),
                 "{weight} for {member:?}"
             );
         }

@@ -22,9 +22,6 @@ const IDLE_THRESHOLD: Duration = millis(150);
 const MIN_RATE_KBPS: u32 = 200;
 const MAX_RATE_KBPS: u32 = 100_000;
 
-/// From this capacity on, hellos offer the viewer as a source of repair.
-const MIN_REPAIR_UPLINK_KBPS: u32 = 4_000;
-
 /// A train shorter than this is not sampled, because jitter would dominate its queueing delay.
 const MIN_TRAIN_DURATION: Duration = millis(16);
 
@@ -139,10 +136,6 @@ impl UplinkEstimator {
         self.capacity_kbps.unwrap_or(self.rate_kbps)
     }
 
-    pub fn serves_repair(&self) -> bool {
-        self.capacity_kbps >= Some(MIN_REPAIR_UPLINK_KBPS)
-    }
-
     pub fn get_calibration_deadline(&self) -> Option<Time> {
         self.timers.get_deadline(Timer::Calibration)
     }
@@ -254,6 +247,13 @@ impl UplinkEstimator {
         let Some(train) = train else {
             if self.media_sent_at <= Some(now - IDLE_THRESHOLD) {
                 self.idle_delay = (self.idle_delay * 3 + queue_delay.min(MAX_IDLE_DELAY)) / 4;
+            } else if queue_delay > self.idle_delay + MAX_IDLE_DELAY {
+                // The viewer's own requests wait in that queue too.
+                self.set_rate(now, self.rate_kbps / 3 * 2);
+                self.capacity_kbps = self
+                    .capacity_kbps
+                    .map(|capacity_kbps| capacity_kbps.min(self.rate_kbps));
+                self.timers.set_deadline(Timer::Sample, now);
             }
             return;
         };
@@ -329,7 +329,7 @@ impl UplinkEstimator {
     fn is_sample_due(&self, now: Time, train: &Train) -> bool {
         train.is_calibration
             || (self.timers.is_expired(Timer::Sample, now)
-                && train.paced_duration >= MIN_TRAIN_DURATION)
+                && train.paced_duration >= MIN_TRAIN_DURATION.mul_f64(3.0))
     }
 
     /// A delay that is not the uplink's does not shrink with the rate, so feedback alone would drive

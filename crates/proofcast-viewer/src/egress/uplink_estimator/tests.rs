@@ -66,7 +66,10 @@ fn calibration_measures_links_from_dsl_to_fiber() {
     for link_kbps in [500, 1_000, 3_000, 10_000, 50_000] {
         let estimator = LinkModel::new(link_kbps, None).estimator;
         assert_within_10_percent(estimator.capacity_kbps(), link_kbps);
-        assert_eq!(estimator.serves_repair(), link_kbps >= 10_000);
+        assert_eq!(
+            estimator.capacity_kbps() >= Some(4_000),
+            link_kbps >= 10_000
+        );
     }
 }
 

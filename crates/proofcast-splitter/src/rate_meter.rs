@@ -1,4 +1,4 @@
-//! The rate and the idle time of a byte stream, for the status.
+//! The rate and the idle time of a byte stream.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,7 +12,7 @@ const WINDOW: Duration = millis(4_000);
 const BUCKET_DURATION: Duration = millis(50);
 
 #[derive(Default)]
-pub(super) struct RateMeter {
+pub struct RateMeter {
     /// The start time and the byte count of each bucket, oldest first.
     buckets: VecDeque<(Time, u64)>,
     recorded_at: Option<Time>,

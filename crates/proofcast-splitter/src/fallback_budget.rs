@@ -1,0 +1,272 @@
+//! Divides the splitter's spare uplink among the members that request media from it.
+//!
+//! A member that needs a little is served from a shared bucket. One that needs much of the stream
+//! is served in full or refused, because a part of what it needs would give nobody a clean picture.
+
+use std::collections::{BTreeMap, HashMap};
+use std::hash::Hash;
+use std::net::IpAddr;
+
+use proofcast_proto::rate_limit::TokenBucket;
+use proofcast_proto::wire::CHUNK_WIRE_SIZE;
+use proofcast_proto::{SessionId, Time};
+
+/// The capacity of the bucket, which bounds how long a reply waits for the uplink.
+const BURST_SECONDS: f64 = 0.3;
+
+/// The time constant with which demand is forgotten.
+const DEMAND_DECAY_SECONDS: f64 = 2.0;
+
+/// Two blocks: what an outage or a withheld block makes a member request.
+const MAX_LIGHT_DEMAND: f64 = 100.0;
+
+/// In streams. A viewer stays below it while it fetches a start point and repeats refused requests.
+const FLOOD_DEMAND_RATIO: f64 = 2.6;
+
+/// The rest of the budget stays free for the members with a light demand.
+const HEAVY_DEMAND_SHARE: f64 = 0.85;
+
+/// The part of the bucket that each lower priority must leave for the next higher one.
+const RESERVE_STEP: f64 = 0.15;
+
+pub struct FallbackBudget {
+    bucket: TokenBucket,
+    demands: BTreeMap<SessionId, Demand>,
+    /// The demand of a member that requests every content once.
+    stream_demand: f64,
+    updated_at: Time,
+    granted_chunk_count: u64,
+    refused_chunk_count: u64,
+}
+
+#[derive(Clone, Copy)]
+pub struct Requester {
+    pub session: SessionId,
+    pub team_index: usize,
+    /// `None` if the limits on prefixes do not apply to the member.
+    pub prefix: Option<IpAddr>,
+    pub has_udp: bool,
+    pub entered_team_at: Time,
+}
+
+struct Demand {
+    requester: Requester,
+    /// The decaying count of requested contents, served or not.
+    amount: f64,
+    is_refused: bool,
+}
+
+/// Highest first.
+#[derive(Clone, Copy)]
+enum Priority {
+    OnlyPath,
+    /// A light demand for a block that is close to its deadline.
+    LastChance,
+    HeavyDemand,
+    LightDemand,
+}
+
+impl FallbackBudget {
+    pub fn new(now: Time, rate_kbps: u32) -> Self {
+        let chunks_per_second = convert_to_chunk_rate(rate_kbps);
+        Self {
+            bucket: TokenBucket::new(chunks_per_second, chunks_per_second * BURST_SECONDS),
+            demands: BTreeMap::new(),
+            stream_demand: 0.0,
+            updated_at: now,
+            granted_chunk_count: 0,
+            refused_chunk_count: 0,
+        }
+    }
+
+    pub fn granted_chunk_count(&self) -> u64 {
+        self.granted_chunk_count
+    }
+
+    pub fn refused_chunk_count(&self) -> u64 {
+        self.refused_chunk_count
+    }
+
+    pub fn is_refused(&self, session: SessionId) -> bool {
+        self.demands
+            .get(&session)
+            .is_some_and(|demand| demand.is_refused)
+    }
+
+    /// Yields the team index of each member that takes most of the stream from the splitter.
+    pub fn list_fed_members(&self) -> impl Iterator<Item = usize> {
+        (self.demands.values())
+            .filter(|demand| {
+                !demand.is_refused && demand.amount > MAX_LIGHT_DEMAND.max(self.stream_demand / 2.0)
+            })
+            .map(|demand| demand.requester.team_index)
+    }
+
+    /// Records a block of `content_count` contents, and decides who is served from `rate_kbps` until the next.
+    pub fn allocate_rate(&mut self, now: Time, content_count: usize, rate_kbps: u32) {
+        let decay = (-(now - self.updated_at).as_secs_f64() / DEMAND_DECAY_SECONDS).exp();
+        (self.updated_at, self.stream_demand) =
+            (now, self.stream_demand * decay + content_count as f64);
+        self.demands.retain(|_, demand| {
+            (demand.amount, demand.is_refused) = (demand.amount * decay, false);
+            demand.amount >= 1.0
+        });
+        let chunks_per_second = convert_to_chunk_rate(rate_kbps);
+        self.bucket
+            .set_rate(now, chunks_per_second, chunks_per_second * BURST_SECONDS);
+
+        let mut heavy = Vec::from_iter(
+            self.demands
+                .values_mut()
+                .filter(|demand| demand.amount > MAX_LIGHT_DEMAND),
+        );
+        // Anyone can cause a demand. So the oldest member of each prefix and team precedes the second of any.
+        heavy.sort_by_key(|demand| (demand.requester.has_udp, demand.requester.entered_team_at));
+        interleave_groups(&mut heavy, |requester| {
+            requester.prefix.ok_or(requester.session)
+        });
+        interleave_groups(&mut heavy, |requester| requester.team_index);
+        let mut remaining = chunks_per_second * DEMAND_DECAY_SECONDS * HEAVY_DEMAND_SHARE;
+        for demand in heavy {
+            let amount = demand.amount.min(self.stream_demand * decay);
+            let is_flood =
+                demand.amount > MAX_LIGHT_DEMAND + self.stream_demand * FLOOD_DEMAND_RATIO;
+            demand.is_refused = is_flood || amount > remaining;
+            if !demand.is_refused {
+                remaining -= amount;
+            }
+        }
+    }
+
+    /// Returns whether `requester` is sent `content_count` contents. It gets all or none.
+    pub fn take_reply(
+        &mut self,
+        now: Time,
+        requester: Requester,
+        content_count: usize,
+        is_urgent: bool,
+    ) -> bool {
+        let demand = (self.demands.entry(requester.session)).or_insert(Demand {
+            requester,
+            amount: 0.0,
+            is_refused: false,
+        });
+        (demand.requester, demand.amount) = (requester, demand.amount + content_count as f64);
+        let priority = match demand.amount > MAX_LIGHT_DEMAND {
+            _ if demand.is_refused => None,
+            _ if !requester.has_udp => Some(Priority::OnlyPath),
+            true => Some(Priority::HeavyDemand),
+            false if is_urgent => Some(Priority::LastChance),
+            false => Some(Priority::LightDemand),
+        };
+
+        let is_granted = priority.is_some_and(|priority| {
+            (self.bucket).try_take_above(
+                now,
+                content_count as f64,
+                RESERVE_STEP * f64::from(priority as u8),
+            )
+        });
+        *match is_granted {
+            true => &mut self.granted_chunk_count,
+            false => &mut self.refused_chunk_count,
+        } += content_count as u64;
+        is_granted
+    }
+}
+
+fn convert_to_chunk_rate(rate_kbps: u32) -> f64 {
+    f64::from(rate_kbps) * 125.0 / CHUNK_WIRE_SIZE as f64
+}
+
+/// Orders `demands` round-robin over their groups. Members without UDP have no other path, and stay first.
+fn interleave_groups<Group: Hash + Eq>(
+    demands: &mut Vec<&mut Demand>,
+    get_group: impl Fn(Requester) -> Group,
+) {
+    let mut counts = HashMap::new();
+    let mut numbered = Vec::from_iter(demands.drain(..).map(|demand| {
+        let count: &mut usize = counts.entry(get_group(demand.requester)).or_default();
+        *count += 1;
+        (*count, demand)
+    }));
+    numbered.sort_by_key(|(round, demand)| (demand.requester.has_udp, *round));
+    demands.extend(numbered.into_iter().map(|(_, demand)| demand));
+}
+
+#[cfg(test)]
+mod tests {
+    use proofcast_proto::millis;
+
+    use super::*;
+
+    const BLOCK_COUNT: usize = 60;
+
+    fn create_requester(number: u8, prefix: u8, team_index: usize, has_udp: bool) -> Requester {
+        Requester {
+            session: SessionId(number.into()),
+            team_index,
+            prefix: Some([198, 51, prefix, 0].into()),
+            has_udp,
+            entered_team_at: Time::ZERO + millis(number.into()),
+        }
+    }
+
+    /// Each member requests its count of every block of 49 contents, from a budget of 4 streams.
+    /// Returns how many of the last `BLOCK_COUNT` requests of each were served.
+    fn count_served(members: &[(Requester, usize)]) -> Vec<usize> {
+        let (mut budget, mut counts) = (
+            FallbackBudget::new(Time::ZERO, 13_200),
+            vec![0; members.len()],
+        );
+        for index in 0..BLOCK_COUNT * 2 {
+            let now = Time::ZERO + millis(170) * index as u32;
+            budget.allocate_rate(now, 49, 13_200);
+            for ((requester, content_count), count) in members.iter().zip(&mut counts).rev() {
+                *count += usize::from(
+                    budget.take_reply(now, *requester, *content_count, false)
+                        && index >= BLOCK_COUNT,
+                );
+            }
+        }
+        counts
+    }
+
+    #[test]
+    fn whole_viewers_are_served_or_refused_and_light_demand_is_still_served() {
+        let mut members = Vec::from_iter(
+            (0..6).map(|number| (create_requester(number, number, 0, number < 4), 49)),
+        );
+        members.push((create_requester(6, 6, 0, true), 3));
+        assert_eq!(
+            count_served(&members),
+            [1, 0, 0, 0, 1, 1, 1].map(|count| count * BLOCK_COUNT)
+        );
+    }
+
+    #[test]
+    fn neither_one_prefix_nor_one_team_takes_the_budget() {
+        let members = [(0, 0), (0, 0), (0, 0), (1, 0), (2, 0), (3, 1)]
+            .into_iter()
+            .zip(0..);
+        let members = members
+            .map(|((prefix, team), number)| (create_requester(number, prefix, team, false), 49));
+        assert_eq!(
+            count_served(&Vec::from_iter(members)),
+            [1, 0, 0, 1, 0, 1].map(|count| count * BLOCK_COUNT)
+        );
+    }
+
+    #[test]
+    fn flood_gets_nothing() {
+        let flooder = (create_requester(0, 0, 0, false), 49);
+        let counts = count_served(
+            &[
+                [flooder; 6].as_slice(),
+                &[(create_requester(1, 1, 0, true), 49)],
+            ]
+            .concat(),
+        );
+        assert_eq!(counts, [0, 0, 0, 0, 0, 0, BLOCK_COUNT]);
+    }
+}

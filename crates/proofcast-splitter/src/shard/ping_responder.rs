@@ -1,0 +1,125 @@
+//! Proves the address of a ping, counts its playback report, and answers it.
+
+use proofcast_proto::cache::BlockKeySchedule;
+use proofcast_proto::wire::{Message, Ping, Pong, Resume, Signal, compute_cookie};
+use proofcast_proto::{PeerId, SessionId, Time};
+
+use super::egress::{EgressScheduler, Path};
+use super::epoch_state::{EpochState, ShardRole};
+use super::playback_ledger::{PlaybackLedger, ReportOutcome};
+use super::session::Session;
+use crate::config::SplitterConfig;
+use crate::team::Team;
+
+pub struct PingResponder {
+    cookie_secret: [u8; 32],
+    key_schedule: Option<BlockKeySchedule>,
+    playback_ledger: PlaybackLedger,
+}
+
+/// The parts of a shard that one ping reads or changes.
+pub struct PingContext<'a> {
+    pub epoch: &'a EpochState,
+    pub session: &'a mut Session,
+    pub team: &'a mut Team,
+    pub egress: &'a mut EgressScheduler,
+    pub is_fallback_refused: bool,
+}
+
+impl PingResponder {
+    pub fn new(config: &SplitterConfig) -> Self {
+        Self {
+            // A viewer reads a changed cookie as a NAT rebinding, so no restart may change it.
+            cookie_secret: blake3::derive_key("proofcast 1 cookie", &config.placement_secret),
+            key_schedule: config.create_key_schedule(),
+            playback_ledger: PlaybackLedger::default(),
+        }
+    }
+
+    pub fn key_schedule(&self) -> Option<BlockKeySchedule> {
+        self.key_schedule
+    }
+
+    pub fn playback_ledger(&self) -> &PlaybackLedger {
+        &self.playback_ledger
+    }
+
+    /// Counts the reports of a viewer that has missed the end of the match.
+    pub fn count_late_reports(&mut self, now: Time, peer_id: PeerId, resume: &Resume) {
+        for report in &resume.playback_reports {
+            self.playback_ledger
+                .handle_report(now, peer_id, resume.session, *report);
+        }
+    }
+
+    /// The address of `path` is not proven yet.
+    pub fn handle_ping(
+        &mut self,
+        now: Time,
+        context: PingContext,
+        id: SessionId,
+        path: Path,
+        ping: &Ping,
+    ) {
+        let address = match path {
+            Path::Udp(address) => Some(address),
+            Path::Tunnel(_) => None,
+        };
+        let PingContext {
+            epoch,
+            session,
+            team,
+            egress,
+            is_fallback_refused,
+        } = context;
+        let (location, roster_update_count) = (session.location(), session.roster_update_count());
+
+        let cookie = address.map(|address| compute_cookie(&self.cookie_secret, id.0, address));
+        let is_path_proven = cookie.is_none_or(|cookie| cookie == ping.cookie);
+        let mut acknowledged_report = None;
+
+        if is_path_proven {
+            session.set_own_path(address);
+            if let Some(revocation) = epoch.select_revocation(ping.epoch) {
+                let message = Message::Signal(Signal::Revocation(Box::new(revocation)));
+                egress.push_message(id, message, Some(path));
+            }
+            if let ShardRole::Standby { next_epoch_key, .. } = epoch.role() {
+                session.derive_turn_key(next_epoch_key);
+            } else {
+                team.handle_ping(now, location.slot, address, ping);
+                acknowledged_report = ping.playback_report.filter(|report| {
+                    let outcome =
+                        self.playback_ledger
+                            .handle_report(now, session.peer_id(), id, *report);
+                    outcome != ReportOutcome::RateLimited
+                });
+                session.handle_acknowledgement(now, ping.acknowledgement);
+            }
+        }
+        let Some(reply) = team.create_ping_reply(location.slot) else {
+            return;
+        };
+        let pong = Pong {
+            ping_id: ping.id,
+            cookie: cookie.unwrap_or_default(),
+            received_at: now,
+            next_block: epoch.next_block(),
+            max_burst_delay_ms: reply.max_burst_delay.as_millis() as u16,
+            ping_interval_ms: reply.ping_interval.as_millis() as u16,
+            is_sampled: reply.is_sampled,
+            roster_update_count,
+            mode: reply.mode,
+            is_fallback_refused,
+            hold_time_ms: 0,
+            acknowledged_report: acknowledged_report.map(|report| report.sequence),
+            has_stream_started: epoch.has_stream_started(),
+            block_keys: (self.key_schedule)
+                .filter(|_| ping.needs_block_keys && is_path_proven)
+                .and_then(|schedule| epoch.derive_block_keys(schedule, 0)),
+            // Only a proven address gets a large reply, so a spoofed ping amplifies nothing.
+            is_padded: ping.needs_padded_reply && ping.is_padded && is_path_proven,
+        };
+        egress.push_message(id, Message::Signal(Signal::Pong(pong)), Some(path));
+    }
+}

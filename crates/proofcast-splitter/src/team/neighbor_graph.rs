@@ -1,0 +1,516 @@
+//! Which members of a team may request media from each other, and how much.
+//!
+//! Every pair of members has a secret rank. A member draws its first neighbors in rank order, and
+//! a full member gives up only its newer edges. So a rejoin draws nearly the same ones, and no
+//! sequence of joins takes a member's oldest suppliers from it.
+
+use std::time::Duration;
+
+use proofcast_proto::rate_limit::INITIAL_UPLINK_KBPS;
+use proofcast_proto::wire::{EdgeQuotas, NatBehavior};
+use proofcast_proto::{Slot, Time, millis};
+
+use crate::slot_map::SlotMap;
+
+/// With 20% attackers, all of this many suppliers are hostile in one case in 10^11.
+const MIN_SUPPLIER_COUNT: usize = 16;
+
+/// A slower uplink serves less than half a stream, and its member's own requests would queue behind that.
+pub const MIN_SUPPLIER_KBPS: u32 = 1_500;
+
+/// A router keeps the entry of a former neighbor for this long.
+const NAT_TIMEOUT: Duration = millis(30_000);
+
+/// A member's NAT is assumed to hold one former neighbor for every two that its limit allows beyond this.
+const MIN_PEER_LIMIT: usize = 8;
+
+/// A report of an unreachable neighbor counts for this long, and a removed edge is not drawn again.
+const REPORT_RETENTION: Duration = millis(10_000);
+
+/// Optional edges are added slowly, so that members who join together do not only meet each other.
+const OPTIONAL_EDGES_PER_VISIT: usize = 2;
+
+/// What a member may request from all its neighbors together, in percent of the stream.
+/// A quarter of them can then supply it.
+const TOTAL_QUOTA_PERCENT: f64 = 450.0;
+
+/// A claim of more uplink attracts no larger part of a neighbor's quota.
+const MAX_QUOTA_WEIGHT_KBPS: u32 = 10_000;
+
+/// Each change of a quota costs two roster deltas, so one within this factor is not made.
+const QUOTA_TOLERANCE: f64 = 1.4;
+
+#[derive(Default)]
+pub struct NeighborGraph {
+    nodes: SlotMap<Node>,
+    changes: Vec<EdgeChange>,
+}
+
+/// What the graph knows of a member.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct NodeProfile {
+    /// Secret, and the same after a rejoin.
+    pub rank_hash: u64,
+    /// Tells the member from other occupants of its slot.
+    pub nonce: u32,
+    pub max_degree: usize,
+    /// Whether it has a peer limit. Otherwise its NAT holds an entry for every teammate.
+    pub is_bounded: bool,
+    /// `None` until measured.
+    pub uplink_kbps: Option<u32>,
+    pub nat: NatBehavior,
+    /// `None` without a proven address.
+    pub is_ipv6: Option<bool>,
+    pub is_silent: bool,
+}
+
+/// An edge whose ends need a roster delta.
+#[derive(Clone, Copy, Debug)]
+pub struct EdgeChange {
+    pub ends: [Slot; 2],
+    /// False if only a quota has changed.
+    pub is_urgent: bool,
+}
+
+struct Node {
+    profile: NodeProfile,
+    edges: Vec<Edge>,
+    supplier_count: usize,
+    /// The nonce of each former neighbor, and when its edge was removed.
+    removals: Vec<(u32, Time)>,
+    /// Whether an edge between it and a symmetric NAT has failed.
+    is_restricted: bool,
+    /// Whether this process has sent it a roster. Until then its edges are its neighbors' claims.
+    is_synchronized: bool,
+}
+
+/// One end of an edge.
+struct Edge {
+    neighbor: Slot,
+    created_at: Time,
+    /// What this end may request from `neighbor`.
+    quota_percent: u8,
+    /// When this end last reported `neighbor` as unreachable.
+    reported_at: Option<Time>,
+}
+
+impl NeighborGraph {
+    pub fn list_neighbors(&self, slot: Slot) -> impl Iterator<Item = Slot> {
+        let edges = self
+            .nodes
+            .get(slot)
+            .into_iter()
+            .flat_map(|node| &node.edges);
+        edges.map(|edge| edge.neighbor)
+    }
+
+    /// After a takeover, a member that has not claimed its neighbors yet is assumed to have all.
+    pub fn count_neighbors(&self, slot: Slot) -> usize {
+        self.nodes
+            .get(slot)
+            .map_or(0, |node| match node.is_synchronized {
+                true => node.edges.len(),
+                false => node.profile.max_degree.min(self.nodes.len() - 1),
+            })
+    }
+
+    /// Returns the quotas as the member in `slot` sees them, or `None` without an edge.
+    pub fn get_quotas(&self, slot: Slot, neighbor: Slot) -> Option<EdgeQuotas> {
+        Some(EdgeQuotas {
+            download_percent: self.find_edge(slot, neighbor)?.quota_percent,
+            upload_percent: self.find_edge(neighbor, slot)?.quota_percent,
+        })
+    }
+
+    pub fn has_edge_since(&self, slot: Slot, neighbor: Slot, time: Time) -> bool {
+        self.find_edge(slot, neighbor)
+            .is_some_and(|edge| edge.created_at <= time)
+    }
+
+    pub fn take_changes(&mut self) -> Vec<EdgeChange> {
+        std::mem::take(&mut self.changes)
+    }
+
+    /// Adds a member without edges, or updates one.
+    pub fn set_profile(&mut self, now: Time, slot: Slot, profile: NodeProfile) {
+        let Some(node) = self.nodes.get_mut(slot) else {
+            return self.nodes.insert(slot, Node::new(profile));
+        };
+        let was_supplier = std::mem::replace(&mut node.profile, profile).is_supplier();
+        if was_supplier != profile.is_supplier() {
+            for neighbor in Vec::from_iter(self.list_neighbors(slot)) {
+                let count = &mut self.nodes[neighbor].supplier_count;
+                *count = if was_supplier { *count - 1 } else { *count + 1 };
+            }
+        }
+        if profile.is_ipv6.is_none() {
+            self.retain_edges(now, slot, &[]);
+        }
+    }
+
+    pub fn remove_member(&mut self, now: Time, slot: Slot) {
+        self.retain_edges(now, slot, &[]);
+        self.nodes.remove(slot);
+    }
+
+    /// Forgets every edge, because another process assigns them from now on.
+    pub fn clear_edges(&mut self) {
+        self.nodes
+            .values_mut()
+            .for_each(|node| *node = Node::new(node.profile));
+        self.changes.clear();
+    }
+
+    /// Call it before a member's roster is sent. After a takeover, `claimed` are the neighbors that
+    /// the predecessor gave it. An edge survives only if both ends claim it.
+    pub fn synchronize_member(&mut self, now: Time, slot: Slot, claimed: &[Slot]) {
+        if self.nodes.get(slot).is_none_or(|node| node.is_synchronized) {
+            return;
+        }
+        let claimed = &claimed[..claimed.len().min(self.nodes[slot].profile.max_degree)];
+        self.retain_edges(now, slot, claimed);
+        let node = &mut self.nodes[slot];
+        // The member never had the edges that it does not claim, so they occupy no NAT entries.
+        node.removals.clear();
+        node.is_synchronized = true;
+        for &neighbor in claimed {
+            if self
+                .nodes
+                .get(neighbor)
+                .is_some_and(|node| !node.is_synchronized)
+                && self.find_edge(slot, neighbor).is_none()
+            {
+                self.add_edge(Time::MIN, slot, neighbor);
+            }
+        }
+        self.update_quotas(slot);
+    }
+
+    /// Removes the edge if its other end has reported it too, or has enough suppliers without it.
+    /// So a member keeps its neighbors through an outage of its own. An edge that cannot be replaced
+    /// stays, because its path may return.
+    pub fn handle_unreachable(&mut self, now: Time, slot: Slot, neighbor: Slot) {
+        let Some(reverse) = self.find_edge(neighbor, slot) else {
+            return;
+        };
+        let is_mutual = reverse.reported_at > Some(now - REPORT_RETENTION);
+        let is_symmetric = |slot| self.nodes[slot].profile.nat == NatBehavior::Symmetric;
+        let restrictions = [
+            (slot, is_symmetric(neighbor)),
+            (neighbor, is_symmetric(slot)),
+        ];
+        for (end, is_restricted) in restrictions {
+            self.nodes[end].is_restricted |= is_restricted;
+        }
+        let other = &self.nodes[neighbor];
+        let is_replaceable = self.nodes[slot].has_free_nat_entry();
+        if is_replaceable && (is_mutual || other.supplier_count > other.get_min_supplier_count()) {
+            self.remove_edge(now, slot, neighbor);
+        } else if let Some(edge) = self.nodes[slot]
+            .edges
+            .iter_mut()
+            .find(|edge| edge.neighbor == neighbor)
+        {
+            edge.reported_at = Some(now);
+        }
+    }
+
+    /// Gives the member the suppliers that it lacks, and a few optional edges.
+    pub fn maintain_member(&mut self, now: Time, slot: Slot) {
+        let Some(node) = self.nodes.get_mut(slot).filter(|node| node.is_available()) else {
+            return;
+        };
+        node.removals
+            .retain(|(_, removed_at)| now - *removed_at < NAT_TIMEOUT);
+        if node.lacks_suppliers() {
+            self.add_suppliers(now, slot);
+        }
+        for _ in 0..OPTIONAL_EDGES_PER_VISIT {
+            let Some(neighbor) = self.find_optional_neighbor(now, slot) else {
+                break;
+            };
+            self.add_edge(now, slot, neighbor);
+        }
+        self.update_quotas(slot);
+    }
+
+    /// Draws from all suppliers, full or not. Members with vacancies are mostly those that joined
+    /// last, and a chain of them would be many hops long.
+    fn add_suppliers(&mut self, now: Time, slot: Slot) {
+        let node = &self.nodes[slot];
+        let candidates = self.list_candidates(now, slot, |other| {
+            // A member that has the mesh does not overfill another member's NAT.
+            other.profile.is_supplier() && (node.profile.is_bounded || other.has_free_nat_entry())
+        });
+        let mut candidates = Vec::from_iter(candidates.map(|(candidate, other)| {
+            let order = (
+                !node.can_reach(other),
+                !other.has_free_nat_entry(),
+                node.get_rank(other),
+            );
+            (order, candidate)
+        }));
+        candidates.sort_unstable();
+        for (index, (_, candidate)) in candidates.into_iter().enumerate() {
+            let node = &self.nodes[slot];
+            // A search of the whole team is worth its time only for a member with very few suppliers.
+            let is_search_over = index >= MIN_SUPPLIER_COUNT * 2
+                && node.supplier_count * 3 >= node.get_min_supplier_count();
+            if is_search_over || !node.lacks_suppliers() || !node.has_free_nat_entry() {
+                return;
+            }
+            // Whoever loses a supplier keeps more than this member has, so evictions cannot cycle.
+            let min_count = node.supplier_count + 1;
+            let evictions = [slot, candidate].map(|end| {
+                let may_evict = |other: &Node| end != slot || !other.profile.is_supplier();
+                (
+                    end,
+                    self.nodes[end]
+                        .is_full()
+                        .then(|| self.select_eviction(end, min_count, may_evict)),
+                )
+            });
+            if evictions
+                .iter()
+                .all(|(_, eviction)| *eviction != Some(None))
+            {
+                for (end, eviction) in evictions {
+                    if let Some(neighbor) = eviction.flatten() {
+                        self.remove_edge(now, end, neighbor);
+                    }
+                }
+                self.add_edge(now, slot, candidate);
+            }
+        }
+    }
+
+    fn find_optional_neighbor(&self, now: Time, slot: Slot) -> Option<Slot> {
+        let has_vacancy = |node: &Node| !node.is_full() && node.has_free_nat_entry();
+        let node = Some(&self.nodes[slot]).filter(|node| has_vacancy(node))?;
+        let candidates = self.list_candidates(now, slot, |other| {
+            has_vacancy(other)
+                && node.can_reach(other)
+                && (node.profile.is_supplier() || other.profile.is_supplier())
+        });
+        Some(candidates.min_by_key(|(_, other)| node.get_rank(other))?.0)
+    }
+
+    fn list_candidates(
+        &self,
+        now: Time,
+        slot: Slot,
+        is_suitable: impl Fn(&Node) -> bool,
+    ) -> impl Iterator<Item = (Slot, &Node)> {
+        let removals = &self.nodes[slot].removals;
+        self.nodes.iter().filter(move |(candidate, other)| {
+            let is_recent_removal = |&(nonce, removed_at): &(u32, Time)| {
+                nonce == other.profile.nonce && now - removed_at < REPORT_RETENTION
+            };
+            *candidate != slot
+                && other.is_available()
+                && is_suitable(other)
+                && self.find_edge(slot, *candidate).is_none()
+                && !removals.iter().any(is_recent_removal)
+        })
+    }
+
+    /// Returns the worst-ranked neighbor of `slot` whose edge both ends can lose.
+    fn select_eviction(
+        &self,
+        slot: Slot,
+        min_count: usize,
+        may_evict: impl Fn(&Node) -> bool,
+    ) -> Option<Slot> {
+        let neighbors = self.list_neighbors(slot).filter(|&neighbor| {
+            may_evict(&self.nodes[neighbor])
+                && self.can_lose_neighbor(neighbor, slot, min_count)
+                && self.can_lose_neighbor(slot, neighbor, min_count)
+        });
+        neighbors.max_by_key(|&neighbor| {
+            let rank = self.nodes[slot].get_rank(&self.nodes[neighbor]);
+            (self.can_lose_neighbor(neighbor, slot, usize::MAX), rank)
+        })
+    }
+
+    /// Returns whether `slot` keeps enough suppliers without `neighbor`, or at least `min_count`.
+    /// The older half of the suppliers that it needs are never taken from it.
+    fn can_lose_neighbor(&self, slot: Slot, neighbor: Slot, min_count: usize) -> bool {
+        let node = &self.nodes[slot];
+        let min_count = min_count.min(node.get_min_supplier_count());
+        let is_supplier = |slot: &Slot| self.nodes[*slot].profile.is_supplier();
+        let older = self
+            .list_neighbors(slot)
+            .take_while(|other| *other != neighbor);
+        !is_supplier(&neighbor)
+            || (older.filter(is_supplier).count() >= node.get_min_supplier_count() / 2
+                && node.supplier_count > min_count)
+    }
+
+    /// Divides the member's quota over its edges, in proportion to its neighbors' uplinks.
+    fn update_quotas(&mut self, slot: Slot) {
+        let total_weight = self.sum_quota_weights(slot);
+        for index in 0..self.nodes[slot].edges.len() {
+            let neighbor = self.nodes[slot].edges[index].neighbor;
+            let percent = self.nodes[neighbor].profile.compute_quota(total_weight);
+            let current = &mut self.nodes[slot].edges[index].quota_percent;
+            if f64::from(percent.max(*current))
+                > f64::from(percent.min(*current)) * QUOTA_TOLERANCE + 1.0
+            {
+                *current = percent;
+                self.changes.push(EdgeChange {
+                    ends: [slot, neighbor],
+                    is_urgent: false,
+                });
+            }
+        }
+    }
+
+    fn sum_quota_weights(&self, slot: Slot) -> f64 {
+        (self.list_neighbors(slot))
+            .map(|neighbor| self.nodes[neighbor].profile)
+            .filter(|profile| !profile.is_silent)
+            .map(NodeProfile::get_quota_weight)
+            .sum()
+    }
+
+    fn add_edge(&mut self, created_at: Time, slot: Slot, neighbor: Slot) {
+        for (end, neighbor) in [(slot, neighbor), (neighbor, slot)] {
+            let profile = self.nodes[neighbor].profile;
+            let quota_percent =
+                profile.compute_quota(self.sum_quota_weights(end) + profile.get_quota_weight());
+            let node = &mut self.nodes[end];
+            node.supplier_count += usize::from(profile.is_supplier());
+            node.removals.retain(|(nonce, _)| *nonce != profile.nonce);
+            node.edges.push(Edge {
+                neighbor,
+                created_at,
+                quota_percent,
+                reported_at: None,
+            });
+        }
+        self.changes.push(EdgeChange {
+            ends: [slot, neighbor],
+            is_urgent: true,
+        });
+    }
+
+    fn remove_edge(&mut self, now: Time, slot: Slot, neighbor: Slot) {
+        for (end, neighbor) in [(slot, neighbor), (neighbor, slot)] {
+            let profile = self.nodes[neighbor].profile;
+            let node = &mut self.nodes[end];
+            node.supplier_count -= usize::from(profile.is_supplier());
+            node.edges.retain(|edge| edge.neighbor != neighbor);
+            node.removals.push((profile.nonce, now));
+        }
+        self.changes.push(EdgeChange {
+            ends: [slot, neighbor],
+            is_urgent: true,
+        });
+    }
+
+    fn retain_edges(&mut self, now: Time, slot: Slot, retained: &[Slot]) {
+        for neighbor in Vec::from_iter(self.list_neighbors(slot)) {
+            if !retained.contains(&neighbor) {
+                self.remove_edge(now, slot, neighbor);
+            }
+        }
+    }
+
+    fn find_edge(&self, slot: Slot, neighbor: Slot) -> Option<&Edge> {
+        self.nodes
+            .get(slot)?
+            .edges
+            .iter()
+            .find(|edge| edge.neighbor == neighbor)
+    }
+}
+
+impl NodeProfile {
+    fn is_supplier(self) -> bool {
+        self.uplink_kbps
+            .is_none_or(|uplink_kbps| uplink_kbps >= MIN_SUPPLIER_KBPS)
+    }
+
+    fn get_quota_weight(self) -> f64 {
+        if self.is_supplier() {
+            self.uplink_kbps
+                .unwrap_or(INITIAL_UPLINK_KBPS)
+                .min(MAX_QUOTA_WEIGHT_KBPS)
+                .into()
+        } else {
+            0.0
+        }
+    }
+
+    /// Returns the quota at this member of a neighbor whose own neighbors have `total_weight`.
+    fn compute_quota(self, total_weight: f64) -> u8 {
+        (TOTAL_QUOTA_PERCENT * self.get_quota_weight()
+            / total_weight.max(MAX_QUOTA_WEIGHT_KBPS.into()))
+        .ceil() as u8
+    }
+}
+
+impl Node {
+    fn new(profile: NodeProfile) -> Self {
+        Self {
+            profile,
+            edges: Vec::new(),
+            supplier_count: 0,
+            removals: Vec::new(),
+            is_restricted: false,
+            is_synchronized: false,
+        }
+    }
+
+    fn is_available(&self) -> bool {
+        let NodeProfile {
+            is_ipv6,
+            is_silent,
+            max_degree,
+            ..
+        } = self.profile;
+        self.is_synchronized && is_ipv6.is_some() && !is_silent && max_degree > 0
+    }
+
+    fn is_full(&self) -> bool {
+        self.edges.len() >= self.profile.max_degree
+    }
+
+    fn has_free_nat_entry(&self) -> bool {
+        !self.profile.is_bounded
+            || self.edges.len() + self.removals.len()
+                < self.profile.max_degree
+                    + self.profile.max_degree.saturating_sub(MIN_PEER_LIMIT) / 2
+    }
+
+    fn get_min_supplier_count(&self) -> usize {
+        MIN_SUPPLIER_COUNT.min((self.profile.max_degree * 3).div_ceil(4))
+    }
+
+    fn lacks_suppliers(&self) -> bool {
+        self.supplier_count < self.get_min_supplier_count()
+    }
+
+    /// Returns false if the address families or the NATs are known to prevent a path.
+    fn can_reach(&self, other: &Self) -> bool {
+        let is_blocked = |sender: &Self, receiver: &Self| {
+            sender.profile.nat == NatBehavior::Symmetric
+                && match receiver.profile.nat {
+                    NatBehavior::Open => false,
+                    NatBehavior::Unknown => receiver.is_restricted,
+                    NatBehavior::Symmetric => true,
+                }
+        };
+        self.profile.is_ipv6 == other.profile.is_ipv6
+            && !is_blocked(self, other)
+            && !is_blocked(other, self)
+    }
+
+    /// The lower, the better. The odd factor keeps members with similar hashes from forming a cluster.
+    fn get_rank(&self, other: &Self) -> u64 {
+        (self.profile.rank_hash ^ other.profile.rank_hash).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,309 @@
+//! Turns a team's plan into turns, and sends what the team lacks through other relays.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use proofcast_proto::rate_limit::compute_send_duration;
+use proofcast_proto::wire::{CHUNK_WIRE_SIZE, DeliveryMode, Receipt, Scope, Slice};
+use proofcast_proto::{BlockId, Content, ContentSet, STRIPE_SIZE, SealedBlock, Slot, Time, millis};
+use rand::Rng;
+
+use super::block_plan::{BlockPlan, PlanInput, TeamLoad, plan_block};
+use super::delivery_tracker::{DeliveryTracker, Evaluation};
+use super::dispatch::{Assignment, Dispatch, SliceOutcome};
+use super::member::{BURST_ALLOWANCE, Member};
+use super::neighbor_graph::NeighborGraph;
+use super::output::TeamOutput;
+use super::relay_planner::RelayPlanner;
+use super::roster_log::RosterLog;
+use crate::config::TeamConfig;
+
+use crate::slot_map::SlotMap;
+
+/// From the end of a burst to its last arrival, plus the path from the splitter to the relay.
+const PATH_ALLOWANCE: Duration = millis(100);
+
+#[derive(Default)]
+pub struct TurnScheduler {
+    planner: RelayPlanner,
+    tracker: DeliveryTracker,
+    /// As of the last block.
+    load: TeamLoad,
+    /// When the turns so far have left the splitter, at the team's share of its uplink.
+    sent_until: Time,
+}
+
+/// The parts of a team that one call reads or charges.
+pub struct TurnContext<'a> {
+    pub now: Time,
+    pub config: &'a TeamConfig,
+    pub graph: &'a NeighborGraph,
+    pub roster: &'a RosterLog,
+    pub members: &'a mut SlotMap<Member>,
+    pub outputs: &'a mut VecDeque<TeamOutput>,
+}
+
+impl TurnScheduler {
+    pub fn plan(&self) -> &BlockPlan {
+        self.planner.plan()
+    }
+
+    /// Returns how long after a block's seal its bursts are late.
+    pub fn get_max_burst_delay(&self, config: &TeamConfig) -> Duration {
+        (self.plan().longest_burst + PATH_ALLOWANCE + BURST_ALLOWANCE)
+            .min(config.delivery.parameters().play_deadline() / 2)
+    }
+
+    pub fn find_incomplete_block(&self) -> Option<BlockId> {
+        self.tracker.find_incomplete_block()
+    }
+
+    pub fn set_load(&mut self, now: Time, load: TeamLoad) {
+        // Other traffic takes up to half of an uplink that is this busy.
+        (self.load, self.sent_until) = (load, now + load.turn_backlog * 2);
+    }
+
+    pub fn remove_member(&mut self, slot: Slot) {
+        self.planner.remove_member(slot);
+    }
+
+    pub fn clear_dispatches(&mut self) {
+        self.tracker.clear_dispatches();
+    }
+
+    pub fn add_receipts(&mut self, slot: Slot, receipts: &[Receipt], covered_until: Time) {
+        self.tracker.add_receipts(slot, receipts, covered_until);
+    }
+
+    /// Pass each outcome to [`Self::redispatch_contents`] before the next call.
+    pub fn evaluate_blocks(&mut self, now: Time, graph: &NeighborGraph) -> Vec<Evaluation> {
+        self.tracker.remove_finished(now);
+        self.tracker
+            .evaluate_blocks(now, self.planner.plan().median_round_trip, graph)
+    }
+
+    pub fn update_plan(&mut self, context: &TurnContext, random: &mut impl Rng) {
+        let previous = self.planner.plan();
+        let profiles = Vec::from_iter(context.members.iter().map(|(slot, member)| {
+            member.create_profile(
+                context.now,
+                slot,
+                context.graph.count_neighbors(slot),
+                context.roster.is_lagging(slot),
+            )
+        }));
+        let plan = plan_block(PlanInput {
+            members: &profiles,
+            config: &context.config.delivery,
+            stream_kbps: self.load.stream_kbps,
+            max_copy_count: self.load.get_max_copy_count(),
+            loss_ratio: self.tracker.loss_ratio(),
+            previous_mode: previous.mode,
+        });
+        self.planner.set_plan(plan, random);
+    }
+
+    pub fn dispatch_block(&mut self, context: &mut TurnContext, block: &SealedBlock) {
+        let (plan, delivery) = (self.planner.plan(), &context.config.delivery);
+        let (demand, data_count) = (plan.get_parity_demand(), block.data_count());
+        let sent_count =
+            (data_count + demand.count_parity_chunks(delivery, data_count)).min(block.chunks.len());
+        let mut contents = ContentSet::from_block(sent_count);
+        if delivery.experiments.omits_manifests && sent_count > 0 {
+            contents -= ContentSet::MANIFEST;
+        }
+        let (scope, count) = match plan.mode {
+            DeliveryMode::Direct => {
+                for index in contents.iter() {
+                    let content = block.create_content(context.config.stream, index);
+                    let members = context
+                        .members
+                        .values()
+                        .filter(|member| member.is_reachable(context.now));
+                    context
+                        .outputs
+                        .extend(members.map(|member| TeamOutput::Direct {
+                            session: member.session(),
+                            content: content.clone(),
+                        }));
+                }
+                return;
+            }
+            DeliveryMode::Mesh => (Scope::Mesh, plan.slice_count),
+            DeliveryMode::Stripes => (Scope::Neighbors, 1),
+        };
+        let slices = (0..count).map(|index| Slice {
+            scope,
+            index,
+            count,
+        });
+        let expires_at = context.now + delivery.parameters().get_receipt_window();
+        let dispatch = Dispatch::new(
+            block.header.block,
+            expires_at,
+            slices.clone(),
+            sent_count - data_count,
+        );
+        self.tracker.add_dispatch(dispatch);
+        if scope == Scope::Neighbors {
+            return self.assign_stripes(context, block, contents);
+        }
+        self.assign_bursts(context, block, contents, slices.clone());
+        for content in block.chunks[sent_count..]
+            .iter()
+            .take(demand.probe_chunk_count)
+        {
+            for slice in slices.clone() {
+                if let Some(slot) = self.planner.take_probe() {
+                    self.send_turn(context, slot, std::slice::from_ref(content), slice);
+                }
+            }
+        }
+    }
+
+    pub fn redispatch_contents(
+        &mut self,
+        context: &mut TurnContext,
+        block: &SealedBlock,
+        outcome: SliceOutcome,
+    ) {
+        let SliceOutcome {
+            slice,
+            missing_contents,
+            ..
+        } = outcome;
+        // More turns would only lengthen the queue that has made these late.
+        if self.load.turn_backlog > context.config.delivery.parameters().block_interval() {
+            return;
+        }
+        let chunk_count = missing_contents.len();
+        context
+            .outputs
+            .push_back(TeamOutput::Redispatched { chunk_count });
+        if slice.scope == Scope::Neighbors {
+            return self.assign_stripes(context, block, missing_contents);
+        }
+        // The relays that have delivered since the seal are not part of whatever failed.
+        self.planner.prefer_relays(chunk_count / 2, |slot| {
+            (context.members.get(slot))
+                .is_some_and(|member| member.has_delivered_since(block.header.block))
+        });
+        self.assign_bursts(context, block, missing_contents, std::iter::once(slice));
+    }
+
+    /// Gives each content for each slice to the next relay.
+    fn assign_bursts(
+        &mut self,
+        context: &mut TurnContext,
+        block: &SealedBlock,
+        contents: ContentSet,
+        slices: impl Iterator<Item = Slice> + Clone,
+    ) {
+        let config = context.config;
+        let manifests = (0..config.delivery.manifest_copy_count as usize)
+            .filter(|_| contents.has_manifest())
+            .map(|copy_index| block.create_manifest_content(config.stream, copy_index));
+        for content in manifests.chain(
+            contents
+                .iter()
+                .flatten()
+                .map(|index| block.chunks[index].clone()),
+        ) {
+            for slice in slices.clone() {
+                if let Some(slot) = self.planner.take_turn() {
+                    self.send_turn(context, slot, std::slice::from_ref(&content), slice);
+                }
+            }
+        }
+    }
+
+    /// Gives each stripe that intersects `contents` to the next relays. An empty block has one stripe.
+    fn assign_stripes(
+        &mut self,
+        context: &mut TurnContext,
+        block: &SealedBlock,
+        contents: ContentSet,
+    ) {
+        let &BlockPlan {
+            copy_count,
+            slice_count: count,
+            ..
+        } = self.planner.plan();
+        let is_backlogged =
+            self.load.turn_backlog > context.config.delivery.parameters().block_interval();
+        let copy_count = if is_backlogged { 1 } else { copy_count };
+        let chunk_mask = contents.chunk_mask().max(1);
+        let stripes = (0..block.chunks.len().max(1))
+            .step_by(STRIPE_SIZE)
+            .filter(|first_index| {
+                ContentSet::from_stripe(*first_index).chunk_mask() & chunk_mask != 0
+            })
+            .map(|first_index| {
+                let manifest = block.create_manifest_content(context.config.stream, first_index);
+                let chunks = block.chunks[first_index..]
+                    .iter()
+                    .take(STRIPE_SIZE)
+                    .cloned();
+                Vec::from_iter(std::iter::once(manifest).chain(chunks))
+            });
+        let stripes = Vec::from_iter(stripes);
+        for copy_index in 0..copy_count {
+            for (stripe, stripe_number) in
+                stripes.iter().zip(block.header.block.sequence() as usize..)
+            {
+                let index = ((stripe_number * copy_count + copy_index) % usize::from(count)) as u8;
+                let slice = Slice {
+                    scope: Scope::Neighbors,
+                    index,
+                    count,
+                };
+                if let Some(slot) = self.planner.take_turn() {
+                    self.send_turn(context, slot, stripe, slice);
+                }
+            }
+        }
+    }
+
+    /// `contents` is one content or one stripe.
+    fn send_turn(
+        &mut self,
+        context: &mut TurnContext,
+        slot: Slot,
+        contents: &[Content],
+        slice: Slice,
+    ) {
+        let (Some(member), Some(last)) = (context.members.get_mut(slot), contents.last()) else {
+            return;
+        };
+        let (session, kind) = (member.session(), last.kind());
+        let recipient_count = match slice.scope {
+            Scope::Mesh => self.planner.plan().burst_size,
+            Scope::Neighbors => context.graph.count_neighbors(slot) / usize::from(slice.count),
+        };
+        let send_duration = compute_send_duration(
+            contents.len() * CHUNK_WIRE_SIZE,
+            self.load.uplink_kbps as u32,
+        );
+        self.sent_until = self.sent_until.clamp(
+            context.now,
+            context.now + context.config.delivery.parameters().play_deadline(),
+        ) + send_duration;
+        let indices = contents.iter().filter(|content| content.kind() == kind);
+        let assignment = Assignment {
+            slot,
+            session,
+            kind,
+            index_mask: indices.map(|content| 1 << content.number().index()).sum(),
+            slice,
+            due_at: member.schedule_burst(self.sent_until, recipient_count * contents.len()),
+            is_in_grace_period: member.is_in_grace_period(context.now),
+        };
+        self.tracker
+            .add_assignment(last.number().block(), assignment);
+        (context.outputs).extend(
+            contents
+                .iter()
+                .map(|content| TeamOutput::Turn(session, content.clone(), slice)),
+        );
+    }
+}

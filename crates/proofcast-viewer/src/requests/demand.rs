@@ -1,0 +1,136 @@
+//! What the viewer lacks, in the order in which it needs it.
+
+use std::time::Duration;
+
+use proofcast_proto::{BlockId, ConnectionId, ContentSet, Time};
+
+use crate::availability::AvailabilityTable;
+use crate::block_buffer::{Block, BlockBuffer, MAX_LOOKAHEAD};
+use crate::messages::PathStatus;
+use crate::playout::Playout;
+use crate::stream_view::StreamView;
+use crate::verifier::ContentVerifier;
+
+/// The read-only input of the request scheduler.
+pub(crate) struct RequestView<'a> {
+    pub stream: StreamView<'a>,
+    /// `None` without a session.
+    pub path: Option<PathStatus>,
+    /// The open media connections of a viewer without UDP.
+    pub connections: &'a [ConnectionId],
+    pub blocks: &'a BlockBuffer,
+    pub availability: &'a AvailabilityTable,
+    pub playout: &'a Playout,
+    pub verifier: &'a ContentVerifier,
+}
+
+/// An incomplete block. Without its manifest, the sizes and times are estimates.
+#[derive(Clone, Copy)]
+pub(super) struct Demand {
+    pub id: BlockId,
+    /// What the viewer holds, or is about to get unasked.
+    pub expected: ContentSet,
+    pub data_count: usize,
+    /// The manifest, the data and the parity.
+    pub contents: ContentSet,
+    /// False for a block that may not exist yet.
+    pub is_sealed: bool,
+    pub sealed_at: Time,
+    /// When the block stops being of use.
+    pub deadline: Time,
+    /// Whether the block lies between the first picture and the viewer's start.
+    pub is_backlog: bool,
+    /// Whether its bursts were sent before the relays knew the viewer.
+    pub precedes_bursts: bool,
+}
+
+impl RequestView<'_> {
+    pub(super) fn get_round_trip(&self) -> Duration {
+        self.path.map_or(Duration::ZERO, |path| path.round_trip)
+    }
+
+    /// Returns the live blocks, oldest first, and then the backlog of those sealed before
+    /// `live_since`. The blocks after the newest known one are included, or a viewer that learns of
+    /// blocks only by requesting them would never catch up.
+    pub(super) fn list_demands(&self, live_since: Time) -> Vec<Demand> {
+        let StreamView {
+            now,
+            delivery,
+            epochs,
+            ..
+        } = self.stream;
+        let interval = self
+            .blocks
+            .estimate_block_interval()
+            .min(delivery.block_interval());
+        let mut demands = Vec::new();
+        for (id, block) in self.blocks.iterate_from(self.playout.current_block()) {
+            if block.is_complete() {
+                continue;
+            }
+            let demand = self.create_demand(id, block, live_since);
+            demands.push(demand);
+            if !demand.is_sealed
+                && epochs
+                    .current()
+                    .is_some_and(|epoch| epoch.number() == id.epoch())
+            {
+                let later = (1..=MAX_LOOKAHEAD)
+                    .map(|distance| (BlockId(id.0 + distance), interval * distance as u32));
+                let later = later.filter(|(id, delay)| {
+                    demand.sealed_at + *delay <= now + interval
+                        || self.availability.get_block(*id).is_some()
+                });
+                demands.extend(later.map(|(id, delay)| Demand {
+                    id,
+                    expected: self.get_expected(id),
+                    sealed_at: demand.sealed_at + delay,
+                    deadline: demand.deadline + delay,
+                    ..demand
+                }));
+            }
+        }
+        demands.retain(|demand| demand.deadline - now > self.get_round_trip());
+        demands.sort_by_key(|demand| demand.is_backlog);
+        demands
+    }
+
+    fn create_demand(&self, id: BlockId, block: &Block, live_since: Time) -> Demand {
+        let (play_deadline, manifest) = (self.stream.delivery.play_deadline(), block.manifest());
+        let live_deadline = block.get_produced_at() + play_deadline;
+        let is_live = block.sealed_at() >= live_since
+            && live_deadline - self.stream.now > self.get_round_trip();
+        Demand {
+            id,
+            expected: self.get_expected(id),
+            data_count: manifest.map_or(self.blocks.estimate_data_count(), |manifest| {
+                manifest.data_count()
+            }),
+            contents: block.list_contents(),
+            is_sealed: self.blocks.is_sealed(id),
+            sealed_at: block.sealed_at(),
+            // Playout waits longer after a join, but the seconds in which it does are not clean.
+            deadline: match is_live {
+                true => live_deadline,
+                false => self.playout.get_deadline(block, play_deadline),
+            },
+            is_backlog: !is_live
+                && (self.playout.is_backlog(id, block) || !self.playout.precedes_bursts(block)),
+            precedes_bursts: self.playout.precedes_bursts(block),
+        }
+    }
+
+    fn get_expected(&self, id: BlockId) -> ContentSet {
+        self.availability
+            .get_expected(self.stream.now, self.blocks, id)
+            | ContentSet::from_chunks(self.verifier.get_pending_mask(id))
+    }
+}
+
+impl Demand {
+    /// Returns how many more chunks decoding needs.
+    pub fn count_missing_chunks(&self) -> usize {
+        self.data_count
+            .saturating_sub((self.expected & self.contents).chunk_count())
+    }
+}

@@ -1,0 +1,532 @@
+//! The only code that asks for media: a viewer requests what the bursts will not bring.
+//!
+//! It asks its neighbors while there is time, and then the cache or the splitter. One window covers
+//! all sources, so lateness never makes it request more than its downlink carries.
+
+mod burst_delay;
+mod demand;
+mod downlink;
+mod policy;
+mod request_table;
+mod selection;
+mod sources;
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::IteratorRandom;
+
+use proofcast_proto::cache::BlockFetch;
+use proofcast_proto::wire::{BlockSignal, DeliveryMode};
+use proofcast_proto::{BlockId, ContentSet, STRIPE_SIZE, Slot, Time, create_mask, millis};
+
+use crate::block_buffer::{Block, BlockBuffer};
+use crate::messages::Recipient;
+use crate::peers::PeerTable;
+use crate::quota::Quota;
+use crate::stream_view::StreamView;
+
+use demand::Demand;
+pub(crate) use demand::RequestView;
+use downlink::DownlinkEstimator;
+use policy::{Policy, PolicySelector, is_late};
+use request_table::{Request, RequestTable};
+use selection::Selector;
+pub(crate) use sources::Source;
+use sources::{CHUNKS_PER_REQUEST, SOURCE_DELAY, SourceTable};
+
+/// The queue that the window allows on a full downlink. Home routers hold at least this much.
+const TARGET_QUEUE_DELAY: Duration = millis(70);
+
+/// A source that refuses has emptied its send queue, or may have the block, after this time.
+const REFUSAL_RETRY_DELAY: Duration = millis(100);
+
+/// A block without a known source is asked about this long after its first offer, and then again at
+/// this interval. Stripes normally arrive within it.
+const POLL_INTERVAL: Duration = millis(150);
+
+/// The neighbors that one such poll goes to.
+const POLLED_NEIGHBOR_COUNT: usize = 8;
+
+/// Decides what to request, when, and from which source.
+pub(crate) struct RequestScheduler {
+    is_enabled: bool,
+    has_cache: bool,
+    started_at: Time,
+    sources: SourceTable,
+    requests: RequestTable,
+    downlink: DownlinkEstimator,
+    policies: PolicySelector,
+    /// As of the last poll.
+    has_late_block: bool,
+
+    request_count: u64,
+    failed_request_count: u64,
+}
+
+/// A request to carry out.
+#[derive(Debug, PartialEq)]
+pub(crate) enum OutgoingRequest {
+    Signal(Recipient, BlockSignal),
+    Fetch(BlockFetch),
+}
+
+impl RequestScheduler {
+    pub fn new(now: Time, is_enabled: bool, has_cache: bool) -> Self {
+        Self {
+            is_enabled,
+            has_cache,
+            started_at: now,
+            sources: SourceTable::default(),
+            requests: RequestTable::default(),
+            downlink: DownlinkEstimator::new(now),
+            policies: PolicySelector::new(has_cache),
+            has_late_block: false,
+
+            request_count: 0,
+            failed_request_count: 0,
+        }
+    }
+
+    pub fn request_count(&self) -> u64 {
+        self.request_count
+    }
+
+    pub fn failed_request_count(&self) -> u64 {
+        self.failed_request_count
+    }
+
+    pub fn has_reliable_cache(&self) -> bool {
+        self.has_cache && self.sources.get_record(Source::Cache).is_reliable()
+    }
+
+    pub fn has_reliable_neighbor(&self, peers: &PeerTable) -> bool {
+        (peers.list_suppliers()).any(|(slot, _)| {
+            self.sources
+                .get_record(Source::Neighbor(slot))
+                .is_reliable()
+        })
+    }
+
+    /// Returns the neighbors that have stopped answering requests.
+    pub fn list_unreliable_neighbors(&self, peers: &PeerTable) -> Vec<Slot> {
+        let slots = peers.list_suppliers().map(|(slot, _)| slot);
+        slots
+            .filter(|slot| {
+                !self
+                    .sources
+                    .get_record(Source::Neighbor(*slot))
+                    .is_reliable()
+            })
+            .collect()
+    }
+
+    /// Returns false while the downlink is too narrow for bursts with their parity.
+    pub fn accepts_bursts(&self, now: Time) -> bool {
+        self.downlink.accepts_bursts(now)
+    }
+
+    /// Returns whether a pong is needed to measure the downlink's queue.
+    pub fn needs_queue_sample(&self, now: Time) -> bool {
+        self.downlink.needs_sample(now, self.has_late_block)
+    }
+
+    pub fn record_queue_delay(&mut self, now: Time, delay: Duration, blocks: &BlockBuffer) {
+        self.downlink
+            .record_queue_delay(now, delay, blocks.estimate_content_rate());
+    }
+
+    /// Discards what is known of the previous teammate in `slot`.
+    pub fn remove_neighbor(&mut self, slot: Slot) {
+        self.sources
+            .retain_sources(|source| source != Source::Neighbor(slot));
+    }
+
+    pub fn retain_blocks(&mut self, blocks: &BlockBuffer) {
+        self.requests.retain_blocks(|id| blocks.is_in_window(id));
+    }
+
+    /// Records the first burst of a content, which arrived `delay` after its block's seal.
+    pub fn record_burst_delay(&mut self, delay: Duration) {
+        self.policies.burst_delay_mut().record_arrival(delay);
+    }
+
+    /// Records genuine `content`, and returns whether it was requested. `sender` is `None` for a burst.
+    pub fn record_content(
+        &mut self,
+        received_at: Time,
+        sender: Option<Source>,
+        id: BlockId,
+        content: ContentSet,
+    ) -> bool {
+        let request = (sender.zip(self.requests.find_block_mut(id)))
+            .and_then(|(sender, block)| block.resolve_contents(sender, content, Some(received_at)));
+        self.downlink.record_content(request.is_some());
+        if let Some((request, _)) = request.filter(|(request, _)| request.pending.is_empty()) {
+            self.complete_request(request, received_at - request.sent_at, Duration::MAX);
+        }
+        request.is_some()
+    }
+
+    /// Stops waiting for the neighbor in `slot`, which has sent a forgery for block `id`.
+    pub fn record_forgery(&mut self, slot: Slot, id: BlockId) {
+        let source = Source::Neighbor(slot);
+        self.sources.record_mut(source).record_outcome(0.0);
+        if let Some(block) = self.requests.find_block_mut(id) {
+            block.exclude_source(source);
+        }
+    }
+
+    pub fn handle_refusal(
+        &mut self,
+        view: StreamView,
+        blocks: &BlockBuffer,
+        sender: Source,
+        signal: &BlockSignal,
+    ) {
+        let Some(block) = self.requests.find_block_mut(signal.block) else {
+            return;
+        };
+        let Some((request, refused_count)) = block.resolve_contents(sender, signal.refused, None)
+        else {
+            return;
+        };
+        // A block that is not sealed, or a chunk beyond its end, was requested on an estimate.
+        let is_estimate = match sender {
+            Source::Neighbor(_) => !blocks.is_sealed(signal.block),
+            _ => !signal.held.intersects(signal.refused),
+        };
+        // The splitter counts refused requests too, and serves no member that floods it.
+        let delay = if is_estimate || sender.is_neighbor() || refused_count <= STRIPE_SIZE {
+            REFUSAL_RETRY_DELAY
+        } else {
+            view.delivery.play_deadline() / 2
+        };
+        block.set_retry_time(sender, view.now + delay);
+        self.sources
+            .record_mut(request.source)
+            .record_refusal(refused_count, is_estimate);
+        self.failed_request_count += u64::from(!is_estimate);
+    }
+
+    pub fn finish_fetch(
+        &mut self,
+        view: StreamView,
+        blocks: &BlockBuffer,
+        fetch: &BlockFetch,
+        content_count: Option<usize>,
+    ) {
+        let contents = (fetch.chunks.as_ref()).map_or(ContentSet::ALL, |range| {
+            ContentSet::from_chunks(create_mask(range.end) & !create_mask(range.start))
+        });
+        let Some(block) = self.requests.find_block_mut(fetch.block) else {
+            return;
+        };
+        let Some(request) = block.remove_fetch(contents) else {
+            return;
+        };
+
+        if let Some(content_count) = content_count {
+            (0..content_count).for_each(|_| self.downlink.record_content(true));
+            // The origin holds a request until its block is sealed.
+            let started_at = blocks
+                .get_block(fetch.block)
+                .map_or(request.sent_at, Block::sealed_at)
+                .max(request.sent_at);
+            return self.complete_request(
+                request,
+                view.now - started_at,
+                view.delivery.play_deadline() / 5,
+            );
+        }
+        block.set_retry_time(Source::Cache, view.now + REFUSAL_RETRY_DELAY);
+        if blocks.is_sealed(fetch.block) && !request.is_expired {
+            self.sources.record_mut(Source::Cache).record_outcome(0.0);
+        }
+    }
+
+    /// Expires requests, and returns the new ones.
+    pub fn poll_requests(
+        &mut self,
+        view: &RequestView,
+        random: &mut impl Rng,
+    ) -> Vec<OutgoingRequest> {
+        let (now, mut outgoing) = (view.stream.now, Vec::new());
+        if !self.is_enabled {
+            return outgoing;
+        }
+
+        self.expire_requests(view);
+        (self.sources).retain_sources(
+            |source| !matches!(source, Source::Connection(id) if !view.connections.contains(&id)),
+        );
+        if let Some(path) = view.path.filter(|path| path.mode.is_some()) {
+            self.policies
+                .burst_delay_mut()
+                .limit_delay(path.max_burst_delay);
+        }
+        let has_neighbors = self.has_reliable_neighbor(view.stream.peers);
+        let stream_rate = view.blocks.estimate_content_rate();
+        self.downlink.update_rates(now, stream_rate);
+        let is_congested = self.downlink.is_congested(now);
+        // A narrow downlink would take many seconds to catch up on what it missed while joining, with
+        // every block close to its deadline.
+        let is_narrow = is_congested || !self.downlink.accepts_bursts(now);
+        let demands = view.list_demands(
+            self.started_at + view.stream.delivery.play_deadline() * u32::from(is_narrow),
+        );
+        let mut window = self.compute_window(view, &demands, stream_rate);
+
+        let mut is_stream_stalled = false;
+        self.has_late_block = false;
+        for demand in demands {
+            // What is left of the window is for the next live block, unless the downlink has room for both.
+            if demand.is_backlog && (is_congested || self.has_late_block) {
+                break;
+            }
+            let mut policy = self.policies.select_policy(
+                view,
+                &self.sources,
+                &self.requests,
+                &demand,
+                has_neighbors,
+                self.downlink.get_queue_delay(now),
+            );
+            // If a source lacks a block that may not exist, it lacks the later ones too.
+            let retry_at = self
+                .requests
+                .get_block(demand.id)
+                .and_then(|block| block.get_last_retry_time());
+            if !demand.is_sealed && (is_stream_stalled || retry_at > Some(now)) {
+                (
+                    policy.presumes_holdings,
+                    policy.uses_cache,
+                    policy.uses_splitter,
+                ) = (false, false, false);
+            }
+            is_stream_stalled |= !demand.is_sealed && retry_at.is_some();
+            self.has_late_block |= demand.is_sealed
+                && has_neighbors
+                && !demand.precedes_bursts
+                && is_late(view, &demand);
+
+            let selector = Selector {
+                view,
+                sources: &self.sources,
+                requests: &self.requests,
+                has_cache: self.has_cache,
+            };
+            let selection = selector.select_requests(&demand, policy, window, random);
+            let signal = BlockSignal {
+                needs_announcement: selection.lacks_sources,
+                ..BlockSignal::create_announcement(demand.id, view.blocks.get_held(demand.id))
+            };
+            for (source, contents, is_probe) in selection.requests {
+                outgoing.push(self.start_request(
+                    view,
+                    source,
+                    BlockSignal {
+                        requested: contents,
+                        ..signal
+                    },
+                    is_probe,
+                ));
+            }
+            if selection.lacks_sources && window > 0 && self.poll_neighbors(view, &demand, policy) {
+                let neighbors = (view.stream.peers.list_suppliers()).filter(|(slot, _)| {
+                    self.sources
+                        .get_record(Source::Neighbor(*slot))
+                        .is_reliable()
+                });
+                let neighbors = neighbors
+                    .choose_multiple(random, POLLED_NEIGHBOR_COUNT)
+                    .into_iter();
+                outgoing.extend(
+                    neighbors
+                        .map(|(slot, _)| OutgoingRequest::Signal(Recipient::Peer(slot), signal)),
+                );
+            }
+            window = window.saturating_sub(selection.chunk_count);
+        }
+        outgoing
+    }
+
+    /// Returns how many more chunks the downlink can take. A request occupies the window only for as
+    /// long as a prompt reply would, so a slow or silent source does not idle the link.
+    fn compute_window(&self, view: &RequestView, demands: &[Demand], stream_rate: f64) -> usize {
+        let (now, duration) = (
+            view.stream.now,
+            view.get_round_trip() + SOURCE_DELAY + TARGET_QUEUE_DELAY,
+        );
+        let sent_after = now - duration - self.downlink.get_queue_delay(now);
+        let count_in_flight = |demand: &Demand| -> usize {
+            let requests = self
+                .requests
+                .get_block(demand.id)
+                .into_iter()
+                .flat_map(|block| block.list_open_requests());
+            (requests.filter(|request| request.sent_at > sent_after))
+                .map(|request| {
+                    (request.pending - demand.expected)
+                        .chunk_count()
+                        .min(demand.data_count)
+                })
+                .sum()
+        };
+        let excess_delay = self
+            .downlink
+            .get_queue_delay(now)
+            .saturating_sub(TARGET_QUEUE_DELAY);
+        let capacity = self
+            .downlink
+            .count_capacity(
+                duration.saturating_sub(excess_delay.mul_f64(0.25)),
+                stream_rate,
+            )
+            .max(CHUNKS_PER_REQUEST);
+        capacity.saturating_sub(demands.iter().map(count_in_flight).sum())
+    }
+
+    /// Returns whether to ask neighbors for announcements of `demand` now.
+    fn poll_neighbors(&mut self, view: &RequestView, demand: &Demand, policy: Policy) -> bool {
+        let now = view.stream.now;
+        let offered_at = view
+            .availability
+            .get_block(demand.id)
+            .and_then(|block| block.first_offered_at());
+        let known_at = offered_at
+            .unwrap_or(demand.sealed_at + POLL_INTERVAL)
+            .min(demand.sealed_at + POLL_INTERVAL);
+        let is_announced = policy.presumes_holdings
+            || view
+                .path
+                .is_some_and(|path| path.mode == Some(DeliveryMode::Stripes));
+        let is_known = offered_at.is_some() || view.blocks.get_block(demand.id).is_some();
+        let polled_at = self
+            .requests
+            .get_block(demand.id)
+            .and_then(|block| block.polled_at());
+        let is_due =
+            is_announced && is_known && now - polled_at.unwrap_or(known_at) >= POLL_INTERVAL;
+        if is_due {
+            self.requests
+                .get_or_insert_block(demand.id)
+                .record_poll(now);
+        }
+        is_due
+    }
+
+    fn start_request(
+        &mut self,
+        view: &RequestView,
+        source: Source,
+        signal: BlockSignal,
+        is_probe: bool,
+    ) -> OutgoingRequest {
+        let (now, contents) = (view.stream.now, signal.requested);
+        let quota = match source {
+            Source::Neighbor(slot) => view.stream.peers.get_quotas(slot),
+            _ => None,
+        };
+        let quota = quota.map(|quotas| Quota {
+            percent: quotas.download_percent,
+            stream_content_count: view.blocks.content_count(),
+        });
+        let record = self.sources.record_mut(source);
+        record.record_request(now, quota, contents.len());
+        self.requests
+            .get_or_insert_block(signal.block)
+            .add_request(Request {
+                source,
+                pending: contents,
+                accepted_count: contents.len(),
+                sent_at: now,
+                timeout: record.get_timeout(view.get_round_trip()),
+                is_probe,
+                is_expired: false,
+                progressed_at: None,
+            });
+        self.request_count += u64::from(source != Source::Cache);
+        match source {
+            Source::Neighbor(slot) => OutgoingRequest::Signal(Recipient::Peer(slot), signal),
+            Source::Splitter => OutgoingRequest::Signal(Recipient::Splitter, signal),
+            Source::Connection(connection) => {
+                OutgoingRequest::Signal(Recipient::SplitterOn(connection), signal)
+            }
+            Source::Cache => {
+                let start = contents.chunk_mask().trailing_zeros() as usize;
+                let chunks =
+                    (!contents.has_manifest()).then(|| start..start + contents.chunk_count());
+                OutgoingRequest::Fetch(BlockFetch {
+                    block: signal.block,
+                    chunks,
+                })
+            }
+        }
+    }
+
+    fn complete_request(
+        &mut self,
+        request: Request,
+        response_time: Duration,
+        max_duration: Duration,
+    ) {
+        let record = self.sources.record_mut(request.source);
+        record.record_response_time(response_time, max_duration);
+        // TCP loses nothing, so a late reply on it is still a success.
+        if !request.is_expired || request.source.uses_tcp() {
+            record.record_outcome(1.0);
+        }
+    }
+
+    fn expire_requests(&mut self, view: &RequestView) {
+        let StreamView { now, delivery, .. } = view.stream;
+        let queue_delay = self.downlink.get_queue_delay(now);
+        for (id, block) in self.requests.iter_mut() {
+            let expired = block.expire_requests(|request| {
+                let started_at = match view.blocks.get_block(id) {
+                    _ if request.source != Source::Cache => request.sent_at,
+                    Some(block) if view.blocks.is_sealed(id) => {
+                        block.sealed_at().max(request.sent_at)
+                    }
+                    _ => now,
+                };
+                // TCP is still delivering, so a second request is worth its bytes only near the deadline.
+                let min_timeout = if request.source.uses_tcp() {
+                    delivery.play_deadline().mul_f64(0.3)
+                } else {
+                    Duration::ZERO
+                };
+                // A source sends a reply in one run, so what has not followed its other datagrams is lost.
+                let timeout_at = match request.progressed_at.filter(|_| !request.source.uses_tcp())
+                {
+                    Some(progressed_at) => progressed_at + SOURCE_DELAY,
+                    None => started_at + request.timeout.max(min_timeout),
+                };
+                now >= timeout_at + queue_delay
+            });
+            for request in expired {
+                // Chunks that await their manifest have arrived, and are judged when it does.
+                let missing_count = (request.pending
+                    - ContentSet::from_chunks(view.verifier.get_pending_mask(id)))
+                .len();
+                let delivered_ratio = 1.0 - missing_count as f64 / request.accepted_count as f64;
+                if missing_count > 0 {
+                    self.sources
+                        .record_mut(request.source)
+                        .record_outcome(delivered_ratio);
+                    self.failed_request_count += 1;
+                }
+                // A neighbor that fails a block is not asked for it again, whatever its record.
+                if delivered_ratio < 0.5 && request.source.is_neighbor() {
+                    block.exclude_source(request.source);
+                } else if request.source == Source::Cache {
+                    block.set_retry_time(Source::Cache, now);
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,180 @@
+//! Decides how urgent a block is, and so which sources it may be requested from.
+
+use std::time::Duration;
+
+use proofcast_proto::wire::DeliveryMode;
+use proofcast_proto::{STRIPE_SIZE, Time};
+
+use super::burst_delay::BurstDelayEstimator;
+use super::demand::{Demand, RequestView};
+use super::request_table::RequestTable;
+use super::sources::{SOURCE_DELAY, Source, SourceTable};
+use crate::stream_view::StreamView;
+
+/// With less than this part of the play deadline left, stripes have long spread. A block is then
+/// late: any neighbor is asked for it, with redundancy.
+const LATE_DEADLINE_RATIO: f64 = 0.6;
+
+/// With less than this part left, or less than two timeouts, the cache and the splitter are asked.
+const FALLBACK_DEADLINE_RATIO: f64 = 0.4;
+
+/// Which sources one block may be requested from, and how eagerly.
+#[derive(Clone, Copy)]
+pub(super) struct Policy {
+    /// Whether neighbors are assumed to hold the block without having announced it.
+    pub presumes_holdings: bool,
+    pub uses_cache: bool,
+    pub uses_splitter: bool,
+    /// Whether those two precede the neighbors.
+    pub prefers_fallback: bool,
+    /// Whether twice the missing chunks are requested.
+    pub adds_redundancy: bool,
+}
+
+pub(super) struct PolicySelector {
+    has_cache: bool,
+    burst_delay: BurstDelayEstimator,
+    /// When a live block last lacked much within the time of the last resort.
+    near_miss_at: Option<Time>,
+}
+
+impl PolicySelector {
+    pub fn new(has_cache: bool) -> Self {
+        Self {
+            has_cache,
+            burst_delay: BurstDelayEstimator::new(),
+            near_miss_at: None,
+        }
+    }
+
+    pub fn burst_delay_mut(&mut self) -> &mut BurstDelayEstimator {
+        &mut self.burst_delay
+    }
+
+    pub fn select_policy(
+        &mut self,
+        view: &RequestView,
+        sources: &SourceTable,
+        requests: &RequestTable,
+        demand: &Demand,
+        has_neighbors: bool,
+        queue_delay: Duration,
+    ) -> Policy {
+        let is_congested = !queue_delay.is_zero();
+        let StreamView {
+            now,
+            delivery,
+            peers,
+            ..
+        } = view.stream;
+        let mode = view
+            .path
+            .filter(|path| !path.is_tunneled)
+            .and_then(|path| path.mode);
+        let gets_pushes = match mode {
+            Some(DeliveryMode::Direct) => true,
+            Some(DeliveryMode::Mesh) => peers.gets_bursts(),
+            Some(DeliveryMode::Stripes) | None => false,
+        };
+        let mut burst_delay = self.burst_delay.delay();
+        if gets_pushes && !demand.precedes_bursts {
+            burst_delay += queue_delay;
+        } else if mode == Some(DeliveryMode::Direct) {
+            burst_delay = Duration::ZERO;
+        }
+        let are_bursts_over = now >= demand.sealed_at + burst_delay;
+        let is_late = is_late(view, demand) && (are_bursts_over || !gets_pushes);
+
+        let fallback = if self.has_cache {
+            Source::Cache
+        } else {
+            Source::Splitter
+        };
+        let lead_time = (sources
+            .get_record(fallback)
+            .get_timeout(view.get_round_trip())
+            * 2)
+        .max(delivery.play_deadline().mul_f64(FALLBACK_DEADLINE_RATIO));
+        // While the team falls short, the fallback starts as soon as a block is late.
+        let is_team_short = self.near_miss_at > Some(now - delivery.play_deadline());
+        let lead_time = if is_team_short {
+            lead_time.max(delivery.play_deadline().mul_f64(LATE_DEADLINE_RATIO))
+        } else {
+            lead_time
+        };
+        // A block can be sealed late, as after a takeover. The team then still gets its time first.
+        let (remaining_time, has_team_had_time) = (
+            demand.deadline - now,
+            now >= demand.sealed_at + burst_delay * 2,
+        );
+        let is_last_resort = demand.is_sealed
+            && remaining_time <= lead_time
+            && (has_team_had_time || !has_neighbors);
+        // A backlog can wait for the neighbors that a new member is about to get.
+        let expects_neighbors =
+            view.path.is_none_or(|path| !path.is_tunneled) && !peers.is_settled(now);
+        let is_isolated = !has_neighbors && !expects_neighbors && (are_bursts_over || !gets_pushes);
+        let has_only_splitter = (is_isolated
+            && now >= demand.sealed_at
+            && !(self.has_cache && sources.get_record(Source::Cache).is_reliable()))
+            || (mode == Some(DeliveryMode::Direct) && are_bursts_over);
+        // A large deficit that is late shows a lack of capacity, which redundancy would make worse.
+        // On a long path, however, the first request is also the last.
+        let has_time_to_retry = remaining_time > (view.get_round_trip() + SOURCE_DELAY) * 2;
+        let is_deficit_small = demand.count_missing_chunks()
+            <= match (is_congested, has_time_to_retry) {
+                (true, _) => 2,
+                (false, true) => STRIPE_SIZE,
+                (false, false) => STRIPE_SIZE.max(demand.data_count / 2),
+            };
+        let policy = Policy {
+            presumes_holdings: match mode {
+                Some(DeliveryMode::Mesh | DeliveryMode::Direct) => are_bursts_over,
+                _ => {
+                    now - demand.sealed_at
+                        >= delivery.play_deadline().mul_f64(1.0 - LATE_DEADLINE_RATIO)
+                            - delivery.block_interval()
+                }
+            },
+            uses_cache: is_last_resort
+                || is_isolated
+                || (!has_neighbors
+                    && !demand.is_backlog
+                    && (demand.precedes_bursts || !gets_pushes)),
+            uses_splitter: is_last_resort || has_only_splitter,
+            prefers_fallback: is_last_resort
+                && !sources.get_record(fallback).is_refusing()
+                && (is_deficit_small
+                    || (!is_congested
+                        && requests
+                            .get_block(demand.id)
+                            .is_some_and(|block| block.has_failure()))),
+            adds_redundancy: is_late
+                && has_neighbors
+                && is_deficit_small
+                && !demand.precedes_bursts
+                && demand.is_sealed,
+        };
+        let is_near_miss = demand.deadline - now
+            < view
+                .stream
+                .delivery
+                .play_deadline()
+                .mul_f64(FALLBACK_DEADLINE_RATIO)
+            && demand.count_missing_chunks() > STRIPE_SIZE;
+        if is_near_miss && policy.prefers_fallback && !demand.precedes_bursts {
+            self.near_miss_at = Some(now);
+        }
+        policy
+    }
+}
+
+pub(super) fn is_late(view: &RequestView, demand: &Demand) -> bool {
+    let StreamView { now, delivery, .. } = view.stream;
+    let retry_time = (view.get_round_trip() + SOURCE_DELAY) * 4;
+    demand.deadline - now
+        < delivery
+            .play_deadline()
+            .mul_f64(LATE_DEADLINE_RATIO)
+            .max(retry_time)
+}

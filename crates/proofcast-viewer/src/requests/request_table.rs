@@ -1,0 +1,173 @@
+//! The requests that await their replies.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeToInclusive;
+use std::time::Duration;
+
+use proofcast_proto::{BlockId, ContentSet, Time};
+
+use super::sources::Source;
+
+#[derive(Default)]
+pub(super) struct RequestTable {
+    blocks: BTreeMap<BlockId, BlockRequests>,
+}
+
+#[derive(Default)]
+pub(super) struct BlockRequests {
+    /// Oldest first. An expired request stays, so that a late reply still corrects the response time.
+    requests: Vec<Request>,
+    /// The sources that have refused, and when each may be asked again.
+    retry_times: Vec<(Source, Time)>,
+    /// The neighbors that have left a request unanswered.
+    excluded_sources: BTreeSet<Source>,
+    /// When neighbors were last asked to announce the block.
+    polled_at: Option<Time>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Request {
+    pub source: Source,
+    pub pending: ContentSet,
+    /// The contents that were requested and not refused.
+    pub accepted_count: usize,
+    pub sent_at: Time,
+    pub timeout: Duration,
+    /// When its last content so far arrived.
+    pub progressed_at: Option<Time>,
+    /// A probe tests an unreliable source. Its contents are requested elsewhere too.
+    pub is_probe: bool,
+    pub is_expired: bool,
+}
+
+impl RequestTable {
+    pub fn get_block(&self, id: BlockId) -> Option<&BlockRequests> {
+        self.blocks.get(&id)
+    }
+
+    pub fn find_block_mut(&mut self, id: BlockId) -> Option<&mut BlockRequests> {
+        self.blocks.get_mut(&id)
+    }
+
+    pub fn get_or_insert_block(&mut self, id: BlockId) -> &mut BlockRequests {
+        self.blocks.entry(id).or_default()
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (BlockId, &mut BlockRequests)> {
+        self.blocks.iter_mut().map(|(id, block)| (*id, block))
+    }
+
+    pub fn list_open_requests(&self) -> impl Iterator<Item = &Request> {
+        self.blocks
+            .values()
+            .flat_map(BlockRequests::list_open_requests)
+    }
+
+    pub fn list_open_sources(
+        &self,
+        ids: RangeToInclusive<BlockId>,
+    ) -> impl Iterator<Item = Source> {
+        (self
+            .blocks
+            .range(ids)
+            .flat_map(|(_, block)| block.list_open_requests()))
+        .map(|request| request.source)
+    }
+
+    pub fn retain_blocks(&mut self, is_retained: impl Fn(BlockId) -> bool) {
+        self.blocks.retain(|id, _| is_retained(*id));
+    }
+}
+
+impl BlockRequests {
+    pub fn polled_at(&self) -> Option<Time> {
+        self.polled_at
+    }
+
+    pub fn record_poll(&mut self, now: Time) {
+        self.polled_at = Some(now);
+    }
+
+    pub fn list_open_requests(&self) -> impl Iterator<Item = &Request> + Clone {
+        self.requests.iter().filter(|request| !request.is_expired)
+    }
+
+    /// Returns `None` unless `source` has refused or failed.
+    pub fn get_retry_time(&self, source: Source) -> Option<Time> {
+        let retry_time = self
+            .retry_times
+            .iter()
+            .find(|(other, _)| *other == source.get_sender());
+        (self.excluded_sources.contains(&source).then_some(Time::MAX))
+            .or(retry_time.map(|(_, time)| *time))
+    }
+
+    pub fn exclude_source(&mut self, source: Source) {
+        self.expire_requests(|request| request.source == source);
+        self.excluded_sources.insert(source);
+    }
+
+    pub fn has_failure(&self) -> bool {
+        !self.retry_times.is_empty() || !self.excluded_sources.is_empty()
+    }
+
+    pub fn get_last_retry_time(&self) -> Option<Time> {
+        self.retry_times.last().map(|(_, time)| *time)
+    }
+
+    pub fn set_retry_time(&mut self, source: Source, time: Time) {
+        self.retry_times.retain(|(other, _)| *other != source);
+        self.retry_times.push((source, time));
+    }
+
+    pub fn add_request(&mut self, request: Request) {
+        self.requests.push(request);
+    }
+
+    /// Removes `contents` from the oldest request to `sender` that awaits any of them. Returns the
+    /// request as it is afterwards, and how many contents were removed. `received_at` is `None` for a refusal.
+    pub fn resolve_contents(
+        &mut self,
+        sender: Source,
+        contents: ContentSet,
+        received_at: Option<Time>,
+    ) -> Option<(Request, usize)> {
+        let index = (self.requests.iter()).position(|request| {
+            request.source.get_sender() == sender && request.pending.intersects(contents)
+        })?;
+        let request = &mut self.requests[index];
+        let removed_count = (request.pending & contents).len();
+        request.pending -= contents;
+        request.accepted_count -= if received_at.is_none() {
+            removed_count
+        } else {
+            0
+        };
+        request.progressed_at = request.progressed_at.max(received_at);
+        let request = if request.pending.is_empty() {
+            self.requests.remove(index)
+        } else {
+            *request
+        };
+        Some((request, removed_count))
+    }
+
+    /// Removes the oldest fetch of exactly `contents`.
+    pub fn remove_fetch(&mut self, contents: ContentSet) -> Option<Request> {
+        let index = (self.requests.iter())
+            .position(|request| (request.source, request.pending) == (Source::Cache, contents))?;
+        Some(self.requests.remove(index))
+    }
+
+    /// Marks and yields the open requests that satisfy `has_timed_out`.
+    pub fn expire_requests(&mut self, has_timed_out: impl Fn(&Request) -> bool) -> Vec<Request> {
+        let requests = self
+            .requests
+            .iter_mut()
+            .filter(|request| !request.is_expired && has_timed_out(request));
+        Vec::from_iter(requests.map(|request| {
+            request.is_expired = true;
+            *request
+        }))
+    }
+}

@@ -1,0 +1,317 @@
+//! Chooses the requests for one block. It changes no state.
+
+use rand::Rng;
+
+use proofcast_proto::{ContentSet, MAX_BLOCK_CHUNKS, STRIPE_SIZE, create_mask, iterate_mask};
+
+use super::demand::{Demand, RequestView};
+use super::policy::Policy;
+use super::request_table::{Request, RequestTable};
+use super::sources::{CHUNKS_PER_REQUEST, SOURCE_DELAY, Source, SourceTable};
+use crate::quota::Quota;
+
+/// As many as a browser runs in parallel over HTTP/1.1.
+const MAX_FETCH_COUNT: usize = 6;
+
+/// A range includes up to this many held chunks in a row, because another request would cost more.
+const MAX_RANGE_GAP: usize = 2;
+
+/// The state that the choice depends on.
+pub(super) struct Selector<'a> {
+    pub view: &'a RequestView<'a>,
+    pub sources: &'a SourceTable,
+    pub requests: &'a RequestTable,
+    pub has_cache: bool,
+}
+
+pub(super) struct Selection {
+    /// Each with whether it is a probe.
+    pub requests: Vec<(Source, ContentSet, bool)>,
+    /// The chunks that `requests` add to those in flight.
+    pub chunk_count: usize,
+    /// Whether the block needs more than the known sources offer.
+    pub lacks_sources: bool,
+}
+
+struct Candidate {
+    source: Source,
+    offer: ContentSet,
+    max_chunk_count: usize,
+    is_probe: bool,
+    /// The lower, the sooner the source is asked: its tier, and its cost in seconds.
+    order: (u8, f64),
+}
+
+impl Selector<'_> {
+    /// Asks the cheapest sources until the block is covered, or `window` more chunks are in flight.
+    pub fn select_requests(
+        &self,
+        demand: &Demand,
+        policy: Policy,
+        window: usize,
+        random: &mut impl Rng,
+    ) -> Selection {
+        let open_requests = self
+            .requests
+            .get_block(demand.id)
+            .into_iter()
+            .flat_map(|block| block.list_open_requests());
+        // The last resort leaves no time to wait out the timeout of a neighbor that is overdue.
+        let overdue_before = self.view.stream.now - (self.view.get_round_trip() + SOURCE_DELAY * 2);
+        let is_overdue = |request: &Request| {
+            policy.prefers_fallback
+                && request.source.is_neighbor()
+                && request.sent_at < overdue_before
+        };
+        let awaited = (open_requests.filter(|request| !request.is_probe && !is_overdue(request)))
+            .map(|request| (request.pending & demand.contents) - demand.expected);
+        let mut pending: ContentSet = awaited.clone().collect();
+        let mut in_flight_count: usize = awaited.map(ContentSet::chunk_count).sum();
+        let missing_count = demand.count_missing_chunks();
+        let target_count = missing_count * (1 + usize::from(policy.adds_redundancy));
+        // The last chunks of a late block complete it, so they do not wait for the window.
+        let window = if policy.adds_redundancy {
+            target_count
+        } else {
+            window
+        };
+        let previous_count = in_flight_count;
+        // A nearly full window would cause many tiny requests.
+        let max_count = previous_count
+            + if window < STRIPE_SIZE.min(target_count.saturating_sub(previous_count)) {
+                0
+            } else {
+                window
+            };
+        let is_covered = |pending: ContentSet, in_flight_count, target_count: usize| {
+            (demand.expected | pending).has_manifest()
+                && in_flight_count >= target_count.min(max_count)
+        };
+
+        let mut candidates = Vec::new();
+        if !is_covered(pending, in_flight_count, target_count) {
+            candidates = self.list_candidates(demand, policy, random);
+            candidates.sort_by(|left, right| {
+                left.order
+                    .partial_cmp(&right.order)
+                    .expect("a cost is finite")
+            });
+        }
+        let (mut requests, mut manifest_count) =
+            (Vec::new(), usize::from(pending.has_manifest()) * 2);
+        for candidate in candidates {
+            let offer = candidate.offer;
+            if candidate.is_probe {
+                requests.push((candidate.source, offer.iter().take(1).collect(), true));
+                continue;
+            }
+            while !is_covered(pending, in_flight_count, target_count) {
+                let count = target_count
+                    .min(max_count)
+                    .saturating_sub(in_flight_count)
+                    .min(candidate.max_chunk_count.min(missing_count));
+                // A chunk is requested twice only if the block has no other to offer.
+                let is_exhausted =
+                    in_flight_count >= missing_count && (offer - pending).chunk_count() == 0;
+                let chunk_mask = if is_exhausted { offer } else { offer - pending }.chunk_mask();
+                let contents = match candidate.source {
+                    Source::Cache if self.count_fetches(demand, &requests) >= MAX_FETCH_COUNT => {
+                        break;
+                    }
+                    Source::Cache if offer.has_manifest() && max_count == previous_count => break,
+                    Source::Cache if offer.has_manifest() => ContentSet::ALL,
+                    Source::Cache => select_range(chunk_mask, count),
+                    // Nothing of a block is usable without the manifest, so two sources may send it.
+                    _ if manifest_count < 2 => {
+                        select_chunks(chunk_mask, demand.data_count, count, random)
+                            | (offer & ContentSet::MANIFEST)
+                    }
+                    _ => select_chunks(chunk_mask, demand.data_count, count, random),
+                };
+                if contents.is_empty() {
+                    break;
+                }
+                requests.push((candidate.source, contents, false));
+                manifest_count += usize::from(contents.has_manifest())
+                    * if candidate.source.is_neighbor() { 1 } else { 2 };
+                in_flight_count += contents.chunk_count();
+                pending |= contents;
+                if matches!(
+                    candidate.source,
+                    Source::Neighbor(_) | Source::Connection(_)
+                ) {
+                    break;
+                }
+            }
+        }
+        Selection {
+            requests,
+            chunk_count: in_flight_count
+                .min(target_count)
+                .saturating_sub(previous_count),
+            lacks_sources: !is_covered(pending, in_flight_count, missing_count),
+        }
+    }
+
+    fn list_candidates(
+        &self,
+        demand: &Demand,
+        policy: Policy,
+        random: &mut impl Rng,
+    ) -> Vec<Candidate> {
+        let (view, block) = (self.view, self.requests.get_block(demand.id));
+        let (now, round_trip) = (view.stream.now, view.get_round_trip());
+        let data = ContentSet::from_block(demand.data_count);
+        let mut candidates = Vec::new();
+        let mut add_candidate =
+            |source, offer: ContentSet, max_chunk_count, tier, cost_factor: f64| {
+                let offer = (offer & demand.contents) - demand.expected;
+                if offer.is_empty()
+                    || block.and_then(|block| block.get_retry_time(source)) > Some(now)
+                {
+                    return;
+                }
+                let record = self.sources.get_record(source);
+                // The splitter is the last resort, so it is asked whatever its record.
+                let is_probe = !record.is_reliable() && source.is_neighbor();
+                if !is_probe || (demand.is_sealed && record.is_probe_due(now)) {
+                    // The random factor spreads the load over similar sources.
+                    let cost = record.compute_cost(round_trip)
+                        * cost_factor
+                        * random.random_range(1.0..2.0);
+                    candidates.push(Candidate {
+                        source,
+                        offer,
+                        max_chunk_count,
+                        is_probe,
+                        order: (tier, cost),
+                    });
+                }
+            };
+
+        let availability = view.availability.get_block(demand.id);
+        let neighbor_tier = if policy.prefers_fallback { 3 } else { 0 };
+        for (slot, quotas) in view.stream.peers.list_suppliers() {
+            let source = Source::Neighbor(slot);
+            let announced = availability.map_or(ContentSet::EMPTY, |block| block.get_offer(slot))
+                - demand.expected;
+            // A neighbor that has refused announces what it gets, so it is not asked blindly again soon.
+            let is_presumed = policy.presumes_holdings
+                && !self.sources.get_record(source).is_refusing()
+                && block.and_then(|block| block.get_retry_time(source))
+                    < Some(now - (round_trip + SOURCE_DELAY) * 2);
+            if (announced.is_empty() && !is_presumed)
+                || block.is_some_and(|block| {
+                    block
+                        .list_open_requests()
+                        .any(|request| request.source == source)
+                })
+            {
+                continue;
+            }
+            let quota = Quota {
+                percent: quotas.download_percent,
+                stream_content_count: view.blocks.content_count(),
+            };
+            let available_count = self
+                .sources
+                .get_record(source)
+                .quota_usage()
+                .count_requestable(quota);
+            if available_count >= STRIPE_SIZE {
+                let offer = if is_presumed {
+                    announced | data
+                } else {
+                    announced
+                };
+                let cost_factor = if announced.is_empty() { 2.0 } else { 1.0 };
+                add_candidate(
+                    source,
+                    offer,
+                    CHUNKS_PER_REQUEST.min(available_count),
+                    neighbor_tier,
+                    cost_factor,
+                );
+            }
+        }
+
+        let cache = self.sources.get_record(Source::Cache);
+        if self.has_cache && policy.uses_cache {
+            add_candidate(Source::Cache, data, cache.fetch_size(), 1, 1.0);
+        }
+        if let Some(path) = view.path.filter(|_| policy.uses_splitter) {
+            // A few datagrams are faster and cheaper than a new HTTPS connection.
+            let is_small = demand.expected.has_manifest()
+                && demand.count_missing_chunks() <= CHUNKS_PER_REQUEST;
+            let has_cache_failed =
+                block.is_some_and(|block| block.get_retry_time(Source::Cache).is_some());
+            let tier =
+                if (is_small && !path.is_tunneled) || (has_cache_failed && !cache.is_reliable()) {
+                    0
+                } else {
+                    2
+                };
+            if !path.is_tunneled {
+                add_candidate(Source::Splitter, data, MAX_BLOCK_CHUNKS, tier, 1.0);
+            }
+            for &connection in view.connections {
+                let source = Source::Connection(connection);
+                let open_count = self
+                    .requests
+                    .list_open_requests()
+                    .filter(|request| request.source == source)
+                    .count();
+                let chunk_count = MAX_BLOCK_CHUNKS / view.connections.len();
+                add_candidate(source, data, chunk_count, tier, (1 + open_count) as f64);
+            }
+        }
+        candidates
+    }
+
+    /// Counts the open fetches that precede one more for `demand`, so later blocks never delay it.
+    fn count_fetches(&self, demand: &Demand, selected: &[(Source, ContentSet, bool)]) -> usize {
+        let sources = self
+            .requests
+            .list_open_sources(..=demand.id)
+            .chain(selected.iter().map(|(source, ..)| *source));
+        sources.filter(|source| *source == Source::Cache).count()
+    }
+}
+
+/// Returns up to `count` chunks of `chunk_mask`. Data precedes parity, because it plays without
+/// decoding. The start is random, so that viewers who lack the same chunks get different ones to pass on.
+fn select_chunks(
+    chunk_mask: u64,
+    data_count: usize,
+    count: usize,
+    random: &mut impl Rng,
+) -> ContentSet {
+    let (data_mask, skipped_mask) = (
+        chunk_mask & create_mask(data_count),
+        create_mask(random.random_range(0..=data_count)),
+    );
+    let masks = [
+        data_mask & !skipped_mask,
+        data_mask & skipped_mask,
+        chunk_mask & !data_mask,
+    ];
+    masks
+        .into_iter()
+        .flat_map(iterate_mask)
+        .take(count)
+        .map(Some)
+        .collect()
+}
+
+/// Returns the first range that covers up to `count` chunks of `chunk_mask`.
+fn select_range(chunk_mask: u64, count: usize) -> ContentSet {
+    let start = chunk_mask.trailing_zeros() as usize;
+    let end = (iterate_mask(chunk_mask).take(count)).fold(start, |end, index| {
+        if index <= end + MAX_RANGE_GAP {
+            index + 1
+        } else {
+            end
+        }
+    });
+    ContentSet::from_chunks(create_mask(end) & !create_mask(start))
+}

@@ -1,0 +1,192 @@
+//! What the viewer has learned about each source of media.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use proofcast_proto::{ConnectionId, MAX_BLOCK_CHUNKS, STRIPE_SIZE, Slot, Time, millis};
+
+use crate::quota::{Quota, QuotaUsage};
+
+/// Two stripes. Small requests spread the load, and limit what one silent source can cost.
+pub(super) const CHUNKS_PER_REQUEST: usize = 2 * STRIPE_SIZE;
+
+/// What a source's own link and send queue add to the round trip to the splitter.
+pub(super) const SOURCE_DELAY: Duration = millis(70);
+
+/// A timeout exceeds the round trip by at most this much, so a slow source cannot hold a block up.
+const MAX_TIMEOUT_MARGIN: Duration = millis(400);
+
+/// The weight of one request in a source's averages.
+const GAIN: f64 = 0.25;
+
+/// A source below this success ratio is only probed. Two failures in a row take it there.
+const MIN_SUCCESS_RATIO: f64 = 0.6;
+
+/// The interval between probes of an unreliable source. It doubles each time that the source
+/// relapses, up to 16 s.
+const FIRST_PROBE_INTERVAL: Duration = millis(500);
+const MAX_RELAPSE_COUNT: u32 = 6;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Source {
+    Neighbor(Slot),
+    /// By UDP.
+    Splitter,
+    /// The splitter, on one of the connections of a viewer without UDP.
+    Connection(ConnectionId),
+    Cache,
+}
+
+#[derive(Default)]
+pub(super) struct SourceTable {
+    records: BTreeMap<Source, SourceRecord>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct SourceRecord {
+    /// The mean and the deviation of the time from a request to its last content.
+    response_time: Option<(Duration, Duration)>,
+    success_ratio: f64,
+    refusal_ratio: f64,
+    relapse_count: u32,
+    requested_at: Option<Time>,
+    /// For the cache: the chunks that one connection delivers in time.
+    fetch_size: usize,
+    quota_usage: QuotaUsage,
+}
+
+impl Source {
+    pub fn is_neighbor(self) -> bool {
+        matches!(self, Self::Neighbor(_))
+    }
+
+    pub fn uses_tcp(self) -> bool {
+        matches!(self, Self::Connection(_) | Self::Cache)
+    }
+
+    /// Returns the source that replies appear to come from. They do not name their connection.
+    pub fn get_sender(self) -> Self {
+        match self {
+            Self::Connection(_) => Self::Splitter,
+            other => other,
+        }
+    }
+}
+
+impl SourceTable {
+    pub fn get_record(&self, source: Source) -> SourceRecord {
+        self.records.get(&source).copied().unwrap_or_default()
+    }
+
+    pub fn record_mut(&mut self, source: Source) -> &mut SourceRecord {
+        self.records.entry(source).or_default()
+    }
+
+    pub fn retain_sources(&mut self, is_retained: impl Fn(Source) -> bool) {
+        self.records.retain(|source, _| is_retained(*source));
+    }
+}
+
+impl Default for SourceRecord {
+    fn default() -> Self {
+        Self {
+            response_time: None,
+            success_ratio: 0.9,
+            refusal_ratio: 0.0,
+            relapse_count: 0,
+            requested_at: None,
+            fetch_size: MAX_BLOCK_CHUNKS,
+            quota_usage: QuotaUsage::default(),
+        }
+    }
+}
+
+impl SourceRecord {
+    pub fn fetch_size(&self) -> usize {
+        self.fetch_size
+    }
+
+    pub fn quota_usage(&self) -> QuotaUsage {
+        self.quota_usage
+    }
+
+    pub fn is_reliable(&self) -> bool {
+        self.success_ratio >= MIN_SUCCESS_RATIO
+    }
+
+    /// Returns whether the source has refused about two requests in a row.
+    pub fn is_refusing(&self) -> bool {
+        self.refusal_ratio > 1.0 - MIN_SUCCESS_RATIO
+    }
+
+    pub fn is_probe_due(&self, now: Time) -> bool {
+        self.requested_at < Some(now - FIRST_PROBE_INTERVAL * (1 << self.relapse_count) / 2)
+    }
+
+    /// `round_trip` is that to the splitter.
+    pub fn get_timeout(&self, round_trip: Duration) -> Duration {
+        let (mean, deviation) = self.estimate_response_time(round_trip);
+        (mean + (deviation * 3).max(SOURCE_DELAY / 2) + SOURCE_DELAY / 3)
+            .min(round_trip + MAX_TIMEOUT_MARGIN)
+    }
+
+    /// Returns the expected seconds until requested contents arrive, if need be from another source.
+    pub fn compute_cost(&self, round_trip: Duration) -> f64 {
+        let failure_ratio = 1.0 - self.success_ratio + self.refusal_ratio / 2.0;
+        (self.estimate_response_time(round_trip).0 + MAX_TIMEOUT_MARGIN.mul_f64(failure_ratio))
+            .as_secs_f64()
+    }
+
+    pub fn record_request(&mut self, now: Time, quota: Option<Quota>, content_count: usize) {
+        self.requested_at = Some(now);
+        if let Some(quota) = quota {
+            self.quota_usage.record_contents(quota, content_count);
+        }
+    }
+
+    /// Records the last content of a request. `max_duration` is what one fetch should take.
+    pub fn record_response_time(&mut self, sample: Duration, max_duration: Duration) {
+        let blend = |average: Duration, sample: Duration| {
+            average.mul_f64(1.0 - GAIN) + sample.mul_f64(GAIN)
+        };
+        self.response_time = Some(
+            self.response_time
+                .map_or((sample, sample / 3), |(mean, deviation)| {
+                    (blend(mean, sample), blend(deviation, sample.abs_diff(mean)))
+                }),
+        );
+        let fetch_size = if sample > max_duration {
+            self.fetch_size / 2
+        } else {
+            self.fetch_size + 1
+        };
+        self.fetch_size = fetch_size.clamp(CHUNKS_PER_REQUEST, MAX_BLOCK_CHUNKS);
+    }
+
+    /// Records that `delivered_ratio` of the accepted contents of a request arrived in time.
+    pub fn record_outcome(&mut self, delivered_ratio: f64) {
+        let was_reliable = self.is_reliable();
+        // One answered probe makes a source reliable again, which ends an outage of the viewer's own quickly.
+        self.success_ratio =
+            (self.success_ratio + (delivered_ratio - self.success_ratio) * GAIN).max(0.5);
+        self.refusal_ratio *= 1.0 - GAIN;
+        if self.success_ratio > 0.99 {
+            self.relapse_count = 0;
+        } else if was_reliable && !self.is_reliable() {
+            self.relapse_count = (self.relapse_count + 1).min(MAX_RELAPSE_COUNT);
+        }
+    }
+
+    /// `is_estimate` says that the contents may not exist, which is no fault of the source.
+    pub fn record_refusal(&mut self, content_count: usize, is_estimate: bool) {
+        self.quota_usage.refund_contents(content_count);
+        if !is_estimate {
+            self.refusal_ratio += (1.0 - self.refusal_ratio) * GAIN;
+        }
+    }
+
+    fn estimate_response_time(&self, round_trip: Duration) -> (Duration, Duration) {
+        self.response_time
+            .unwrap_or((round_trip + SOURCE_DELAY, SOURCE_DELAY / 2))
+    }
+}
