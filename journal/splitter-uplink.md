@@ -1,0 +1,23 @@
+# The splitter's uplink
+
+## Problem
+
+With 25 Mb/s for a team, control traffic matters. A full mesh needs 500 × 500 roster entries of 56 bytes, which is 112 Mb, or 7 s of what the turns leave.
+
+## Attempts
+
+| Order of traffic | Result in `sim` |
+|---|---|
+| Turns before signals | After a takeover pongs starved, and viewers concluded that UDP was blocked |
+| Notices and signals before turns | A wave of 20 expulsions made turns late, and 115 honest relays were demoted |
+| Notices, then pongs, first within a quarter of the uplink | Roster deltas took that quarter. In `nat_rebinding`, viewers fell back to TLS, which changed the roster again: 49.8% error-free seconds, and no recovery. |
+| Pongs, then notices, within that quarter. Mesh entries have a budget, handshakes are charged, and a queued segment is not retransmitted. | `nat_rebinding` 99.96%, and `flash_join` 98.7%, from 88.4%. The four changes were measured together. |
+
+## Decision
+
+The last row. A newcomer gets its neighbors at once, and the rest of the mesh from half of the uplink that turns leave. A member whose roster lags does not
+count toward the mesh, so a team in a wave of joins uses stripes and returns to the mesh when its rosters are complete.
+
+The fallback serves a viewer in full or refuses it. Sharing it evenly would give every needy viewer part of the stream, and nobody a picture.
+
+The cost is a slower failover: the successor's first blocks take about 200 ms longer to leave than with 100 Mb/s.
