@@ -7,7 +7,11 @@ use super::{PopulationAction, Scenario};
 
 /// One team's share of a splitter's uplink, as a multiple of the peak bitrate. It does not depend on
 /// the team's size.
-const TEAM_UPLINK_FACTOR: f64 = 8.0;
+const TEAM_SHARE_FACTOR: f64 = 8.0;
+
+/// The multiple of the peak bitrate that a splitter needs for one team of any size: the stream, its
+/// parity and its bursts.
+const TEAM_UPLINK_FACTOR: f64 = 2.0;
 
 impl Scenario {
     /// Scales the audience down to about `max_team_size` viewers and attackers per team.
@@ -60,7 +64,11 @@ impl Scenario {
         let base_kbps = TEAM_UPLINK_FACTOR * bitrates.fold(0.0, f64::max) * teams_per_host as f64;
         let spare_kbps =
             self.deployment.splitter_uplink_kbps - base_kbps.max(MIN_SPLITTER_UPLINK_KBPS);
-        self.deployment.splitter_uplink_kbps -= spare_kbps.max(0.0) * (1.0 - factor.sqrt());
+        let excess_kbps = self.deployment.splitter_uplink_kbps
+            - base_kbps / TEAM_UPLINK_FACTOR * TEAM_SHARE_FACTOR;
+        self.deployment.splitter_uplink_kbps -= (spare_kbps * (1.0 - factor.sqrt()))
+            .min(excess_kbps)
+            .max(0.0);
     }
 
     /// Shortens the run to `max_duration_s`, keeping the order of its instants.

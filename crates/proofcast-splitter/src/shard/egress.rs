@@ -178,6 +178,12 @@ impl EgressScheduler {
         if !self.pacer.can_send(now) {
             return None;
         }
+        // Signals that arrive faster than they leave would otherwise hold back expulsions forever.
+        if self.queues[Class::Signal as usize].len() > self.max_queue_length / 2
+            && let Some(notice) = self.queues[Class::Notice as usize].pop_front()
+        {
+            return Some(notice);
+        }
         let mut is_within_share = |(_, transmit): &mut (SessionId, Transmit)| matches!(transmit, Transmit::Message(message, _) if self.signal_budget.try_take(now, message.estimate_wire_size() as f64));
         [Class::Signal, Class::Notice]
             .into_iter()
@@ -227,6 +233,15 @@ mod tests {
 
     use super::*;
     use crate::test_support::create_block;
+
+    #[test]
+    fn backlog_of_signals_does_not_hold_back_a_notice() {
+        let mut egress = EgressScheduler::new(10_000);
+        (0..MIN_QUEUE_LENGTH).for_each(|_| egress.push_signal(SessionId(1), Signal::PingRequest));
+        let notice = Transmit::Message(Message::Signal(Signal::PingRequest), None);
+        egress.queues[Class::Notice as usize].push_back((SessionId(2), notice));
+        assert_eq!(egress.poll_transmit(Time::ZERO).unwrap().0, SessionId(2));
+    }
 
     #[test]
     fn classes_leave_in_order_and_other_traffic_counts_toward_the_uplink() {

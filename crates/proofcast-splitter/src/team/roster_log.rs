@@ -164,6 +164,7 @@ impl RosterLog {
         };
         self.cursors.insert(own_entry.0, cursor);
         let revisions = resume.map_or(&[][..], |resume| &resume.revisions);
+        let neighbors = resume.map_or(&[][..], |resume| &resume.neighbors);
         // The member may know of slots that the previous splitter filled and never replicated.
         let slot_count = self.entries.slot_count().max(revisions.len());
         let entries = (0..slot_count).filter_map(|index| {
@@ -171,7 +172,10 @@ impl RosterLog {
             let entry = self.get_visible_entry(own_entry.0, slot, graph);
             let known = (
                 revisions.get(index).copied().unwrap_or(0),
-                resume.is_some_and(|resume| resume.neighbors.contains(&slot)),
+                neighbors
+                    .iter()
+                    .take(MAX_NEIGHBOR_COUNT)
+                    .any(|neighbor| *neighbor == slot),
             );
             (entry.map_or((0, false), |entry| (entry.revision, entry.quotas.is_some())) != known)
                 .then_some((slot, entry))
