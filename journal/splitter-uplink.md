@@ -21,3 +21,10 @@ count toward the mesh, so a team in a wave of joins uses stripes and returns to 
 The fallback serves a viewer in full or refuses it. Sharing it evenly would give every needy viewer part of the stream, and nobody a picture.
 
 The cost is a slower failover: the successor's first blocks take about 200 ms longer to leave than with 100 Mb/s.
+
+An independent check found that a flood of pings could hold back notices without limit. Notices now go first while the queue of signals is over half full.
+
+## Left
+
+Overload still collapses: `match_night` has 79% error-free seconds at 16 Mb/s and 4% at 12, with expulsions of 20 s. The cause is not confirmed. The likely one is that
+a newcomer's first roster waits behind all turns, refusals and deltas. The plan also counts a copy in stripes as 1.25 streams, although it is about 1.6.
