@@ -91,6 +91,7 @@ impl PeerTable {
     }
 
     /// Every teammate's slot is below this count.
+    #[cfg(feature = "lab")]
     pub fn slot_count(&self) -> usize {
         self.peers.len()
     }
