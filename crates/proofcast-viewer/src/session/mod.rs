@@ -5,6 +5,7 @@ mod control_channel;
 mod epoch_follower;
 mod events;
 mod media_connections;
+mod mtu_probe;
 mod paths;
 mod ticket_renewal;
 

@@ -14,6 +14,7 @@ use proofcast_proto::{
 };
 
 use super::events::ResumeState;
+use super::mtu_probe::MtuProbe;
 use crate::egress::{Train, UplinkSample};
 use crate::messages::{OutgoingSignal, PathStatus, PingUrgency, Recipient};
 use crate::sealing::{SealedDatagram, seal_datagram};
@@ -48,12 +49,6 @@ const TUNNEL_PING_INTERVAL: Duration = millis(300);
 
 /// A roster update that is this late means that the control connection is dead.
 const CONTROL_TIMEOUT: Duration = millis(2_500);
-
-/// The MTU counts as small after this many unanswered probes, which outlast a burst of loss.
-const MTU_PROBE_COUNT: u32 = 4;
-
-/// The interval between probes once the MTU counts as small.
-const MTU_REPROBE_INTERVAL: Duration = millis(15_000);
 
 /// The pong of an older ping than the last 32 is ignored.
 const MAX_PENDING_PINGS: usize = 32;
@@ -108,8 +103,6 @@ enum Timer {
     UdpTimeout,
     /// Runs exactly while the viewer is tunneled.
     TunnelPing,
-    /// Stopped once a full-size pong has arrived.
-    MtuProbe,
     Receipt,
 }
 
@@ -142,17 +135,10 @@ struct PendingPing {
     train: Option<Train>,
 }
 
-#[derive(Default)]
-struct MtuProbe {
-    is_small: Option<bool>,
-    unanswered_count: u32,
-}
-
 impl SplitterPaths {
     /// [`Self::handle_welcome`] must follow.
     pub fn new(now: Time, welcome: &Welcome) -> Self {
         let mut timers = TimerTable::default();
-        timers.set_deadline(Timer::MtuProbe, now);
         timers.set_deadline(Timer::Receipt, now);
         Self {
             id: welcome.session,
@@ -173,7 +159,7 @@ impl SplitterPaths {
             ping_interval: MIN_PING_INTERVAL,
             round_trip: None,
             manifest_received_at: now,
-            mtu: MtuProbe::default(),
+            mtu: MtuProbe::new(now),
             roster_update_count: 0,
             control_lag: None,
         }
@@ -264,11 +250,11 @@ impl SplitterPaths {
     }
 
     pub fn is_mtu_known(&self) -> bool {
-        self.mtu.is_small.is_some()
+        self.mtu.is_small().is_some()
     }
 
     pub fn needs_small_datagrams(&self) -> bool {
-        self.mtu.is_small == Some(true)
+        self.mtu.is_small() == Some(true)
     }
 
     /// Returns whether the active splitter answers and the control connection delivers.
@@ -347,9 +333,10 @@ impl SplitterPaths {
 
     /// Returns the earliest time at which a ping can be due.
     pub fn get_next_ping_at(&self) -> Time {
-        let timers = [Timer::UdpTimeout, Timer::TunnelPing, Timer::MtuProbe];
+        let timers = [Timer::UdpTimeout, Timer::TunnelPing];
         (timers.into_iter())
             .filter_map(|timer| self.timers.get_deadline(timer))
+            .chain(self.mtu.next_probe_at())
             .chain(self.paths.iter().map(|path| path.next_ping_at))
             .fold(self.manifest_received_at + STALL_THRESHOLD, Time::min)
     }
@@ -410,7 +397,7 @@ impl SplitterPaths {
             }
         }
         // An outage must not read as a small MTU, so probes wait while plain pings go unanswered.
-        if self.timers.is_expired(Timer::MtuProbe, now) && self.paths[0].unanswered_count == 0 {
+        if self.mtu.is_probe_due(now) && self.paths[0].unanswered_count == 0 {
             pings.push(self.create_mtu_probe(now));
         }
         pings
@@ -487,7 +474,7 @@ impl SplitterPaths {
                 previous_cookie.is_some_and(|cookie| cookie != pong.cookie);
             if result.has_address_changed {
                 (self.uplink_clock, self.downlink_clock) = Default::default();
-                self.timers.set_deadline(Timer::MtuProbe, now);
+                self.mtu.schedule_probe(now);
                 // A standby that is down now must not report the same rebinding when it takes over.
                 self.paths[1..]
                     .iter_mut()
@@ -496,11 +483,7 @@ impl SplitterPaths {
                     .iter_mut()
                     .for_each(|path| path.next_ping_at = now);
             } else if pong.is_padded {
-                self.mtu = MtuProbe {
-                    is_small: Some(false),
-                    unanswered_count: 0,
-                };
-                self.timers.stop_timer(Timer::MtuProbe);
+                self.mtu.record_padded_pong();
             }
         }
         Some(result)
@@ -553,15 +536,8 @@ impl SplitterPaths {
     }
 
     fn create_mtu_probe(&mut self, now: Time) -> OutgoingSignal {
-        self.mtu.unanswered_count += 1;
-        if self.mtu.unanswered_count > MTU_PROBE_COUNT {
-            self.mtu.is_small = Some(true);
-            self.timers
-                .set_deadline(Timer::MtuProbe, now + MTU_REPROBE_INTERVAL);
+        if self.mtu.record_probe(now, PING_RETRY_INTERVAL) {
             self.paths[0].next_ping_at = now;
-        } else {
-            self.timers
-                .set_deadline(Timer::MtuProbe, now + PING_RETRY_INTERVAL);
         }
         let ping = Ping {
             is_padded: true,
