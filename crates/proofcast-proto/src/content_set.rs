@@ -24,6 +24,10 @@ impl ContentSet {
         Self(u128::from(chunk_mask) << 1)
     }
 
+    pub fn from_range(indices: std::ops::Range<usize>) -> Self {
+        Self::from_chunks(create_mask(indices.end) & !create_mask(indices.start))
+    }
+
     /// Returns the manifest and the chunks below `chunk_count`.
     pub fn from_block(chunk_count: usize) -> Self {
         Self::from_chunks(create_mask(chunk_count)) | Self::MANIFEST

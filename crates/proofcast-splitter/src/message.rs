@@ -136,7 +136,6 @@ pub struct ShardStatus {
 pub struct ShardCounters {
     pub demotion_count: u64,
     pub redispatched_chunk_count: u64,
-    pub repair_chunk_count: u64,
     pub fallback_chunk_count: u64,
     pub dropped_fallback_chunk_count: u64,
     pub sent_datagram_byte_count: u64,

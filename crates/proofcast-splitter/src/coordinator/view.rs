@@ -306,7 +306,7 @@ impl CoordinatorView<'_> {
             repaired_feed_byte_count: self.source.repaired_byte_count(),
             demotion_count: shard.demotion_count,
             redispatched_chunk_count: shard.redispatched_chunk_count,
-            repair_chunk_count: shard.repair_chunk_count,
+            repair_chunk_count: shard.fallback_chunk_count,
             fallback_chunk_count: shard.fallback_chunk_count,
             dropped_fallback_chunk_count: shard.dropped_fallback_chunk_count,
             sent_datagram_byte_count: shard.sent_datagram_byte_count,

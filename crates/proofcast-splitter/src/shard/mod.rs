@@ -287,7 +287,6 @@ impl Shard {
             member_heard_at: self.member_heard_at,
             counters: ShardCounters {
                 fallback_chunk_count: self.fallback.budget().granted_chunk_count(),
-                repair_chunk_count: self.fallback.budget().granted_chunk_count(),
                 dropped_fallback_chunk_count: self.fallback.budget().refused_chunk_count(),
                 viewer_second_count: self.pings.playback_ledger().second_count(),
                 errored_viewer_second_count: self.pings.playback_ledger().errored_second_count(),

@@ -249,10 +249,10 @@ fn plan_bursts(input: PlanInput, mesh_size: usize, min_capacity_factor: f64) -> 
                 .min(member_kbps * MAX_CAPPED_CONTRIBUTION)
         })
         .sum();
-    let selection = select_relays(candidates, demand);
     if capacity_kbps < demand.team_kbps * min_capacity_factor {
         return None;
     }
+    let selection = select_relays(candidates, demand);
     let relays = &selection.relays;
     let weight_cap = match config.experiments.schedule {
         Schedule::Weighted => find_weight_cap(relays, demand.team_kbps * TARGET_CAPACITY_FACTOR),

@@ -325,7 +325,7 @@ impl Member {
     pub fn schedule_burst(&mut self, now: Time, burst_size: usize) -> Time {
         self.busy_until = self.busy_until.clamp(now, now + MAX_RELAY_BACKLOG)
             + compute_burst_duration(burst_size, self.claims.uplink_kbps);
-        // Repair replies may take a third of the uplink during the burst.
+        // Replies may take a third of the uplink during the burst.
         self.busy_until + (self.busy_until - now) / 2 + self.round_trip + BURST_ALLOWANCE
     }
 

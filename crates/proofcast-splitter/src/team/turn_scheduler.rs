@@ -173,7 +173,7 @@ impl TurnScheduler {
             ..
         } = outcome;
         // More turns would only lengthen the queue that has made these late.
-        if self.load.turn_backlog > context.config.delivery.parameters().block_interval() {
+        if self.is_backlogged(context.config) {
             return;
         }
         let chunk_count = missing_contents.len();
@@ -189,6 +189,11 @@ impl TurnScheduler {
                 .is_some_and(|member| member.has_delivered_since(block.header.block))
         });
         self.assign_bursts(context, block, missing_contents, std::iter::once(slice));
+    }
+
+    /// Returns whether earlier turns occupy the splitter's uplink for more than one block interval.
+    fn is_backlogged(&self, config: &TeamConfig) -> bool {
+        self.load.turn_backlog > config.delivery.parameters().block_interval()
     }
 
     /// Gives each content for each slice to the next relay.
@@ -229,9 +234,11 @@ impl TurnScheduler {
             slice_count: count,
             ..
         } = self.planner.plan();
-        let is_backlogged =
-            self.load.turn_backlog > context.config.delivery.parameters().block_interval();
-        let copy_count = if is_backlogged { 1 } else { copy_count };
+        let copy_count = if self.is_backlogged(context.config) {
+            1
+        } else {
+            copy_count
+        };
         let chunk_mask = contents.chunk_mask().max(1);
         let stripes = (0..block.chunks.len().max(1))
             .step_by(STRIPE_SIZE)

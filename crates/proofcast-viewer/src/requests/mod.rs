@@ -18,7 +18,7 @@ use rand::seq::IteratorRandom;
 
 use proofcast_proto::cache::BlockFetch;
 use proofcast_proto::wire::{BlockSignal, DeliveryMode};
-use proofcast_proto::{BlockId, ContentSet, STRIPE_SIZE, Slot, Time, create_mask, millis};
+use proofcast_proto::{BlockId, ContentSet, STRIPE_SIZE, Slot, Time, millis};
 
 use crate::block_buffer::{Block, BlockBuffer};
 use crate::messages::Recipient;
@@ -97,27 +97,18 @@ impl RequestScheduler {
     }
 
     pub fn has_reliable_cache(&self) -> bool {
-        self.has_cache && self.sources.get_record(Source::Cache).is_reliable()
+        self.has_cache && self.sources.is_reliable(Source::Cache)
     }
 
     pub fn has_reliable_neighbor(&self, peers: &PeerTable) -> bool {
-        (peers.list_suppliers()).any(|(slot, _)| {
-            self.sources
-                .get_record(Source::Neighbor(slot))
-                .is_reliable()
-        })
+        (peers.list_suppliers()).any(|(slot, _)| self.sources.is_reliable(Source::Neighbor(slot)))
     }
 
     /// Returns the neighbors that have stopped answering requests.
     pub fn list_unreliable_neighbors(&self, peers: &PeerTable) -> Vec<Slot> {
         let slots = peers.list_suppliers().map(|(slot, _)| slot);
         slots
-            .filter(|slot| {
-                !self
-                    .sources
-                    .get_record(Source::Neighbor(*slot))
-                    .is_reliable()
-            })
+            .filter(|slot| !self.sources.is_reliable(Source::Neighbor(*slot)))
             .collect()
     }
 
@@ -216,9 +207,7 @@ impl RequestScheduler {
         fetch: &BlockFetch,
         content_count: Option<usize>,
     ) {
-        let contents = (fetch.chunks.as_ref()).map_or(ContentSet::ALL, |range| {
-            ContentSet::from_chunks(create_mask(range.end) & !create_mask(range.start))
-        });
+        let contents = (fetch.chunks.clone()).map_or(ContentSet::ALL, ContentSet::from_range);
         let Some(block) = self.requests.find_block_mut(fetch.block) else {
             return;
         };
@@ -333,11 +322,8 @@ impl RequestScheduler {
                 ));
             }
             if selection.lacks_sources && window > 0 && self.poll_neighbors(view, &demand, policy) {
-                let neighbors = (view.stream.peers.list_suppliers()).filter(|(slot, _)| {
-                    self.sources
-                        .get_record(Source::Neighbor(*slot))
-                        .is_reliable()
-                });
+                let neighbors = (view.stream.peers.list_suppliers())
+                    .filter(|(slot, _)| self.sources.is_reliable(Source::Neighbor(*slot)));
                 let neighbors = neighbors
                     .choose_multiple(random, POLLED_NEIGHBOR_COUNT)
                     .into_iter();
@@ -358,7 +344,8 @@ impl RequestScheduler {
             view.stream.now,
             view.get_round_trip() + SOURCE_DELAY + TARGET_QUEUE_DELAY,
         );
-        let sent_after = now - duration - self.downlink.get_queue_delay(now);
+        let queue_delay = self.downlink.get_queue_delay(now);
+        let sent_after = now - duration - queue_delay;
         let count_in_flight = |demand: &Demand| -> usize {
             let requests = self
                 .requests
@@ -373,10 +360,7 @@ impl RequestScheduler {
                 })
                 .sum()
         };
-        let excess_delay = self
-            .downlink
-            .get_queue_delay(now)
-            .saturating_sub(TARGET_QUEUE_DELAY);
+        let excess_delay = queue_delay.saturating_sub(TARGET_QUEUE_DELAY);
         let capacity = self
             .downlink
             .count_capacity(

@@ -85,23 +85,20 @@ impl PolicySelector {
         let are_bursts_over = now >= demand.sealed_at + burst_delay;
         let is_late = is_late(view, demand) && (are_bursts_over || !gets_pushes);
 
-        let fallback = if self.has_cache {
+        let fallback = sources.get_record(if self.has_cache {
             Source::Cache
         } else {
             Source::Splitter
-        };
-        let lead_time = (sources
-            .get_record(fallback)
-            .get_timeout(view.get_round_trip())
-            * 2)
-        .max(delivery.play_deadline().mul_f64(FALLBACK_DEADLINE_RATIO));
+        });
         // While the team falls short, the fallback starts as soon as a block is late.
         let is_team_short = self.near_miss_at > Some(now - delivery.play_deadline());
-        let lead_time = if is_team_short {
-            lead_time.max(delivery.play_deadline().mul_f64(LATE_DEADLINE_RATIO))
+        let lead_ratio = if is_team_short {
+            LATE_DEADLINE_RATIO
         } else {
-            lead_time
+            FALLBACK_DEADLINE_RATIO
         };
+        let lead_time = (fallback.get_timeout(view.get_round_trip()) * 2)
+            .max(delivery.play_deadline().mul_f64(lead_ratio));
         // A block can be sealed late, as after a takeover. The team then still gets its time first.
         let (remaining_time, has_team_had_time) = (
             demand.deadline - now,
@@ -116,7 +113,7 @@ impl PolicySelector {
         let is_isolated = !has_neighbors && !expects_neighbors && (are_bursts_over || !gets_pushes);
         let has_only_splitter = (is_isolated
             && now >= demand.sealed_at
-            && !(self.has_cache && sources.get_record(Source::Cache).is_reliable()))
+            && !(self.has_cache && sources.is_reliable(Source::Cache)))
             || (mode == Some(DeliveryMode::Direct) && are_bursts_over);
         // A large deficit that is late shows a lack of capacity, which redundancy would make worse.
         // On a long path, however, the first request is also the last.
@@ -143,7 +140,7 @@ impl PolicySelector {
                     && (demand.precedes_bursts || !gets_pushes)),
             uses_splitter: is_last_resort || has_only_splitter,
             prefers_fallback: is_last_resort
-                && !sources.get_record(fallback).is_refusing()
+                && !fallback.is_refusing()
                 && (is_deficit_small
                     || (!is_congested
                         && requests
@@ -155,12 +152,8 @@ impl PolicySelector {
                 && !demand.precedes_bursts
                 && demand.is_sealed,
         };
-        let is_near_miss = demand.deadline - now
-            < view
-                .stream
-                .delivery
-                .play_deadline()
-                .mul_f64(FALLBACK_DEADLINE_RATIO)
+        let is_near_miss = remaining_time
+            < delivery.play_deadline().mul_f64(FALLBACK_DEADLINE_RATIO)
             && demand.count_missing_chunks() > STRIPE_SIZE;
         if is_near_miss && policy.prefers_fallback && !demand.precedes_bursts {
             self.near_miss_at = Some(now);

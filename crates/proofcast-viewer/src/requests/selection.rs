@@ -313,5 +313,5 @@ fn select_range(chunk_mask: u64, count: usize) -> ContentSet {
             end
         }
     });
-    ContentSet::from_chunks(create_mask(end) & !create_mask(start))
+    ContentSet::from_range(start..end)
 }

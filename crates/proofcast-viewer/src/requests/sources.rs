@@ -78,6 +78,10 @@ impl SourceTable {
         self.records.get(&source).copied().unwrap_or_default()
     }
 
+    pub fn is_reliable(&self, source: Source) -> bool {
+        self.get_record(source).is_reliable()
+    }
+
     pub fn record_mut(&mut self, source: Source) -> &mut SourceRecord {
         self.records.entry(source).or_default()
     }
