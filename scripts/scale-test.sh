@@ -15,7 +15,10 @@ and the other teams get load viewers. At the end of the peak the splitter is kil
   --team-size N       load viewers in each team, at most 500 (500)
   --join-rate N       load joins a second (2000)
   --peak SECONDS      from the last join to the SIGKILL (30)
-  --recovery SECONDS  from the SIGKILL to the end (25)
+  --kill ramp|peak    whether the SIGKILL comes halfway through the joins instead (peak)
+  --recovery SECONDS  from the end of the peak to the end (25)
+  --max-peers N       the peer limit of the load viewers; 0 for none (0)
+  --shards N          the splitters' shard_count; 0 for their default (0)
   --bans N            bans in the store before the splitters start (0)
   --tickets yes|no    whether the stream requires HS256 tickets (no)
   --load-processes N  processes that share the load viewers (1)
@@ -35,7 +38,7 @@ exit_with_error() {
 root=$(dirname "$0")/..
 declare -A options=(
     [output]='' [teams]=100 [team-size]=500 [join-rate]=2000 [peak]=30 [recovery]=25 [bans]=0
-    [load-processes]=1 [tickets]=no
+    [load-processes]=1 [tickets]=no [kill]=peak [max-peers]=0 [shards]=0
     [threads]=$((($(nproc) + 2) / 3)) [port]=7100
     [scenario]=$root/scenarios/match_night.toml [program]=$root/target/release/proofcast
 )
@@ -53,14 +56,16 @@ while (($#)); do
     fi
     shift 2
 done
-for name in teams team-size join-rate peak recovery bans load-processes threads port; do
-    [[ ${options[$name]} =~ ^[1-9][0-9]{0,7}$ || $name=${options[$name]} == bans=0 ]] ||
+for name in teams team-size join-rate peak recovery bans load-processes max-peers shards threads port; do
+    [[ ${options[$name]} =~ ^[1-9][0-9]{0,7}$ || $name=${options[$name]} =~ ^(bans|max-peers|shards)=0$ ]] ||
         exit_with_error "--$name is ${options[$name]}, expected a positive integer" 2
 done
 output=${options[output]} program=${options[program]} team_count=${options[teams]}
 team_size=${options[team-size]} join_rate=${options[join-rate]} first_port=${options[port]}
 [[ ${options[tickets]} =~ ^(yes|no)$ ]] ||
     exit_with_error "--tickets is ${options[tickets]}, expected yes or no" 2
+[[ ${options[kill]} =~ ^(ramp|peak)$ ]] ||
+    exit_with_error "--kill is ${options[kill]}, expected ramp or peak" 2
 [[ -n $output ]] || exit_with_error "--output is required; see --help" 2
 ((team_count >= 2 && team_size <= 500)) ||
     exit_with_error "expected --teams of at least 2 and --team-size of at most 500" 2
@@ -73,6 +78,7 @@ ramp_seconds=$(((viewer_count + join_rate - 1) / join_rate))
 peak_second=$((WARMUP_SECONDS + ramp_seconds))
 kill_second=$((peak_second + options[peak]))
 end_second=$((kill_second + options[recovery]))
+[[ ${options[kill]} == peak ]] || kill_second=$((WARMUP_SECONDS + ramp_seconds / 2))
 config=$output/splitter.toml
 scenario=(
     "${options[scenario]}" "${overrides[@]}"
@@ -156,6 +162,7 @@ trap stop_processes EXIT
 "$program" init "$output" --splitter "127.0.0.1:$first_port" \
     --splitter "127.0.0.1:$((first_port + 2))" >&2
 sed -i "s/^\[limits\]$/&\nmin_team_count = $team_count\nmax_team_count = $team_count/" "$config"
+((options[shards] == 0)) || sed -i "s/^\[limits\]$/&\nshard_count = ${options[shards]}/" "$config"
 if [[ ${options[tickets]} == yes ]]; then
     printf '\n[tickets]\nalgorithm = "HS256"\naudience = "scale-test"\nsecret = "%s"\n' \
         "$(head -c 32 /dev/urandom | base64)" >>"$config"
@@ -174,16 +181,20 @@ start_process swarm lab swarm "$output/stream.link" "${scenario[@]}" --start-at 
 echo "running $viewer_count load viewers and one real team for $end_second s"
 wait_until_second "$WARMUP_SECONDS"
 load_count=${options[load-processes]}
-mapfile -t load_names < <(seq -f 'load%g' "$load_count")
-for name in "${load_names[@]}"; do
-    start_process "$name" lab load "$output/stream.link" \
-        --viewers $(((team_count - 1) * (team_size / load_count))) --join-rate $((join_rate / load_count)) \
+load_names=() peer_limit=()
+((options[max-peers] == 0)) || peer_limit=(--max-peers "${options[max-peers]}")
+for ((index = 0; index < load_count; index++)); do
+    name=load$((index + 1)) first_viewer=$((viewer_count * index / load_count))
+    load_names+=("$name")
+    start_process "$name" lab load "$output/stream.link" "${peer_limit[@]}" --first-viewer "$first_viewer" \
+        --viewers $((viewer_count * (index + 1) / load_count - first_viewer)) \
+        --join-rate $(((join_rate + load_count - 1) / load_count)) \
         --duration "$((end_second - peak_second))s" --config "$config" --exclude-team 0 \
         --threads $(((options[threads] + load_count - 1) / load_count)) --report "$output/$name.json"
 done
 
-measure_phase 'during the joins' "$peak_second" splitter standby
-measure_phase 'at peak' "$kill_second" splitter standby swarm "${load_names[@]}"
+measure_phase 'during the joins' $((kill_second < peak_second ? kill_second : peak_second)) splitter standby load1
+[[ ${options[kill]} == ramp ]] || measure_phase 'at peak' "$kill_second" splitter standby swarm load1
 killed_at=$EPOCHREALTIME
 kill -KILL "${process_ids[splitter]}"
 wait "${process_ids[splitter]}" 2>/dev/null || true

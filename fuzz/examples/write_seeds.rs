@@ -219,7 +219,7 @@ fn write_broadcast_seeds(network: &Network) -> io::Result<()> {
     };
     let datagram_routes = [route::TO_TEAMMATE, route::TO_SPLITTER, route::TO_STANDBY];
     let request_routes = [
-        route::ON_OWN_CONNECTION,
+        route::ON_OWN_STREAM,
         route::ON_NEW_CONNECTION,
         route::FAILOVER,
     ];

@@ -38,10 +38,10 @@ fn send_record(network: &mut Network, route: u8, bytes: &[u8]) -> Option<()> {
         route::TO_TEAMMATE => _ = network.send_to_viewer(ATTACKER, VICTIM, &message?),
         route::TO_SPLITTER => _ = network.send_to_splitter(ATTACKER, 0, &message?),
         route::TO_STANDBY => _ = network.send_to_splitter(ATTACKER, 1, &message?),
-        route::ON_OWN_CONNECTION => {
-            let connection = network.viewers[ATTACKER].viewer.control_connection()?;
-            let (splitter, connection) = network.find_connection(ATTACKER, connection)?;
-            splitter.handle_connection(now, connection, ConnectionEvent::Message(bytes));
+        route::ON_OWN_STREAM => {
+            network.viewers[ATTACKER]
+                .viewer
+                .send_report(now, bytes.to_vec().into());
         }
         route::ON_NEW_CONNECTION => {
             let connection = ConnectionId(now.as_micros() as u64);

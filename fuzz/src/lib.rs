@@ -31,7 +31,7 @@ pub mod route {
     pub const TO_TEAMMATE: u8 = 0;
     pub const TO_SPLITTER: u8 = 1;
     pub const TO_STANDBY: u8 = 2;
-    pub const ON_OWN_CONNECTION: u8 = 3;
+    pub const ON_OWN_STREAM: u8 = 3;
     pub const ON_NEW_CONNECTION: u8 = 4;
     /// Carries no message: the active splitter loses power.
     pub const FAILOVER: u8 = 5;

@@ -1,5 +1,7 @@
-//! Reliable, ordered messages over a session's authenticated datagrams.
+//! Reliable, ordered and encrypted messages over a session's authenticated datagrams.
 
+use chacha20poly1305::aead::Aead;
+use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
@@ -25,6 +27,7 @@ const MAX_REORDERED_COUNT: usize = 32;
 const ACKNOWLEDGEMENT_INTERVAL: Duration = millis(50);
 
 const LENGTH_PREFIX_SIZE: usize = 2;
+const TAG_SIZE: usize = 16;
 
 /// One end of a bidirectional message stream between a viewer and the active splitter.
 ///
@@ -34,6 +37,7 @@ const LENGTH_PREFIX_SIZE: usize = 2;
 #[derive(Debug)]
 pub struct ControlStream {
     id: ControlStreamId,
+    key: ControlKey,
     sender: SendBuffer,
     receiver: ReceiveBuffer,
     /// Set while an acknowledgement is awaited on a timer.
@@ -45,7 +49,14 @@ pub struct ControlStream {
 
 /// Drawn by the splitter for each stream, so that segments of an earlier one never match.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct ControlStreamId(pub [u8; 4]);
+pub struct ControlStreamId(pub [u8; 6]);
+
+/// One end's key for every stream of a session. A message's nonce is its stream, direction and offset.
+#[derive(Clone, Copy)]
+pub struct ControlKey {
+    secret: [u8; 32],
+    is_splitter: bool,
+}
 
 /// Confirms every byte before `offset`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,16 +116,58 @@ struct ReceiveBuffer {
     reordered: BTreeMap<u64, Bytes>,
 }
 
+impl ControlKey {
+    /// Derives a viewer's end.
+    pub fn to_splitter(session_key: &[u8; 32]) -> Self {
+        Self {
+            secret: blake3::derive_key("proofcast 3 control", session_key),
+            is_splitter: false,
+        }
+    }
+
+    /// Derives a splitter's end.
+    pub fn to_viewer(session_key: &[u8; 32]) -> Self {
+        Self {
+            is_splitter: true,
+            ..Self::to_splitter(session_key)
+        }
+    }
+
+    /// Decrypts the other end's message whose length prefix is at `offset` of the stream `id`.
+    pub fn decrypt_message(&self, id: ControlStreamId, offset: u64, bytes: &[u8]) -> Option<Bytes> {
+        let nonce = create_nonce(id, !self.is_splitter, offset);
+        Some(
+            ChaCha20Poly1305::new(&self.secret.into())
+                .decrypt(&nonce, bytes)
+                .ok()?
+                .into(),
+        )
+    }
+
+    fn encrypt_message(&self, id: ControlStreamId, offset: u64, message: &[u8]) -> Vec<u8> {
+        ChaCha20Poly1305::new(&self.secret.into())
+            .encrypt(&create_nonce(id, self.is_splitter, offset), message)
+            .expect("a message is below the cipher's limit of 256 GiB")
+    }
+}
+
+impl std::fmt::Debug for ControlKey {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("ControlKey")
+    }
+}
+
 impl ControlStream {
     /// The largest message.
-    pub const MAX_MESSAGE_SIZE: usize = WINDOW_SIZE as usize - LENGTH_PREFIX_SIZE;
+    pub const MAX_MESSAGE_SIZE: usize = WINDOW_SIZE as usize - LENGTH_PREFIX_SIZE - TAG_SIZE;
 
     /// Exceeds a burst of loss on a wireless link.
     pub const DEFAULT_TIMEOUT: Duration = millis(200);
 
-    pub fn new(id: ControlStreamId) -> Self {
+    pub fn new(id: ControlStreamId, key: ControlKey) -> Self {
         Self {
             id,
+            key,
             sender: SendBuffer::default(),
             receiver: ReceiveBuffer::default(),
             backoff: None,
@@ -143,7 +196,9 @@ impl ControlStream {
     /// If `message` exceeds [`Self::MAX_MESSAGE_SIZE`].
     pub fn push_message(&mut self, now: Time, message: &[u8], urgency: Urgency) {
         assert!(message.len() <= Self::MAX_MESSAGE_SIZE);
-        self.sender.append_message(message);
+        let offset = self.sender.end_offset();
+        self.sender
+            .append_message(&self.key.encrypt_message(self.id, offset, message));
         let fits_segment = self.sender.bytes.len() as u64 <= MAX_SEGMENT_SIZE;
         match urgency {
             Urgency::Urgent(timeout) => {
@@ -175,7 +230,11 @@ impl ControlStream {
             self.timers
                 .set_deadline(Timer::Acknowledgement, allowed_at.max(now));
         }
-        self.receiver.insert_segment(segment.offset, segment.bytes)
+        let messages = self.receiver.insert_segment(segment.offset, segment.bytes);
+        messages
+            .iter()
+            .filter_map(|(offset, bytes)| self.key.decrypt_message(self.id, *offset, bytes))
+            .collect()
     }
 
     /// Returns the acknowledgement for a ping to carry.
@@ -286,7 +345,7 @@ impl SendBuffer {
 
 impl ReceiveBuffer {
     /// A message above the size limit stalls the stream, so its sender cannot grow the buffer.
-    fn insert_segment(&mut self, offset: u64, bytes: Bytes) -> Vec<Bytes> {
+    fn insert_segment(&mut self, offset: u64, bytes: Bytes) -> Vec<(u64, Vec<u8>)> {
         if self.bytes.len() as u64 >= WINDOW_SIZE {
             return Vec::new();
         }
@@ -305,12 +364,24 @@ impl ReceiveBuffer {
         std::iter::from_fn(|| self.take_message()).collect()
     }
 
-    fn take_message(&mut self) -> Option<Bytes> {
+    /// Returns the next whole message with the offset of its length prefix.
+    fn take_message(&mut self) -> Option<(u64, Vec<u8>)> {
         let (prefix, rest) = self.bytes.split_first_chunk::<LENGTH_PREFIX_SIZE>()?;
-        let message = Bytes::copy_from_slice(rest.get(..u16::from_be_bytes(*prefix).into())?);
-        self.bytes.drain(..LENGTH_PREFIX_SIZE + message.len());
-        Some(message)
+        let message = rest.get(..u16::from_be_bytes(*prefix).into())?.to_vec();
+        let offset = self.offset - self.bytes.len() as u64;
+        // Unlike `drain`, this releases the memory of an idle stream.
+        self.bytes = self.bytes.split_off(LENGTH_PREFIX_SIZE + message.len());
+        Some((offset, message))
     }
+}
+
+/// Five bytes of offset cover a terabyte, which no stream reaches at a member's message budget.
+fn create_nonce(id: ControlStreamId, is_from_splitter: bool, offset: u64) -> Nonce {
+    let mut nonce = [0; 12];
+    nonce[..6].copy_from_slice(&id.0);
+    nonce[6] = is_from_splitter.into();
+    nonce[7..].copy_from_slice(&offset.to_be_bytes()[3..]);
+    nonce.into()
 }
 
 #[cfg(test)]
@@ -320,8 +391,13 @@ mod tests {
 
     use super::*;
 
-    const ID: ControlStreamId = ControlStreamId([1; 4]);
+    const ID: ControlStreamId = ControlStreamId([1; 6]);
     const URGENT: Urgency = Urgency::Urgent(ControlStream::DEFAULT_TIMEOUT);
+
+    fn create_ends() -> [ControlStream; 2] {
+        [ControlKey::to_viewer, ControlKey::to_splitter]
+            .map(|derive_key| ControlStream::new(ID, derive_key(&[7; 32])))
+    }
 
     fn convert_time(time_ms: u64) -> Time {
         Time::ZERO + millis(time_ms)
@@ -336,7 +412,7 @@ mod tests {
         for seed in 0..40 {
             let mut random = StdRng::seed_from_u64(seed);
             let loss_ratio = random.random_range(0.0..0.4);
-            let mut ends = [ID, ID].map(ControlStream::new);
+            let mut ends = create_ends();
             let (mut sent, mut received) = ([vec![], vec![]], [vec![], vec![]]);
             let mut in_flight: Vec<(u64, usize, Segment)> = Vec::new();
             for time_ms in (0..90_000).step_by(10) {
@@ -375,7 +451,7 @@ mod tests {
 
     #[test]
     fn routine_message_costs_one_datagram_and_an_urgent_one_repairs_its_loss() {
-        let [mut sender, mut receiver] = [ID, ID].map(ControlStream::new);
+        let [mut sender, mut receiver] = create_ends();
         sender.push_message(Time::ZERO, b"first", Urgency::Routine);
         let segment = drain_segments(&mut sender, 0).remove(0);
         assert_eq!(
@@ -397,7 +473,7 @@ mod tests {
 
     #[test]
     fn receiver_that_acknowledges_byte_by_byte_draws_a_bounded_rate_and_counts_as_stalled() {
-        let mut sender = ControlStream::new(ID);
+        let [mut sender, _] = create_ends();
         sender.push_message(Time::ZERO, &[0; 16_000], URGENT);
         let mut byte_count = 0;
         for offset in 0..1_000 {
@@ -412,14 +488,30 @@ mod tests {
                 .map(|segment| segment.bytes.len())
                 .sum::<usize>();
         }
-        assert!(byte_count <= 16_002 + 50 * 2_300, "{byte_count}");
+        assert!(byte_count <= 16_018 + 50 * 2_300, "{byte_count}");
         assert_eq!(sender.waiting_since(), Some(Time::ZERO));
+    }
+
+    #[test]
+    fn equal_messages_have_different_ciphertexts_and_open_only_at_the_other_end() {
+        let mut ends = create_ends();
+        let segments = [0, 0, 1].map(|index| {
+            ends[index].push_message(Time::ZERO, b"block key", Urgency::Routine);
+            drain_segments(&mut ends[index], 0).remove(0)
+        });
+        let ciphertexts = std::collections::BTreeSet::from_iter(
+            segments.iter().map(|segment| &segment.bytes[2..11]),
+        );
+        assert!(ciphertexts.len() == 3 && !ciphertexts.contains(&&b"block key"[..]));
+        let message_counts =
+            ends.map(|mut end| end.handle_segment(Time::ZERO, segments[0].clone()).len());
+        assert_eq!(message_counts, [0, 1]);
     }
 
     #[test]
     fn hostile_segments_neither_panic_nor_grow_the_buffers() {
         let mut random = StdRng::seed_from_u64(1);
-        let mut stream = ControlStream::new(ID);
+        let [mut stream, mut receiver] = create_ends();
         stream.push_message(Time::ZERO, b"unsent", URGENT);
         for _ in 0..5_000 {
             let next_offset = stream.get_acknowledgement().offset;
@@ -437,6 +529,10 @@ mod tests {
         }
         assert!(stream.receiver.bytes.len() < 18_000);
         assert!(stream.receiver.reordered.len() <= MAX_REORDERED_COUNT);
-        assert_eq!(&drain_segments(&mut stream, 0)[0].bytes[2..], b"unsent");
+        let segment = drain_segments(&mut stream, 0).remove(0);
+        assert_eq!(
+            receiver.handle_segment(Time::ZERO, segment),
+            [&b"unsent"[..]]
+        );
     }
 }

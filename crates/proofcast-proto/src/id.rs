@@ -48,6 +48,19 @@ define_id! {
     ConnectionId(u64)
 }
 
+/// Selects the splitter thread that runs a member's team. It is the low byte of the team's index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Route(pub u8);
+
+impl Route {
+    /// The offset of the route in a viewer's datagram, where the kernel can read it.
+    pub const DATAGRAM_OFFSET: usize = 1;
+
+    pub fn from_team_index(team_index: usize) -> Self {
+        Self(team_index as u8)
+    }
+}
+
 /// The hash of the account that a ticket names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AccountId(pub [u8; 32]);

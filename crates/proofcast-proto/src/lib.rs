@@ -32,11 +32,13 @@ pub mod wire;
 
 pub use clock::ClockOffset;
 pub use content_set::{ContentSet, STRIPE_SIZE};
-pub use control_stream::{Acknowledgement, ControlStream, ControlStreamId, Segment, Urgency};
+pub use control_stream::{
+    Acknowledgement, ControlKey, ControlStream, ControlStreamId, Segment, Urgency,
+};
 pub use delivery_parameters::{DeliveryParameters, OutOfRange, check_range};
 pub use fingerprint::Fingerprint;
 pub use id::{
-    AccountId, BlockId, ChunkNumber, ConnectionId, Epoch, MatchNumber, SessionId, Slot,
+    AccountId, BlockId, ChunkNumber, ConnectionId, Epoch, MatchNumber, Route, SessionId, Slot,
     create_mask, iterate_mask,
 };
 pub use keys::{

@@ -14,8 +14,11 @@ use crate::delivery_config::DeliveryConfig;
 /// The highest supported stream rate.
 pub const MAX_STREAM_KBPS: u32 = 20_000;
 
-/// A million viewers in full teams, which is beyond what one process can serve.
+/// A million viewers in full teams.
 pub(crate) const MAX_TEAM_COUNT: u32 = 2_000;
+
+/// It divides the count of routes.
+pub const MAX_SHARD_COUNT: u32 = 64;
 
 /// Returns the account that a valid ticket names.
 pub type TicketVerifier = Arc<dyn Fn(&str) -> Result<AccountId, TicketError> + Send + Sync>;
@@ -50,6 +53,8 @@ pub struct Limits {
     /// Teams that stay open however small the audience. It saves moves during a steep kickoff.
     pub min_team_count: u32,
     pub max_team_count: u32,
+    /// The threads that run the teams: a power of two. By default the driver selects it.
+    pub shard_count: Option<u32>,
     /// The splitter keeps all that it sends below this rate.
     pub uplink_kbps: u32,
     /// Caps the media that the splitter sends in place of relays. By default that may take whatever
@@ -80,7 +85,8 @@ impl Default for Limits {
         Self {
             team_capacity: 500,
             min_team_count: 1,
-            max_team_count: 40,
+            max_team_count: 400,
+            shard_count: None,
             uplink_kbps: 10_000_000,
             fallback_kbps: None,
             prefix_joins_per_second: None,
@@ -103,6 +109,14 @@ impl Limits {
             self.min_team_count,
             1..=self.max_team_count,
         )?;
+        if let Some(count) = self.shard_count {
+            let lower_count = 1 << count.clamp(1, MAX_SHARD_COUNT).ilog2();
+            check_range(
+                "shard_count, which must be a power of two,",
+                count,
+                lower_count..=lower_count,
+            )?;
+        }
         check_range("uplink_kbps", self.uplink_kbps, 1_000..=u32::MAX)?;
         for (name, value) in [
             ("prefix_joins_per_second", self.prefix_joins_per_second),

@@ -1,10 +1,15 @@
 //! The messages between the coordinator and a shard. They share nothing else.
 
+use crate::cluster::BeaconReceiver;
+use crate::event::SplitterEvent;
+use crate::shard::MemberTransfer;
+use crate::team::RelayScore;
+use proofcast_proto::ControlStreamId;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use proofcast_proto::wire::{DatagramCounts, EpochStart, Resume, SplitterMessage};
+use proofcast_proto::wire::{DatagramCounts, EpochStart, Notice, Refusal, Resume};
 use proofcast_proto::{
     Accusation, ConnectionId, Epoch, EpochCertificate, PeerId, Revocation, SealedBlock, SecretKey,
     SessionId, Time,
@@ -14,13 +19,14 @@ use crate::record::{Location, MemberRecord, MemberState};
 use crate::shard::SourceTotals;
 use crate::team::{ParityDemand, TeamSummary};
 
-/// From the coordinator to a shard.
+/// From the coordinator to a shard. A team index counts the teams of all shards.
 pub enum ShardInput {
     BecomeActive(Box<Activation>),
     /// `next_epoch_key` lets the shard derive its members' turn keys before a takeover.
     BecomeStandby {
         epoch: Epoch,
         next_epoch_key: Box<SecretKey>,
+        beacons: BeaconReceiver,
     },
     SetTeamCount(usize),
     /// Adds a member. On a standby, it also updates or moves a known one.
@@ -29,11 +35,15 @@ pub enum ShardInput {
         record: Box<MemberRecord>,
     },
     Member(SessionId, MemberInput),
-    SendControl {
-        connection: ConnectionId,
-        message: Box<SplitterMessage>,
+    /// Adds a member that another shard has given up.
+    AcceptTransfer {
+        location: Location,
+        nonce: u32,
+        transfer: Box<MemberTransfer>,
     },
-    CloseConnection(ConnectionId),
+    /// The sizes of messages that the coordinator has sent by TCP.
+    ChargeUplink(Vec<usize>),
+    SendBeacon(Vec<u8>, SocketAddr),
     AnnounceExpulsions {
         team_index: usize,
         peer_ids: Vec<PeerId>,
@@ -62,27 +72,31 @@ pub enum ShardInput {
 
 /// What the coordinator has decided or received for one member.
 pub enum MemberInput {
-    /// The member has been sent its welcome on `connection`, and needs a roster.
+    /// The member has been sent its welcome on `connection`.
     Connected {
         connection: ConnectionId,
-        resume: Option<Box<Resume>>,
+        is_resumed: bool,
+        /// The stream that its join names.
+        claimed_stream: Option<ControlStreamId>,
     },
     Disconnected,
-    /// The ban of a peer that the member has reported is durable.
-    BanConfirmed(PeerId),
-    /// The member has been sent to another group, so it gets no more turns.
-    Redirected,
+    /// For its control stream.
+    Notify(Box<Notice>),
     Moved {
         location: Location,
         nonce: u32,
     },
+    /// It moves to another shard. The answer is [`ShardOutput::Transfer`].
+    Transfer,
+    /// The answer is [`ShardOutput::MemberRemoved`].
     Removed {
-        is_expelled: bool,
+        refusal: Option<Refusal>,
     },
+    /// The score of its earlier session, so that a rejoin clears no demotion.
+    RestorePenalty(Box<RelayScore>),
     /// A datagram that arrived on the member's control connection, or on one of its media connections.
     Tunnel(ConnectionId, Bytes),
-    /// An encoded proof that arrived on the control connection.
-    Report(Bytes),
+
     /// Ask the member whether the splitter of this epoch still seals blocks.
     Probe(Epoch),
 }
@@ -90,8 +104,18 @@ pub enum MemberInput {
 /// From a shard to the coordinator.
 pub enum ShardOutput {
     StateChanged(SessionId, MemberState),
-    /// Only the coordinator removes members.
-    MemberTimedOut(SessionId),
+    /// It has left or timed out. Only the coordinator removes members.
+    MemberLost(SessionId),
+    /// A member of a predecessor has adopted this process's control stream.
+    MemberResumed(SessionId),
+    MemberRemoved {
+        placement_hash: u64,
+        penalty: Option<Box<RelayScore>>,
+    },
+    Transfer(Box<MemberTransfer>),
+    /// A new, genuine beacon of the leader with this epoch.
+    Beacon(Epoch),
+    Event(SplitterEvent),
     Report(SessionId, Report),
     LivenessReply {
         session: SessionId,
@@ -100,13 +124,14 @@ pub enum ShardOutput {
     },
     /// A viewer's unverified evidence of a later epoch.
     Superseded(Box<EpochCertificate>),
-    /// One entry per team.
+    /// One entry per team of the shard.
     BlockPlanned(Vec<ParityDemand>),
     /// Sent on every tick.
     Status(Box<ShardStatus>),
 }
 
 /// The epoch under which this process has become active.
+#[derive(Clone)]
 pub struct Activation {
     pub epoch_key: SecretKey,
     /// The announcement. Each member gets it with one of `own_addresses`.
@@ -144,4 +169,37 @@ pub struct ShardCounters {
     pub errored_viewer_second_count: u64,
     pub sources: SourceTotals,
     pub datagrams: DatagramCounts,
+}
+
+impl ShardStatus {
+    /// Combines the statuses of all shards, in the order of their indices, into that of one with every team.
+    pub fn merge_all(statuses: &[Self]) -> Self {
+        let mut merged = Self::default();
+        for status in statuses {
+            merged.member_heard_at = merged.member_heard_at.max(status.member_heard_at);
+            merged.counters.add_counters(&status.counters);
+        }
+        let get_summary = |team_index: usize| {
+            statuses[team_index % statuses.len()]
+                .teams
+                .get(team_index / statuses.len())
+        };
+        merged.teams.extend((0..).map_while(get_summary).cloned());
+        merged
+    }
+}
+
+impl ShardCounters {
+    fn add_counters(&mut self, other: &Self) {
+        self.demotion_count += other.demotion_count;
+        self.redispatched_chunk_count += other.redispatched_chunk_count;
+        self.fallback_chunk_count += other.fallback_chunk_count;
+        self.dropped_fallback_chunk_count += other.dropped_fallback_chunk_count;
+        self.sent_datagram_byte_count += other.sent_datagram_byte_count;
+        self.sent_control_byte_count += other.sent_control_byte_count;
+        self.viewer_second_count += other.viewer_second_count;
+        self.errored_viewer_second_count += other.errored_viewer_second_count;
+        self.sources.add_totals(&other.sources);
+        self.datagrams.add_counts(&other.datagrams);
+    }
 }

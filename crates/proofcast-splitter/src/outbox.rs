@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use proofcast_proto::wire::{SplitterMessage, encode_message};
+use proofcast_proto::wire::{Notice, SplitterMessage, encode_message};
 use proofcast_proto::{ConnectionId, SessionId};
 
 use crate::config::SplitterConfig;
@@ -16,6 +16,9 @@ pub struct Outbox {
     last_message_id: MessageId,
     shard_inputs: VecDeque<ShardInput>,
     events: VecDeque<SplitterEvent>,
+    /// The sizes of the TCP messages that no shard has charged to the uplink yet.
+    uncharged_sizes: Vec<usize>,
+    control_byte_count: u64,
 }
 
 impl Outbox {
@@ -28,6 +31,8 @@ impl Outbox {
             },
             shard_inputs: VecDeque::new(),
             events: VecDeque::new(),
+            uncharged_sizes: Vec::new(),
+            control_byte_count: 0,
         }
     }
 
@@ -43,12 +48,26 @@ impl Outbox {
         self.send_to_shard(ShardInput::Member(session, input));
     }
 
-    /// The message passes through the shard, which paces the uplink and adds rosters to the connection.
+    pub fn send_notice(&mut self, session: SessionId, notice: Notice) {
+        self.update_member(session, MemberInput::Notify(Box::new(notice)));
+    }
+
     pub fn send_control(&mut self, connection: ConnectionId, message: SplitterMessage) {
-        self.send_to_shard(ShardInput::SendControl {
+        let message = encode_message(&message);
+        self.control_byte_count += message.len() as u64;
+        self.charge_uplink(message.len());
+        self.push_event(SplitterEvent::SendControl {
             connection,
-            message: Box::new(message),
+            message,
         });
+    }
+
+    pub fn charge_uplink(&mut self, byte_count: usize) {
+        self.uncharged_sizes.push(byte_count);
+    }
+
+    pub fn control_byte_count(&self) -> u64 {
+        self.control_byte_count
     }
 
     pub fn send_to_servers(
@@ -59,6 +78,7 @@ impl Outbox {
         self.last_message_id.sequence = self.last_message_id.sequence.wrapping_add(1);
         let message = encode_message(&(message, self.last_message_id));
         for server_index in server_indices {
+            self.charge_uplink(message.len());
             self.push_event(SplitterEvent::SendServer {
                 server_index,
                 message: message.clone(),
@@ -72,7 +92,10 @@ impl Outbox {
     }
 
     pub fn poll_shard_input(&mut self) -> Option<ShardInput> {
-        self.shard_inputs.pop_front()
+        self.shard_inputs.pop_front().or_else(|| {
+            (!self.uncharged_sizes.is_empty())
+                .then(|| ShardInput::ChargeUplink(std::mem::take(&mut self.uncharged_sizes)))
+        })
     }
 
     pub fn push_publications(&mut self, publications: impl IntoIterator<Item = Publication>) {

@@ -1,5 +1,8 @@
 //! Hooks with which attack rehearsals and tests alter an honest viewer's traffic in flight.
 
+use crate::messages::Submission;
+use bytes::Bytes;
+use proofcast_proto::wire::Notice;
 use std::net::SocketAddr;
 
 use proofcast_proto::wire::{Message, Origin, RosterEntry};
@@ -37,6 +40,12 @@ pub trait ViewerHooks {
         origin: Origin,
         message: Message,
     ) -> DatagramOutcome;
+
+    /// Handles `notice` as if it had arrived on the control stream.
+    fn handle_notice(&mut self, now: Time, notice: Notice);
+
+    /// Sends `proof` on the control stream, unless that is full. Returns whether it did.
+    fn send_report(&mut self, now: Time, proof: Bytes) -> bool;
 
     /// The current epoch.
     fn epoch(&self) -> Option<&VerifiedEpoch>;
@@ -94,6 +103,23 @@ impl ViewerHooks for Viewer {
         message: Message,
     ) -> DatagramOutcome {
         self.dispatch_message(now, source, origin, message)
+    }
+
+    fn handle_notice(&mut self, now: Time, notice: Notice) {
+        self.update_session(now, |session, random| {
+            session.handle_notice(now, None, notice, 0, random)
+        });
+    }
+
+    fn send_report(&mut self, now: Time, proof: Bytes) -> bool {
+        let has_capacity = self.session().can_submit_report();
+        if has_capacity {
+            self.update_session(now, |session, _| {
+                session.send_submission(now, Submission::Proof(proof));
+                session.send_segments(now);
+            });
+        }
+        has_capacity
     }
 
     fn epoch(&self) -> Option<&VerifiedEpoch> {

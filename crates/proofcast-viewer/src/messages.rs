@@ -66,8 +66,7 @@ pub(crate) enum ForgeryKind {
 /// One attempt to deliver a report to the splitter.
 #[derive(Debug, PartialEq)]
 pub(crate) enum Submission {
-    ProofByConnection(Bytes),
-    ProofByStream(Bytes),
+    Proof(Bytes),
     Accusation(Accusation),
 }
 

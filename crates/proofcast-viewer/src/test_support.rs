@@ -136,7 +136,7 @@ pub fn create_epoch_start(number: u32) -> EpochStart {
         first_block: BlockId::new(Epoch(number), 0),
         first_position: 0,
         sent_at: Time::ZERO,
-        reconnect_window_ms: 0,
+        resume_window_ms: 0,
     }
 }
 
@@ -168,7 +168,6 @@ pub fn create_snapshot(peer_count: u16) -> RosterUpdate {
     RosterUpdate {
         own_entry: Some((Slot(peer_count), 7)),
         is_snapshot: true,
-        version: 1,
         entries: (0..peer_count)
             .map(|index| (Slot(index), Some(create_entry(index))))
             .collect(),

@@ -1,5 +1,6 @@
 //! Routes the driver's inputs to the viewer's parts, and each part's outputs to the others.
 
+use proofcast_proto::wire::RosterState;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -119,6 +120,17 @@ impl Viewer {
         &self.session
     }
 
+    /// Applies `update` to the session, and routes the events that it caused.
+    #[cfg(feature = "lab")]
+    pub(crate) fn update_session(
+        &mut self,
+        now: Time,
+        update: impl FnOnce(&mut SplitterSession, &mut StdRng),
+    ) {
+        update(&mut self.session, &mut self.random);
+        self.route_session_events(now);
+    }
+
     #[cfg(feature = "lab")]
     pub(crate) fn peers(&self) -> &PeerTable {
         &self.peers
@@ -179,7 +191,7 @@ impl Viewer {
         let opened = parsed.and_then(|datagram| match datagram.origin {
             origin @ Origin::Peer(slot) => Ok((origin, self.peers.open_datagram(slot, datagram)?)),
             origin @ Origin::Splitter => Ok((origin, self.session.open_datagram(datagram)?)),
-            Origin::Viewer(_) => Err(DatagramOutcome::Unauthenticated),
+            Origin::Viewer(..) => Err(DatagramOutcome::Unauthenticated),
         });
         // The first fragment of a datagram is accepted without a message.
         match origin.filter(|_| matches!(opened, Ok(_) | Err(DatagramOutcome::Accepted))) {
@@ -339,6 +351,11 @@ impl Viewer {
                     .create_receipts(view, path.and_then(|path| path.mode)),
             );
         }
+        self.session.send_roster_state(now, || RosterState {
+            own_entry: self.peers.own_entry(),
+            revisions: self.peers.list_revisions(),
+            neighbors: self.peers.neighbor_slots().to_vec(),
+        });
         self.submit_reports(now);
     }
 
@@ -378,12 +395,9 @@ impl Viewer {
     }
 
     fn submit_reports(&mut self, now: Time) {
-        if self.reporter.has_reports() {
-            self.session.skip_reconnect_delay(now);
-        }
-        let has_connection = self.session.control_connection().is_some();
         if let Some(epoch) = self.session.epochs().current().map(|epoch| epoch.number())
-            && let Some(submission) = self.reporter.poll_submission(now, epoch, has_connection)
+            && self.session.can_submit_report()
+            && let Some(submission) = self.reporter.poll_submission(now, epoch)
         {
             self.session.send_submission(now, submission);
         }
@@ -437,6 +451,9 @@ impl Viewer {
         match event {
             SessionEvent::Driver(event) => self.events.push_back(event),
             SessionEvent::Signal(signal) => self.egress.push_signals([signal]),
+            SessionEvent::Datagram(bytes, address) => {
+                self.second_fragment = PendingFragment(Some((bytes, address)))
+            }
             SessionEvent::Stream(update) => {
                 if matches!(update, StreamUpdate::MatchEnd { .. })
                     && self.timers.get_deadline(Timer::Leave).is_none()
@@ -512,17 +529,14 @@ impl ViewerProtocol for Viewer {
                 let (epoch, playout) = (self.session.epochs().current(), self.media.playout());
                 let lineage = epoch.map(|epoch| epoch.certificate().lineage);
                 let resume = ResumeState {
-                    own_entry: self.peers.own_entry(),
-                    revisions: self.peers.list_revisions(),
                     playback_reports: self.media.meter().list_unacknowledged_reports(),
-                    neighbors: self.peers.neighbor_slots().to_vec(),
                     played: lineage.and_then(|lineage| playout.get_played_position(now, lineage)),
                 };
                 self.session.handle_opened(now, connection, resume);
             }
             ControlEvent::Closed => self.session.handle_closed(now, connection),
             ControlEvent::Message(bytes) => {
-                (self.session).handle_control_message(now, connection, bytes, &mut self.random)
+                (self.session).handle_control_message(now, connection, bytes)
             }
         }
         // A tunneled datagram can start a search, so it is handled before the search advances.

@@ -1,11 +1,13 @@
 //! `proofcast splitter`
 
+use proofcast_node::config::ConfigFile;
 use std::net::SocketAddr;
+use tokio::runtime::Runtime;
 
 use anyhow::Context;
 use proofcast_node::admin::{AdminContext, AdminServer};
 use proofcast_node::input::{InputUrl, open_input};
-use proofcast_node::network::{ParallelNetwork, raise_descriptor_limit};
+use proofcast_node::network::{SystemNetwork, raise_descriptor_limit};
 use proofcast_node::origin::Origin;
 use proofcast_node::report::RecorderThread;
 use proofcast_node::splitter::SplitterDriver;
@@ -17,8 +19,10 @@ use crate::arguments::parse_listen_address;
 use crate::runtime::{block_on, listen_for_shutdown};
 use crate::stream_arguments::StreamArguments;
 
-/// A handshake costs about 0.25 ms, so these threads carry 8,000 reconnects a second twice over.
-const MAX_CONNECTION_THREAD_COUNT: usize = 4;
+/// A join costs these threads about 0.3 ms, so they carry 10,000 a second twice over.
+const MAX_CONNECTION_THREAD_COUNT: usize = 6;
+/// With 400 teams, each of this many shards announces a takeover within about 100 ms.
+const MAX_DEFAULT_SHARD_COUNT: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -44,31 +48,60 @@ pub struct Arguments {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     proofcast_node::heap::spawn_heap_trimmer();
-    let thread_count = std::thread::available_parallelism()?
-        .get()
-        .min(MAX_CONNECTION_THREAD_COUNT);
-    let connection_runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(thread_count)
-        .thread_name("connections")
-        .enable_all()
-        .build()?;
-    let result = block_on(run_splitter(arguments, connection_runtime.handle()));
-    connection_runtime.shutdown_background();
+    let core_count = std::thread::available_parallelism()?.get();
+    let config = arguments.stream.load_config()?;
+    let shard_count = config
+        .limits
+        .shard_count
+        .map_or_else(|| select_shard_count(core_count), |count| count as usize);
+    let mut runtimes = vec![create_runtime(
+        "connections",
+        core_count.min(MAX_CONNECTION_THREAD_COUNT),
+    )?];
+    for index in 0..shard_count {
+        runtimes.push(create_runtime(&format!("shard-{index}"), 1)?);
+    }
+    let handles = Vec::from_iter(runtimes.iter().map(|runtime| runtime.handle().clone()));
+    let result = block_on(run_splitter(arguments, config, &handles[0], &handles[1..]));
+    runtimes.into_iter().for_each(Runtime::shutdown_background);
     result
 }
 
-async fn run_splitter(arguments: Arguments, connection_runtime: &Handle) -> anyhow::Result<()> {
+/// Only Linux can steer datagrams to several sockets of one port.
+fn select_shard_count(core_count: usize) -> usize {
+    let max_count = if cfg!(target_os = "linux") {
+        MAX_DEFAULT_SHARD_COUNT
+    } else {
+        1
+    };
+    1 << (core_count / 2).clamp(1, max_count).ilog2()
+}
+
+fn create_runtime(thread_name: &str, thread_count: usize) -> std::io::Result<Runtime> {
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(thread_count)
+        .thread_name(thread_name)
+        .enable_all()
+        .build()
+}
+
+async fn run_splitter(
+    arguments: Arguments,
+    config: ConfigFile,
+    connection_runtime: &Handle,
+    shard_runtimes: &[Handle],
+) -> anyhow::Result<()> {
     let shutdown = listen_for_shutdown()?;
-    let descriptor_limit = raise_descriptor_limit();
-    let config = arguments.stream.load_config()?;
+    raise_descriptor_limit();
     let mut options = config
         .create_options(
-            &ParallelNetwork,
+            &SystemNetwork,
             arguments.listen,
             arguments.advertise.as_deref(),
         )
         .await?;
     options.connection_runtime = connection_runtime.clone();
+    options.shard_runtimes = shard_runtimes.to_vec();
     let admin = connection_runtime
         .spawn(AdminServer::bind(
             arguments.admin,
@@ -86,7 +119,7 @@ async fn run_splitter(arguments: Arguments, connection_runtime: &Handle) -> anyh
     let origin_counters = origin.as_ref().map(|origin| origin.counters().clone());
     let key = options.config.certificate.subject;
     info!("release {}, splitter key {key}", env!("CARGO_PKG_VERSION"));
-    let mut driver = SplitterDriver::new(ParallelNetwork, options)?;
+    let mut driver = SplitterDriver::new(SystemNetwork, options)?;
     if let Some(origin) = origin {
         info!("serving blocks to caches on {}", origin.local_address());
         driver.attach_origin(origin);
@@ -102,12 +135,7 @@ async fn run_splitter(arguments: Arguments, connection_runtime: &Handle) -> anyh
         admin.local_address()
     );
     info!("serving stream {}", config.stream.name());
-    let viewer_capacity = config.limits.team_capacity * config.limits.max_team_count;
-    if let Some(limit) = descriptor_limit.filter(|limit| *limit < viewer_capacity.into()) {
-        warn!(
-            "the hard limit of {limit} open files is below the configured capacity of {viewer_capacity} viewers"
-        );
-    }
+
     connection_runtime.spawn(admin.run(AdminContext {
         status: driver.subscribe_status(),
         is_draining: driver.get_drain_switch(),

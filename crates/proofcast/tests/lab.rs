@@ -147,7 +147,7 @@ fn scale_test_runs_on_a_ticketed_stream() {
 
 #[test]
 fn scale_test_checks_a_real_team_beside_load_viewers() {
-    let directory = run_scale_test("");
+    let directory = run_scale_test("--shards 4");
     let run_directory = directory.path().join("run");
     let history = std::fs::read(run_directory.join("swarm.history")).unwrap();
     std::fs::write(

@@ -1,7 +1,7 @@
 //! `accuse`: reports against honest peers, built from what they really signed.
 
 use bytes::Bytes;
-use proofcast_proto::wire::{Signal, ViewerMessage};
+use proofcast_proto::wire::Signal;
 use proofcast_proto::{ContentKind, Evidence, Proof, RelayStatement, SecretKey};
 use proofcast_viewer::lab::{Recipient, ViewerHooks};
 use rand::Rng;
@@ -48,7 +48,7 @@ pub(super) fn send_accusation(
         Recipient::Splitter,
         Signal::Accusation(Box::new(proof.to_accusation())),
     );
-    context.send_control(&ViewerMessage::Report(proof.to_bytes().into()))
+    context.send_report(proof.to_bytes().into())
 }
 
 /// Returns a valid proof against a new key that never joined.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use proofcast_proto::wire::{EdgeQuotas, Message, Signal, ViewerMessage, encode_message};
+use proofcast_proto::wire::{EdgeQuotas, Message, Signal};
 use proofcast_proto::{ChunkNumber, PeerId, Slot, Time, VerifiedEpoch};
 use proofcast_viewer::lab::{Recipient, ViewerHooks};
 use proofcast_viewer::{Viewer, ViewerConfig, ViewerEvent};
@@ -205,11 +205,7 @@ impl Context {
         Some(())
     }
 
-    pub fn send_control(&mut self, message: &ViewerMessage) -> Option<()> {
-        self.events.push_back(ViewerEvent::SendControl {
-            connection: self.viewer.control_connection()?,
-            message: encode_message(message),
-        });
-        Some(())
+    pub fn send_report(&mut self, proof: Bytes) -> Option<()> {
+        self.viewer.send_report(self.now, proof).then_some(())
     }
 }

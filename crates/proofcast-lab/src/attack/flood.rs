@@ -51,7 +51,7 @@ impl Flooder {
             Mode::ManifestCopy => send_manifest_copy,
             Mode::UnknownPeerProof => {
                 let proof = accuse::create_unknown_peer_proof(context)?;
-                return context.send_control(&ViewerMessage::Report(proof));
+                return context.send_report(proof);
             }
             // Only splitters accept connections, whatever the targets are.
             _ => return self.open_connection(context, mode),
@@ -179,7 +179,7 @@ fn send_malformed_message(context: &mut Context, recipient: Recipient) -> Option
     let mut bytes = context.generate_bytes(length);
     match context.random.random_range(0..4) {
         0 if recipient == Recipient::Splitter => {
-            return context.send_control(&ViewerMessage::Report(bytes.into()));
+            return context.send_report(bytes.into());
         }
         1 => {
             bytes.truncate(CHUNK_SIZE / 2);

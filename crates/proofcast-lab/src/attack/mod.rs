@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use proofcast_proto::wire::{Message, Origin, Refusal, Signal, SplitterMessage, encode_message};
+use proofcast_proto::wire::{Message, Origin, Refusal, Signal, SplitterMessage, decode_message};
 use proofcast_proto::{ChunkNumber, ConnectionId, DatagramOutcome, Time, VerifiedEpoch};
 use proofcast_viewer::lab::{Recipient, ViewerHooks};
 use proofcast_viewer::{
@@ -224,14 +224,14 @@ impl Attacker {
         }
     }
 
-    /// Returns whether to hide the control message, which would stop the honest viewer.
-    fn intercept_refusal(&mut self, message: &[u8]) -> bool {
-        let is_refusal = |refusal| encode_message(&SplitterMessage::Refusal(refusal)) == message;
-        if self.continues_after_expulsion && is_refusal(Refusal::Banned) {
-            self.is_expelled = true;
-            self.context
-                .events
-                .push_back(ViewerEvent::Refused(Refusal::Banned));
+    /// Returns whether to hide `refusal`, which would stop the honest viewer.
+    fn intercept_refusal(&mut self, refusal: Refusal) -> bool {
+        if self.continues_after_expulsion && refusal == Refusal::Banned {
+            if !std::mem::replace(&mut self.is_expelled, true) {
+                self.context
+                    .events
+                    .push_back(ViewerEvent::Refused(Refusal::Banned));
+            }
             return true;
         }
         // `repeated_join` replaces the attacker's own session.
@@ -241,17 +241,14 @@ impl Attacker {
                 .behavior
                 .modes
                 .contains(&Mode::RepeatedJoin)
-        }) && is_refusal(Refusal::Replaced)
+        }) && refusal == Refusal::Replaced
     }
 
     /// Returns whether the driver should get the honest viewer's event.
     fn inspect_event(&mut self, event: &ViewerEvent) -> bool {
         let now = self.context.now;
         match *event {
-            // A new connection would discard the backlog that `stop_reading` builds.
-            ViewerEvent::Connect { connection, .. }
-                if self.is_expelled || !self.is_reading_control(now) =>
-            {
+            ViewerEvent::Connect { connection, .. } if self.is_expelled => {
                 self.context
                     .viewer
                     .handle_control(now, connection, ControlEvent::Closed);
@@ -307,6 +304,17 @@ impl GatedViewer for Attacker {
         origin: Origin,
         message: Message,
     ) -> DatagramOutcome {
+        let is_hidden = match message {
+            Message::Signal(Signal::Removed {
+                refusal: Some(refusal),
+                ..
+            }) => self.intercept_refusal(refusal),
+            Message::Signal(Signal::Segment(_)) => !self.is_reading_control(now),
+            _ => false,
+        };
+        if is_hidden && origin == Origin::Splitter {
+            return DatagramOutcome::Ignored;
+        }
         let context = &mut self.context;
         let outcome =
             ViewerHooks::handle_message(&mut context.viewer, now, source, origin, message.clone());
@@ -339,7 +347,7 @@ impl ViewerProtocol for Attacker {
         if Flooder::owns_connection(connection) {
             self.flooder
                 .handle_control(&mut self.context, connection, event);
-        } else if !matches!(event, ControlEvent::Message(message) if self.intercept_refusal(message))
+        } else if !matches!(event, ControlEvent::Message(message) if matches!(decode_message(message), Ok(SplitterMessage::Refusal(refusal)) if self.intercept_refusal(refusal)))
         {
             self.context.viewer.handle_control(now, connection, event);
         }
@@ -415,11 +423,12 @@ impl ViewerProtocol for Attacker {
         self.context.viewer.get_status()
     }
 
-    /// The attacker reads until it is on a roster, or it could send nothing.
+    /// The attacker reads until it is on a roster, or it could send nothing. Then it neither reads a
+    /// connection nor acknowledges its control stream.
     fn is_reading_control(&self, now: Time) -> bool {
         let viewer = &self.context.viewer;
         viewer.own_slot().is_none()
-            || viewer.control_connection().is_none()
+            || viewer.is_searching()
             || !self.is_active(now, &[BehaviorKind::StopReading])
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use proofcast_proto::Time;
-use proofcast_proto::wire::{Datagram, Message, Signal, ViewerMessage};
+use proofcast_proto::wire::{Datagram, Message, Signal};
 use proofcast_viewer::lab::Recipient;
 use rand::Rng;
 
@@ -155,7 +155,7 @@ impl Archive {
         } else {
             draw_entry(&self.proofs, context, self.min_age)?
         };
-        context.send_control(&ViewerMessage::Report(proof))
+        context.send_report(proof)
     }
 }
 

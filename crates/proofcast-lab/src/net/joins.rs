@@ -110,6 +110,7 @@ mod tests {
             match_number: Default::default(),
             session: SessionId(0),
             session_key: [0; 32],
+            route: Default::default(),
             epoch: EpochStart {
                 certificate: EpochCertificate::issue(
                     stream,
@@ -123,7 +124,7 @@ mod tests {
                 first_block: block,
                 first_position: 0,
                 sent_at: Time::ZERO,
-                reconnect_window_ms: 0,
+                resume_window_ms: 0,
             },
             standbys: Vec::new(),
             delivery: DeliveryParameters::default(),

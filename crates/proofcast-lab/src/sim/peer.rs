@@ -168,7 +168,7 @@ impl<'a> Peer<'a> {
         outbox.push_record(self.now, self.endpoint.node, Event::Stopped);
         let status = process.get_status();
         if exit == Exit::Leave {
-            process.leave_team(self.now, &mut self.endpoint);
+            process.leave_team(self.now, &mut self.endpoint, outbox);
         }
         self.endpoint.cache.close_connections();
         match exit {

@@ -165,13 +165,14 @@ impl<'a> ViewerProcess<'a> {
         });
     }
 
-    pub fn leave_team(&mut self, now: Time, endpoint: &mut Endpoint) {
+    pub fn leave_team(&mut self, now: Time, endpoint: &mut Endpoint, outbox: &mut Outbox) {
         self.protocol.call(|protocol| {
             protocol
                 .machine
                 .as_dyn_mut()
                 .leave(self.clock.to_local(now))
         });
+        self.send_datagrams(now, endpoint, outbox);
         self.handle_events(now, endpoint, &mut Vec::new());
     }
 

@@ -161,6 +161,7 @@ impl ConfigFile {
             clock: Clock::default(),
             get_wall_time: Box::new(SystemTime::now),
             connection_runtime: tokio::runtime::Handle::current(),
+            shard_runtimes: vec![tokio::runtime::Handle::current()],
         })
     }
 

@@ -22,6 +22,34 @@ pub fn enable_local_addresses(socket: &UdpSocket) -> io::Result<()> {
     }?)
 }
 
+/// Makes the kernel select among the `count` sockets that share the address of `socket` by a datagram's route.
+#[cfg(target_os = "linux")]
+pub fn steer_by_route(socket: &UdpSocket, count: usize) -> io::Result<()> {
+    use nix::libc::{
+        BPF_A, BPF_ABS, BPF_ALU, BPF_B, BPF_LD, BPF_MOD, BPF_RET, sock_filter, sock_fprog,
+    };
+
+    let mut program = [
+        (
+            BPF_LD | BPF_B | BPF_ABS,
+            proofcast_proto::Route::DATAGRAM_OFFSET,
+        ),
+        (BPF_ALU | BPF_MOD, count),
+        (BPF_RET | BPF_A, 0),
+    ]
+    .map(|(code, operand)| sock_filter {
+        code: code as u16,
+        jt: 0,
+        jf: 0,
+        k: operand as u32,
+    });
+    let program = sock_fprog {
+        len: program.len() as u16,
+        filter: program.as_mut_ptr(),
+    };
+    Ok(setsockopt(socket, sockopt::AttachReusePortCbpf, &program)?)
+}
+
 /// Fills a prefix of `buffers`, and appends an entry for each datagram to `arrivals`.
 pub fn receive_datagrams(
     socket: &UdpSocket,

@@ -4,8 +4,7 @@
 mod batched_calls;
 pub(crate) mod buffers;
 pub(crate) mod names;
-#[cfg(feature = "splitter")]
-mod parallel;
+
 #[cfg(any(test, not(any(target_os = "linux", target_os = "android"))))]
 mod portable_calls;
 mod pump;
@@ -19,8 +18,6 @@ use proofcast_proto::Time;
 use proofcast_proto::wire::Origin;
 use tokio::io::{AsyncRead, AsyncWrite};
 
-#[cfg(feature = "splitter")]
-pub use parallel::{ParallelNetwork, ParallelSocket};
 pub(crate) use pump::DatagramPump;
 pub use system::{SystemNetwork, SystemSocket, raise_descriptor_limit};
 
@@ -38,6 +35,22 @@ pub trait Network: Clone + Send + Sync + 'static {
 
     /// Opens a UDP socket. `buffer_size` is the requested size of each kernel buffer, in bytes.
     fn bind_socket(&self, address: SocketAddr, buffer_size: usize) -> io::Result<Self::Socket>;
+
+    /// Opens `count` UDP sockets at one address. A datagram arrives at the one whose index is its
+    /// [`proofcast_proto::Route`] modulo `count`. Only a splitter calls it.
+    fn bind_routed_sockets(
+        &self,
+        address: SocketAddr,
+        buffer_size: usize,
+        count: usize,
+    ) -> io::Result<Vec<Self::Socket>> {
+        match count {
+            1 => Ok(vec![self.bind_socket(address, buffer_size)?]),
+            _ => Err(io::Error::other(format!(
+                "shard_count is {count}, but this network supports only 1"
+            ))),
+        }
+    }
 
     /// Listens for TCP connections at `address`. Only a splitter calls it.
     fn bind_listener(&self, address: SocketAddr) -> io::Result<Self::Listener>;

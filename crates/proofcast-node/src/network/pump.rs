@@ -13,7 +13,7 @@ use crate::Clock;
 const MAX_BATCHES_PER_CALL: usize = 16;
 
 /// How long to wait for room in a full send buffer: the resolution of the runtime's timer.
-pub(super) const SEND_RETRY_INTERVAL: Duration = Duration::from_millis(1);
+const SEND_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 
 /// More than an unpadded ping, pong or greeting. It keeps chunks from being parsed twice.
 const MAX_KEEPALIVE_SIZE: usize = 128;

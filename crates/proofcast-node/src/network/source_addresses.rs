@@ -43,7 +43,7 @@ impl SourceAddresses {
         }
         let member = match origin {
             Origin::Peer(slot) => slot.0.into(),
-            Origin::Viewer(session) => session.0,
+            Origin::Viewer(_, session) => session.0,
             Origin::Splitter => return self.record_own_address(path.local_ip),
         };
         match self.member_paths.insert(member, (path, now)) {

@@ -42,7 +42,7 @@ pub struct SystemSocket {
     registration: Option<tokio::net::UdpSocket>,
     buffers: Vec<ReceiveBuffer>,
     arrivals: Vec<Arrival>,
-    /// Shared with the clones in sender threads, and never locked during a system call.
+    /// Shared by the sockets of one address, and never locked during a system call.
     source_addresses: Arc<RwLock<SourceAddresses>>,
 }
 
@@ -59,15 +59,30 @@ impl Network for SystemNetwork {
     type Listener = TcpListener;
 
     fn bind_socket(&self, address: SocketAddr, buffer_size: usize) -> io::Result<SystemSocket> {
-        let (socket, address) = create_socket(address, Type::DGRAM)?;
-        SocketBuffer::Receive.request_size(&socket, buffer_size)?;
-        SocketBuffer::Send.request_size(&socket, buffer_size)?;
-        socket.bind(&address.into())?;
-        let socket = socket.into();
-        if address.ip().is_unspecified() {
-            enable_local_addresses(&socket)?;
-        }
-        Ok(SystemSocket::new(socket, address.is_ipv6()))
+        SystemSocket::bind(address, buffer_size, |_| Ok(()))
+    }
+
+    #[cfg(target_os = "linux")]
+    fn bind_routed_sockets(
+        &self,
+        address: SocketAddr,
+        buffer_size: usize,
+        count: usize,
+    ) -> io::Result<Vec<SystemSocket>> {
+        // This fails if another process has the port, which SO_REUSEPORT alone would share with it.
+        let address = self.bind_socket(address, buffer_size)?.local_addr()?;
+        let source_addresses = Arc::default();
+        let sockets = (0..count).map(|_| {
+            let socket =
+                SystemSocket::bind(address, buffer_size, |socket| socket.set_reuse_port(true))?;
+            Ok(SystemSocket {
+                source_addresses: Arc::clone(&source_addresses),
+                ..socket
+            })
+        });
+        let sockets: Vec<_> = sockets.collect::<io::Result<_>>()?;
+        super::batched_calls::steer_by_route(&sockets[0].socket, count)?;
+        Ok(sockets)
     }
 
     fn bind_listener(&self, address: SocketAddr) -> io::Result<TcpListener> {
@@ -100,21 +115,27 @@ impl StreamListener for TcpListener {
 }
 
 impl SystemSocket {
-    fn new(socket: UdpSocket, is_ipv6: bool) -> Self {
-        Self {
+    fn bind(
+        address: SocketAddr,
+        buffer_size: usize,
+        configure: impl FnOnce(&Socket) -> io::Result<()>,
+    ) -> io::Result<Self> {
+        let (socket, address) = create_socket(address, Type::DGRAM)?;
+        SocketBuffer::Receive.request_size(&socket, buffer_size)?;
+        SocketBuffer::Send.request_size(&socket, buffer_size)?;
+        configure(&socket)?;
+        socket.bind(&address.into())?;
+        let socket = socket.into();
+        if address.ip().is_unspecified() {
+            enable_local_addresses(&socket)?;
+        }
+        Ok(Self {
             socket,
-            is_ipv6,
+            is_ipv6: address.is_ipv6(),
             registration: None,
             buffers: vec![[0; _]; BATCH_SIZE],
             arrivals: Vec::new(),
             source_addresses: Arc::default(),
-        }
-    }
-
-    pub(super) fn try_clone(&self) -> io::Result<Self> {
-        Ok(Self {
-            source_addresses: Arc::clone(&self.source_addresses),
-            ..Self::new(self.socket.try_clone()?, self.is_ipv6)
         })
     }
 
@@ -289,6 +310,29 @@ fn skip_receive_errors(mut receive: impl FnMut() -> io::Result<()>) {
 mod tests {
     use super::*;
 
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn datagram_arrives_at_the_socket_of_its_route_and_the_port_stays_exclusive() -> io::Result<()>
+    {
+        let mut sockets =
+            SystemNetwork.bind_routed_sockets(([127, 0, 0, 1], 0).into(), 65_536, 4)?;
+        let (address, sender) = (sockets[0].local_addr()?, UdpSocket::bind("127.0.0.1:0")?);
+        for route in 0..8 {
+            sender.send_to(&[0x2a, route], address)?;
+        }
+        for (index, socket) in (0..).zip(&mut sockets) {
+            let mut routes = Vec::new();
+            socket.receive_batch(|_, datagram| routes.push(datagram[1]));
+            assert_eq!(routes, [index, index + 4]);
+        }
+        assert!(
+            SystemNetwork
+                .bind_routed_sockets(address, 65_536, 4)
+                .is_err()
+        );
+        Ok(())
+    }
+
     #[test]
     fn receiving_continues_after_connection_reset() {
         let mut errors = vec![ErrorKind::WouldBlock, ErrorKind::ConnectionReset];
@@ -315,11 +359,19 @@ mod tests {
     }
 
     #[cfg(target_os = "linux")]
+    #[cfg(target_os = "linux")]
     #[tokio::test]
-    async fn wildcard_socket_and_its_clones_send_from_the_dialled_address() {
+    async fn wildcard_sockets_of_one_port_send_from_the_dialled_address() {
         for wildcard in ["0.0.0.0:0", "[::]:0"] {
-            let (mut client, mut server) = (bind_socket("127.0.0.1:0"), bind_socket(wildcard));
-            let mut sender = server.try_clone().unwrap();
+            let sockets = SystemNetwork
+                .bind_routed_sockets(wildcard.parse().unwrap(), 65_536, 2)
+                .unwrap();
+            // The test's datagrams are too short for a route, so they reach the first socket.
+            let (mut client, Ok([mut server, mut sender])) =
+                (bind_socket("127.0.0.1:0"), <[_; 2]>::try_from(sockets))
+            else {
+                unreachable!()
+            };
             let port = server.local_addr().unwrap().port();
             let [routed, dialled] = [1, 2].map(|host| SocketAddr::from(([127, 0, 0, host], port)));
             let remote = transfer_datagram(&mut client, dialled, &mut server).await;

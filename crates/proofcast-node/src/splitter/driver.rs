@@ -1,5 +1,7 @@
 //! The splitter's event loop.
 
+use super::shard_driver::OutputBatch;
+use super::shard_pool::ShardPool;
 use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
@@ -11,7 +13,7 @@ use futures_util::FutureExt;
 use proofcast_media::StartupHeader;
 use proofcast_proto::{ConnectionId, Time};
 use proofcast_splitter::{
-    Command, ConfigError, ConnectionEvent, FeedEvent, ServerEvent, Splitter, SplitterConfig,
+    Command, ConfigError, ConnectionEvent, Coordinator, FeedEvent, ServerEvent, SplitterConfig,
     SplitterEvent, SplitterStatus, StoreEvent,
 };
 use proofcast_store::{Spool, Store};
@@ -29,35 +31,28 @@ use super::{Update, UpdateSender};
 use crate::Clock;
 use crate::connection::MessageSender;
 use crate::input::{Input, InputError, MediaSegment};
-use crate::network::{DatagramPump, DatagramSocket, Network};
+use crate::network::Network;
 use crate::origin::Origin;
 use crate::records::decode_record;
 use crate::tls::{TlsClient, TlsServer};
 use crate::trust::{TrustError, TrustStore};
 
-/// Holds one datagram from each of 50,000 viewers. The kernel caps it at `net.core.rmem_max`.
+/// Holds one datagram from each of a shard's 50,000 viewers. The kernel caps it at `net.core.rmem_max`.
 const SOCKET_BUFFER_SIZE: usize = 32 * 1024 * 1024;
 
-/// Viewer messages are handled for this long before the media gets its turn. At kickoff the rest
-/// of an iteration takes about 10 ms, and joins need a third of the thread.
-const VIEWER_UPDATE_BUDGET: Duration = Duration::from_millis(6);
+/// Viewer messages are handled for this long before the media and the shards get their turn.
+const VIEWER_UPDATE_BUDGET: Duration = Duration::from_millis(2);
 
 /// An input that never waits gets this long before everything else gets its turn.
 const MEDIA_BUDGET: Duration = Duration::from_millis(2);
 
-/// From this many viewers on, datagrams are read on a timer, because each would cost a wakeup.
-const MIN_POLLED_VIEWER_COUNT: usize = 1_000;
-
-/// Small against the 15 ms of queueing delay that viewers measure from their pings' arrival times.
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
-
 const STATUS_INTERVAL: Duration = Duration::from_millis(50);
 
-pub struct SplitterDriver<N: Network> {
-    splitter: Splitter,
+pub struct SplitterDriver {
+    coordinator: Coordinator,
     clock: Clock,
     get_wall_time: Box<dyn Fn() -> SystemTime + Send>,
-    pump: DatagramPump<N::Socket>,
+    shards: ShardPool,
     store: StoreWorker,
     viewers: HashMap<ConnectionId, MessageSender>,
     viewer_updates: mpsc::UnboundedReceiver<Update>,
@@ -88,6 +83,8 @@ pub struct SplitterOptions {
     pub get_wall_time: Box<dyn Fn() -> SystemTime + Send>,
     /// Runs the handshakes and the viewer connections. It may be the current runtime.
     pub connection_runtime: Handle,
+    /// One for each shard, so their count must be a power of two. They may be the current runtime.
+    pub shard_runtimes: Vec<Handle>,
 }
 
 /// The feed of a splitter.
@@ -115,15 +112,17 @@ pub enum SplitterError {
     },
     #[error(transparent)]
     Input(#[from] InputError),
+    #[error("a shard thread has stopped")]
+    ShardStopped,
     #[error("the store thread has stopped")]
     StoreStopped,
     #[error("this splitter cannot serve: {0}")]
     Untrusted(TrustError),
 }
 
-impl<N: Network> SplitterDriver<N> {
+impl SplitterDriver {
     /// Binds the sockets, and starts to contact the store and the group's other processes.
-    pub fn new(network: N, options: SplitterOptions) -> Result<Self, SplitterError> {
+    pub fn new(network: impl Network, options: SplitterOptions) -> Result<Self, SplitterError> {
         let SplitterOptions {
             config,
             listen_address: address,
@@ -131,17 +130,19 @@ impl<N: Network> SplitterDriver<N> {
             clock,
             ..
         } = options;
-        let mut splitter = Splitter::new(clock.now(), config.clone(), rand::random())?;
+        let shard_count = options.shard_runtimes.len();
+        let mut coordinator =
+            Coordinator::new(clock.now(), config.clone(), shard_count, rand::random())?;
         let tls = TlsClient::for_splitter(config.stream, &config.key, &config.certificate);
         let trust = tls.trust().clone();
         (trust.check_certificate(&config.certificate, (options.get_wall_time)()))
             .map_err(SplitterError::Untrusted)?;
         let recovered_records = spool.take_recovered_records();
         for record in recovered_records.iter().filter_map(decode_record) {
-            splitter.handle_store(clock.now(), StoreEvent::RecordRecovered(record));
+            coordinator.handle_store(clock.now(), StoreEvent::RecordRecovered(record));
         }
         for bytes in spool.take_recovered_quarantines() {
-            splitter.handle_store(clock.now(), StoreEvent::QuarantineRecovered(bytes.into()));
+            coordinator.handle_store(clock.now(), StoreEvent::QuarantineRecovered(bytes.into()));
         }
         let convert_error = |transport| {
             move |cause| SplitterError::Bind {
@@ -156,9 +157,10 @@ impl<N: Network> SplitterDriver<N> {
                 .bind_listener(address)
                 .map_err(convert_error("TCP"))?
         };
-        let socket = network
-            .bind_socket(address, SOCKET_BUFFER_SIZE)
+        let sockets = network
+            .bind_routed_sockets(address, SOCKET_BUFFER_SIZE, shard_count)
             .map_err(convert_error("UDP"))?;
+        let shards = ShardPool::spawn(&config, clock, sockets, &options.shard_runtimes);
 
         let mut tasks = JoinSet::new();
         let (updates, server_updates) = UpdateSender::new();
@@ -198,11 +200,11 @@ impl<N: Network> SplitterDriver<N> {
         );
 
         Ok(Self {
-            status: watch::Sender::new(splitter.get_status(clock.now())),
-            splitter,
+            status: watch::Sender::new(coordinator.get_status(clock.now())),
+            coordinator,
             clock,
             get_wall_time: options.get_wall_time,
-            pump: DatagramPump::new(socket),
+            shards,
             origin: None,
             store: StoreWorker::spawn(options.store, spool, recovered_records, clock),
             viewers: HashMap::new(),
@@ -222,7 +224,7 @@ impl<N: Network> SplitterDriver<N> {
     /// Publishes the blocks at `origin`, which stops with this driver.
     pub fn attach_origin(&mut self, origin: Origin) {
         self.origin = Some(origin);
-        self.splitter
+        self.coordinator
             .handle_command(self.clock.now(), Command::EnablePublications);
     }
 
@@ -230,7 +232,7 @@ impl<N: Network> SplitterDriver<N> {
         self.status.subscribe()
     }
 
-    /// Returns a channel whose values go to [`Splitter::set_draining`].
+    /// Returns a channel whose values go to [`Command::SetDraining`].
     pub fn get_drain_switch(&self) -> watch::Sender<bool> {
         self.drain_switch.clone()
     }
@@ -260,7 +262,7 @@ impl<N: Network> SplitterDriver<N> {
                     Ok(Some(MediaSegment {
                         packets,
                         is_start_point,
-                    })) => self.splitter.handle_feed(
+                    })) => self.coordinator.handle_feed(
                         now,
                         FeedEvent::Media {
                             packets,
@@ -270,38 +272,33 @@ impl<N: Network> SplitterDriver<N> {
                     Ok(None) => {
                         tracing::info!("the input has ended");
                         input_result = Some(Ok(()));
-                        self.splitter.handle_feed(now, FeedEvent::Ended);
+                        self.coordinator.handle_feed(now, FeedEvent::Ended);
                     }
                     Err(error) => {
                         input_result = Some(Err(error));
-                        self.splitter.handle_command(now, Command::Shutdown);
+                        self.coordinator.handle_command(now, Command::Shutdown);
                     }
                 }
             }
             if let Some(header) = source.poll_startup_header() {
-                self.splitter
+                self.coordinator
                     .handle_feed(self.clock.now(), FeedEvent::StartupHeader(&header));
             }
             self.handle_queued_updates();
             self.advance_protocol(&mut observe_event);
             let now = self.clock.now();
-            if self.splitter.is_shutdown_complete(now) {
-                if self.splitter.is_own_key_revoked() {
+            if self.coordinator.is_shutdown_complete(now) {
+                if self.coordinator.is_own_key_revoked() {
                     return Err(SplitterError::Untrusted(TrustError::Revoked));
                 }
                 return Ok(input_result.unwrap_or(Ok(()))?);
             }
             // The server links share this thread, and this loop may never have to wait.
             tokio::task::yield_now().await;
-            let mut deadline = self.pump.limit_deadline(now, self.splitter.poll_timeout());
-            let is_polled = self.viewers.len() >= MIN_POLLED_VIEWER_COUNT;
-            if is_polled {
-                deadline = deadline.min(now + POLL_INTERVAL);
-                self.pump.socket.disable_wakeups();
-            }
+
             tokio::select! {
-                () = self.clock.sleep_until(deadline) => {}
-                () = self.pump.socket.wait_readable(), if deadline > now && !is_polled => {}
+                () = self.clock.sleep_until(self.coordinator.poll_timeout()) => {}
+                batch = self.shards.receive_outputs() => self.handle_shard_outputs(batch.ok_or(SplitterError::ShardStopped)?),
                 Some(update) = self.server_updates.recv() => self.handle_update(update),
                 Some(update) = self.viewer_updates.recv() => self.handle_update(update),
                 update = self.store.updates.recv() => {
@@ -310,42 +307,38 @@ impl<N: Network> SplitterDriver<N> {
                 result = source.receive_segment(), if input_result.is_none() => received = Some(result),
                 Ok(()) = drain_requests.changed() => {
                     let command = Command::SetDraining(*drain_requests.borrow_and_update());
-                    self.splitter.handle_command(self.clock.now(), command);
+                    self.coordinator.handle_command(self.clock.now(), command);
                 }
                 () = &mut shutdown, if !is_shutdown_requested => {
                     is_shutdown_requested = true;
-                    self.splitter.handle_command(self.clock.now(), Command::Shutdown);
+                    self.coordinator.handle_command(self.clock.now(), Command::Shutdown);
                 }
             }
         }
     }
 
     fn advance_protocol(&mut self, observe_event: &mut impl FnMut(&SplitterEvent)) {
-        let splitter = &mut self.splitter;
-        self.pump
-            .receive_datagrams(self.clock, |now, source, datagram| {
-                splitter.handle_datagram(now, source, datagram)
-            });
-        let now = self.clock.now();
-        if now >= splitter.poll_timeout() {
-            splitter.handle_timeout(now);
+        for batch in self.shards.take_outputs() {
+            self.handle_shard_outputs(batch);
         }
         let now = self.clock.now();
-        self.pump
-            .send_datagrams(now, |datagram| splitter.poll_transmit(now, datagram));
-        while let Some(event) = self.splitter.poll_event() {
+        if now >= self.coordinator.poll_timeout() {
+            self.coordinator.handle_timeout(now);
+        }
+        self.shards.send_inputs(&mut self.coordinator);
+        while let Some(event) = self.coordinator.poll_event() {
             observe_event(&event);
             self.handle_event(now, event);
         }
         if now >= self.next_status_at {
             self.next_status_at = now + STATUS_INTERVAL;
-            self.splitter.handle_command(
+            self.coordinator.handle_command(
                 now,
                 Command::SetUnixTime {
                     seconds: self.trust.clamp_time((self.get_wall_time)()).as_secs(),
                 },
             );
-            let status = self.splitter.get_status(now);
+            let status = self.coordinator.get_status(now);
             if let Some(warning) = self
                 .expiry_warnings
                 .poll_warning(status.get_own_state().certificate_remaining_s)
@@ -419,7 +412,7 @@ impl<N: Network> SplitterDriver<N> {
     }
 
     fn handle_update(&mut self, update: Update) {
-        let (now, splitter) = (self.clock.now(), &mut self.splitter);
+        let (now, coordinator) = (self.clock.now(), &mut self.coordinator);
         match update {
             Update::ViewerOpened {
                 id,
@@ -431,7 +424,7 @@ impl<N: Network> SplitterDriver<N> {
             } => {
                 self.viewers.insert(id, sender);
                 let queue_delay = queued_at.elapsed();
-                splitter.handle_connection(
+                coordinator.handle_connection(
                     now,
                     id,
                     ConnectionEvent::Opened {
@@ -440,20 +433,20 @@ impl<N: Network> SplitterDriver<N> {
                         queue_delay,
                     },
                 );
-                splitter.handle_connection(now, id, ConnectionEvent::Message(&first_message));
+                coordinator.handle_connection(now, id, ConnectionEvent::Message(&first_message));
             }
             Update::ViewerMessage(id, message) => {
-                splitter.handle_connection(now, id, ConnectionEvent::Message(&message.bytes))
+                coordinator.handle_connection(now, id, ConnectionEvent::Message(&message.bytes))
             }
             Update::ViewerClosed(id) => {
                 self.viewers.remove(&id);
-                splitter.handle_connection(now, id, ConnectionEvent::Closed);
+                coordinator.handle_connection(now, id, ConnectionEvent::Closed);
             }
             Update::ServerOpened(server_index, sender) => {
                 self.servers.insert(server_index, sender);
-                splitter.handle_server(now, server_index, ServerEvent::Opened);
+                coordinator.handle_server(now, server_index, ServerEvent::Opened);
             }
-            Update::ServerMessage(server_index, key, message) => splitter.handle_server(
+            Update::ServerMessage(server_index, key, message) => coordinator.handle_server(
                 now,
                 server_index,
                 ServerEvent::Message {
@@ -462,17 +455,24 @@ impl<N: Network> SplitterDriver<N> {
                 },
             ),
             Update::ServerResolved(server_index, addresses) => {
-                splitter.handle_server(now, server_index, ServerEvent::Resolved(addresses))
+                coordinator.handle_server(now, server_index, ServerEvent::Resolved(addresses))
             }
             Update::ServerRefused(server_index) => {
-                splitter.handle_server(now, server_index, ServerEvent::Refused)
+                coordinator.handle_server(now, server_index, ServerEvent::Refused)
             }
+        }
+    }
+
+    fn handle_shard_outputs(&mut self, (index, outputs): OutputBatch) {
+        let now = self.clock.now();
+        for output in outputs {
+            self.coordinator.handle_shard_output(now, index, output);
         }
     }
 
     fn handle_store_events(&mut self, events: Vec<StoreEvent>) {
         for event in events {
-            self.splitter.handle_store(self.clock.now(), event);
+            self.coordinator.handle_store(self.clock.now(), event);
         }
     }
 }

@@ -1,8 +1,8 @@
 //! Runs a splitter on sockets.
 //!
-//! The state machine and its UDP socket run in the task that awaits [`SplitterDriver::run`]. Viewer
-//! connections run on a second runtime and the store on a thread of its own, so neither a storm of
-//! handshakes nor a slow disk delays the media.
+//! The coordinator runs in the task that awaits [`SplitterDriver::run`], and each shard with its UDP
+//! socket in a task of its own. Viewer connections run on another runtime and the store on a thread
+//! of its own, so neither a storm of handshakes nor a slow disk delays the media.
 
 mod acceptor;
 mod driver;
@@ -11,6 +11,8 @@ mod feed_warning;
 mod pending;
 mod refusal_log;
 mod server_link;
+mod shard_driver;
+mod shard_pool;
 mod spool_worker;
 mod store_worker;
 

@@ -143,7 +143,9 @@ impl<P: ViewerProtocol, N: Network> ViewerDriver<P, N> {
 
     /// Tells the splitter that the viewer leaves, so that it gets no more relay turns.
     pub async fn leave(&mut self) {
-        self.protocol.leave(self.clock.now());
+        let now = self.clock.now();
+        self.protocol.leave(now);
+        (self.pump).send_datagrams(now, |datagram| self.protocol.poll_transmit(now, datagram));
         while self.poll_application_event().is_some() {}
         self.connections.clear();
         self.fetcher.cancel_fetches();

@@ -1,5 +1,6 @@
 //! Messages on the TLS connection and the control stream between a viewer and a splitter.
 
+use crate::Route;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -14,10 +15,10 @@ use crate::{
     Fingerprint, MatchNumber, PeerId, Revocation, SessionId, Slot, Time,
 };
 
-/// Fits a join with a ticket and the revisions of the largest roster.
+/// Fits a join with a ticket and the playback reports of an outage.
 pub const MAX_VIEWER_MESSAGE_SIZE: usize = 16 * 1024;
 
-/// Leaves room in a join message for the revisions of the largest roster.
+/// Half of a join message.
 pub const MAX_TICKET_SIZE: usize = 8 * 1024;
 
 /// Together they span the largest skew between two groups' feeds.
@@ -30,55 +31,39 @@ pub const MAX_NEIGHBOR_COUNT: usize = 32;
 /// At a round trip of 110 ms and 1.5% loss, one TCP connection carries about 1 Mb/s.
 pub const MEDIA_CONNECTION_COUNT: usize = 6;
 
-/// Fits the largest roster.
+/// Fits a welcome with the largest startup header.
 pub const MAX_SPLITTER_MESSAGE_SIZE: usize = 128 * 1024;
 
+/// From a viewer on a connection. A viewer with UDP holds one only while it joins.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ViewerMessage {
     Join(Join),
-    /// An encoded [`crate::Proof`].
-    Report(Bytes),
-    /// A datagram, where UDP is blocked.
+    /// A datagram, where UDP is blocked or not proven yet.
     Tunnel(Bytes),
-    Leave,
     /// A join whose ticket may have expired while the viewer waited for the match.
     JoinAfterWait(Join, Box<WaitingPass>),
 }
 
+/// From a splitter on a connection.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum SplitterMessage {
     Refusal(Refusal),
     Welcome(Box<Welcome>),
-    /// Join at one of these splitters instead. A member keeps watching until it has.
+    /// Join at one of these splitters instead.
     Redirect(Vec<SocketAddr>),
-    Roster(RosterUpdate),
-    /// The report against this peer needs no resubmission: its ban is durable.
-    BanConfirmed(PeerId),
     Tunnel(Bytes),
-    /// Replaces [`Welcome::standbys`].
-    Standbys(Vec<SocketAddr>),
-    /// Answers an accusation with the proof of a ban that is not durable yet. The viewer can
-    /// resubmit it to a successor, which cannot attest for this epoch.
-    PendingBan {
-        accused: PeerId,
-        proof: Bytes,
-    },
-    /// The splitters to try if the own group fails, those of the member's next group first.
-    OtherGroups(Vec<SocketAddr>),
-    /// The match stops before this position. All media before it has been sealed.
-    MatchEnd {
-        position: u64,
-    },
-    /// Those that the splitter knows also precede its answer to a join.
+    /// Those that the splitter knows precede its answer to a join.
     Revocation(Revocation),
     /// Follows a welcome, unless [`Resume::control_stream`] continues. It replaces the viewer's stream.
-    OpenStream(ControlStreamId),
+    OpenStream {
+        id: ControlStreamId,
+        /// Set for a resumed session, which gets its roster in answer to a [`RosterState`].
+        needs_roster_state: bool,
+    },
     /// Precedes the answer to a join: this match and all earlier ones have ended.
     LastEndedMatch(MatchNumber),
     /// Precedes [`Refusal::NoMatch`] on a ticketed stream, for [`ViewerMessage::JoinAfterWait`].
     WaitingPass(WaitingPass),
-    /// Follows a welcome on a ticketed stream. Pongs bring the later keys.
-    BlockKeys(BlockKeyPair),
 }
 
 /// A message on the [`crate::ControlStream`] from the active splitter to a viewer.
@@ -86,17 +71,52 @@ pub enum SplitterMessage {
 pub enum Notice {
     /// The sender has become active. As the first message of a stream, it also opens that stream.
     Takeover(Box<EpochStart>),
-    /// Removes proven forgers ahead of the roster delta.
+    /// Replaces [`Welcome::route`], after a takeover or a move to another team.
+    Route(Route),
+    /// Removes proven forgers ahead of the roster update.
     Expel(Vec<PeerId>),
-    Roster(RosterDelta),
+    Roster(RosterUpdate),
+    /// The report against this peer needs no resubmission: its ban is durable.
+    BanConfirmed(PeerId),
+    /// Answers an accusation with the proof of a ban that is not durable yet. The viewer can
+    /// resubmit it to a successor, which cannot attest for this epoch.
+    PendingBan {
+        accused: PeerId,
+        proof: Bytes,
+    },
+    /// Replaces [`Welcome::standbys`].
+    Standbys(Vec<SocketAddr>),
+    /// The splitters to try if the own group fails, those of the member's next group first.
+    OtherGroups(Vec<SocketAddr>),
+    /// Join at one of these splitters instead. The member keeps watching until it has.
+    Redirect(Vec<SocketAddr>),
+    /// The match stops before this position. All media before it has been sealed.
+    MatchEnd {
+        position: u64,
+    },
+    Revocation(Revocation),
+    /// On a ticketed stream, for a member whose pings ask for them.
+    BlockKeys(BlockKeyPair),
 }
 
-/// Roster changes. They apply only to a roster at `base_version`.
+/// A message on the [`crate::ControlStream`] from a viewer to the active splitter.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct RosterDelta {
-    pub base_version: u32,
-    pub version: u32,
-    pub entries: Vec<(Slot, Option<RosterEntry>)>,
+pub enum MemberMessage {
+    /// An encoded [`crate::Proof`].
+    Report(Bytes),
+    /// Sent once on each stream but the first of a session.
+    RosterState(RosterState),
+}
+
+/// The roster that a viewer holds. The splitter answers with the differences.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RosterState {
+    /// The viewer's own slot and nonce.
+    pub own_entry: Option<(Slot, u32)>,
+    /// The revision of the roster entry in each slot, or 0.
+    pub revisions: Vec<u32>,
+    /// A successor of the splitter restores the edges that both ends claim.
+    pub neighbors: Vec<Slot>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -118,12 +138,7 @@ pub struct Resume {
     pub session: SessionId,
     /// The stream that the viewer holds.
     pub control_stream: Option<ControlStreamId>,
-    /// The viewer's own slot and nonce.
-    pub own_entry: Option<(Slot, u32)>,
-    /// The revision of the roster entry in each slot, or 0. The splitter sends only the differences.
-    pub revisions: Vec<u32>,
-    /// A successor of the splitter restores the edges that both ends claim.
-    pub neighbors: Vec<Slot>,
+    pub route: Route,
     /// Unacknowledged. They count only if the match has ended, since no ping can follow then.
     pub playback_reports: Vec<PlaybackReport>,
 }
@@ -152,6 +167,7 @@ pub struct Welcome {
     pub match_number: MatchNumber,
     pub session: SessionId,
     pub session_key: [u8; 32],
+    pub route: Route,
     pub epoch: EpochStart,
     /// The other splitters of the group.
     pub standbys: Vec<SocketAddr>,
@@ -176,18 +192,17 @@ pub struct EpochStart {
     pub first_position: u64,
     /// On the splitter's clock.
     pub sent_at: Time,
-    /// After a takeover, viewers spread their control connections over this time.
-    pub reconnect_window_ms: u16,
+    /// After a takeover, viewers spread their [`RosterState`]s over this time.
+    pub resume_window_ms: u16,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RosterUpdate {
     /// The recipient's own slot and nonce, after a join or a move to another team.
     pub own_entry: Option<(Slot, u32)>,
     /// Whether the entries replace the whole roster.
     pub is_snapshot: bool,
-    /// The version of the roster after this update. It wraps, and starts anywhere at `own_entry`.
-    pub version: u32,
+
     pub entries: Vec<(Slot, Option<RosterEntry>)>,
 }
 

@@ -1,5 +1,6 @@
 //! The datagram layout: type byte, origin, fields, payload, MAC.
 
+use crate::Route;
 use bytes::{BufMut, Bytes};
 
 use super::{Malformed, Reader, Signal, decode_message};
@@ -35,7 +36,7 @@ pub struct Datagram<'a> {
 pub enum Origin {
     Peer(Slot),
     /// A viewer that addresses a splitter.
-    Viewer(SessionId),
+    Viewer(Route, SessionId),
     Splitter,
 }
 
@@ -115,7 +116,7 @@ impl<'a> Datagram<'a> {
             let type_byte = reader.read_u8()?;
             let origin = match type_byte >> 4 {
                 1 => Origin::Peer(Slot(reader.read_u16()?)),
-                2 => Origin::Viewer(SessionId(reader.read_u64()?)),
+                2 => Origin::Viewer(Route(reader.read_u8()?), SessionId(reader.read_u64()?)),
                 3 => Origin::Splitter,
                 _ => return Err(Malformed("unknown datagram origin")),
             };
@@ -217,8 +218,9 @@ impl Message {
                 output.put_u8(1 << 4 | type_bits);
                 output.put_u16(slot.0);
             }
-            Origin::Viewer(session) => {
+            Origin::Viewer(route, session) => {
                 output.put_u8(2 << 4 | type_bits);
+                output.put_u8(route.0);
                 output.put_u64(session.0);
             }
             Origin::Splitter => output.put_u8(3 << 4 | type_bits),

@@ -13,8 +13,8 @@ mod waiting_pass;
 pub use control::{
     EdgeQuotas, EpochStart, Join, LANDMARK_INTERVAL, Landmark, MAX_LANDMARK_COUNT,
     MAX_NEIGHBOR_COUNT, MAX_SPLITTER_MESSAGE_SIZE, MAX_TICKET_SIZE, MAX_VIEWER_MESSAGE_SIZE,
-    MEDIA_CONNECTION_COUNT, Notice, PlayedPosition, Resume, RosterDelta, RosterEntry, RosterUpdate,
-    SplitterMessage, ViewerMessage, Welcome,
+    MEDIA_CONNECTION_COUNT, MemberMessage, Notice, PlayedPosition, Resume, RosterEntry,
+    RosterState, RosterUpdate, SplitterMessage, ViewerMessage, Welcome,
 };
 pub use datagram::CHUNK_WIRE_SIZE;
 pub use datagram::{
@@ -69,6 +69,16 @@ pub struct DatagramCounts {
 }
 
 impl DatagramCounts {
+    pub fn add_counts(&mut self, other: &Self) {
+        self.accepted += other.accepted;
+        self.malformed += other.malformed;
+        self.unauthenticated += other.unauthenticated;
+        self.duplicate += other.duplicate;
+        self.forged += other.forged;
+        self.rate_limited += other.rate_limited;
+        self.ignored += other.ignored;
+    }
+
     pub fn record_outcome(&mut self, outcome: DatagramOutcome) -> DatagramOutcome {
         *match outcome {
             DatagramOutcome::Accepted => &mut self.accepted,

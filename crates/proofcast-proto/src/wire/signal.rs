@@ -1,12 +1,13 @@
 //! Datagram messages that carry no media.
 
+use super::Refusal;
+use crate::ControlStreamId;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::PlaybackReport;
-use crate::cache::BlockKeyPair;
 use crate::{
     Accusation, Acknowledgement, BlockId, ContentSet, Epoch, EpochCertificate, Revocation, Segment,
     Slot, Time,
@@ -50,12 +51,19 @@ pub enum Signal {
     /// From the splitter: asks for a ping now, to learn whether the viewer has crashed.
     PingRequest,
     /// Part of the [`crate::ControlStream`] between a viewer and the active splitter. It carries
-    /// [`super::Notice`]s to the viewer, and encoded proofs to the splitter.
+    /// [`super::Notice`]s to the viewer, and [`super::MemberMessage`]s to the splitter.
     Segment(Segment),
     /// From a viewer: a relay signature on a number that the splitter has not issued.
     Accusation(Box<Accusation>),
     /// From any splitter of the group.
     Revocation(Box<Revocation>),
+    /// From a viewer: it ends the session.
+    Leave,
+    /// From the active splitter: it has ended the session. Only it and the viewer know `stream_id`.
+    Removed {
+        stream_id: ControlStreamId,
+        refusal: Option<Refusal>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -119,8 +127,7 @@ pub struct Ping {
     /// compute the same cookie for the same session and address.
     pub cookie: [u8; 8],
     pub epoch: Epoch,
-    /// Confirms the last roster from the control connection, after which deltas may follow.
-    pub roster_version: u32,
+
     /// Of the viewer's control stream.
     pub acknowledgement: Option<Acknowledgement>,
     /// The shortest round trip to a splitter.
@@ -151,8 +158,8 @@ pub struct Pong {
     pub ping_interval_ms: u16,
     /// Whether the viewer is to send receipts.
     pub is_sampled: bool,
-    /// Wrapping count of the roster updates sent on the control connection, if there is one.
-    pub roster_update_count: Option<u8>,
+    /// Set by the active splitter if the ping did not acknowledge its control stream.
+    pub is_stream_unknown: bool,
     pub mode: DeliveryMode,
     /// Set while the splitter has no uplink for the viewer's requests.
     pub is_fallback_refused: bool,
@@ -162,8 +169,7 @@ pub struct Pong {
     pub acknowledged_report: Option<u16>,
     /// Whether this splitter has sealed any media.
     pub has_stream_started: bool,
-    /// On a ticketed stream, from the active splitter to a proven address of a member with a cache.
-    pub block_keys: Option<BlockKeyPair>,
+
     pub is_padded: bool,
 }
 

@@ -7,20 +7,14 @@ use std::time::Duration;
 use proofcast_proto::wire::MEDIA_CONNECTION_COUNT;
 use proofcast_proto::{ConnectionId, PeerId, SessionId, Time, millis};
 
-use crate::group_addresses::AddressVersion;
-
 /// A connection that has neither been admitted nor carried a request for this long is closed.
 const JOIN_TIMEOUT: Duration = millis(5_000);
-
-/// Exceeds the longest reconnect window after a takeover.
-const RECONNECT_TIMEOUT: Duration = millis(30_000);
 
 #[derive(Default)]
 pub struct ConnectionTable {
     connections: HashMap<ConnectionId, Connection>,
-    attachments: HashMap<SessionId, Attachment>,
-    /// When each member without a connection lost it.
-    detached_at: HashMap<SessionId, Time>,
+    /// Of the members that are joining, or have no UDP.
+    member_connections: HashMap<SessionId, ConnectionId>,
     /// The media connections of each member without UDP, with their last use, least recent first.
     media_connections: HashMap<PeerId, Vec<(ConnectionId, Time)>>,
     /// Oldest first.
@@ -36,39 +30,13 @@ pub struct Connection {
     pub session: Option<SessionId>,
 }
 
-/// A member's connection, and what the member has been told on it.
-#[derive(Clone, Copy)]
-pub struct Attachment {
-    pub connection: ConnectionId,
-    pub address: SocketAddr,
-    pub standby_version: AddressVersion,
-    pub directory_version: AddressVersion,
-    pub is_redirected: bool,
-}
-
 impl ConnectionTable {
     pub fn get_connection(&self, id: ConnectionId) -> Option<Connection> {
         self.connections.get(&id).copied()
     }
 
-    pub fn get_attachment(&self, session: SessionId) -> Option<Attachment> {
-        self.attachments.get(&session).copied()
-    }
-
-    /// Returns whether a member has lacked a connection for too long. A replicated member has lacked
-    /// one since `resumed_at`, and no time before that counts.
-    pub fn has_timed_out(&self, now: Time, session: SessionId, resumed_at: Time) -> bool {
-        let since = self
-            .detached_at
-            .get(&session)
-            .map_or(resumed_at, |time| resumed_at.max(*time));
-        now - since > RECONNECT_TIMEOUT && !self.attachments.contains_key(&session)
-    }
-
-    /// Returns whether a member has had a connection to this process since `resumed_at`.
-    pub fn was_attached(&self, session: SessionId, resumed_at: Time) -> bool {
-        self.attachments.contains_key(&session)
-            || (self.detached_at.get(&session)).is_some_and(|time| *time > resumed_at)
+    pub fn find_member_connection(&self, session: SessionId) -> Option<ConnectionId> {
+        self.member_connections.get(&session).copied()
     }
 
     pub fn insert_connection(&mut self, now: Time, connection: Connection) {
@@ -91,7 +59,7 @@ impl ConnectionTable {
     }
 
     /// Returns the session that the connection belonged to.
-    pub fn remove_connection(&mut self, now: Time, id: ConnectionId) -> Option<SessionId> {
+    pub fn remove_connection(&mut self, id: ConnectionId) -> Option<SessionId> {
         let Connection {
             peer_id, session, ..
         } = self.connections.remove(&id)?;
@@ -102,27 +70,13 @@ impl ConnectionTable {
             }
         }
         let session = session?;
-        self.attachments.remove(&session);
-        self.detached_at.insert(session, now);
+        self.member_connections.remove(&session);
         Some(session)
     }
 
-    /// The member must have no connection. Its welcome lists the standbys of `standby_version`.
-    pub fn attach_member(
-        &mut self,
-        connection: Connection,
-        session: SessionId,
-        standby_version: AddressVersion,
-    ) {
-        let attachment = Attachment {
-            connection: connection.id,
-            address: connection.address,
-            standby_version,
-            directory_version: AddressVersion::default(),
-            is_redirected: false,
-        };
-        self.attachments.insert(session, attachment);
-        self.detached_at.remove(&session);
+    /// The member must have no connection.
+    pub fn attach_member(&mut self, connection: Connection, session: SessionId) {
+        self.member_connections.insert(session, connection.id);
         self.connections.insert(
             connection.id,
             Connection {
@@ -130,28 +84,6 @@ impl ConnectionTable {
                 ..connection
             },
         );
-    }
-
-    /// The member must have no connection.
-    pub fn remove_member(&mut self, session: SessionId) {
-        self.detached_at.remove(&session);
-    }
-
-    pub fn record_sent_versions(
-        &mut self,
-        session: SessionId,
-        standbys: AddressVersion,
-        directory: AddressVersion,
-    ) {
-        if let Some(attachment) = self.attachments.get_mut(&session) {
-            (attachment.standby_version, attachment.directory_version) = (standbys, directory);
-        }
-    }
-
-    pub fn mark_redirected(&mut self, session: SessionId) {
-        if let Some(attachment) = self.attachments.get_mut(&session) {
-            attachment.is_redirected = true;
-        }
     }
 
     /// Returns a connection that has not been admitted in time.
@@ -186,7 +118,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_unadmitted_connections_and_detached_members_time_out() {
+    fn only_unadmitted_connections_time_out() {
         let (mut table, session) = (ConnectionTable::default(), SessionId(7));
         for id in [0, 1].map(ConnectionId) {
             table.insert_connection(
@@ -200,17 +132,13 @@ mod tests {
             );
         }
         let connection = table.get_connection(ConnectionId(0)).unwrap();
-        table.attach_member(connection, session, AddressVersion::default());
-        let now = Time::ZERO + RECONNECT_TIMEOUT * 2;
+        table.attach_member(connection, session);
+        let now = Time::ZERO + JOIN_TIMEOUT * 2;
         assert_eq!(
             [(); 2].map(|()| table.poll_expired_join(now)),
             [Some(ConnectionId(1)), None]
         );
-        assert!(!table.has_timed_out(now, session, Time::ZERO));
-
-        assert_eq!(table.remove_connection(now, connection.id), Some(session));
-        let later = now + RECONNECT_TIMEOUT + millis(1);
-        assert!(table.has_timed_out(later, session, Time::ZERO));
-        assert!(!table.has_timed_out(later, session, now + millis(1)));
+        assert_eq!(table.remove_connection(connection.id), Some(session));
+        assert_eq!(table.find_member_connection(session), None);
     }
 }

@@ -19,7 +19,7 @@ use crate::event::SplitterEvent;
 use crate::message::ShardInput;
 use crate::outbox::Outbox;
 
-/// A join that has waited longer for the state machine is refused, so that a surge cannot delay the
+/// A join that has waited longer for the coordinator, or would for a shard, is refused, so that a surge cannot delay the
 /// members' messages or fill the teams with viewers that have timed out.
 const MAX_QUEUE_DELAY: Duration = millis(300);
 
@@ -73,13 +73,7 @@ impl JoinProcessor {
         outbox: &mut Outbox,
     ) {
         if queue_delay > MAX_QUEUE_DELAY {
-            self.reject_join(
-                now,
-                connection,
-                Refusal::Overloaded.into(),
-                membership,
-                outbox,
-            );
+            self.reject_join(connection, Refusal::Overloaded.into(), membership, outbox);
         } else {
             membership.handle_connection_opened(now, connection);
         }
@@ -107,7 +101,7 @@ impl JoinProcessor {
         match decoded {
             _ if Join::read_version(bytes).is_some_and(|version| version != PROTOCOL_VERSION) => {
                 let refusal = Refusal::IncompatibleVersion(PROTOCOL_VERSION);
-                self.reject_join(now, connection, refusal.into(), membership, outbox);
+                self.reject_join(connection, refusal.into(), membership, outbox);
             }
             Some((join, waiting_pass))
                 if !self.deferred_joins.contains_connection(connection.id) =>
@@ -127,7 +121,7 @@ impl JoinProcessor {
                 );
             }
 
-            _ => membership.close_connection(now, connection.id, outbox),
+            _ => membership.close_connection(connection.id, outbox),
         }
         None
     }
@@ -199,7 +193,6 @@ impl JoinProcessor {
             }
             Ok(Decision::Redirect(addresses)) => {
                 self.reject_join(
-                    now,
                     connection,
                     SplitterMessage::Redirect(addresses),
                     membership,
@@ -273,7 +266,7 @@ impl JoinProcessor {
             }
         };
         if let Some(reply) = reply {
-            self.reject_join(now, connection, reply, membership, outbox);
+            self.reject_join(connection, reply, membership, outbox);
         }
         outcome
     }
@@ -303,7 +296,6 @@ impl JoinProcessor {
 
     fn reject_join(
         &mut self,
-        now: Time,
         connection: Connection,
         reply: SplitterMessage,
         membership: &mut Membership,
@@ -320,7 +312,7 @@ impl JoinProcessor {
             });
         }
         outbox.send_control(connection.id, reply);
-        membership.close_connection(now, connection.id, outbox);
+        membership.close_connection(connection.id, outbox);
     }
 }
 

@@ -1,6 +1,10 @@
 //! Carries out every change of who is in which team, and tells the shard of it.
 
+use super::notice_table::NoticeTable;
+use proofcast_proto::millis;
+use proofcast_proto::wire::Notice;
 use std::net::IpAddr;
+use std::time::Duration;
 
 use bytes::Bytes;
 use proofcast_proto::wire::{Refusal, Resume, SplitterMessage, Welcome};
@@ -9,7 +13,7 @@ use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
-use super::connection_table::{Attachment, Connection, ConnectionTable};
+use super::connection_table::{Connection, ConnectionTable};
 use super::controller::Applicant;
 use super::directory::Directory;
 use super::member_table::MemberTable;
@@ -36,9 +40,13 @@ const MAX_MOVES_PER_TICK: usize = 200;
 const DRAIN_PROBABILITY: f64 = 0.1;
 const MAX_REDIRECTS_PER_TICK: usize = 20;
 
+/// Exceeds the longest resume window after a takeover.
+const RESUME_TIMEOUT: Duration = millis(30_000);
+
 pub struct Membership {
     members: MemberTable,
     connections: ConnectionTable,
+    notices: NoticeTable,
     placement: Placement,
     random: StdRng,
 }
@@ -60,6 +68,7 @@ impl Membership {
         Self {
             members: MemberTable::default(),
             connections: ConnectionTable::default(),
+            notices: NoticeTable::default(),
             placement: Placement::new(config),
             random: StdRng::from_seed(seed),
         }
@@ -135,7 +144,7 @@ impl Membership {
             &self.members,
             &record,
             vacant_index,
-            &self.connections,
+            &self.notices,
             &mut self.random,
         );
         let team_index = self.vacate_slot(now, assignment, outbox);
@@ -155,23 +164,14 @@ impl Membership {
         refusal: Option<Refusal>,
         outbox: &mut Outbox,
     ) {
-        let is_expelled = matches!(
-            refusal,
-            Some(Refusal::Banned | Refusal::AccountBanned { .. })
-        );
         self.members.remove_record(now, session);
-        outbox.update_member(session, MemberInput::Removed { is_expelled });
-        if let Some(refusal) = refusal {
-            self.send_message(session, refusal.into(), outbox);
-        }
-        self.disconnect_member(now, session, outbox);
-        self.connections.remove_member(session);
-    }
-
-    /// Drops `message` if the member has no connection.
-    pub fn send_message(&self, session: SessionId, message: SplitterMessage, outbox: &mut Outbox) {
-        if let Some(attachment) = self.connections.get_attachment(session) {
-            outbox.send_control(attachment.connection, message);
+        self.notices.remove_member(session);
+        outbox.update_member(session, MemberInput::Removed { refusal });
+        if let Some(connection) = self.connections.find_member_connection(session) {
+            if let Some(refusal) = refusal {
+                outbox.send_control(connection, refusal.into());
+            }
+            self.close_connection(connection, outbox);
         }
     }
 
@@ -195,40 +195,59 @@ impl Membership {
         }
     }
 
-    /// The member stays in its team for a while, because it may resume on a new connection.
-    pub fn handle_connection_closed(&mut self, now: Time, id: ConnectionId, outbox: &mut Outbox) {
-        if let Some(session) = self.connections.remove_connection(now, id) {
+    /// The member stays in its team: it continues by UDP, or may resume on a new connection.
+    pub fn handle_connection_closed(&mut self, id: ConnectionId, outbox: &mut Outbox) {
+        if let Some(session) = self.connections.remove_connection(id) {
             outbox.update_member(session, MemberInput::Disconnected);
         }
     }
 
-    pub fn close_connection(&mut self, now: Time, id: ConnectionId, outbox: &mut Outbox) {
-        self.handle_connection_closed(now, id, outbox);
-        outbox.send_to_shard(ShardInput::CloseConnection(id));
+    pub fn close_connection(&mut self, id: ConnectionId, outbox: &mut Outbox) {
+        self.handle_connection_closed(id, outbox);
+        outbox.push_event(SplitterEvent::Disconnect { connection: id });
     }
 
-    pub fn disconnect_members(&mut self, now: Time, outbox: &mut Outbox) {
+    pub fn disconnect_members(&mut self, outbox: &mut Outbox) {
+        self.notices = NoticeTable::default();
         for session in Vec::from_iter(self.members.list_records().map(|record| record.session)) {
-            self.disconnect_member(now, session, outbox);
+            self.disconnect_member(session, outbox);
         }
     }
 
     /// Makes `connection` the member's, and sends `welcome`, which lists the standbys of `standby_version`.
     pub fn connect_member(
         &mut self,
-        now: Time,
         connection: Connection,
         (welcome, standby_version): (Welcome, AddressVersion),
         resume: Option<Box<Resume>>,
         outbox: &mut Outbox,
     ) {
         let session = welcome.session;
-        self.disconnect_member(now, session, outbox);
-        self.connections
-            .attach_member(connection, session, standby_version);
+        self.disconnect_member(session, outbox);
+        self.connections.attach_member(connection, session);
+        self.notices
+            .insert_member(session, connection.address, Some(standby_version));
         outbox.send_control(connection.id, SplitterMessage::Welcome(Box::new(welcome)));
-        let connection = connection.id;
-        outbox.update_member(session, MemberInput::Connected { connection, resume });
+        // A join that is admitted anew names its earlier session.
+        let resume = resume.filter(|resume| resume.session == session);
+        outbox.update_member(
+            session,
+            MemberInput::Connected {
+                connection: connection.id,
+                is_resumed: resume.is_some(),
+                claimed_stream: resume.and_then(|resume| resume.control_stream),
+            },
+        );
+    }
+
+    /// Returns whether the member has resumed without a join, and so without what a welcome brings.
+    pub fn resume_member(&mut self, session: SessionId) -> bool {
+        let address = (self.members.get_record(session))
+            .and_then(|record| record.state.address)
+            .filter(|_| !self.notices.contains_member(session));
+        address
+            .inspect(|address| self.notices.insert_member(session, *address, None))
+            .is_some()
     }
 
     pub fn handle_state_changed(&mut self, session: SessionId, state: MemberState) {
@@ -289,7 +308,7 @@ impl Membership {
     pub fn expire_entries(&mut self, now: Time, outbox: &mut Outbox) {
         self.members.expire_departures(now);
         while let Some(id) = self.connections.poll_expired_join(now) {
-            self.close_connection(now, id, outbox);
+            self.close_connection(id, outbox);
         }
     }
 
@@ -297,7 +316,7 @@ impl Membership {
     pub fn maintain_teams(&mut self, now: Time, input: MaintenanceInput, outbox: &mut Outbox) {
         self.resize_teams(self.members.member_count(), outbox);
         let is_draining = input.directory.is_draining() && !input.match_state.has_ended;
-        let mut move_count = self.compact_ordinals(now, input.resumed_at, outbox);
+        let mut move_count = self.compact_ordinals(now, outbox);
         let mut redirect_count = 0;
         for round in 0..VISITS_PER_TEAM_AND_TICK {
             for team_index in 0..self.members.teams().len() {
@@ -308,34 +327,27 @@ impl Membership {
                 let Some(record) = self.members.get_record_at(location).cloned() else {
                     continue;
                 };
-                let attachment = self.check_member(now, &record, input, outbox);
-                // A member must not be able to keep its team by closing its connection.
-                let is_movable = attachment.is_some()
-                    || (record.ordinal.is_some()
-                        && self
-                            .connections
-                            .was_attached(record.session, input.resumed_at));
-                let has_moved =
-                    is_movable && self.rebalance_member(now, team_index, &record, outbox);
+                if !self.check_member(now, &record, input, outbox) {
+                    continue;
+                }
+                let has_moved = self.rebalance_member(now, team_index, &record, outbox);
                 move_count += usize::from(has_moved);
-                let Some(attachment) = attachment else {
+                let Some(notices) = self.notices.get_member(record.session) else {
                     continue;
                 };
-                self.send_addresses(&record, attachment, input, outbox);
+                notices.send_addresses(&record, input.addresses, input.directory, outbox);
                 if is_draining
                     && !has_moved
                     && redirect_count < MAX_REDIRECTS_PER_TICK
-                    && !attachment.is_redirected
+                    && !notices.is_redirected
                     && self.random.random_bool(DRAIN_PROBABILITY)
                     && let Some(addresses) =
                         input
                             .directory
                             .select_other_group(now, record.placement_hash, false)
                 {
-                    self.connections.mark_redirected(record.session);
-                    outbox.update_member(record.session, MemberInput::Redirected);
-                    outbox
-                        .send_control(attachment.connection, SplitterMessage::Redirect(addresses));
+                    notices.is_redirected = true;
+                    outbox.send_notice(record.session, Notice::Redirect(addresses));
                     redirect_count += 1;
                 }
             }
@@ -357,17 +369,12 @@ impl Membership {
             return;
         }
         // A random choice, so that a monitor that cannot reach another group blocks no move.
-        let attachments = (self
-            .members
-            .list_records()
-            .filter(|record| record.is_monitor))
-        .filter_map(|record| self.connections.get_attachment(record.session))
-        .choose_multiple(&mut self.random, destinations.len());
-        for (attachment, index) in attachments.into_iter().zip(destinations) {
-            outbox.send_control(
-                attachment.connection,
-                SplitterMessage::Redirect(addresses[index].to_vec()),
-            );
+        let sessions = (self.members.list_records())
+            .filter(|record| record.is_monitor && self.notices.contains_member(record.session))
+            .map(|record| record.session)
+            .choose_multiple(&mut self.random, destinations.len());
+        for (session, index) in sessions.into_iter().zip(destinations) {
+            outbox.send_notice(session, Notice::Redirect(addresses[index].to_vec()));
         }
     }
 
@@ -388,7 +395,7 @@ impl Membership {
 
     /// Gives a low ordinal, and its team, to each member whose prefix has shrunk. Otherwise a prefix
     /// could draw many ordinals and keep those of one team. Returns the count of such members.
-    fn compact_ordinals(&mut self, now: Time, resumed_at: Time, outbox: &mut Outbox) -> usize {
+    fn compact_ordinals(&mut self, now: Time, outbox: &mut Outbox) -> usize {
         let mut member_count = 0;
         while member_count < MAX_MOVES_PER_TICK
             && let Some(session) = self.members.prefixes().find_out_of_range_member()
@@ -398,13 +405,13 @@ impl Membership {
             member_count += 1;
             record.ordinal = self.select_ordinal(&record);
             self.members.set_ordinal(session, record.ordinal);
-            // A member that has not reconnected after a takeover would not learn of its move.
-            if record.ordinal.is_some() && self.connections.was_attached(session, resumed_at) {
+
+            if record.ordinal.is_some() && self.notices.contains_member(session) {
                 let assignment = self.placement.assign_team(
                     &self.members,
                     &record,
                     location.team_index,
-                    &self.connections,
+                    &self.notices,
                     &mut self.random,
                 );
                 if assignment.team_index != location.team_index {
@@ -436,7 +443,7 @@ impl Membership {
             &self.members,
             team_index,
             record,
-            &self.connections,
+            &self.notices,
             &mut self.random,
         ) else {
             return false;
@@ -461,63 +468,32 @@ impl Membership {
         assignment.team_index
     }
 
-    /// Removes the member if its match or its time to reconnect has ended, or returns its connection.
+    /// Removes the member if its match or its time to resume has ended. Returns whether it gets notices.
     fn check_member(
         &mut self,
         now: Time,
         record: &MemberRecord,
         input: MaintenanceInput,
         outbox: &mut Outbox,
-    ) -> Option<Attachment> {
+    ) -> bool {
         let session = record.session;
         match input
             .end_phase
             .filter(|_| input.match_state.has_match_ended(record.match_number))
         {
             Some(EndPhase::Announcing { position }) => {
-                self.send_message(session, SplitterMessage::MatchEnd { position }, outbox)
+                outbox.send_notice(session, Notice::MatchEnd { position })
             }
             Some(EndPhase::Removing) => {
                 self.remove_member(now, session, Some(Refusal::MatchEnded), outbox)
             }
             Some(EndPhase::Sealing) | None => {}
         }
-        let attachment = self.connections.get_attachment(session);
-        if attachment.is_none()
-            && self
-                .connections
-                .has_timed_out(now, session, input.resumed_at)
-        {
+        let has_resumed = self.notices.contains_member(session);
+        if !has_resumed && now - input.resumed_at > RESUME_TIMEOUT {
             self.remove_member(now, session, None, outbox);
         }
-        attachment
-    }
-
-    /// Sends the lists of addresses that have changed since the member was last sent them.
-    fn send_addresses(
-        &mut self,
-        record: &MemberRecord,
-        attachment: Attachment,
-        input: MaintenanceInput,
-        outbox: &mut Outbox,
-    ) {
-        let (standby_version, directory_version) =
-            (input.addresses.version(), input.directory.address_version());
-        if attachment.directory_version != directory_version {
-            let addresses = input
-                .directory
-                .list_fallback_addresses(record.placement_hash);
-            outbox.send_control(
-                attachment.connection,
-                SplitterMessage::OtherGroups(addresses),
-            );
-        }
-        if attachment.standby_version != standby_version {
-            let addresses = input.addresses.list_standbys(attachment.address);
-            outbox.send_control(attachment.connection, SplitterMessage::Standbys(addresses));
-        }
-        self.connections
-            .record_sent_versions(record.session, standby_version, directory_version);
+        has_resumed
     }
 
     fn move_member(
@@ -579,9 +555,9 @@ impl Membership {
         });
     }
 
-    fn disconnect_member(&mut self, now: Time, session: SessionId, outbox: &mut Outbox) {
-        if let Some(attachment) = self.connections.get_attachment(session) {
-            self.close_connection(now, attachment.connection, outbox);
+    fn disconnect_member(&mut self, session: SessionId, outbox: &mut Outbox) {
+        if let Some(connection) = self.connections.find_member_connection(session) {
+            self.close_connection(connection, outbox);
         }
     }
 

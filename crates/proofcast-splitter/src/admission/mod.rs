@@ -11,12 +11,14 @@ mod join_processor;
 mod member_table;
 mod membership;
 mod monitor_balance;
+mod notice_table;
 mod placement;
 mod prefix_table;
 mod source_address;
 #[cfg(test)]
 mod tests;
 
+use proofcast_proto::wire::Notice;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -85,7 +87,8 @@ pub enum AdmissionInput {
     },
     /// From the shard.
     StateChanged(SessionId, MemberState),
-    MemberTimedOut(SessionId),
+    MemberLost(SessionId),
+    MemberResumed(SessionId),
     Report(SessionId, Report),
     AbsentCounts(Vec<usize>),
     /// From the active splitter to a standby.
@@ -171,7 +174,7 @@ impl Admission {
                         membership.set_absent_counts(Vec::new());
                         membership.resize_teams(membership.members().member_count(), outbox);
                     }
-                    false => membership.disconnect_members(now, outbox),
+                    false => membership.disconnect_members(outbox),
                 }
             }
             AdmissionInput::Record(input) => {
@@ -192,11 +195,21 @@ impl Admission {
                 server_index,
                 addresses,
             } => self.addresses.replace_addresses(server_index, addresses),
+            // A shard may not know yet that the leader's records count now.
+            AdmissionInput::StateChanged(..)
+            | AdmissionInput::MemberLost(_)
+            | AdmissionInput::MemberResumed(_)
+                if !self.is_active => {}
             AdmissionInput::StateChanged(session, state) => {
                 membership.handle_state_changed(session, state)
             }
-            AdmissionInput::MemberTimedOut(session) => {
+            AdmissionInput::MemberLost(session) => {
                 membership.remove_member(now, session, None, outbox)
+            }
+            AdmissionInput::MemberResumed(session) => {
+                if membership.resume_member(session) {
+                    self.notify_revocations(session, outbox);
+                }
             }
             AdmissionInput::Report(session, report) => {
                 if let Some(reporter) = membership.members().get_record(session) {
@@ -248,7 +261,9 @@ impl Admission {
                     session: None,
                 };
                 // The viewer checks its cache's stream against these, whatever the answer to its join.
-                self.send_revocations(id, outbox);
+                for revocation in self.trust().revocations().list_revocations() {
+                    outbox.send_control(id, SplitterMessage::Revocation(revocation));
+                }
                 let MatchState { number, has_ended } = self.match_state();
                 if let ended @ 1.. = number.0.saturating_sub((!has_ended).into()) {
                     outbox.send_control(id, SplitterMessage::LastEndedMatch(MatchNumber(ended)));
@@ -261,7 +276,7 @@ impl Admission {
                     outbox,
                 );
             }
-            ConnectionEvent::Closed => self.membership.handle_connection_closed(now, id, outbox),
+            ConnectionEvent::Closed => self.membership.handle_connection_closed(id, outbox),
             ConnectionEvent::Message(bytes) => {
                 let connection = self.membership.connections().get_connection(id)?;
                 let Some(session) = connection.session else {
@@ -270,39 +285,28 @@ impl Admission {
                     });
                 };
                 match decode_message(bytes) {
-                    Ok(ViewerMessage::Report(proof)) => {
-                        outbox.update_member(session, MemberInput::Report(proof))
-                    }
                     Ok(ViewerMessage::Tunnel(datagram)) => {
                         outbox.update_member(session, MemberInput::Tunnel(id, datagram))
                     }
-                    Ok(ViewerMessage::Leave) => {
-                        self.membership.remove_member(now, session, None, outbox)
-                    }
-                    _ => self.membership.close_connection(now, id, outbox),
+
+                    _ => self.membership.close_connection(id, outbox),
                 }
             }
         }
         None
     }
 
-    pub fn send_welcome(
-        &mut self,
-        now: Time,
-        join: AcceptedJoin,
-        welcome: Welcome,
-        outbox: &mut Outbox,
-    ) {
+    pub fn send_welcome(&mut self, join: AcceptedJoin, welcome: Welcome, outbox: &mut Outbox) {
         let welcome = (welcome, self.addresses.version());
         self.membership
-            .connect_member(now, join.connection, welcome, join.resume, outbox);
+            .connect_member(join.connection, welcome, join.resume, outbox);
         // A deferred join may have missed one since its connection opened.
-        self.send_revocations(join.connection.id, outbox);
+        self.notify_revocations(join.session, outbox);
     }
 
-    fn send_revocations(&self, connection: ConnectionId, outbox: &mut Outbox) {
+    fn notify_revocations(&self, session: SessionId, outbox: &mut Outbox) {
         for revocation in self.records.trust().revocations().list_revocations() {
-            outbox.send_control(connection, SplitterMessage::Revocation(revocation));
+            outbox.send_notice(session, Notice::Revocation(revocation));
         }
     }
 
@@ -412,7 +416,7 @@ impl Admission {
             match output {
                 RecordOutput::Apply(record) => self.apply_record(now, record, outbox),
                 RecordOutput::Confirm { reporter, peer_id } => {
-                    outbox.update_member(reporter, MemberInput::BanConfirmed(peer_id))
+                    outbox.send_notice(reporter, Notice::BanConfirmed(peer_id))
                 }
                 RecordOutput::Commit(ban) => outbox.push_event(SplitterEvent::CommitBan(ban)),
                 RecordOutput::Merge(record) => {

@@ -12,8 +12,8 @@ use proofcast_proto::wire::encode_message;
 use proofcast_proto::{AccountId, PeerId, SessionId, Slot, Time};
 use rand::Rng;
 
-use super::connection_table::ConnectionTable;
 use super::member_table::MemberTable;
+use super::notice_table::NoticeTable;
 use crate::config::{Limits, MAX_TEAM_COUNT, SplitterConfig};
 use crate::record::{MemberRecord, PrefixOrdinal};
 use crate::team::SETTLING_TIME;
@@ -201,7 +201,7 @@ impl Placement {
         members: &MemberTable,
         record: &MemberRecord,
         vacant_index: usize,
-        connections: &ConnectionTable,
+        notices: &NoticeTable,
         random: &mut impl Rng,
     ) -> Assignment {
         let Some(prefix) = record.ordinal.and(record.get_prefix()) else {
@@ -226,7 +226,7 @@ impl Placement {
             record.session,
             prefix,
             (team_index, vacant_index),
-            connections,
+            notices,
             random,
         )
         .unwrap_or(Assignment::to_vacancy(vacant_index))
@@ -256,10 +256,10 @@ impl Placement {
         members: &MemberTable,
         team_index: usize,
         record: &MemberRecord,
-        connections: &ConnectionTable,
+        notices: &NoticeTable,
         random: &mut impl Rng,
     ) -> Option<Assignment> {
-        let assignment = self.find_better_team(members, team_index, record, connections, random)?;
+        let assignment = self.find_better_team(members, team_index, record, notices, random)?;
         let index = assignment.team_index;
         let move_times = self.move_times.entry(index).or_default();
         while move_times
@@ -280,13 +280,13 @@ impl Placement {
         members: &MemberTable,
         team_index: usize,
         record: &MemberRecord,
-        connections: &ConnectionTable,
+        notices: &NoticeTable,
         random: &mut impl Rng,
     ) -> Option<Assignment> {
         let (teams, team_hash) = (members.teams(), record.get_team_hash());
         if team_index >= self.open_team_count {
             let vacant_index = self.select_team(members, team_hash, record.is_monitor)?;
-            return Some(self.assign_team(members, record, vacant_index, connections, random));
+            return Some(self.assign_team(members, record, vacant_index, notices, random));
         }
         if record.is_monitor {
             return (self.select_team(members, team_hash, true))
@@ -308,7 +308,7 @@ impl Placement {
             record.session,
             prefix,
             (hashed_index, team_index),
-            connections,
+            notices,
             random,
         )
     }
@@ -338,7 +338,7 @@ fn plan_displacement(
     session: SessionId,
     prefix: IpAddr,
     (full_index, overflow_index): (usize, usize),
-    connections: &ConnectionTable,
+    notices: &NoticeTable,
     random: &mut impl Rng,
 ) -> Option<Assignment> {
     let [full_team, overflow_team] =
@@ -357,9 +357,9 @@ fn plan_displacement(
         .map(|_| Slot(random.random_range(0..full_team.slot_count()) as u16))
         .filter_map(|slot| full_team.get_record(slot))
         .find(|record| {
-            // Without a connection, as after a takeover, a member cannot get its new roster.
+            // A member that has not resumed after a takeover would not learn of its move.
             !record.is_monitor
-                && connections.get_attachment(record.session).is_some()
+                && notices.contains_member(record.session)
                 && record.get_prefix().is_none_or(|other| {
                     other != prefix
                         && overflow_team.count_prefix_members(other)

@@ -15,10 +15,11 @@ use proofcast_proto::{
 /// A viewer ignores turns of an epoch whose announcement has not reached it.
 const ANNOUNCEMENT_LEAD: Duration = millis(30);
 
-/// Control connections that a splitter accepts per millisecond after a takeover, beside its media.
-const RECONNECTS_PER_MILLISECOND: usize = 8;
-const MIN_RECONNECT_WINDOW_MS: usize = 1_000;
-const MAX_RECONNECT_WINDOW_MS: usize = 20_000;
+/// The roster states that a successor takes per millisecond, beside its media.
+const RESUMES_PER_MILLISECOND: usize = 25;
+/// The successor's first blocks leave within this time, and rosters would share the uplink with them.
+const MIN_RESUME_WINDOW_MS: usize = 1_000;
+const MAX_RESUME_WINDOW_MS: usize = 20_000;
 
 pub struct ActiveEpoch {
     epoch: VerifiedEpoch,
@@ -108,8 +109,8 @@ impl ActiveEpoch {
             first_block: self.first_block,
             first_position: self.first_position,
             sent_at: now,
-            reconnect_window_ms: (viewer_count / RECONNECTS_PER_MILLISECOND)
-                .clamp(MIN_RECONNECT_WINDOW_MS, MAX_RECONNECT_WINDOW_MS)
+            resume_window_ms: (viewer_count / RESUMES_PER_MILLISECOND)
+                .clamp(MIN_RESUME_WINDOW_MS, MAX_RESUME_WINDOW_MS)
                 as u16,
         }
     }

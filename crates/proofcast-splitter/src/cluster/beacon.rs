@@ -3,7 +3,7 @@
 //! One lost segment stalls every later heartbeat until TCP has retransmitted it, which takes seconds on
 //! a full uplink. Beacons are lost independently, and a takeover needs ten in a row to be lost.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use proofcast_proto::wire::TurnKey;
@@ -25,10 +25,10 @@ pub struct Beacon {
 pub struct BeaconSender {
     /// By server index: the splitter key, and the key that it shares with the last used epoch key.
     recipients: BTreeMap<usize, (PublicKey, Option<TurnKey>)>,
-    queue: VecDeque<(SocketAddr, Beacon)>,
 }
 
 /// A standby's end, for one epoch.
+#[derive(Clone)]
 pub struct BeaconReceiver {
     key: Option<TurnKey>,
     last_sent_at: Time,
@@ -59,8 +59,13 @@ impl BeaconSender {
         }
     }
 
-    /// Replaces the queued beacons with one for each other process.
-    pub fn queue_beacons(&mut self, now: Time, epoch_key: &SecretKey, addresses: &GroupAddresses) {
+    /// Returns a datagram for each other process, with its destination.
+    pub fn create_beacons(
+        &mut self,
+        now: Time,
+        epoch_key: &SecretKey,
+        addresses: &GroupAddresses,
+    ) -> Vec<(Vec<u8>, SocketAddr)> {
         let beacons = self
             .recipients
             .iter_mut()
@@ -68,22 +73,13 @@ impl BeaconSender {
                 if key.as_ref().map(TurnKey::epoch_key) != Some(epoch_key.public_key()) {
                     *key = TurnKey::for_splitter(epoch_key, *server_key);
                 }
+                let Beacon { sent_at, tag } = Beacon::new(key.as_ref()?, now);
                 Some((
+                    [&[TYPE_BYTE][..], &sent_at, tag.as_bytes()].concat(),
                     addresses.select_address(*index, None)?,
-                    Beacon::new(key.as_ref()?, now),
                 ))
             });
-        self.queue = beacons.collect();
-    }
-
-    /// Replaces `datagram` with the next beacon and returns its destination.
-    pub fn poll_transmit(&mut self, datagram: &mut Vec<u8>) -> Option<SocketAddr> {
-        let (address, beacon) = self.queue.pop_front()?;
-        datagram.clear();
-        datagram.push(TYPE_BYTE);
-        datagram.extend(beacon.sent_at);
-        datagram.extend(beacon.tag.as_bytes());
-        Some(address)
+        beacons.collect()
     }
 }
 

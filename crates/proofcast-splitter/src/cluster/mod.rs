@@ -16,7 +16,6 @@ mod standby;
 #[cfg(test)]
 mod tests;
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use proofcast_proto::{
@@ -28,8 +27,8 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
 pub use self::active_epoch::ActiveEpoch;
-pub use self::beacon::Beacon;
 use self::beacon::BeaconSender;
+pub use self::beacon::{Beacon, BeaconReceiver};
 use self::epoch_allocator::EpochAllocator;
 use self::failure_detector::SILENCE_TIMEOUT;
 use self::handover::{Handover, has_running_server};
@@ -217,24 +216,28 @@ impl Cluster {
     }
 
     /// Like a heartbeat, a beacon shows that the active splitter lives only while it hears its viewers.
-    pub fn queue_beacons(&mut self, now: Time, local: LocalState, addresses: &GroupAddresses) {
+    pub fn send_beacons(
+        &mut self,
+        now: Time,
+        local: LocalState,
+        addresses: &GroupAddresses,
+        outbox: &mut Outbox,
+    ) {
         if let Role::Active { epoch, .. } = &self.role
             && self.count_heard_viewers(now, local) > 0
         {
-            self.beacons.queue_beacons(now, epoch.key(), addresses);
+            for (datagram, address) in self.beacons.create_beacons(now, epoch.key(), addresses) {
+                outbox.send_to_shard(ShardInput::SendBeacon(datagram, address));
+            }
         }
     }
 
-    /// Replaces `datagram` with the next beacon and returns its destination.
-    pub fn poll_beacon(&mut self, datagram: &mut Vec<u8>) -> Option<SocketAddr> {
-        self.beacons.poll_transmit(datagram)
-    }
-
-    /// Returns whether `beacon` is a new one of this standby's leader.
-    pub fn handle_beacon(&mut self, now: Time, beacon: &Beacon) -> bool {
-        match &mut self.role {
-            Role::Standby(standby) => standby.handle_beacon(now, beacon),
-            _ => false,
+    /// Takes a new beacon that a shard has verified under the key of `epoch`.
+    pub fn handle_beacon(&mut self, now: Time, epoch: Epoch) {
+        if let Role::Standby(standby) = &mut self.role
+            && standby.epoch().number() == epoch
+        {
+            standby.handle_beacon(now);
         }
     }
 
@@ -402,10 +405,12 @@ impl Cluster {
         let (epoch, next_epoch_key) =
             (leader_epoch.number(), Box::new(self.next_epoch_key.clone()));
         self.epochs.record_use(epoch);
-        self.role = Role::Standby(Box::new(Standby::new(now, leader_epoch, &self.config.key)));
+        let beacons = BeaconReceiver::new(&self.config.key, leader_epoch.certificate().key);
+        self.role = Role::Standby(Box::new(Standby::new(now, leader_epoch)));
         outbox.send_to_shard(ShardInput::BecomeStandby {
             epoch,
             next_epoch_key,
+            beacons,
         });
         outbox.push_event(SplitterEvent::RoleChanged {
             is_active: false,

@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use proofcast_proto::{SecretKey, SessionId, Time, VerifiedEpoch, millis};
+use proofcast_proto::{SessionId, Time, VerifiedEpoch, millis};
 
-use super::beacon::{Beacon, BeaconReceiver};
 use super::failure_detector::{FailureDetector, SILENCE_TIMEOUT};
 use super::leader_progress::LeaderProgress;
 use super::replicator::Replica;
@@ -20,7 +19,7 @@ const REPORT_RESTART_INTERVAL: Duration = millis(250);
 pub struct Standby {
     epoch: VerifiedEpoch,
     detector: FailureDetector,
-    beacons: BeaconReceiver,
+
     progress: LeaderProgress,
     replica: Replica,
     has_had_snapshot: bool,
@@ -38,9 +37,8 @@ pub struct Standby {
 }
 
 impl Standby {
-    pub fn new(now: Time, epoch: VerifiedEpoch, splitter_key: &SecretKey) -> Self {
+    pub fn new(now: Time, epoch: VerifiedEpoch) -> Self {
         Self {
-            beacons: BeaconReceiver::new(splitter_key, epoch.certificate().key),
             epoch,
             detector: FailureDetector::new(now),
             progress: LeaderProgress::default(),
@@ -91,13 +89,8 @@ impl Standby {
             .then(|| (self.progress.get_max_index(now), now - SILENCE_TIMEOUT))
     }
 
-    /// Returns whether `beacon` is a new one of the leader.
-    pub fn handle_beacon(&mut self, now: Time, beacon: &Beacon) -> bool {
-        let is_accepted = self.beacons.accept_beacon(beacon);
-        if is_accepted {
-            self.detector.record_sending(now);
-        }
-        is_accepted
+    pub fn handle_beacon(&mut self, now: Time) {
+        self.detector.record_sending(now);
     }
 
     pub fn handle_join_attempt(&mut self, now: Time) {

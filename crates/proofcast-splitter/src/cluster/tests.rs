@@ -97,15 +97,21 @@ fn deliver_beacons(now: Time, clusters: &mut [Cluster], sender: usize, local: Lo
         ..local
     };
     let servers = clusters[sender].config.servers.clone();
-    clusters[sender].queue_beacons(now, local, &GroupAddresses::new(servers, sender));
+    let mut outbox = Outbox::new(&clusters[sender].config, 0);
+    clusters[sender].send_beacons(
+        now,
+        local,
+        &GroupAddresses::new(servers, sender),
+        &mut outbox,
+    );
     for index in clusters[sender].config.list_other_servers() {
         let key = clusters[index].config.key.public_key();
         clusters[sender].beacons.record_server_key(index, key);
     }
-    let mut datagram = Vec::new();
-    while clusters[sender].poll_beacon(&mut datagram).is_some() {
+    while let Some(ShardInput::SendBeacon(..)) = outbox.poll_shard_input() {
+        let epoch = clusters[sender].role().epoch().unwrap().number();
         for cluster in &mut *clusters {
-            cluster.handle_beacon(now, &Beacon::parse(&datagram).unwrap());
+            cluster.handle_beacon(now, epoch);
         }
     }
 }

@@ -4,9 +4,16 @@ mod media_source;
 mod publisher;
 
 mod seal_statistics;
+mod shard_reports;
+mod shard_router;
 mod view;
 
-use std::net::SocketAddr;
+use self::shard_reports::ShardReports;
+use self::shard_router::ShardRouter;
+use crate::config::ConfigError;
+use proofcast_proto::PACKET_SIZE;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,7 +27,7 @@ use self::seal_statistics::SealStatistics;
 use self::view::{CoordinatorView, create_local_state};
 use crate::admission::{Admission, AdmissionInput, JoinOutcome};
 use crate::block_archive::BlockArchive;
-use crate::cluster::{Beacon, Cluster};
+use crate::cluster::Cluster;
 use crate::config::SplitterConfig;
 use crate::durable::RecordInput;
 use crate::event::{Command, ConnectionEvent, FeedEvent, ServerEvent, SplitterEvent, StoreEvent};
@@ -38,6 +45,11 @@ const STARTUP_HEADER_INTERVAL: Duration = millis(1_000);
 /// After the end of its feed, a splitter serves for the play deadline plus this time.
 const FEED_END_MARGIN: Duration = millis(500);
 
+/// The bytes that a splitter sends in the TCP and TLS handshakes.
+const HANDSHAKE_SIZE: usize = 1_000;
+
+/// Everything that concerns the whole process. After each call, a driver passes the results of
+/// [`Self::poll_shard_input`] to the shards, and only then carries out those of [`Self::poll_event`].
 pub struct Coordinator {
     config: SplitterConfig,
     source: MediaSource,
@@ -46,10 +58,8 @@ pub struct Coordinator {
     publisher: Publisher,
     cluster: Cluster,
     admission: Admission,
-    /// As of the shard's last tick.
-    shard_status: ShardStatus,
-    /// Whether a block is due, and waits for the shard's parity demands.
-    is_planning_block: bool,
+    router: ShardRouter,
+    shards: ShardReports,
     timers: TimerTable<Timer>,
     outbox: Outbox,
 }
@@ -63,27 +73,40 @@ enum Timer {
 }
 
 impl Coordinator {
-    pub fn new(now: Time, config: SplitterConfig, random: &mut impl Rng) -> Self {
+    /// `shard_count` must be a power of two, and `seed` unpredictable outside a simulation.
+    pub fn new(
+        now: Time,
+        config: SplitterConfig,
+        shard_count: usize,
+        seed: [u8; 32],
+    ) -> Result<Self, ConfigError> {
+        config.validate()?;
+        let mut random = StdRng::from_seed(seed);
         let mut timers = TimerTable::default();
         for timer in [Timer::Tick, Timer::Heartbeat, Timer::StartupHeader] {
             timers.set_deadline(timer, now);
         }
-        Self {
+        Ok(Self {
             source: MediaSource::new(),
             statistics: SealStatistics::default(),
             blocks: BlockArchive::default(),
             publisher: Publisher::Disabled,
             cluster: Cluster::new(now, config.clone(), random.random()),
             admission: Admission::new(now, &config, random.random()),
-            shard_status: ShardStatus::default(),
-            is_planning_block: false,
+            router: ShardRouter::new(shard_count),
+            shards: ShardReports::new(now, shard_count),
             timers,
             outbox: Outbox::new(&config, random.random()),
             config,
-        }
+        })
     }
 
-    pub fn get_status(&self, now: Time, shard: &ShardStatus) -> SplitterStatus {
+    /// The figures of the teams are as of the last tick.
+    pub fn get_status(&self, now: Time) -> SplitterStatus {
+        self.create_view(now).get_status()
+    }
+
+    pub(crate) fn get_status_with(&self, now: Time, shard: &ShardStatus) -> SplitterStatus {
         CoordinatorView {
             shard,
             ..self.create_view(now)
@@ -91,11 +114,13 @@ impl Coordinator {
         .get_status()
     }
 
+    /// Returns whether a splitter that is shutting down has handed over, and the driver may stop.
     pub fn is_shutdown_complete(&self, now: Time) -> bool {
         self.cluster
             .is_shutdown_complete(now, self.admission.records().pending_ban_count() > 0)
     }
 
+    /// Such a splitter shuts down by itself.
     pub fn is_own_key_revoked(&self) -> bool {
         self.admission
             .trust()
@@ -103,9 +128,9 @@ impl Coordinator {
             .contains_key(self.config.certificate.subject)
     }
 
-    /// Call it before every other input, so that none is handled on bans from before a pause. A
+    /// It precedes every input, so that none is handled on bans from before a pause. A
     /// pause lasts until the next tick, so the messages that queued up during it refresh nothing.
-    pub fn detect_pause(&mut self, now: Time) {
+    fn detect_pause(&mut self, now: Time) {
         if was_paused(now, self.timers.get_deadline(Timer::Tick)) {
             self.cluster.handle_interruption(now);
             self.update_records(now, RecordInput::Paused);
@@ -113,6 +138,7 @@ impl Coordinator {
     }
 
     pub fn handle_command(&mut self, now: Time, command: Command) {
+        self.detect_pause(now);
         match command {
             Command::Shutdown => self.cluster.begin_shutdown(now, &mut self.outbox),
             Command::EnablePublications => self.publisher = Publisher::Idle,
@@ -125,12 +151,21 @@ impl Coordinator {
         }
     }
 
+    /// # Panics
+    /// If the media is not a whole number of MPEG-TS packets.
     pub fn handle_feed(&mut self, now: Time, event: FeedEvent) {
+        self.detect_pause(now);
         match event {
             FeedEvent::Media {
                 packets,
                 is_start_point,
-            } => self.source.handle_media(now, &packets, is_start_point),
+            } => {
+                assert!(
+                    packets.len().is_multiple_of(PACKET_SIZE),
+                    "packets must be whole MPEG-TS packets"
+                );
+                self.source.handle_media(now, &packets, is_start_point)
+            }
             FeedEvent::StartupHeader(header) => self.source.handle_startup_header(header),
             FeedEvent::Ended => {
                 let delay = self.config.delivery.parameters().play_deadline() + FEED_END_MARGIN;
@@ -139,7 +174,12 @@ impl Coordinator {
         }
     }
 
-    pub fn handle_connection(&mut self, now: Time, id: ConnectionId, event: ConnectionEvent) {
+    pub fn handle_connection(&mut self, now: Time, id: ConnectionId, mut event: ConnectionEvent) {
+        self.detect_pause(now);
+        if let ConnectionEvent::Opened { queue_delay, .. } = &mut event {
+            *queue_delay = self.shards.lag().max(*queue_delay);
+            self.outbox.charge_uplink(HANDSHAKE_SIZE);
+        }
         let service = self.create_view(now).get_service();
         if let Some(outcome) =
             self.admission
@@ -150,6 +190,7 @@ impl Coordinator {
     }
 
     pub fn handle_store(&mut self, now: Time, event: StoreEvent) {
+        self.detect_pause(now);
         let has_members = self.admission.members().member_count() > 0;
         match event {
             StoreEvent::EpochsReserved(first_epoch) => {
@@ -180,6 +221,7 @@ impl Coordinator {
     }
 
     pub fn handle_server(&mut self, now: Time, server_index: usize, event: ServerEvent) {
+        self.detect_pause(now);
         match event {
             _ if server_index >= self.config.servers.len() => {}
             ServerEvent::Opened => {
@@ -202,13 +244,26 @@ impl Coordinator {
         }
     }
 
-    pub fn handle_shard_output(&mut self, now: Time, output: ShardOutput) {
+    pub fn handle_shard_output(&mut self, now: Time, shard_index: usize, output: ShardOutput) {
+        self.detect_pause(now);
+        // The router must know of every earlier decision.
+        self.route_inputs();
         match output {
+            ShardOutput::Event(event) => self.outbox.push_event(event),
+            ShardOutput::Beacon(epoch) => self.cluster.handle_beacon(now, epoch),
+            ShardOutput::Transfer(transfer) => self.router.handle_transfer(transfer),
+            ShardOutput::MemberRemoved {
+                placement_hash,
+                penalty,
+            } => self.router.handle_removal(now, placement_hash, penalty),
+            ShardOutput::MemberResumed(session) => {
+                self.update_admission(now, AdmissionInput::MemberResumed(session))
+            }
             ShardOutput::StateChanged(session, state) => {
                 self.update_admission(now, AdmissionInput::StateChanged(session, state))
             }
-            ShardOutput::MemberTimedOut(session) => {
-                self.update_admission(now, AdmissionInput::MemberTimedOut(session))
+            ShardOutput::MemberLost(session) => {
+                self.update_admission(now, AdmissionInput::MemberLost(session))
             }
             ShardOutput::Report(session, report) => {
                 self.update_admission(now, AdmissionInput::Report(session, report))
@@ -229,17 +284,23 @@ impl Coordinator {
                     self.become_standby(now, epoch);
                 }
             }
-            ShardOutput::BlockPlanned(demands) => self.seal_block(now, &demands),
-            ShardOutput::Status(status) => {
-                let absent_counts = status.teams.iter().map(|team| team.absent_count).collect();
-                self.update_admission(now, AdmissionInput::AbsentCounts(absent_counts));
-                self.shard_status = *status;
+            ShardOutput::BlockPlanned(demands) => {
+                self.shards.handle_demands(shard_index, demands);
+                self.seal_block(now);
             }
+            ShardOutput::Status(status) => self.shards.handle_status(now, shard_index, *status),
         }
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
+        self.detect_pause(now);
         if self.timers.poll_periodic(Timer::Tick, now, TICK_INTERVAL) {
+            self.shards.handle_tick(now, self.router.used_shard_count());
+            let teams = self.shards.status().teams.iter();
+            self.update_admission(
+                now,
+                AdmissionInput::AbsentCounts(teams.map(|team| team.absent_count).collect()),
+            );
             self.update_role(now);
             self.maintain_audience(now);
             if self.cluster.role().is_active() && self.source.ingest().is_waiting() {
@@ -247,11 +308,14 @@ impl Coordinator {
             }
             self.update_servers(now);
         }
+        self.seal_block(now);
         if self.is_block_due(now) {
             self.source.extend_timeline(now);
             // The timeline may have stopped at a loss, before the end of a full block.
             if self.is_block_due(now) {
-                self.is_planning_block = true;
+                self.route_inputs();
+                self.shards
+                    .start_planning(now, self.router.used_shard_count());
                 let stream_kbps = self.source.ingest().timeline().rate_kbps();
                 self.outbox
                     .send_to_shard(ShardInput::PlanBlock { stream_kbps });
@@ -260,31 +324,29 @@ impl Coordinator {
     }
 
     /// The other timers are checked on the tick, so they cost no wakeup.
-    pub fn poll_timeout(&self) -> Option<Time> {
-        (self
-            .timers
-            .get_deadline(Timer::Tick)
-            .into_iter()
-            .chain(self.get_seal_time()))
-        .min()
+    pub fn poll_timeout(&self) -> Time {
+        let deadlines = [
+            self.timers.get_deadline(Timer::Tick),
+            self.get_seal_time(),
+            self.shards.plan_deadline(),
+        ];
+        (deadlines.into_iter().flatten().min()).expect("the tick timer never stops")
     }
 
-    /// Returns whether `beacon` is a new one of this standby's leader.
-    pub fn handle_beacon(&mut self, now: Time, beacon: &Beacon) -> bool {
-        self.cluster.handle_beacon(now, beacon)
-    }
-
-    /// Replaces `datagram` with the next beacon and returns its destination.
-    pub fn poll_beacon(&mut self, datagram: &mut Vec<u8>) -> Option<SocketAddr> {
-        self.cluster.poll_beacon(datagram)
-    }
-
-    pub fn poll_shard_input(&mut self) -> Option<ShardInput> {
-        self.outbox.poll_shard_input()
+    /// Returns the next input with the index of its shard.
+    pub fn poll_shard_input(&mut self) -> Option<(usize, ShardInput)> {
+        self.route_inputs();
+        self.router.poll_input()
     }
 
     pub fn poll_event(&mut self) -> Option<SplitterEvent> {
         self.outbox.poll_event()
+    }
+
+    fn route_inputs(&mut self) {
+        while let Some(input) = self.outbox.poll_shard_input() {
+            self.router.route_input(input);
+        }
     }
 
     fn create_view(&self, now: Time) -> CoordinatorView<'_> {
@@ -296,7 +358,8 @@ impl Coordinator {
             blocks: &self.blocks,
             cluster: &self.cluster,
             admission: &self.admission,
-            shard: &self.shard_status,
+            shard: self.shards.status(),
+            control_byte_count: self.outbox.control_byte_count(),
         }
     }
 
@@ -307,7 +370,7 @@ impl Coordinator {
     fn update_records(&mut self, now: Time, input: RecordInput) {
         self.update_admission(now, AdmissionInput::Record(input));
         if self.is_own_key_revoked() {
-            self.handle_command(now, Command::Shutdown);
+            self.cluster.begin_shutdown(now, &mut self.outbox);
         }
     }
 
@@ -316,8 +379,7 @@ impl Coordinator {
             JoinOutcome::NoActiveSplitter => self.cluster.handle_join_attempt(now),
             JoinOutcome::Accepted(join) => {
                 if let Some(welcome) = self.create_view(now).create_welcome(&join) {
-                    self.admission
-                        .send_welcome(now, join, welcome, &mut self.outbox);
+                    self.admission.send_welcome(join, welcome, &mut self.outbox);
                 }
             }
         }
@@ -358,7 +420,7 @@ impl Coordinator {
             .cluster
             .role()
             .as_active()
-            .filter(|_| !self.is_planning_block)?;
+            .filter(|_| self.shards.plan_deadline().is_none())?;
         active.get_seal_time(
             self.source.ingest().estimate_end_index(),
             &self.config.delivery,
@@ -369,10 +431,13 @@ impl Coordinator {
         self.get_seal_time().is_some_and(|due_at| now >= due_at)
     }
 
-    fn seal_block(&mut self, now: Time, demands: &[ParityDemand]) {
-        self.is_planning_block = false;
+    /// Seals the due block once the shards have planned it.
+    fn seal_block(&mut self, now: Time) {
+        let Some(demands) = self.shards.poll_demands(now) else {
+            return;
+        };
         let count_parity =
-            |count| ParityDemand::count_shared_chunks(demands, &self.config.delivery, count);
+            |count| ParityDemand::count_shared_chunks(&demands, &self.config.delivery, count);
         let timeline = self.source.ingest().timeline();
         let Some((block, dropped_byte_count)) =
             self.cluster.seal_block(now, timeline, count_parity)
@@ -395,6 +460,10 @@ impl Coordinator {
         let sealed_by = now + self.config.delivery.parameters().play_deadline();
         (self.publisher).record_seal(now, self.admission.match_state(), sealed_by);
         let publications = (self.publisher).create_publications(self.create_view(now), &block);
+        if !matches!(self.publisher, Publisher::Disabled) {
+            // For one cache's fetch of the block.
+            self.outbox.charge_uplink(block.media.len());
+        }
         self.outbox.push_publications(publications);
         self.outbox.send_to_shard(ShardInput::DispatchBlock(block));
         self.cluster.send_updates(timeline, &mut self.outbox);
@@ -491,7 +560,7 @@ impl Coordinator {
             self.update_records(now, RecordInput::ServerConnected(server_index));
             self.timers.set_deadline(Timer::StartupHeader, now);
         }
-        let local = create_local_state(&self.admission, self.source.ingest(), &self.shard_status);
+        let local = create_local_state(&self.admission, self.source.ingest(), self.shards.status());
         if let Some(epoch) = self.cluster.find_new_leader(now, &heartbeat, local) {
             self.become_standby(now, epoch);
         }
@@ -518,8 +587,8 @@ impl Coordinator {
             self.outbox
                 .send_to_group(&ServerMessage::Heartbeat(heartbeat));
             let local =
-                create_local_state(&self.admission, self.source.ingest(), &self.shard_status);
-            (self.cluster).queue_beacons(now, local, self.admission.addresses());
+                create_local_state(&self.admission, self.source.ingest(), self.shards.status());
+            (self.cluster).send_beacons(now, local, self.admission.addresses(), &mut self.outbox);
             self.cluster
                 .send_feed_report(now, self.source.ingest(), &mut self.outbox);
         }
@@ -556,9 +625,9 @@ impl Coordinator {
 
     fn update_role(&mut self, now: Time) {
         if self.timers.poll_expired(Timer::Shutdown, now) {
-            self.handle_command(now, Command::Shutdown);
+            self.cluster.begin_shutdown(now, &mut self.outbox);
         }
-        let local = create_local_state(&self.admission, self.source.ingest(), &self.shard_status);
+        let local = create_local_state(&self.admission, self.source.ingest(), self.shards.status());
         let udp_members = (self.admission.members().list_records())
             .filter_map(|record| record.state.address.map(|_| record.session));
         if let Some(epoch) = self

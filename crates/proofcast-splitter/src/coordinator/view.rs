@@ -1,5 +1,6 @@
 //! Builds what a splitter says about itself: the status, heartbeats and welcomes. It changes nothing.
 
+use proofcast_proto::Route;
 use std::time::Duration;
 
 use proofcast_proto::wire::{MediaPath, Welcome};
@@ -42,7 +43,10 @@ pub struct CoordinatorView<'a> {
     pub blocks: &'a BlockArchive,
     pub cluster: &'a Cluster,
     pub admission: &'a Admission,
+    /// Of all shards.
     pub shard: &'a ShardStatus,
+    /// The bytes that the coordinator itself has sent to viewers.
+    pub control_byte_count: u64,
 }
 
 pub fn create_local_state<'a>(
@@ -91,7 +95,8 @@ impl CoordinatorView<'_> {
             self.cluster.role().as_active()?,
             members.get_record(join.session)?,
         );
-        let team = &members.teams()[members.get_location(join.session)?.team_index];
+        let team_index = members.get_location(join.session)?.team_index;
+        let team = &members.teams()[team_index];
         // A newcomer fetches its start point from teammates that have finished fetching theirs.
         let can_serve_start_point = |_: &u64| {
             team.count_entered_after(now - STARTUP_DURATION)
@@ -130,6 +135,7 @@ impl CoordinatorView<'_> {
             match_number: record.match_number,
             session: record.session,
             session_key: record.session_key,
+            route: Route::from_team_index(team_index),
             epoch: active.create_start(now, own_address, members.member_count()),
             standbys: addresses.list_standbys(join.connection.address),
             delivery: self.config.delivery.parameters(),
@@ -310,7 +316,7 @@ impl CoordinatorView<'_> {
             fallback_chunk_count: shard.fallback_chunk_count,
             dropped_fallback_chunk_count: shard.dropped_fallback_chunk_count,
             sent_datagram_byte_count: shard.sent_datagram_byte_count,
-            sent_control_byte_count: shard.sent_control_byte_count,
+            sent_control_byte_count: shard.sent_control_byte_count + self.control_byte_count,
             viewer_millisecond_count: shard.viewer_second_count * 1_000,
             errored_viewer_second_count: shard.errored_viewer_second_count,
             peer_byte_count: shard.sources.peer_byte_count,

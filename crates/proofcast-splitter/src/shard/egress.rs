@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use proofcast_proto::rate_limit::{Pacer, TokenBucket, compute_send_duration};
-use proofcast_proto::wire::{CHUNK_WIRE_SIZE, IP_AND_UDP_HEADER_SIZE, Message, Resume, Signal};
-use proofcast_proto::{ConnectionId, PeerId, SessionId, Time};
+use proofcast_proto::wire::{CHUNK_WIRE_SIZE, IP_AND_UDP_HEADER_SIZE, Message, Signal};
+use proofcast_proto::{ConnectionId, SessionId, Time};
 
 use crate::rate_meter::RateMeter;
 
@@ -30,7 +30,7 @@ const SIGNAL_BURST_SECONDS: f64 = 0.3;
 /// messages precede them all: they are sent at once, and only charged.
 pub struct EgressScheduler {
     /// Indexed by [`Class`].
-    queues: [VecDeque<(SessionId, Transmit)>; Class::Fallback as usize + 1],
+    queues: [VecDeque<Transmit>; Class::Fallback as usize + 1],
     pacer: Pacer,
     /// In bytes.
     signal_budget: TokenBucket,
@@ -44,16 +44,8 @@ pub struct EgressScheduler {
     control_byte_count: u64,
 }
 
-pub enum Transmit {
-    /// With the path that overrides the member's.
-    Message(Message, Option<Path>),
-    BanConfirmation(ConnectionId, PeerId),
-    /// The roster is created when it is sent, so none is wasted on a connection that has closed.
-    Roster {
-        connection: ConnectionId,
-        resume: Option<Box<Resume>>,
-    },
-}
+/// A message with its recipient, and the path that overrides the recipient's own.
+pub type Transmit = (SessionId, Message, Option<Path>);
 
 /// How a datagram travels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,10 +60,9 @@ enum Class {
     Turn,
     /// Pongs and refusals.
     Signal,
-    /// Takeovers, expulsions and roster deltas.
+    /// The control streams: takeovers, expulsions and rosters.
     Notice,
-    /// Rosters, and other messages on control connections that can wait.
-    BulkControl,
+
     /// Media for single viewers.
     Fallback,
 }
@@ -92,6 +83,19 @@ impl EgressScheduler {
             datagram_byte_count: 0,
             control_byte_count: 0,
         }
+    }
+
+    /// Replaces the uplink, which is the shard's part of the splitter's.
+    pub fn set_uplink(&mut self, now: Time, uplink_kbps: u32) {
+        let signal_rate = f64::from(uplink_kbps) * 125.0 * SIGNAL_SHARE;
+        self.signal_budget
+            .set_rate(now, signal_rate, signal_rate * SIGNAL_BURST_SECONDS);
+        let Self {
+            rate_kbps,
+            max_queue_length,
+            ..
+        } = Self::new(uplink_kbps);
+        (self.rate_kbps, self.max_queue_length) = (rate_kbps, max_queue_length);
     }
 
     pub fn rate_kbps(&self) -> u32 {
@@ -134,7 +138,7 @@ impl EgressScheduler {
         };
         let queue = &mut self.queues[class as usize];
         if queue.len() < self.max_queue_length {
-            queue.push_back((session, Transmit::Message(message, path)));
+            queue.push_back((session, message, path));
         }
     }
 
@@ -142,35 +146,12 @@ impl EgressScheduler {
         self.push_message(session, Message::Signal(signal), None);
     }
 
-    pub fn push_roster(
-        &mut self,
-        session: SessionId,
-        connection: ConnectionId,
-        resume: Option<Box<Resume>>,
-    ) {
-        self.queues[Class::BulkControl as usize]
-            .push_back((session, Transmit::Roster { connection, resume }));
-    }
-
-    /// A forger's whole team reports it, so one ban takes hundreds of these.
-    pub fn push_ban_confirmation(
-        &mut self,
-        session: SessionId,
-        connection: ConnectionId,
-        peer_id: PeerId,
-    ) {
-        let queue = &mut self.queues[Class::BulkControl as usize];
-        if queue.len() < self.max_queue_length {
-            queue.push_back((session, Transmit::BanConfirmation(connection, peer_id)));
-        }
-    }
-
     pub fn clear_queues(&mut self) {
         self.queues.iter_mut().for_each(VecDeque::clear);
     }
 
     /// Returns the next item that pacing allows. Record its bytes if it is sent.
-    pub fn poll_transmit(&mut self, now: Time) -> Option<(SessionId, Transmit)> {
+    pub fn poll_transmit(&mut self, now: Time) -> Option<Transmit> {
         if let byte_count @ 1.. = std::mem::take(&mut self.uncharged_byte_count) {
             self.essential_meter.record_bytes(now, byte_count);
             self.pacer.record_send(now, byte_count, self.rate_kbps);
@@ -184,7 +165,10 @@ impl EgressScheduler {
         {
             return Some(notice);
         }
-        let mut is_within_share = |(_, transmit): &mut (SessionId, Transmit)| matches!(transmit, Transmit::Message(message, _) if self.signal_budget.try_take(now, message.estimate_wire_size() as f64));
+        let mut is_within_share = |(_, message, _): &mut Transmit| {
+            self.signal_budget
+                .try_take(now, message.estimate_wire_size() as f64)
+        };
         [Class::Signal, Class::Notice]
             .into_iter()
             .find_map(|class| self.queues[class as usize].pop_front_if(&mut is_within_share))
@@ -238,8 +222,8 @@ mod tests {
     fn backlog_of_signals_does_not_hold_back_a_notice() {
         let mut egress = EgressScheduler::new(10_000);
         (0..MIN_QUEUE_LENGTH).for_each(|_| egress.push_signal(SessionId(1), Signal::PingRequest));
-        let notice = Transmit::Message(Message::Signal(Signal::PingRequest), None);
-        egress.queues[Class::Notice as usize].push_back((SessionId(2), notice));
+        let notice = Message::Signal(Signal::PingRequest);
+        egress.queues[Class::Notice as usize].push_back((SessionId(2), notice, None));
         assert_eq!(egress.poll_transmit(Time::ZERO).unwrap().0, SessionId(2));
     }
 
@@ -256,7 +240,8 @@ mod tests {
                 None,
             );
         }
-        egress.push_roster(SessionId(3), ConnectionId(0), None);
+        let notice = Message::Signal(Signal::PingRequest);
+        egress.queues[Class::Notice as usize].push_back((SessionId(3), notice, None));
         egress.push_signal(SessionId(2), Signal::PingRequest);
         egress.push_message(
             SessionId(1),
@@ -274,14 +259,12 @@ mod tests {
                 egress.record_other_traffic(4_800);
             }
             let now = Time::ZERO + millis(time_ms);
-            while let Some((session, transmit)) = egress.poll_transmit(now) {
-                if let Transmit::Message(message, _) = transmit {
-                    egress.record_message(now, &message, path, MAX_DATAGRAM_SIZE);
-                }
+            while let Some((session, message, _)) = egress.poll_transmit(now) {
+                egress.record_message(now, &message, path, MAX_DATAGRAM_SIZE);
                 sessions.push(session.0);
             }
         }
-        assert_eq!(sessions[..4], [2, 1, 3, 4]);
+        assert_eq!(sessions[..4], [2, 3, 1, 4]);
         let rate_kbps = sessions.len() * CHUNK_WIRE_SIZE / 125;
         assert!((5_300..5_600).contains(&rate_kbps), "{rate_kbps}");
         egress.clear_queues();

@@ -1,5 +1,6 @@
 //! A shard's copy of what the coordinator has decided: the role, the epoch and the revocations.
 
+use crate::cluster::{Beacon, BeaconReceiver};
 use proofcast_proto::cache::{BlockKeyPair, BlockKeySchedule};
 use proofcast_proto::{BlockId, Epoch, Revocation, SealedBlock, SecretKey};
 
@@ -18,6 +19,7 @@ pub enum ShardRole {
     Standby {
         epoch: Epoch,
         next_epoch_key: SecretKey,
+        beacons: BeaconReceiver,
     },
     Active {
         epoch_key: SecretKey,
@@ -74,10 +76,18 @@ impl EpochState {
     }
 
     /// Returns the revocation to send to a member that follows `epoch`. One in another epoch may
-    /// follow the revoked key, and then has no control connection here.
+    /// follow the revoked key, and then has no control stream here.
     pub fn select_revocation(&self, epoch: Epoch) -> Option<Revocation> {
         self.latest_revocation
             .filter(|_| self.epoch() != Some(epoch))
+    }
+
+    /// Returns the leader's epoch if `beacon` is a new one of this standby's leader.
+    pub fn accept_beacon(&mut self, beacon: &Beacon) -> Option<Epoch> {
+        let ShardRole::Standby { epoch, beacons, .. } = &mut self.role else {
+            return None;
+        };
+        beacons.accept_beacon(beacon).then_some(*epoch)
     }
 
     pub fn set_role(&mut self, role: ShardRole) {

@@ -31,11 +31,12 @@ impl FallbackServer {
         &self.budget
     }
 
-    pub fn allocate_rate(&mut self, now: Time, block: &SealedBlock, spare_kbps: u32) {
+    /// `share` is the shard's part of the configured limit.
+    pub fn allocate_rate(&mut self, now: Time, block: &SealedBlock, spare_kbps: u32, share: f64) {
         self.budget.allocate_rate(
             now,
             block.data_count() + 1,
-            spare_kbps.min(self.max_rate_kbps),
+            spare_kbps.min((f64::from(self.max_rate_kbps) * share) as u32),
         );
     }
 

@@ -4,13 +4,15 @@
 
 mod egress;
 mod epoch_state;
-mod expiring_map;
+
 mod fallback_server;
 mod ping_responder;
 mod playback_ledger;
 mod session;
 mod session_table;
+mod team_table;
 
+use proofcast_proto::Slot;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -19,25 +21,27 @@ use bytes::Bytes;
 
 use proofcast_proto::rate_limit::FairBudget;
 use proofcast_proto::wire::{
-    BlockSignal, Datagram, DeliveryMode, EpochStart, Message, Notice, Origin, PendingFragment,
-    Resume, Signal, SplitterMessage, encode_message,
+    BlockSignal, Datagram, DeliveryMode, EpochStart, MemberMessage, Message, Notice, Origin,
+    Refusal, Signal, SplitterMessage, encode_message,
 };
 use proofcast_proto::{
-    ConnectionId, ControlStream, ControlStreamId, DatagramOutcome, PeerId, Revocation, SealedBlock,
-    SessionId, Time, TimerTable, Urgency, millis,
+    ConnectionId, ControlStream, ControlStreamId, DatagramOutcome, PeerId, Revocation, SessionId,
+    Time, TimerTable, Urgency, millis,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use self::egress::{EgressScheduler, Path, Transmit};
+use self::egress::{EgressScheduler, Path};
 use self::epoch_state::{EpochState, ShardRole};
-use self::expiring_map::ExpiringMap;
 use self::fallback_server::FallbackServer;
 use self::ping_responder::{PingContext, PingResponder};
+use self::playback_ledger::LedgerEntry;
 pub use self::playback_ledger::SourceTotals;
 use self::session::Session;
 use self::session_table::SessionTable;
+use self::team_table::TeamTable;
 use crate::block_archive::BlockArchive;
+use crate::cluster::Beacon;
 use crate::config::{SplitterConfig, TeamConfig};
 use crate::event::SplitterEvent;
 use crate::fallback_budget::Requester;
@@ -46,8 +50,9 @@ use crate::message::{
     Activation, MemberInput, Report, ShardCounters, ShardInput, ShardOutput, ShardStatus,
 };
 use crate::record::{Location, MemberRecord};
-use crate::team::{Member, Presence, RelayScore, Team, TeamLoad, TeamOutput};
+use crate::team::{Member, Presence, Team, TeamLoad, TeamOutput};
 use crate::tick::{TICK_INTERVAL, VISITS_PER_TEAM_AND_TICK, was_paused};
+use proofcast_proto::Route;
 
 /// At kickoff every visit has changes to send. Beyond this count the visits slow down and the deltas
 /// grow, so that the media keeps its share of the thread.
@@ -61,35 +66,44 @@ const ANNOUNCEMENT_TIMEOUT_PER_MEMBER: Duration = Duration::from_micros(10);
 /// This many identities fit one segment.
 const MAX_PEERS_PER_NOTICE: usize = 35;
 
-/// A new member gets the keys of this many sealed blocks, which reach back to its start point.
-const KEY_BACKLOG_BLOCK_COUNT: u32 = 192;
-
 /// The epoch certificates of all members that are verified, at two signatures each: about 1% of a
 /// core. One genuine certificate suffices, and the fair share lets it pass a flood.
 const CERTIFICATES_PER_SECOND: f64 = 100.0;
 const CERTIFICATE_BURST: f64 = 32.0;
 
+/// While this many outputs wait for the coordinator, reports are dropped. Their senders resubmit them.
+const MAX_QUEUED_OUTPUT_COUNT: usize = 16_384;
+
+/// Runs some of the teams. Its inputs come from the [`crate::Coordinator`], which gets its outputs.
 pub struct Shard {
+    /// Of the whole splitter.
+    uplink_kbps: u32,
     team_config: TeamConfig,
     pings: PingResponder,
     random: StdRng,
     epoch: EpochState,
-    teams: Vec<Team>,
+    teams: TeamTable,
     sessions: SessionTable,
     certificate_budget: FairBudget,
     blocks: BlockArchive,
     fallback: FallbackServer,
-    /// Of the members that have left, by placement hash, so that a rejoin clears no demotion.
-    departed_scores: ExpiringMap<u64, RelayScore>,
+
     egress: EgressScheduler,
-    second_fragment: PendingFragment,
+    /// They precede the queues of `egress`: second fragments, beacons, and those for removed members.
+    sealed_datagrams: VecDeque<(Vec<u8>, SocketAddr)>,
     timers: TimerTable<Timer>,
     /// When this process last became active or resumed from a pause.
     resumed_at: Time,
     member_heard_at: Option<Time>,
     counters: ShardCounters,
     outputs: VecDeque<ShardOutput>,
-    events: VecDeque<SplitterEvent>,
+}
+
+/// A member on its way to another shard.
+pub struct MemberTransfer {
+    session: Session,
+    member: Member,
+    ledger_entry: Option<LedgerEntry>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -99,14 +113,26 @@ enum Timer {
 
 /// How a datagram arrived.
 #[derive(Clone, Copy)]
-pub enum Source {
+enum Source {
     Udp(SocketAddr),
     /// On a connection of this session.
     Tunnel(SessionId, ConnectionId),
 }
 
+impl MemberTransfer {
+    pub fn session_id(&self) -> SessionId {
+        self.member.session()
+    }
+}
+
 impl Shard {
-    pub fn new(now: Time, config: &SplitterConfig, seed: [u8; 32]) -> Self {
+    /// Creates the shard at `index` of `count`. `config` must be valid, and `seed` unpredictable outside a simulation.
+    pub fn new(
+        now: Time,
+        config: &SplitterConfig,
+        (index, count): (usize, usize),
+        seed: [u8; 32],
+    ) -> Self {
         let limits = &config.limits;
         let mut timers = TimerTable::default();
         timers.set_deadline(Timer::Tick, now);
@@ -115,20 +141,23 @@ impl Shard {
             pings: PingResponder::new(config),
             random: StdRng::from_seed(seed),
             epoch: EpochState::default(),
-            teams: Vec::new(),
+            teams: TeamTable::new(index, count),
+            uplink_kbps: limits.uplink_kbps,
             sessions: SessionTable::default(),
-            certificate_budget: FairBudget::new(CERTIFICATES_PER_SECOND, CERTIFICATE_BURST),
+            certificate_budget: FairBudget::new(
+                CERTIFICATES_PER_SECOND / count as f64,
+                CERTIFICATE_BURST,
+            ),
             blocks: BlockArchive::default(),
             fallback: FallbackServer::new(now, config),
-            departed_scores: ExpiringMap::default(),
+
             egress: EgressScheduler::new(limits.uplink_kbps),
-            second_fragment: PendingFragment::default(),
+            sealed_datagrams: VecDeque::new(),
             timers,
             resumed_at: now,
             member_heard_at: None,
             counters: ShardCounters::default(),
             outputs: VecDeque::new(),
-            events: VecDeque::new(),
         }
     }
 
@@ -138,29 +167,40 @@ impl Shard {
             ShardInput::BecomeStandby {
                 epoch,
                 next_epoch_key,
+                beacons,
             } => {
                 self.epoch.set_role(ShardRole::Standby {
                     epoch,
                     next_epoch_key: *next_epoch_key,
+                    beacons,
                 });
                 self.egress.clear_queues();
                 self.sessions.close_streams();
                 self.teams.iter_mut().for_each(Team::stop_delivery);
             }
-            ShardInput::SetTeamCount(count) => (self.teams).resize_with(count, || {
-                Team::new(self.team_config.clone(), self.random.random())
-            }),
+            ShardInput::SetTeamCount(count) => {
+                (self.teams).set_total_count(count, || {
+                    Team::new(self.team_config.clone(), self.random.random())
+                });
+                let uplink_kbps = f64::from(self.uplink_kbps) * self.teams.get_share();
+                self.egress.set_uplink(now, uplink_kbps.max(1_000.0) as u32);
+                self.report_status();
+            }
             ShardInput::InsertMember { location, record } => {
                 self.insert_member(now, location, &record)
             }
             ShardInput::Member(id, input) => self.handle_member_input(now, id, input),
-            ShardInput::SendControl {
-                connection,
-                message,
-            } => self.send_control(connection, &message),
-            ShardInput::CloseConnection(connection) => self
-                .events
-                .push_back(SplitterEvent::Disconnect { connection }),
+            ShardInput::AcceptTransfer {
+                location,
+                nonce,
+                transfer,
+            } => self.accept_transfer(now, location, nonce, *transfer),
+            ShardInput::ChargeUplink(sizes) => sizes
+                .into_iter()
+                .for_each(|size| self.egress.record_other_traffic(size)),
+            ShardInput::SendBeacon(datagram, address) => {
+                self.sealed_datagrams.push_back((datagram, address))
+            }
             ShardInput::AnnounceExpulsions {
                 team_index,
                 peer_ids,
@@ -169,13 +209,15 @@ impl Shard {
                 self.teams[team_index].start_liveness_check(now);
                 self.drain_team(team_index);
             }
-            ShardInput::KeyRevoked(revocation) => self.announce_revocation(*revocation),
+            ShardInput::KeyRevoked(revocation) => self.announce_revocation(now, *revocation),
             ShardInput::MatchStarted => self.epoch.record_match_start(),
             ShardInput::CountLateReports { peer_id, resume } => {
-                self.pings.count_late_reports(now, peer_id, &resume)
+                self.pings.count_late_reports(now, peer_id, &resume);
+                self.report_status();
             }
             ShardInput::PlanBlock { stream_kbps } => {
-                let uplink_kbps = f64::from(self.egress.rate_kbps()) / self.teams.len() as f64;
+                let uplink_kbps =
+                    f64::from(self.egress.rate_kbps()) / self.teams.team_count() as f64;
                 let load = TeamLoad {
                     stream_kbps,
                     uplink_kbps,
@@ -187,9 +229,13 @@ impl Shard {
             }
             ShardInput::DispatchBlock(block) => {
                 self.epoch.record_block(&block);
-                self.fallback
-                    .allocate_rate(now, &block, self.egress.get_spare_kbps(now));
-                for team_index in 0..self.teams.len() {
+                self.fallback.allocate_rate(
+                    now,
+                    &block,
+                    self.egress.get_spare_kbps(now),
+                    self.teams.get_share(),
+                );
+                for team_index in self.teams.list_indices() {
                     self.teams[team_index].dispatch_block(now, &block);
                     self.drain_team(team_index);
                 }
@@ -201,7 +247,29 @@ impl Shard {
         }
     }
 
-    pub fn handle_datagram(&mut self, now: Time, source: Source, bytes: &[u8]) -> DatagramOutcome {
+    /// Takes a datagram whose route selects this shard.
+    pub fn handle_datagram(
+        &mut self,
+        now: Time,
+        source: SocketAddr,
+        bytes: &[u8],
+    ) -> DatagramOutcome {
+        let Some(beacon) = Beacon::parse(bytes) else {
+            return self.receive_datagram(now, Source::Udp(source), bytes);
+        };
+
+        let Some(epoch) = self.epoch.accept_beacon(&beacon) else {
+            return DatagramOutcome::Ignored;
+        };
+        self.outputs.push_back(ShardOutput::Beacon(epoch));
+        DatagramOutcome::Accepted
+    }
+
+    pub fn member_count(&self) -> usize {
+        self.sessions.session_count()
+    }
+
+    fn receive_datagram(&mut self, now: Time, source: Source, bytes: &[u8]) -> DatagramOutcome {
         let result = self.process_datagram(now, source, bytes);
         (self.counters.datagrams).record_outcome(result.err().unwrap_or(DatagramOutcome::Accepted))
     }
@@ -215,7 +283,7 @@ impl Shard {
         }
         if self.epoch.is_active() {
             self.visit_members(now);
-            for team_index in 0..self.teams.len() {
+            for team_index in self.teams.list_indices() {
                 self.teams[team_index].handle_tick(now, &self.blocks);
                 self.drain_team(team_index);
             }
@@ -224,59 +292,43 @@ impl Shard {
                 self.send_segments(now);
             }
         }
-        self.outputs
-            .push_back(ShardOutput::Status(Box::new(self.get_status(now))));
+        self.report_status();
     }
 
+    /// A shard without teams needs no tick.
     pub fn poll_timeout(&self) -> Option<Time> {
-        let deadlines = [self.timers.get_next_deadline(), self.egress.poll_timeout()];
+        let deadlines = [
+            self.timers
+                .get_next_deadline()
+                .filter(|_| self.teams.team_count() > 0),
+            self.egress.poll_timeout(),
+        ];
         deadlines.into_iter().flatten().min()
     }
 
     /// Replaces `datagram` with the next datagram and returns its destination.
     pub fn poll_transmit(&mut self, now: Time, datagram: &mut Vec<u8>) -> Option<SocketAddr> {
-        let mut destination = self.second_fragment.poll_transmit(datagram);
-        while destination.is_none() {
-            match self.egress.poll_transmit(now)? {
-                (id, Transmit::Roster { connection, resume }) => {
-                    self.send_roster(now, id, connection, resume.as_deref())
-                }
-                (_, Transmit::BanConfirmation(connection, peer_id)) => {
-                    self.send_control(connection, &SplitterMessage::BanConfirmed(peer_id))
-                }
-                (id, Transmit::Message(message, path)) => {
-                    destination = self.send_message(now, id, message, path, datagram)
-                }
+        if let Some((bytes, address)) = self.sealed_datagrams.pop_front() {
+            bytes.clone_into(datagram);
+            return Some(address);
+        }
+        loop {
+            let (id, message, path) = self.egress.poll_transmit(now)?;
+            if let Some(address) = self.send_message(now, id, message, path, datagram) {
+                return Some(address);
             }
         }
-        destination
-    }
-
-    /// Charges the uplink for one cache's fetch of `block`. It has those of a predecessor already.
-    pub fn record_publication(&mut self, block: &SealedBlock) {
-        if self.epoch.epoch() == Some(block.header.block.epoch()) {
-            self.record_other_traffic(block.media.len());
-        }
-    }
-
-    /// Charges the uplink for bytes that the driver sends outside the shard's queues.
-    pub fn record_other_traffic(&mut self, byte_count: usize) {
-        self.egress.record_other_traffic(byte_count);
     }
 
     pub fn poll_output(&mut self) -> Option<ShardOutput> {
         self.outputs.pop_front()
     }
 
-    pub fn poll_event(&mut self) -> Option<SplitterEvent> {
-        self.events.pop_front()
-    }
-
-    pub fn get_status(&self, now: Time) -> ShardStatus {
-        let mut teams = Vec::from_iter(self.teams.iter().map(|team| team.get_summary(now)));
+    pub(crate) fn get_status(&self) -> ShardStatus {
+        let mut teams = Vec::from_iter(self.teams.iter().map(|team| team.get_summary()));
         for team_index in self.fallback.budget().list_fed_members() {
             if let Some(team) = teams
-                .get_mut(team_index)
+                .get_mut(self.teams.get_local_index(team_index))
                 .filter(|team| team.status.mode != DeliveryMode::Direct)
             {
                 team.status.direct_count += 1;
@@ -298,6 +350,11 @@ impl Shard {
         }
     }
 
+    fn report_status(&mut self) {
+        self.outputs
+            .push_back(ShardOutput::Status(Box::new(self.get_status())));
+    }
+
     fn handle_member_input(&mut self, now: Time, id: SessionId, input: MemberInput) {
         let Some(session) = self.sessions.get_session(id) else {
             return;
@@ -305,71 +362,154 @@ impl Shard {
         let Location { team_index, slot } = session.location();
         let team = &mut self.teams[team_index];
         match input {
-            MemberInput::Connected { connection, resume } => {
+            MemberInput::Connected {
+                connection,
+                is_resumed,
+                claimed_stream,
+            } => {
                 session.set_connection(Some(connection));
-                let stream_id = resume.as_ref().and_then(|resume| resume.control_stream);
-                let new_id = ControlStreamId(self.random.random());
-                if let Some(stream_id) = session.select_stream(stream_id, new_id) {
-                    self.send_control(connection, &SplitterMessage::OpenStream(stream_id));
+                team.handle_presence(now, slot, Presence::Connected);
+                let Some(stream_id) =
+                    session.select_stream(claimed_stream, ControlStreamId(self.random.random()))
+                else {
+                    return;
+                };
+                // The stream of a takeover is retransmitted at once.
+                session.handle_acknowledgement(now, None);
+                self.pings.send_block_keys(now, &self.epoch, session);
+                team.reset_roster(slot);
+                if !is_resumed {
+                    self.sessions.push_roster(now, id, team, None);
                 }
-                if let Some(schedule) = self.pings.key_schedule()
-                    && let Some(keys) = self
-                        .epoch
-                        .derive_block_keys(schedule, KEY_BACKLOG_BLOCK_COUNT)
-                {
-                    self.send_control(connection, &SplitterMessage::BlockKeys(keys));
-                }
-                self.teams[team_index].handle_presence(now, slot, Presence::Connected);
-                self.egress.push_roster(id, connection, resume);
+                self.sessions.schedule_stream(id);
+                self.send_control(
+                    connection,
+                    &SplitterMessage::OpenStream {
+                        id: stream_id,
+                        needs_roster_state: is_resumed,
+                    },
+                );
             }
-            // Most such members have crashed. One that has not is heard again within a round trip.
             MemberInput::Disconnected => {
                 session.set_connection(None);
-                team.handle_presence(now, slot, Presence::Silent);
-                if self.epoch.is_active() {
-                    self.egress.push_signal(id, Signal::PingRequest);
+                // Most members that lose their only path have crashed.
+                if team.members()[slot].state().address.is_none() {
+                    team.handle_presence(now, slot, Presence::Silent);
                 }
             }
-            MemberInput::BanConfirmed(peer_id) => {
-                if let Some(connection) = session.connection() {
-                    self.egress.push_ban_confirmation(id, connection, peer_id);
+            MemberInput::Notify(notice) => {
+                if matches!(*notice, Notice::Redirect(_)) {
+                    team.handle_presence(now, slot, Presence::Redirected);
                 }
+                self.sessions.forward_notice(now, id, &notice);
             }
-            MemberInput::Redirected => team.handle_presence(now, slot, Presence::Redirected),
             MemberInput::Moved { location, nonce } => {
-                session.set_location(location);
-                if let Some(mut member) = team.remove_member(now, slot, false) {
-                    member.enter_team(now, nonce, &mut self.random);
-                    self.outputs
-                        .push_back(ShardOutput::StateChanged(id, member.state()));
-                    self.teams[location.team_index].insert_member(now, location.slot, member);
-                    if let Some(connection) = session.connection() {
-                        self.egress.push_roster(id, connection, None);
-                    }
+                if let Some(transfer) = self.take_member(now, id, false) {
+                    self.accept_transfer(now, location, nonce, transfer);
                 }
             }
-            MemberInput::Removed { is_expelled } => {
-                if let Some(score) = team
-                    .remove_member(now, slot, is_expelled)
-                    .and_then(Member::into_penalty)
-                {
-                    self.departed_scores
-                        .insert(now, session.placement_hash(), score);
-                }
-                self.sessions.remove_session(id);
+            MemberInput::Transfer => {
+                let transfer = self.take_member(now, id, false).map(Box::new);
+                self.outputs.extend(transfer.map(ShardOutput::Transfer));
             }
+            MemberInput::Removed { refusal } => self.remove_member(now, id, refusal),
+            MemberInput::RestorePenalty(score) if self.epoch.is_active() => {
+                team.restore_penalty(now, slot, *score);
+                self.drain_team(team_index);
+            }
+            MemberInput::RestorePenalty(_) => {}
             MemberInput::Tunnel(connection, datagram) => {
-                _ = self.handle_datagram(now, Source::Tunnel(id, connection), &datagram)
+                _ = self.receive_datagram(now, Source::Tunnel(id, connection), &datagram)
             }
-            MemberInput::Report(proof) => {
-                let output = ShardOutput::Report(id, Report::Proof(proof));
-                self.outputs
-                    .extend(session.take_message_token(now).then_some(output));
-            }
+
             MemberInput::Probe(epoch) => self
                 .egress
                 .push_signal(id, session.create_probe(now, epoch)),
         }
+    }
+
+    fn take_member(
+        &mut self,
+        now: Time,
+        id: SessionId,
+        is_expelled: bool,
+    ) -> Option<MemberTransfer> {
+        let session = self.sessions.remove_session(id)?;
+        let Location { team_index, slot } = session.location();
+        Some(MemberTransfer {
+            member: self.teams[team_index].remove_member(now, slot, is_expelled)?,
+            ledger_entry: self
+                .pings
+                .playback_ledger_mut()
+                .take_entry(session.peer_id()),
+            session,
+        })
+    }
+
+    fn accept_transfer(
+        &mut self,
+        now: Time,
+        location: Location,
+        nonce: u32,
+        transfer: MemberTransfer,
+    ) {
+        let (id, team) = (transfer.session_id(), &mut self.teams[location.team_index]);
+        let MemberTransfer {
+            mut session,
+            mut member,
+            ledger_entry,
+        } = transfer;
+        self.pings
+            .playback_ledger_mut()
+            .restore_entry(now, session.peer_id(), ledger_entry);
+        member.enter_team(now, nonce, &mut self.random);
+        self.outputs
+            .push_back(ShardOutput::StateChanged(id, member.state()));
+        team.insert_member(now, location.slot, member);
+        session.set_location(location);
+        if !self.epoch.is_active() {
+            session.reset_stream(None);
+        }
+        self.sessions.insert_session(id, session);
+        if self.epoch.is_active() {
+            self.sessions.push_roster(now, id, team, None);
+        }
+    }
+
+    /// Tells the member once. If that is lost, its pings go unanswered, and its next join gets the refusal.
+    fn remove_member(&mut self, now: Time, id: SessionId, refusal: Option<Refusal>) {
+        let is_expelled = matches!(
+            refusal,
+            Some(Refusal::Banned | Refusal::AccountBanned { .. })
+        );
+        let Some(MemberTransfer {
+            mut session,
+            member,
+            ledger_entry,
+        }) = self.take_member(now, id, is_expelled)
+        else {
+            return;
+        };
+        self.pings
+            .playback_ledger_mut()
+            .restore_entry(now, session.peer_id(), ledger_entry);
+        if let Some(stream_id) = session.stream().map(ControlStream::id) {
+            let (message, mut datagram) = (
+                Message::Signal(Signal::Removed { stream_id, refusal }),
+                Vec::new(),
+            );
+            if let Some((path @ Path::Udp(address), _)) =
+                session.seal_message(&message, member.state(), None, &mut datagram)
+            {
+                self.egress
+                    .record_message(now, &message, path, datagram.len());
+                self.sealed_datagrams.push_back((datagram, address));
+            }
+        }
+        self.outputs.push_back(ShardOutput::MemberRemoved {
+            placement_hash: session.placement_hash(),
+            penalty: member.into_penalty().map(Box::new),
+        });
     }
 
     fn insert_member(&mut self, now: Time, location: Location, record: &MemberRecord) {
@@ -380,14 +520,7 @@ impl Shard {
             })
             .unwrap_or_else(|| Member::new(now, record, self.team_config.capacity));
         member.apply_record(now, record);
-        if session.is_none()
-            && let Some(score) = self.departed_scores.remove(&record.placement_hash)
-            && self.epoch.is_active()
-        {
-            member.restore_penalty(score);
-            self.outputs
-                .push_back(ShardOutput::StateChanged(record.session, member.state()));
-        }
+
         self.teams[location.team_index].insert_member(now, location.slot, member);
         let mut session = session.unwrap_or_else(|| Session::new(record, location));
         session.set_location(location);
@@ -407,7 +540,8 @@ impl Shard {
         let timeout = ANNOUNCEMENT_TIMEOUT + ANNOUNCEMENT_TIMEOUT_PER_MEMBER * member_count as u32;
         self.sessions
             .open_streams(ControlStreamId(self.random.random()));
-        for team in &mut self.teams {
+        for team_index in self.teams.list_indices() {
+            let team = &mut self.teams[team_index];
             team.start_delivery(now, &activation.silent_sessions);
             for member in team.members().values() {
                 let address = select_address(&activation.own_addresses, member.state().address);
@@ -418,6 +552,10 @@ impl Shard {
                 let notice = Notice::Takeover(Box::new(start));
                 self.sessions
                     .push_notice(now, member.session(), &notice, Urgency::Urgent(timeout));
+                // The member's move may not have reached it, or this process.
+                let route = Notice::Route(Route::from_team_index(team_index));
+                self.sessions
+                    .push_notice(now, member.session(), &route, Urgency::Routine);
             }
         }
         self.send_segments(now);
@@ -435,22 +573,14 @@ impl Shard {
         self.send_segments(now);
     }
 
-    fn announce_revocation(&mut self, revocation: Revocation) {
+    fn announce_revocation(&mut self, now: Time, revocation: Revocation) {
         self.epoch.record_revocation(revocation);
-        let members = self.teams.iter().flat_map(|team| team.members().values());
-        for id in Vec::from_iter(members.map(Member::session)) {
-            match self
-                .sessions
-                .get_session(id)
-                .and_then(|session| session.connection())
-            {
-                Some(connection) => {
-                    self.send_control(connection, &SplitterMessage::Revocation(revocation))
-                }
-                None => self
-                    .egress
-                    .push_signal(id, Signal::Revocation(Box::new(revocation))),
-            }
+        for member in self.teams.iter().flat_map(|team| team.members().values()) {
+            self.sessions
+                .forward_notice(now, member.session(), &Notice::Revocation(revocation));
+            // A member that follows the revoked key has no stream here.
+            self.egress
+                .push_signal(member.session(), Signal::Revocation(Box::new(revocation)));
         }
     }
 
@@ -463,8 +593,8 @@ impl Shard {
         let stream = self.team_config.stream;
         let datagram = Datagram::parse(stream, bytes).map_err(|_| DatagramOutcome::Malformed)?;
         let (id, path) = match (datagram.origin, source) {
-            (Origin::Viewer(id), Source::Udp(address)) => (id, Path::Udp(address)),
-            (Origin::Viewer(id), Source::Tunnel(owner, connection)) if id == owner => {
+            (Origin::Viewer(_, id), Source::Udp(address)) => (id, Path::Udp(address)),
+            (Origin::Viewer(_, id), Source::Tunnel(owner, connection)) if id == owner => {
                 (id, Path::Tunnel(connection))
             }
             _ => return Err(DatagramOutcome::Unauthenticated),
@@ -488,7 +618,7 @@ impl Shard {
                     is_fallback_refused: self.fallback.budget().is_refused(id),
                 };
                 self.pings.handle_ping(now, context, id, path, &ping);
-                self.sessions.schedule_stream(id);
+                self.continue_stream(now, id, team_index, slot);
             }
             Signal::Receipts(receipts) if team.handle_receipts(now, slot, &receipts) => {}
             Signal::Block(request) if self.epoch.is_active() => {
@@ -498,17 +628,28 @@ impl Shard {
                 team.handle_unreachable(now, slot, &neighbors)
             }
             Signal::Segment(segment) if self.epoch.is_active() => {
-                let reports = session
-                    .handle_segment(now, segment)
-                    .into_iter()
-                    .map(Report::Proof);
-                self.outputs
-                    .extend(reports.map(|report| ShardOutput::Report(id, report)));
-                self.sessions.schedule_stream(id);
+                for message in session.handle_segment(now, segment) {
+                    match message {
+                        MemberMessage::Report(proof) => push_report(
+                            &mut self.outputs,
+                            ShardOutput::Report(id, Report::Proof(proof)),
+                        ),
+                        MemberMessage::RosterState(state) if !team.roster().has_snapshot(slot) => {
+                            self.sessions.push_roster(now, id, team, Some(&state));
+                            self.outputs.push_back(ShardOutput::MemberResumed(id));
+                        }
+                        MemberMessage::RosterState(_) => {}
+                    }
+                }
+                self.continue_stream(now, id, team_index, slot);
             }
-            Signal::Accusation(accusation) => self
-                .outputs
-                .push_back(ShardOutput::Report(id, Report::Accusation(accusation))),
+            Signal::Leave if self.epoch.is_active() => {
+                self.outputs.push_back(ShardOutput::MemberLost(id))
+            }
+            Signal::Accusation(accusation) => push_report(
+                &mut self.outputs,
+                ShardOutput::Report(id, Report::Accusation(accusation)),
+            ),
             Signal::LivenessReply {
                 probe_sent_at,
                 manifest,
@@ -527,6 +668,16 @@ impl Shard {
         }
         self.drain_team(team_index);
         Ok(())
+    }
+
+    /// An acknowledgement may have made room for the rest of a roster.
+    fn continue_stream(&mut self, now: Time, id: SessionId, team_index: usize, slot: Slot) {
+        let team = &mut self.teams[team_index];
+        if team.roster().is_delta_due(slot) {
+            self.sessions
+                .push_deltas(now, id, || team.poll_roster_delta(now, slot));
+        }
+        self.sessions.schedule_stream(id);
     }
 
     fn handle_request(&mut self, now: Time, id: SessionId, path: Path, request: &BlockSignal) {
@@ -561,7 +712,7 @@ impl Shard {
     /// each member still gets its roster deltas in batches.
     fn visit_members(&mut self, now: Time) {
         let mut delta_count = 0;
-        for team in &mut self.teams {
+        for team in self.teams.iter_mut() {
             while let Some((slot, id)) = team.poll_urgent_member() {
                 delta_count += self
                     .sessions
@@ -578,7 +729,7 @@ impl Shard {
                     continue;
                 };
                 if self.sessions.is_stream_stalled(now, id, self.resumed_at) {
-                    self.outputs.push_back(ShardOutput::MemberTimedOut(id));
+                    self.outputs.push_back(ShardOutput::MemberLost(id));
                 }
                 delta_count += self
                     .sessions
@@ -609,20 +760,22 @@ impl Shard {
                 TeamOutput::StateChanged { session, state } => self
                     .outputs
                     .push_back(ShardOutput::StateChanged(session, state)),
-                TeamOutput::TimedOut(id) => self.outputs.push_back(ShardOutput::MemberTimedOut(id)),
+                TeamOutput::TimedOut(id) => self.outputs.push_back(ShardOutput::MemberLost(id)),
                 TeamOutput::Demoted(peer_id) => {
                     self.counters.demotion_count += 1;
-                    self.events.push_back(SplitterEvent::Demoted { peer_id });
+                    self.outputs
+                        .push_back(ShardOutput::Event(SplitterEvent::Demoted { peer_id }));
                 }
                 TeamOutput::Redispatched { chunk_count } => {
                     self.counters.redispatched_chunk_count += chunk_count as u64
                 }
 
                 TeamOutput::CapacityChanged { has_deficit } => {
-                    self.events.push_back(SplitterEvent::CapacityChanged {
-                        team_index,
-                        has_deficit,
-                    })
+                    self.outputs
+                        .push_back(ShardOutput::Event(SplitterEvent::CapacityChanged {
+                            team_index,
+                            has_deficit,
+                        }))
                 }
             }
         }
@@ -650,35 +803,20 @@ impl Shard {
         self.egress.record_message(now, &message, path, byte_count);
         match path {
             Path::Udp(address) => {
-                self.second_fragment = PendingFragment(second_fragment.zip(Some(address)));
+                self.sealed_datagrams
+                    .extend(second_fragment.zip(Some(address)));
                 Some(address)
             }
             Path::Tunnel(connection) => {
                 let message =
                     encode_message(&SplitterMessage::Tunnel(Bytes::copy_from_slice(datagram)));
-                self.events.push_back(SplitterEvent::SendControl {
-                    connection,
-                    message,
-                });
+                self.outputs
+                    .push_back(ShardOutput::Event(SplitterEvent::SendControl {
+                        connection,
+                        message,
+                    }));
                 None
             }
-        }
-    }
-
-    fn send_roster(
-        &mut self,
-        now: Time,
-        id: SessionId,
-        connection: ConnectionId,
-        resume: Option<&Resume>,
-    ) {
-        if let Some(session) = self.sessions.get_session(id)
-            && session.connection() == Some(connection)
-            && let Location { team_index, slot } = session.location()
-            && let Some(roster) = self.teams[team_index].create_roster(now, slot, resume)
-        {
-            session.count_roster_update();
-            self.send_control(connection, &SplitterMessage::Roster(roster));
         }
     }
 
@@ -691,9 +829,16 @@ impl Shard {
     fn send_control(&mut self, connection: ConnectionId, message: &SplitterMessage) {
         let message = encode_message(message);
         self.egress.record_control_message(message.len());
-        self.events.push_back(SplitterEvent::SendControl {
-            connection,
-            message,
-        });
+        self.outputs
+            .push_back(ShardOutput::Event(SplitterEvent::SendControl {
+                connection,
+                message,
+            }));
+    }
+}
+
+fn push_report(outputs: &mut VecDeque<ShardOutput>, report: ShardOutput) {
+    if outputs.len() < MAX_QUEUED_OUTPUT_COUNT {
+        outputs.push_back(report);
     }
 }

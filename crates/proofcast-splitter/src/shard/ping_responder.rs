@@ -1,7 +1,10 @@
 //! Proves the address of a ping, counts its playback report, and answers it.
 
+use proofcast_proto::cache::BlockKey;
 use proofcast_proto::cache::BlockKeySchedule;
+use proofcast_proto::wire::Notice;
 use proofcast_proto::wire::{Message, Ping, Pong, Resume, Signal, compute_cookie};
+use proofcast_proto::{ControlStream, Urgency};
 use proofcast_proto::{PeerId, SessionId, Time};
 
 use super::egress::{EgressScheduler, Path};
@@ -10,6 +13,9 @@ use super::playback_ledger::{PlaybackLedger, ReportOutcome};
 use super::session::Session;
 use crate::config::SplitterConfig;
 use crate::team::Team;
+
+/// A new member gets the keys of this many sealed blocks, which reach back to its start point.
+const KEY_BACKLOG_BLOCK_COUNT: u32 = 192;
 
 pub struct PingResponder {
     cookie_secret: [u8; 32],
@@ -36,8 +42,29 @@ impl PingResponder {
         }
     }
 
-    pub fn key_schedule(&self) -> Option<BlockKeySchedule> {
-        self.key_schedule
+    pub fn playback_ledger_mut(&mut self) -> &mut PlaybackLedger {
+        &mut self.playback_ledger
+    }
+
+    /// On a ticketed stream, sends the member the block keys that it lacks.
+    pub fn send_block_keys(&self, now: Time, epoch: &EpochState, session: &mut Session) {
+        if let Some((schedule, next_block)) = self.key_schedule.zip(epoch.next_block())
+            && let Some(is_first) =
+                session.update_block_key_period(next_block.0 / BlockKey::PERIOD_BLOCK_COUNT)
+        {
+            let backlog_counts = is_first
+                .then_some(KEY_BACKLOG_BLOCK_COUNT)
+                .into_iter()
+                .chain([0]);
+            for keys in backlog_counts.filter_map(|count| epoch.derive_block_keys(schedule, count))
+            {
+                session.push_notice(
+                    now,
+                    &Notice::BlockKeys(keys),
+                    Urgency::Urgent(ControlStream::DEFAULT_TIMEOUT),
+                );
+            }
+        }
     }
 
     pub fn playback_ledger(&self) -> &PlaybackLedger {
@@ -72,7 +99,7 @@ impl PingResponder {
             egress,
             is_fallback_refused,
         } = context;
-        let (location, roster_update_count) = (session.location(), session.roster_update_count());
+        let location = session.location();
 
         let cookie = address.map(|address| compute_cookie(&self.cookie_secret, id.0, address));
         let is_path_proven = cookie.is_none_or(|cookie| cookie == ping.cookie);
@@ -95,6 +122,9 @@ impl PingResponder {
                     outcome != ReportOutcome::RateLimited
                 });
                 session.handle_acknowledgement(now, ping.acknowledgement);
+                if ping.needs_block_keys {
+                    self.send_block_keys(now, epoch, session);
+                }
             }
         }
         let Some(reply) = team.create_ping_reply(location.slot) else {
@@ -108,15 +138,13 @@ impl PingResponder {
             max_burst_delay_ms: reply.max_burst_delay.as_millis() as u16,
             ping_interval_ms: reply.ping_interval.as_millis() as u16,
             is_sampled: reply.is_sampled,
-            roster_update_count,
+            is_stream_unknown: epoch.is_active() && !session.has_stream(ping.acknowledgement),
             mode: reply.mode,
             is_fallback_refused,
             hold_time_ms: 0,
             acknowledged_report: acknowledged_report.map(|report| report.sequence),
             has_stream_started: epoch.has_stream_started(),
-            block_keys: (self.key_schedule)
-                .filter(|_| ping.needs_block_keys && is_path_proven)
-                .and_then(|schedule| epoch.derive_block_keys(schedule, 0)),
+
             // Only a proven address gets a large reply, so a spoofed ping amplifies nothing.
             is_padded: ping.needs_padded_reply && ping.is_padded && is_path_proven,
         };

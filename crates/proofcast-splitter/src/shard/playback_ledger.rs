@@ -4,7 +4,7 @@ use proofcast_proto::rate_limit::TokenBucket;
 use proofcast_proto::wire::{MediaPath, PlaybackReport};
 use proofcast_proto::{PeerId, SessionId, Time};
 
-use super::expiring_map::ExpiringMap;
+use crate::expiring_map::ExpiringMap;
 
 /// No splitter can verify an outage that it did not see. An identity may report this many seconds
 /// at once, and a longer backlog at this multiple of real time.
@@ -14,7 +14,7 @@ const MAX_REPORT_RATE: f64 = 2.0;
 #[derive(Default)]
 pub struct PlaybackLedger {
     /// An entry outlives its session, so a rejoin neither repeats a report nor refills the budget early.
-    entries: ExpiringMap<PeerId, Entry>,
+    entries: ExpiringMap<PeerId, LedgerEntry>,
     /// Totals of the accepted reports.
     second_count: u64,
     errored_second_count: u64,
@@ -38,13 +38,34 @@ pub enum ReportOutcome {
     RateLimited,
 }
 
-struct Entry {
+pub struct LedgerEntry {
     /// The session and the sequence of the last accepted report.
     last_report: Option<(SessionId, u16)>,
     budget: TokenBucket,
 }
 
+impl SourceTotals {
+    pub fn add_totals(&mut self, other: &Self) {
+        self.peer_byte_count += other.peer_byte_count;
+        self.cache_byte_count += other.cache_byte_count;
+        for (total, count) in self.second_counts.iter_mut().zip(other.second_counts) {
+            *total += count;
+        }
+    }
+}
+
 impl PlaybackLedger {
+    /// Removes the entry of a member that moves to another shard.
+    pub fn take_entry(&mut self, peer_id: PeerId) -> Option<LedgerEntry> {
+        self.entries.remove(&peer_id)
+    }
+
+    pub fn restore_entry(&mut self, now: Time, peer_id: PeerId, entry: Option<LedgerEntry>) {
+        if let Some(entry) = entry {
+            self.entries.insert(now, peer_id, entry);
+        }
+    }
+
     pub fn second_count(&self) -> u64 {
         self.second_count
     }
@@ -64,7 +85,7 @@ impl PlaybackLedger {
         session: SessionId,
         report: PlaybackReport,
     ) -> ReportOutcome {
-        let mut entry = self.entries.remove(&peer_id).unwrap_or(Entry {
+        let mut entry = self.entries.remove(&peer_id).unwrap_or(LedgerEntry {
             last_report: None,
             budget: TokenBucket::new(MAX_REPORT_RATE, BURST_SECOND_COUNT),
         });

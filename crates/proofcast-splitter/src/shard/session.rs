@@ -1,8 +1,9 @@
 //! The authenticated channels between this process and one member.
 
+use proofcast_proto::ControlKey;
+use proofcast_proto::wire::{MemberMessage, decode_message};
 use std::net::{IpAddr, SocketAddr};
 
-use bytes::Bytes;
 use proofcast_proto::rate_limit::{FairBudget, TokenBucket, Usage};
 use proofcast_proto::wire::{
     Datagram, Link, Message, Notice, Origin, Signal, Slice, TurnKey, encode_message,
@@ -27,19 +28,20 @@ pub struct Session {
     prefix: Option<IpAddr>,
     location: Location,
     link: Link,
+    control_key: ControlKey,
     turn_key: Option<TurnKey>,
     message_budget: TokenBucket,
     certificate_usage: Usage,
     /// The address that this process has proven. Behind a symmetric NAT it differs from the roster's.
     own_path: Option<SocketAddr>,
     connection: Option<ConnectionId>,
-    /// Wrapping count of the roster updates on `connection`.
-    roster_update_count: u8,
+    /// The period of the block keys that were last sent on `stream`.
+    block_key_period: Option<u64>,
     unanswered_probe_count: u32,
     /// Only the active splitter has one.
     stream: Option<ControlStream>,
-    /// Whether the member has connected since `stream` was opened.
-    has_connected: bool,
+    /// Whether the member may have used `stream`, so that it cannot open it again.
+    is_stream_used: bool,
 }
 
 impl Session {
@@ -55,10 +57,11 @@ impl Session {
             certificate_usage: Usage::default(),
             own_path: None,
             connection: None,
-            roster_update_count: 0,
+            block_key_period: None,
+            control_key: ControlKey::to_viewer(&record.session_key),
             unanswered_probe_count: 0,
             stream: None,
-            has_connected: false,
+            is_stream_used: false,
         }
     }
 
@@ -82,11 +85,6 @@ impl Session {
         self.connection
     }
 
-    /// `None` without a connection.
-    pub fn roster_update_count(&self) -> Option<u8> {
-        self.connection.map(|_| self.roster_update_count)
-    }
-
     pub fn stream(&self) -> Option<&ControlStream> {
         self.stream.as_ref()
     }
@@ -96,7 +94,7 @@ impl Session {
     }
 
     pub fn set_connection(&mut self, connection: Option<ConnectionId>) {
-        (self.connection, self.roster_update_count) = (connection, 0);
+        self.connection = connection;
     }
 
     pub fn set_own_path(&mut self, address: Option<SocketAddr>) {
@@ -105,7 +103,8 @@ impl Session {
 
     /// Replaces the control stream, or removes it if `id` is `None`.
     pub fn reset_stream(&mut self, id: Option<ControlStreamId>) {
-        (self.stream, self.has_connected) = (id.map(ControlStream::new), false);
+        self.stream = id.map(|id| ControlStream::new(id, self.control_key));
+        (self.is_stream_used, self.block_key_period) = (false, None);
     }
 
     /// Returns the stream that a member that joins with `claimed_id` has to open, if any. A takeover's
@@ -116,21 +115,23 @@ impl Session {
         new_id: ControlStreamId,
     ) -> Option<ControlStreamId> {
         let current_id = self.stream().map(ControlStream::id);
-        if current_id.is_none() || (self.has_connected && current_id != claimed_id) {
+        if current_id.is_none() || (self.is_stream_used && current_id != claimed_id) {
             self.reset_stream(Some(new_id));
         }
-        self.has_connected = true;
+        self.is_stream_used = true;
         self.stream()
             .map(ControlStream::id)
             .filter(|id| Some(*id) != claimed_id)
     }
 
-    pub fn count_roster_update(&mut self) {
-        self.roster_update_count = self.roster_update_count.wrapping_add(1);
+    /// Returns `None` if the member has the block keys of `period`, or else whether it has had none.
+    pub fn update_block_key_period(&mut self, period: u64) -> Option<bool> {
+        let previous = self.block_key_period.replace(period);
+        (previous != Some(period)).then_some(previous.is_none())
     }
 
     /// Returns whether the member may send one more message.
-    pub fn take_message_token(&mut self, now: Time) -> bool {
+    fn take_message_token(&mut self, now: Time) -> bool {
         self.message_budget.try_take(now, 1.0)
     }
 
@@ -223,15 +224,28 @@ impl Session {
         }
     }
 
-    /// Returns the proofs that `segment` completes, as far as the message budget allows.
-    pub fn handle_segment(&mut self, now: Time, segment: Segment) -> Vec<Bytes> {
-        let mut proofs =
+    /// Returns the messages that `segment` completes, as far as the message budget allows. A roster
+    /// state is not sent again, so it is exempt.
+    pub fn handle_segment(&mut self, now: Time, segment: Segment) -> Vec<MemberMessage> {
+        self.is_stream_used |= self.has_stream(Some(segment.acknowledgement));
+        let messages =
             (self.stream.as_mut()).map_or(Vec::new(), |stream| stream.handle_segment(now, segment));
-        proofs.retain(|_| self.take_message_token(now));
-        proofs
+        (messages
+            .iter()
+            .filter_map(|bytes| decode_message(bytes).ok()))
+        .filter(|message| {
+            matches!(message, MemberMessage::RosterState(_)) || self.take_message_token(now)
+        })
+        .collect()
+    }
+
+    /// Returns whether `acknowledgement` is of this session's stream.
+    pub fn has_stream(&self, acknowledgement: Option<Acknowledgement>) -> bool {
+        acknowledgement.map(|other| other.stream_id) == self.stream().map(ControlStream::id)
     }
 
     pub fn handle_acknowledgement(&mut self, now: Time, acknowledgement: Option<Acknowledgement>) {
+        self.is_stream_used |= self.has_stream(acknowledgement);
         if let Some(stream) = &mut self.stream {
             stream.handle_acknowledgement(now, acknowledgement);
         }

@@ -1,9 +1,13 @@
 //! A shard's sessions, and which of their control streams have work to do.
 
+use crate::record::Location;
+use crate::team::Team;
+use proofcast_proto::Route;
+use proofcast_proto::wire::RosterState;
 use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
-use proofcast_proto::wire::{Notice, RosterDelta};
+use proofcast_proto::wire::{Notice, RosterUpdate};
 use proofcast_proto::{ControlStream, ControlStreamId, Segment, SessionId, Time, Urgency, millis};
 
 use super::session::Session;
@@ -24,7 +28,12 @@ impl SessionTable {
         self.sessions.get_mut(&id)
     }
 
+    pub fn session_count(&self) -> usize {
+        self.sessions.len()
+    }
+
     pub fn insert_session(&mut self, id: SessionId, session: Session) {
+        self.scheduled.extend(session.stream().map(|_| id));
         self.sessions.insert(id, session);
     }
 
@@ -54,7 +63,7 @@ impl SessionTable {
         &mut self,
         now: Time,
         id: SessionId,
-        mut poll_delta: impl FnMut() -> Option<(RosterDelta, Urgency)>,
+        mut poll_delta: impl FnMut() -> Option<(RosterUpdate, Urgency)>,
     ) -> usize {
         let mut delta_count = 0;
         while self.get_stream(id).is_some_and(ControlStream::has_capacity)
@@ -76,6 +85,47 @@ impl SessionTable {
         if let Some(session) = self.sessions.get_mut(&id) {
             session.push_notice(now, notice, urgency);
             self.schedule_stream(id);
+        }
+    }
+
+    /// Sends a notice of the coordinator.
+    pub fn forward_notice(&mut self, now: Time, id: SessionId, notice: &Notice) {
+        let urgency = match notice {
+            // A member can cause these at will, and resubmits its report if one is dropped.
+            Notice::BanConfirmed(_) | Notice::PendingBan { .. }
+                if !self.get_stream(id).is_some_and(ControlStream::has_capacity) =>
+            {
+                return;
+            }
+            Notice::BanConfirmed(_) | Notice::Standbys(_) | Notice::OtherGroups(_) => {
+                Urgency::Routine
+            }
+            _ => Urgency::Urgent(ControlStream::DEFAULT_TIMEOUT),
+        };
+        self.push_notice(now, id, notice, urgency);
+    }
+
+    /// Sends the route and the roster of a member that has entered `team`, or the differences from `state`.
+    pub fn push_roster(
+        &mut self,
+        now: Time,
+        id: SessionId,
+        team: &mut Team,
+        state: Option<&RosterState>,
+    ) {
+        let Some(Location { team_index, slot }) = self.sessions.get(&id).map(Session::location)
+        else {
+            return;
+        };
+        if let Some(roster) = team.create_roster(now, slot, state) {
+            self.push_notice(
+                now,
+                id,
+                &Notice::Route(Route::from_team_index(team_index)),
+                Urgency::Routine,
+            );
+            self.forward_notice(now, id, &Notice::Roster(roster));
+            self.push_deltas(now, id, || team.poll_roster_delta(now, slot));
         }
     }
 
@@ -115,7 +165,7 @@ mod tests {
 
     #[test]
     fn notice_is_repeated_only_to_the_member_that_does_not_acknowledge_it() {
-        let (mut table, stream_id) = (SessionTable::default(), ControlStreamId([1; 4]));
+        let (mut table, stream_id) = (SessionTable::default(), ControlStreamId([1; 6]));
         for record in [0, 1].map(MemberRecord::create_numbered) {
             let mut session = Session::new(
                 &record,
@@ -134,7 +184,9 @@ mod tests {
                 urgency,
             );
         }
-        let (mut viewer, mut copy_counts) = (ControlStream::new(stream_id), [0, 0]);
+        let key =
+            proofcast_proto::ControlKey::to_splitter(&MemberRecord::create_numbered(0).session_key);
+        let (mut viewer, mut copy_counts) = (ControlStream::new(stream_id, key), [0, 0]);
         for now in (0..5_000)
             .step_by(10)
             .map(|time_ms| Time::ZERO + millis(time_ms))

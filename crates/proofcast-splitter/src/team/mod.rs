@@ -24,12 +24,10 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use proofcast_proto::wire::{
-    DeliveryMode, Ping, Receipt, Resume, RosterDelta, RosterUpdate, Signal,
-};
+use proofcast_proto::wire::{DeliveryMode, Ping, Receipt, RosterState, RosterUpdate, Signal};
 use proofcast_proto::{SealedBlock, SessionId, Slot, Time, TimerTable, Urgency, millis};
+use rand::SeedableRng;
 use rand::rngs::StdRng;
-use rand::{Rng, SeedableRng};
 
 pub use self::block_plan::{ParityDemand, TeamLoad};
 use self::deficit_monitor::DeficitMonitor;
@@ -83,12 +81,15 @@ pub struct Team {
 enum Timer {
     PingRequest,
     LivenessCheckEnd,
+    LivenessCheckResult,
 }
 
 /// As of the last plan.
 #[derive(Default)]
 struct MemberCounts {
     silent: usize,
+    /// It is also counted at the result of a liveness check.
+    absent: usize,
     demoted: usize,
 }
 
@@ -115,16 +116,22 @@ impl Team {
         &self.members
     }
 
+    pub fn roster(&self) -> &RosterLog {
+        &self.roster
+    }
+
+    /// The member in `slot` has a new control stream, so it gets no deltas until its next snapshot.
+    pub fn reset_roster(&mut self, slot: Slot) {
+        self.roster.clear_cursor(slot);
+    }
+
     pub fn poll_output(&mut self) -> Option<TeamOutput> {
         self.outputs.pop_front()
     }
 
-    pub fn get_summary(&self, now: Time) -> TeamSummary {
+    pub fn get_summary(&self) -> TeamSummary {
         let plan = self.turns.plan();
-        let absent_members = self
-            .members
-            .values()
-            .filter(|member| member.liveness().is_absent(now));
+
         TeamSummary {
             status: TeamStatus {
                 relay_count: plan.relays.len(),
@@ -143,7 +150,7 @@ impl Team {
             absent_count: if self.members.len() < self.config.capacity {
                 0
             } else {
-                absent_members.count()
+                self.counts.absent
             },
             incomplete_block: self.turns.find_incomplete_block(),
         }
@@ -163,7 +170,10 @@ impl Team {
         self.roster.remove_member(slot, is_expelled, &self.graph);
         self.update_graph(|graph| graph.remove_member(now, slot));
         self.turns.remove_member(slot);
-        self.members.remove(slot)
+        let member = self.members.remove(slot)?;
+        self.counts.absent =
+            (self.counts.absent).saturating_sub(member.liveness().is_absent(now).into());
+        Some(member)
     }
 
     /// Returns the members that may hold a forger that was expelled since the last call.
@@ -178,6 +188,7 @@ impl Team {
     /// Starts delivery after a time in which no pings were passed in. Every member but those with
     /// `silent_sessions` is presumed alive.
     pub fn start_delivery(&mut self, now: Time, silent_sessions: &[SessionId]) {
+        self.counts = MemberCounts::default();
         for member in self.members.values_mut() {
             member.record_presence(now, Presence::Presumed);
             if silent_sessions.contains(&member.session()) {
@@ -193,6 +204,11 @@ impl Team {
         self.roster.clear_cursors();
     }
 
+    /// Gives the member in `slot` the score of its earlier session.
+    pub fn restore_penalty(&mut self, now: Time, slot: Slot, score: RelayScore) {
+        self.update_member(now, slot, |member| member.restore_penalty(score));
+    }
+
     pub fn handle_presence(&mut self, now: Time, slot: Slot, presence: Presence) {
         if let Some(member) = self.members.get_mut(slot) {
             member.record_presence(now, presence);
@@ -206,7 +222,7 @@ impl Team {
         if let Some(member) = self.members.get_mut(slot) {
             member.update_sample(now, sample_probability, &mut self.random);
         }
-        self.roster.acknowledge_version(slot, ping.roster_version);
+
         self.update_member(now, slot, |member| member.handle_ping(now, address, ping));
         if self.graph.count_neighbors(slot) == 0 {
             self.update_graph(|graph| graph.maintain_member(now, slot));
@@ -253,7 +269,7 @@ impl Team {
         &mut self,
         now: Time,
         slot: Slot,
-        resume: Option<&Resume>,
+        resume: Option<&RosterState>,
     ) -> Option<RosterUpdate> {
         let member = self.members.get(slot)?;
         let (own_entry, is_bounded) = ((slot, member.nonce()), member.is_bounded());
@@ -262,14 +278,10 @@ impl Team {
             self.roster.list_claimed_neighbors(resume)
         });
         self.update_graph(|graph| graph.synchronize_member(now, slot, &claimed));
-        Some(self.roster.create_snapshot(
-            now,
-            own_entry,
-            is_bounded,
-            self.random.random(),
-            resume,
-            &self.graph,
-        ))
+        Some(
+            self.roster
+                .create_snapshot(now, own_entry, is_bounded, resume, &self.graph),
+        )
     }
 
     /// Returns a member whose roster delta must not wait for its visit.
@@ -278,7 +290,7 @@ impl Team {
             .find_map(|slot| Some((slot, self.members.get(slot)?.session())))
     }
 
-    pub fn poll_roster_delta(&mut self, now: Time, slot: Slot) -> Option<(RosterDelta, Urgency)> {
+    pub fn poll_roster_delta(&mut self, now: Time, slot: Slot) -> Option<(RosterUpdate, Urgency)> {
         self.roster.poll_delta(now, slot, &self.graph)
     }
 
@@ -312,6 +324,8 @@ impl Team {
         }
         let end = now + LIVENESS_CHECK_DURATION - PING_REQUEST_INTERVAL / 2;
         self.timers.set_deadline(Timer::LivenessCheckEnd, end);
+        self.timers
+            .set_deadline(Timer::LivenessCheckResult, now + LIVENESS_CHECK_DURATION);
         self.request_pings(now);
     }
 
@@ -321,6 +335,11 @@ impl Team {
             self.timers.stop_timer(Timer::PingRequest);
         } else if self.timers.is_expired(Timer::PingRequest, now) {
             self.request_pings(now);
+        }
+        if self.timers.poll_expired(Timer::LivenessCheckResult, now) {
+            self.counts.absent = (self.members.values())
+                .filter(|member| member.liveness().is_absent(now))
+                .count();
         }
         for evaluation in self.turns.evaluate_blocks(now, &self.graph) {
             self.score_relays(now, &evaluation);
@@ -342,6 +361,7 @@ impl Team {
         self.counts = MemberCounts::default();
         for member in self.members.values() {
             self.counts.silent += usize::from(member.liveness().is_silent(now));
+            self.counts.absent += usize::from(member.liveness().is_absent(now));
             self.counts.demoted += usize::from(member.state().relay_state == RelayState::Demoted);
         }
         self.turns.set_load(now, load);

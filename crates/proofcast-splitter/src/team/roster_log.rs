@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use proofcast_proto::rate_limit::TokenBucket;
-use proofcast_proto::wire::{MAX_NEIGHBOR_COUNT, Resume, RosterDelta, RosterEntry, RosterUpdate};
+use proofcast_proto::wire::{MAX_NEIGHBOR_COUNT, RosterEntry, RosterState, RosterUpdate};
 use proofcast_proto::{ControlStream, Slot, Time, Urgency};
 
 use super::neighbor_graph::{EdgeChange, NeighborGraph};
@@ -24,6 +24,9 @@ const ENTRY_SIZE: f64 = 56.0;
 /// Two snapshots of a full team.
 const MIN_BURST_ENTRY_COUNT: f64 = 1_000.0;
 
+/// Exceeds the slots of the largest team with its absent members, and bounds the answer to a false claim.
+const MAX_SLOT_COUNT: usize = 1_300;
+
 pub struct RosterLog {
     /// In entries.
     mesh_budget: TokenBucket,
@@ -39,17 +42,13 @@ pub struct RosterLog {
 }
 
 struct Cursor {
-    /// It starts at a random value, so that those of another team or splitter never match.
-    wire_version: u32,
     /// `None` for a member that sees only its neighbors.
     sent_mesh_version: Option<u64>,
     /// The current and former neighbors whose changes have not been sent.
     changed_neighbors: Vec<Slot>,
-    /// The slots of the mesh that the snapshot had no budget for.
+    /// The slots of the mesh that did not fit the snapshot or its budget.
     deferred_slots: Vec<Slot>,
     is_urgent: bool,
-    /// The snapshot travels on the control connection, so a delta could overtake it until then.
-    is_snapshot_acknowledged: bool,
 }
 
 impl Default for RosterLog {
@@ -85,7 +84,7 @@ impl RosterLog {
 
     /// Returns the neighbors that `resume` claims, and whose current revision it knows. Revisions are
     /// random, so a false claim reveals no address.
-    pub fn list_claimed_neighbors(&self, resume: &Resume) -> Vec<Slot> {
+    pub fn list_claimed_neighbors(&self, resume: &RosterState) -> Vec<Slot> {
         Vec::from_iter(resume.neighbors.iter().copied().filter(|slot| {
             let revision = resume.revisions.get(usize::from(slot.0));
             self.entries
@@ -96,9 +95,7 @@ impl RosterLog {
 
     /// Returns whether the member in `slot` is known to see only its current neighbors.
     pub fn sees_only_neighbors(&self, slot: Slot) -> bool {
-        (self.cursors.get(slot)).is_some_and(|cursor| {
-            cursor.is_snapshot_acknowledged && cursor.sent_mesh_version.is_none()
-        })
+        (self.cursors.get(slot)).is_some_and(|cursor| cursor.sent_mesh_version.is_none())
     }
 
     pub fn set_entry(&mut self, slot: Slot, entry: Option<RosterEntry>, graph: &NeighborGraph) {
@@ -144,29 +141,29 @@ impl RosterLog {
     }
 
     /// Returns the roster of the member with the slot and nonce `own_entry`, or only its differences
-    /// from `resume`. `wire_version` must be random.
+    /// from `resume`.
     pub fn create_snapshot(
         &mut self,
         now: Time,
         own_entry: (Slot, u32),
         is_bounded: bool,
-        wire_version: u32,
-        resume: Option<&Resume>,
+        resume: Option<&RosterState>,
         graph: &NeighborGraph,
     ) -> RosterUpdate {
         let cursor = Cursor {
-            wire_version,
             sent_mesh_version: (!is_bounded).then_some(self.mesh_version),
             changed_neighbors: Vec::new(),
             deferred_slots: Vec::new(),
             is_urgent: false,
-            is_snapshot_acknowledged: false,
         };
         self.cursors.insert(own_entry.0, cursor);
         let revisions = resume.map_or(&[][..], |resume| &resume.revisions);
         let neighbors = resume.map_or(&[][..], |resume| &resume.neighbors);
         // The member may know of slots that the previous splitter filled and never replicated.
-        let slot_count = self.entries.slot_count().max(revisions.len());
+        let slot_count = self
+            .entries
+            .slot_count()
+            .max(revisions.len().min(MAX_SLOT_COUNT));
         let entries = (0..slot_count).filter_map(|index| {
             let slot = Slot(index as u16);
             let entry = self.get_visible_entry(own_entry.0, slot, graph);
@@ -181,7 +178,10 @@ impl RosterLog {
                 .then_some((slot, entry))
         });
         let mut entries = Vec::from_iter(entries);
-        if !is_bounded && !self.mesh_budget.try_take(now, entries.len() as f64) {
+        if !is_bounded
+            && (entries.len() > MAX_ENTRIES_PER_DELTA
+                || !self.mesh_budget.try_take(now, entries.len() as f64))
+        {
             let deferred_slots = &mut self.cursors[own_entry.0].deferred_slots;
             entries.retain_mut(|(slot, entry)| {
                 let is_deferred = entry.take_if(|entry| entry.quotas.is_none()).is_some();
@@ -193,17 +193,24 @@ impl RosterLog {
         RosterUpdate {
             own_entry: Some(own_entry),
             is_snapshot: resume.is_none(),
-            version: wire_version,
             entries,
         }
     }
 
-    /// Takes the version that the member in `slot` says it holds.
-    pub fn acknowledge_version(&mut self, slot: Slot, wire_version: u32) {
-        if let Some(cursor) = self.cursors.get_mut(slot) {
-            cursor.is_snapshot_acknowledged |= cursor.wire_version == wire_version;
-            self.urgent_slots.extend(cursor.is_urgent.then_some(slot));
-        }
+    /// Returns whether the member in `slot` has been sent a snapshot on its current stream.
+    pub fn has_snapshot(&self, slot: Slot) -> bool {
+        self.cursors.get(slot).is_some()
+    }
+
+    /// Returns whether the member in `slot` is to get a delta as soon as its stream has capacity.
+    pub fn is_delta_due(&self, slot: Slot) -> bool {
+        (self.cursors.get(slot))
+            .is_some_and(|cursor| cursor.is_urgent || !cursor.deferred_slots.is_empty())
+    }
+
+    /// Stops the deltas to the member in `slot` until its next snapshot.
+    pub fn clear_cursor(&mut self, slot: Slot) {
+        self.cursors.remove(slot);
     }
 
     /// Returns a member for which [`Self::poll_delta`] is due now.
@@ -218,9 +225,8 @@ impl RosterLog {
         now: Time,
         slot: Slot,
         graph: &NeighborGraph,
-    ) -> Option<(RosterDelta, Urgency)> {
-        let cursor =
-            (self.cursors.get_mut(slot)).filter(|cursor| cursor.is_snapshot_acknowledged)?;
+    ) -> Option<(RosterUpdate, Urgency)> {
+        let cursor = self.cursors.get_mut(slot)?;
         let neighbor_count = cursor.changed_neighbors.len().min(MAX_ENTRIES_PER_DELTA);
         let mut slots = BTreeSet::from_iter(cursor.changed_neighbors.drain(..neighbor_count));
         let mut is_urgent = std::mem::take(&mut cursor.is_urgent);
@@ -242,11 +248,9 @@ impl RosterLog {
         if slots.is_empty() {
             return None;
         }
-        let base_version = cursor.wire_version;
-        cursor.wire_version = base_version.wrapping_add(1);
-        let delta = RosterDelta {
-            base_version,
-            version: cursor.wire_version,
+        let delta = RosterUpdate {
+            own_entry: None,
+            is_snapshot: false,
             entries: Vec::from_iter(
                 slots
                     .into_iter()
@@ -328,7 +332,7 @@ mod tests {
         let mut random = StdRng::seed_from_u64(1);
         let (mut log, graph) = (RosterLog::default(), &NeighborGraph::default());
         let (mut expected, mut replica) = (vec![None; 400], vec![None::<RosterEntry>; 400]);
-        let mut version = 0;
+
         for round in 0..60 {
             for _ in 0..random.random_range(0..500) {
                 let index = random.random_range(0..expected.len());
@@ -345,26 +349,18 @@ mod tests {
                 let revisions = replica
                     .iter()
                     .map(|entry| entry.map_or(0, |entry| entry.revision));
-                let resume = Resume {
+                let resume = RosterState {
                     revisions: revisions.collect(),
-                    ..Resume::default()
+                    ..RosterState::default()
                 };
-                let update = log.create_snapshot(
-                    now,
-                    OWN_ENTRY,
-                    false,
-                    u32::MAX - round,
-                    Some(&resume),
-                    graph,
+                let update = log.create_snapshot(now, OWN_ENTRY, false, Some(&resume), graph);
+                entries.extend(&update.entries);
+                assert!(
+                    encode_message(&Notice::Roster(update)).len()
+                        <= ControlStream::MAX_MESSAGE_SIZE
                 );
-                (version, entries) = (update.version, update.entries);
-                log.acknowledge_version(Slot(0), version);
             }
             while let Some((delta, _)) = log.poll_delta(now + millis(1_000), Slot(0), graph) {
-                assert_eq!(
-                    std::mem::replace(&mut version, delta.version),
-                    delta.base_version
-                );
                 entries.extend(&delta.entries);
                 assert!(
                     encode_message(&Notice::Roster(delta)).len() <= ControlStream::MAX_MESSAGE_SIZE
@@ -378,15 +374,23 @@ mod tests {
     }
 
     #[test]
+    fn answer_to_the_largest_claim_fits_one_message() {
+        let (mut log, graph) = (RosterLog::default(), &NeighborGraph::default());
+        let resume = RosterState {
+            revisions: vec![1; 16_000],
+            ..RosterState::default()
+        };
+        let update = log.create_snapshot(Time::ZERO, OWN_ENTRY, true, Some(&resume), graph);
+        assert!(encode_message(&Notice::Roster(update)).len() <= ControlStream::MAX_MESSAGE_SIZE);
+    }
+
+    #[test]
     fn deltas_wait_for_the_snapshot_and_only_an_expulsion_is_urgent() {
         let (mut log, graph) = (RosterLog::default(), &NeighborGraph::default());
-        let version = log
-            .create_snapshot(Time::ZERO, OWN_ENTRY, false, 7, None, graph)
-            .version;
-        log.set_entry(Slot(1), Some(create_entry(1)), graph);
-        log.acknowledge_version(Slot(0), version + 1);
+        log.set_entry(Slot(1), Some(create_entry(0)), graph);
         assert!(log.poll_delta(Time::ZERO, Slot(0), graph).is_none());
-        log.acknowledge_version(Slot(0), version);
+        log.create_snapshot(Time::ZERO, OWN_ENTRY, false, None, graph);
+        log.set_entry(Slot(1), Some(create_entry(1)), graph);
         assert!(matches!(
             log.poll_delta(Time::ZERO, Slot(0), graph),
             Some((_, Urgency::Routine))

@@ -183,7 +183,7 @@ fn liveness_check_asks_three_times_and_counts_the_members_that_never_answer() {
         } else {
             2
         };
-        assert_eq!(team.get_summary(now).absent_count, expected);
+        assert_eq!(team.get_summary().absent_count, expected);
     }
     assert_eq!(request_counts, [1, 3, 3]);
 }

@@ -87,7 +87,7 @@ fn splitter_that_never_heard_its_successor_continues_the_timeline() {
     network.is_dropped = |datagram| datagram.source == get_splitter_address(1);
     network.run_for(2_500);
     let mut lineages = Vec::from_iter(network.datagrams.iter().filter_map(|datagram| {
-        match datagram.list_notices().first()? {
+        match datagram.notices.first()? {
             Notice::Takeover(start) => Some((datagram.source, start.certificate.lineage)),
             _ => None,
         }

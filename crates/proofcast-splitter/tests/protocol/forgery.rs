@@ -80,7 +80,7 @@ fn sole_victim_of_many_forgers_gets_them_banned_without_a_resubmission() {
 fn expulsion_is_repeated_only_to_a_member_that_has_not_acknowledged_it() {
     fn is_expulsion_for(datagram: &SentDatagram, index: usize) -> bool {
         datagram
-            .list_notices()
+            .notices
             .iter()
             .any(|notice| matches!(notice, Notice::Expel(_)))
             && datagram.destination == get_viewer_address(index)

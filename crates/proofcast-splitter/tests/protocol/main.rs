@@ -12,6 +12,7 @@ mod network;
 mod real_encodes;
 mod revocation;
 mod robustness;
+mod shards;
 mod soundness;
 mod status;
 mod streams;

@@ -3,8 +3,7 @@
 use proofcast_proto::ContentSet;
 use proofcast_proto::wire::*;
 use proofcast_proto::*;
-use proofcast_splitter::{ConnectionEvent, SplitterEvent};
-use proofcast_viewer::ViewerProtocol;
+use proofcast_splitter::SplitterEvent;
 use proofcast_viewer::lab::ViewerHooks;
 
 use crate::network::*;
@@ -144,33 +143,17 @@ fn duplicated_turn_is_relayed_once() {
 fn signals_reach_a_member_that_left_the_roster_and_returned() {
     let mut network = Network::start();
     let slot = network.viewers[1].viewer.own_slot().unwrap();
-    let mut pings = network
-        .datagrams
-        .iter()
-        .filter_map(|datagram| match datagram.message {
-            Message::Signal(Signal::Ping(ping)) if datagram.source == get_viewer_address(0) => {
-                Some(ping)
-            }
-            _ => None,
-        });
-    let mut version = pings.next_back().unwrap().roster_version;
+
     let viewer = &mut network.viewers[0].viewer;
-    let connection = viewer.control_connection().unwrap();
+
     // A member keeps its nonce and its links while it is tunneled through TLS.
     for entry in [None, viewer.get_teammate(slot).copied()] {
-        version = version.wrapping_add(1);
         let update = RosterUpdate {
-            version,
             own_entry: None,
             is_snapshot: false,
             entries: vec![(slot, entry)],
         };
-        let message = encode_message(&SplitterMessage::Roster(update));
-        viewer.handle_control(
-            network.now,
-            connection,
-            proofcast_viewer::ControlEvent::Message(&message),
-        );
+        viewer.handle_notice(network.now, Notice::Roster(update));
     }
     let challenge = Message::Signal(Signal::PathChallenge([0; 8]));
     assert_eq!(
@@ -202,16 +185,13 @@ fn backlog_of_false_reports_does_not_delay_a_valid_proof() {
     ))
     .unwrap();
     proof.accused = create_identity(0).public_key();
-    let report = encode_message(&ViewerMessage::Report(proof.to_bytes().into()));
-    for index in TEAM_SIZE..TEAM_SIZE + 80 {
-        let connection = network.try_join(index, get_viewer_address(index)).unwrap();
-        for _ in 0..4 {
-            network.splitters[0].handle_connection(
-                network.now,
-                connection,
-                ConnectionEvent::Message(&report),
-            );
-        }
+    network.add_viewers(80);
+    network.run_for(100);
+    for node in &mut network.viewers[TEAM_SIZE..] {
+        assert!((0..4).all(|_| {
+            node.viewer
+                .send_report(network.now, proof.to_bytes().into())
+        }));
     }
     network.run_for(50);
     let number = network.list_blocks()[1].0.get_chunk_number(0);

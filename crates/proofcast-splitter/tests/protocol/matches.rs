@@ -1,10 +1,10 @@
 //! The end of a match, and the loss of a whole group.
 
-use proofcast_proto::wire::{Refusal, SplitterMessage, encode_message};
+use proofcast_proto::wire::{Notice, Refusal};
 use proofcast_proto::*;
 use proofcast_splitter::{DurableRecord, MatchState, StoreEvent};
 use proofcast_viewer::lab::ViewerHooks;
-use proofcast_viewer::{ControlEvent, ViewerEvent, ViewerProtocol, ViewerState};
+use proofcast_viewer::{ViewerEvent, ViewerProtocol, ViewerState};
 
 use crate::network::{Network, TEAM_SIZE, get_splitter_address};
 
@@ -107,11 +107,9 @@ fn new_viewer_waits_for_the_next_match_without_errored_seconds() {
 #[test]
 fn viewer_tries_another_group_only_when_no_standby_takes_over() {
     let (mut network, other_address) = (Network::start(), get_splitter_address(7));
-    let viewer = &mut network.viewers[0].viewer;
-    let connection = viewer.control_connection().unwrap();
-    let message = encode_message(&SplitterMessage::OtherGroups(vec![other_address]));
-    viewer.handle_control(network.now, connection, ControlEvent::Message(&message));
-    viewer.handle_control(network.now, connection, ControlEvent::Closed);
+    network.viewers[0]
+        .viewer
+        .handle_notice(network.now, Notice::OtherGroups(vec![other_address]));
     for (active_index, duration_ms, expected) in
         [(1, 6_000, false), (2, 2_500, false), (2, 1_200, true)]
     {

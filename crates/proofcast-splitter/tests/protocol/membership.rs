@@ -20,7 +20,7 @@ fn take_first_reply(splitter: &mut Splitter) -> bytes::Bytes {
 
 fn has_roster_delta(datagram: &SentDatagram) -> bool {
     datagram
-        .list_notices()
+        .notices
         .iter()
         .any(|notice| matches!(notice, Notice::Roster(_)))
 }

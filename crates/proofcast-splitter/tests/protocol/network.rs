@@ -53,7 +53,7 @@ pub struct Network {
 pub struct ViewerNode {
     pub viewer: Viewer,
     pub events: Vec<ViewerEvent>,
-    session_key: [u8; 32],
+    pub session_key: [u8; 32],
 }
 
 #[derive(Clone)]
@@ -62,6 +62,8 @@ pub struct SentDatagram {
     pub destination: SocketAddr,
     pub bytes: Vec<u8>,
     pub message: Message,
+    /// The whole notices of a splitter's segment that starts at a message boundary.
+    pub notices: Vec<Notice>,
 }
 
 impl Network {
@@ -386,7 +388,14 @@ impl Network {
         let Ok(Datagram { message, .. }) = Datagram::parse(self.stream, bytes) else {
             return;
         };
+        let notices = match (&message, self.viewers.get(get_node_index(destination))) {
+            (Message::Signal(Signal::Segment(segment)), Some(node)) => {
+                decrypt_notices(&node.session_key, segment)
+            }
+            _ => Vec::new(),
+        };
         let datagram = SentDatagram {
+            notices,
             source,
             destination,
             bytes: bytes.to_vec(),
@@ -519,24 +528,6 @@ impl Network {
 }
 
 impl SentDatagram {
-    /// Returns the whole notices in a splitter's segment that starts at a message boundary.
-    pub fn list_notices(&self) -> Vec<Notice> {
-        let Message::Signal(Signal::Segment(segment)) = self.message.clone() else {
-            return Vec::new();
-        };
-        let messages = ControlStream::new(segment.acknowledgement.stream_id).handle_segment(
-            Time::ZERO,
-            Segment {
-                offset: 0,
-                ..segment
-            },
-        );
-        messages
-            .iter()
-            .filter_map(|message| decode_message(message).ok())
-            .collect()
-    }
-
     pub fn is_burst(&self) -> bool {
         matches!(
             self.message,
@@ -546,6 +537,17 @@ impl SentDatagram {
             }
         )
     }
+}
+
+fn decrypt_notices(session_key: &[u8; 32], segment: &Segment) -> Vec<Notice> {
+    let (key, mut start) = (ControlKey::to_splitter(session_key), 0);
+    Vec::from_iter(std::iter::from_fn(|| {
+        let (prefix, rest) = segment.bytes[start..].split_first_chunk()?;
+        let bytes = rest.get(..u16::from_be_bytes(*prefix).into())?;
+        let offset = segment.offset + start as u64;
+        start += prefix.len() + bytes.len();
+        decode_message(&key.decrypt_message(segment.acknowledgement.stream_id, offset, bytes)?).ok()
+    }))
 }
 
 /// Viewers have the same identities in every network.

@@ -3,14 +3,12 @@
 use std::num::NonZeroU64;
 
 use bytes::Bytes;
-use proofcast_proto::wire::{
-    EpochStart, Message, Notice, Signal, Slice, TurnKey, ViewerMessage, encode_message,
-};
+use proofcast_proto::wire::{EpochStart, Message, Notice, Signal, Slice, TurnKey, encode_message};
 use proofcast_proto::{
     BlockId, Certificate, Content, ContentKind, ControlStream, ControlStreamId, DatagramOutcome,
     Epoch, EpochCertificate, Revocation, Role, SecretKey, Urgency, VerifiedEpoch,
 };
-use proofcast_splitter::{Command, ConnectionEvent, DurableRecord, SplitterRole, StoreEvent};
+use proofcast_splitter::{Command, DurableRecord, SplitterRole, StoreEvent};
 use proofcast_viewer::ViewerEvent;
 use proofcast_viewer::lab::ViewerHooks;
 
@@ -78,9 +76,12 @@ fn viewer_returns_from_the_highest_epoch_of_a_revoked_key_and_never_follows_it_a
         address: get_splitter_address(0),
         first_position: 0,
         sent_at: network.now,
-        reconnect_window_ms: u16::MAX,
+        resume_window_ms: u16::MAX,
     }));
-    let mut stream = ControlStream::new(ControlStreamId([0; 4]));
+    let mut stream = ControlStream::new(
+        ControlStreamId([0; 6]),
+        proofcast_proto::ControlKey::to_viewer(&network.viewers[0].session_key),
+    );
     stream.push_message(network.now, &encode_message(&notice), Urgency::Routine);
     let takeover = Message::Signal(Signal::Segment(stream.poll_segment(network.now).unwrap()));
     assert_eq!(
@@ -169,18 +170,7 @@ fn proof_under_a_revoked_or_expired_key_verifies_but_bans_nobody() {
         }
         let proof = create_proof(&epoch, accused_index);
         assert!(proof.verify(network.stream).is_ok());
-        let (now, connection) = (
-            network.now,
-            network.viewers[0].viewer.control_connection().unwrap(),
-        );
-        let (splitter, id) = network.find_connection(0, connection).unwrap();
-        splitter.handle_connection(
-            now,
-            id,
-            ConnectionEvent::Message(&encode_message(&ViewerMessage::Report(
-                proof.to_bytes().into(),
-            ))),
-        );
+        assert!((network.viewers[0].viewer).send_report(network.now, proof.to_bytes().into()));
         network.run_for(300);
         assert_eq!(
             network.list_banned_peers(),

@@ -23,6 +23,7 @@ enum Channel {
     Datagram,
     ViewerControl,
     SplitterControl,
+    Notice,
     Server,
 }
 
@@ -73,11 +74,11 @@ fn mutated_messages_of_members_do_not_disturb_the_others() {
             }
         }
         let bytes = corpus.generate_bytes(Channel::ViewerControl, random);
-        if random.random_ratio(1, 100)
-            && let Some(connection) = network.viewers[sender].viewer.control_connection()
-            && let Some((splitter, id)) = network.find_connection(sender, connection)
-        {
-            splitter.handle_connection(now, id, ConnectionEvent::Message(&bytes));
+        if random.random_ratio(1, 10) {
+            let proof = include_bytes!("../../../proofcast-proto/tests/fixtures/version_1.proof");
+            network.viewers[sender]
+                .viewer
+                .send_report(now, mutate_bytes(random, proof).into());
         }
         let (splitter, id) = (
             &mut network.splitters[network.active_index],
@@ -111,11 +112,10 @@ fn mutated_messages_of_a_splitter_do_not_panic_a_viewer() {
         }
         let bytes = corpus.generate_bytes(Channel::SplitterControl, random);
         let viewer = &mut network.viewers[1].viewer;
-        if let Some(connection) = viewer.control_connection()
-            && !matches!(decode_message(&bytes), Ok(SplitterMessage::Refusal(_)))
-        {
-            viewer.handle_control(network.now, connection, ControlEvent::Message(&bytes));
+        if let Ok(notice) = decode_message(&corpus.generate_bytes(Channel::Notice, random)) {
+            viewer.handle_notice(network.now, notice);
         }
+        viewer.handle_control(network.now, ConnectionId(1), ControlEvent::Message(&bytes));
         if matches!(decode_message(&bytes), Ok(SplitterMessage::Welcome(_))) {
             answer_new_viewer(network, &bytes);
         }
@@ -243,6 +243,14 @@ impl Corpus {
                 _ => bytes[0],
             };
             corpus.insert_bytes(Channel::Datagram, type_code, &bytes);
+        }
+        for notice in network
+            .datagrams
+            .iter()
+            .flat_map(|datagram| &datagram.notices)
+        {
+            let bytes = encode_message(notice);
+            corpus.insert_bytes(Channel::Notice, bytes[0], &bytes);
         }
         for event in network.viewers.iter().flat_map(|node| &node.events) {
             if let ViewerEvent::SendControl { message, .. } = event {

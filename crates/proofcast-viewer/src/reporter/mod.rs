@@ -14,8 +14,10 @@ use crate::messages::{Forgery, ForgeryKind, Submission};
 /// The oldest report makes room for a new one, so a store outage hides no new forger.
 const MAX_REPORT_COUNT: usize = 256;
 
-/// The delay before the second submission; exceeds a burst of wireless loss, and then doubles.
-const FIRST_RESUBMISSION_DELAY: Duration = millis(200);
+/// The delay before an accusation's second datagram; exceeds a burst of wireless loss, and then doubles.
+const ACCUSATION_RESUBMISSION_DELAY: Duration = millis(200);
+/// The same for a proof. The control stream repairs loss, so this covers only a splitter whose queue was full.
+const PROOF_RESUBMISSION_DELAY: Duration = millis(1_000);
 const MAX_RESUBMISSION_DELAY: Duration = millis(30_000);
 
 #[derive(Default)]
@@ -86,7 +88,7 @@ impl ForgeryReporter {
             .find(|report| report.accused == accused)
         {
             report.body = ReportBody::Proof(proof);
-            report.due_at = now + FIRST_RESUBMISSION_DELAY;
+            report.due_at = now + PROOF_RESUBMISSION_DELAY;
         }
     }
 
@@ -141,45 +143,29 @@ impl ForgeryReporter {
     }
 
     /// Returns the newest report that is due. One a tick keeps a backlog from filling the uplink.
-    pub fn poll_submission(
-        &mut self,
-        now: Time,
-        epoch: Epoch,
-        has_connection: bool,
-    ) -> Option<Submission> {
+    pub fn poll_submission(&mut self, now: Time, epoch: Epoch) -> Option<Submission> {
         // Only the holder of an epoch's key can attest an accusation.
         self.reports.retain(|report| match report.body {
             ReportBody::Accusation(accusation) => accusation.statement.number.epoch() == epoch,
             ReportBody::Proof(_) => true,
         });
-        let report_count = self.reports.len() as u32;
+
         let report = self
             .reports
             .iter_mut()
             .find(|report| now >= report.due_at)?;
         let backoff_factor = 2u32.saturating_pow(report.submission_count);
-        let (submission, delay_factor) = match &report.body {
-            // The channels alternate, so that TCP's backoff after a loss does not delay a proof.
-            ReportBody::Proof(proof)
-                if has_connection && report.submission_count.is_multiple_of(2) =>
-            {
-                (Submission::ProofByConnection(proof.clone()), backoff_factor)
+        let (submission, delay) = match &report.body {
+            ReportBody::Proof(proof) => {
+                (Submission::Proof(proof.clone()), PROOF_RESUBMISSION_DELAY)
             }
-            // Without a connection no confirmation can arrive, and the reports share a constant rate.
-            ReportBody::Proof(proof) => (
-                Submission::ProofByStream(proof.clone()),
-                if has_connection {
-                    backoff_factor
-                } else {
-                    report_count
-                },
+            ReportBody::Accusation(accusation) => (
+                Submission::Accusation(*accusation),
+                ACCUSATION_RESUBMISSION_DELAY,
             ),
-            ReportBody::Accusation(accusation) => {
-                (Submission::Accusation(*accusation), backoff_factor)
-            }
         };
         report.submission_count += 1;
-        report.due_at = now + (FIRST_RESUBMISSION_DELAY * delay_factor).min(MAX_RESUBMISSION_DELAY);
+        report.due_at = now + (delay * backoff_factor).min(MAX_RESUBMISSION_DELAY);
         Some(submission)
     }
 

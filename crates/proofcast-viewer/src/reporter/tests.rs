@@ -22,8 +22,8 @@ fn report_mismatch(signing_key: u8) -> ForgeryReporter {
 #[test]
 fn forgery_yields_a_valid_proof_only_if_its_sender_signed_it() {
     assert!(!report_mismatch(1).has_reports());
-    let submission = report_mismatch(0).poll_submission(Time::ZERO, Epoch(1), true);
-    let Some(Submission::ProofByConnection(bytes)) = submission else {
+    let submission = report_mismatch(0).poll_submission(Time::ZERO, Epoch(1));
+    let Some(Submission::Proof(bytes)) = submission else {
         panic!("{submission:?}, expected a proof")
     };
     let verdict = Proof::from_bytes(&bytes).unwrap().verify(get_stream());
@@ -31,24 +31,17 @@ fn forgery_yields_a_valid_proof_only_if_its_sender_signed_it() {
 }
 
 #[test]
-fn proof_alternates_channels_with_backoff_until_it_is_removed() {
+fn proof_is_resubmitted_with_backoff_until_it_is_removed() {
     let mut reporter = report_mismatch(0);
-    let submissions: Vec<_> = (0..2_000)
-        .filter_map(|time_ms| {
-            let submission = reporter.poll_submission(get_time(time_ms), Epoch(1), true)?;
-            Some((
-                time_ms,
-                matches!(submission, Submission::ProofByConnection(_)),
-            ))
-        })
-        .collect();
-    assert_eq!(
-        submissions,
-        [(0, true), (200, false), (600, true), (1_400, false)]
-    );
-    reporter.schedule_resubmission(get_time(2_000));
-    let submission = reporter.poll_submission(get_time(2_000), Epoch(2), false);
-    assert!(matches!(submission, Some(Submission::ProofByStream(_))));
+    let submission_times = (0..8_000).filter(|time_ms| {
+        reporter
+            .poll_submission(get_time(*time_ms), Epoch(1))
+            .is_some()
+    });
+    assert_eq!(Vec::from_iter(submission_times), [0, 1_000, 3_000, 7_000]);
+    reporter.schedule_resubmission(get_time(8_000));
+    let submission = reporter.poll_submission(get_time(8_000), Epoch(2));
+    assert!(matches!(submission, Some(Submission::Proof(_))));
     reporter.remove_report(create_entry(0).peer_id);
     assert!(!reporter.has_reports());
 }
@@ -77,7 +70,7 @@ fn accusation_is_submitted_only_in_its_own_epoch() {
     for epoch in [Epoch(1), Epoch(2)] {
         let mut reporter =
             create_reporter(create_forged_chunk(0, 0), 0, ForgeryKind::UnissuedNumber);
-        let submission = reporter.poll_submission(Time::ZERO, epoch, true);
+        let submission = reporter.poll_submission(Time::ZERO, epoch);
         assert_eq!(submission.is_some(), epoch == Epoch(1));
     }
 }

@@ -9,7 +9,6 @@ use rand::rngs::StdRng;
 
 use super::paths::MAX_TAKEOVER_DELAY;
 use crate::api::ViewerEvent;
-use proofcast_proto::wire::{ViewerMessage, encode_message};
 use proofcast_proto::{ConnectionId, Time, millis};
 
 /// A host without power answers nothing, so the next address is tried in parallel after this long.
@@ -43,6 +42,9 @@ pub(super) struct Connector {
     /// Whether UDP has failed over IPv4 and over IPv6, in that order.
     is_udp_blocked: [bool; 2],
     current: Option<Connection>,
+    /// When the last welcomed join was sent, if the viewer sent another while it was unanswered. If
+    /// both reached the same splitter, the other one may replace the session.
+    concurrent_join_at: Option<Time>,
     search: Option<Search>,
     next_id: ConnectionId,
     events: VecDeque<ViewerEvent>,
@@ -52,8 +54,7 @@ pub(super) struct Connector {
 struct Connection {
     id: ConnectionId,
     address: SocketAddr,
-    /// Whether the viewer sent another join while this one was unanswered. If both reached the same
-    /// splitter, the other one may replace this session.
+    /// Whether the viewer sent another join while this one was unanswered.
     has_concurrent_join: bool,
     /// Whether a join awaits its answer.
     is_joining: bool,
@@ -88,6 +89,7 @@ impl Connector {
             failed_addresses: BTreeSet::new(),
             is_udp_blocked: [false; 2],
             current: None,
+            concurrent_join_at: None,
             search: None,
             next_id: ConnectionId(0),
             events: VecDeque::new(),
@@ -115,9 +117,8 @@ impl Connector {
 
     /// Returns whether another of the viewer's own joins may still end the current session.
     pub fn may_replace_itself(&self, now: Time) -> bool {
-        self.current.is_some_and(|current| {
-            current.has_concurrent_join && now - current.started_at < ATTEMPT_TIMEOUT
-        })
+        self.concurrent_join_at
+            .is_some_and(|sent_at| now - sent_at < ATTEMPT_TIMEOUT)
     }
 
     pub fn is_searching(&self) -> bool {
@@ -213,12 +214,6 @@ impl Connector {
         }
     }
 
-    pub fn skip_start_delay(&mut self, now: Time) {
-        if let Some(search) = self.search.as_mut().filter(|search| now < search.start_at) {
-            (search.start_at, search.next_attempt_at) = (now, now);
-        }
-    }
-
     pub fn cancel_optional_search(&mut self) {
         if let Some(search) = self.search.take_if(|search| {
             search.is_optional && !search.attempts.iter().any(|attempt| attempt.is_joining)
@@ -227,19 +222,15 @@ impl Connector {
         }
     }
 
-    pub fn close_all(&mut self) {
+    /// Closes the connection of the last welcome. A search continues.
+    pub fn close_current(&mut self) {
         close_connections(self.current.take(), &mut self.events);
-        if let Some(search) = self.search.take() {
-            close_connections(search.attempts, &mut self.events);
-        }
     }
 
-    pub fn send_message(&mut self, message: &ViewerMessage) {
-        if let Some(connection) = self.current {
-            self.events.push_back(ViewerEvent::SendControl {
-                connection: connection.id,
-                message: encode_message(message),
-            });
+    pub fn close_all(&mut self) {
+        self.close_current();
+        if let Some(search) = self.search.take() {
+            close_connections(search.attempts, &mut self.events);
         }
     }
 
@@ -380,6 +371,9 @@ impl Connector {
         let connection = attempts.extract_if(.., |attempt| attempt.id == id).next()?;
         close_connections(attempts, &mut self.events);
         close_connections(self.current.replace(connection), &mut self.events);
+        self.concurrent_join_at = connection
+            .has_concurrent_join
+            .then_some(connection.started_at);
         Some(connection.address)
     }
 }

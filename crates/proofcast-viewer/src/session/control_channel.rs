@@ -1,16 +1,28 @@
 //! The viewer's end of the control stream, which moves to each new active splitter.
 
-use proofcast_proto::wire::{EpochStart, Notice, RosterDelta, RosterUpdate, decode_message};
-use proofcast_proto::{Acknowledgement, ControlStream, ControlStreamId, Segment, Time, Urgency};
+use proofcast_proto::wire::{EpochStart, MemberMessage, Notice, decode_message, encode_message};
+use proofcast_proto::{
+    Acknowledgement, ControlKey, ControlStream, ControlStreamId, Segment, Time, Urgency,
+};
 
 #[derive(Default)]
 pub(super) struct ControlChannel {
+    /// `None` before the first admission.
+    key: Option<ControlKey>,
     /// `None` until a splitter has opened one.
     stream: Option<ControlStream>,
-    roster_version: u32,
+    /// When to send the roster state, for which the splitter of `stream` waits.
+    roster_state_due_at: Option<Time>,
 }
 
 impl ControlChannel {
+    pub fn new(session_key: &[u8; 32]) -> Self {
+        Self {
+            key: Some(ControlKey::to_splitter(session_key)),
+            ..Self::default()
+        }
+    }
+
     pub fn stream_id(&self) -> Option<ControlStreamId> {
         self.stream.as_ref().map(ControlStream::id)
     }
@@ -19,39 +31,43 @@ impl ControlChannel {
         self.stream.as_ref().map(ControlStream::get_acknowledgement)
     }
 
-    pub fn roster_version(&self) -> u32 {
-        self.roster_version
+    /// Returns whether a stream is open, and earlier messages do not fill it.
+    pub fn has_capacity(&self) -> bool {
+        self.stream
+            .as_ref()
+            .is_some_and(ControlStream::has_capacity)
     }
 
-    pub fn record_snapshot(&mut self, update: &RosterUpdate) {
-        self.roster_version = update.version;
-    }
-
-    /// Returns `None` for a delta that a snapshot on the control connection has overtaken.
-    pub fn accept_delta(&mut self, delta: RosterDelta) -> Option<RosterUpdate> {
-        (delta.base_version == self.roster_version).then(|| {
-            self.roster_version = delta.version;
-            RosterUpdate {
-                own_entry: None,
-                is_snapshot: false,
-                version: delta.version,
-                entries: delta.entries,
-            }
-        })
-    }
-
-    pub fn open_stream(&mut self, id: ControlStreamId) {
+    pub fn open_stream(&mut self, id: ControlStreamId, roster_state_due_at: Option<Time>) {
         if self.stream_id() != Some(id) {
-            self.stream = Some(ControlStream::new(id));
+            self.stream = self.key.map(|key| ControlStream::new(id, key));
+            self.roster_state_due_at = roster_state_due_at;
         }
     }
 
-    /// Drops `proof` while earlier ones fill the stream. Its reporter submits it again.
-    pub fn send_proof(&mut self, now: Time, proof: &[u8]) {
-        if let Some(stream) = self.stream.as_mut().filter(|stream| stream.has_capacity())
-            && proof.len() <= ControlStream::MAX_MESSAGE_SIZE
-        {
-            stream.push_message(now, proof, Urgency::Urgent(ControlStream::DEFAULT_TIMEOUT));
+    pub fn close_stream(&mut self) {
+        (self.stream, self.roster_state_due_at) = (None, None);
+    }
+
+    /// Postpones a roster state that has not been sent.
+    pub fn delay_roster_state(&mut self, due_at: Time) {
+        self.roster_state_due_at = self.roster_state_due_at.and(Some(due_at));
+    }
+
+    /// Returns true once, when the roster state is to be sent.
+    pub fn poll_roster_state_timer(&mut self, now: Time) -> bool {
+        self.roster_state_due_at
+            .take_if(|due_at| now >= *due_at)
+            .is_some()
+    }
+
+    pub fn send_message(&mut self, now: Time, message: &MemberMessage) {
+        if let Some(stream) = &mut self.stream {
+            stream.push_message(
+                now,
+                &encode_message(message),
+                Urgency::Urgent(ControlStream::DEFAULT_TIMEOUT),
+            );
         }
     }
 
@@ -67,10 +83,10 @@ impl ControlChannel {
         if let Some(stream) = self.stream.as_mut().filter(|stream| stream.id() == id) {
             return Some(receive_notices(now, stream, segment));
         }
-        let mut stream = ControlStream::new(id);
+        let mut stream = ControlStream::new(id, self.key?);
         let notices = receive_notices(now, &mut stream, segment);
         matches!(notices.first()?, Notice::Takeover(start) if accepts_takeover(start)).then(|| {
-            self.stream = Some(stream);
+            (self.stream, self.roster_state_due_at) = (Some(stream), Some(now));
             notices
         })
     }
@@ -79,8 +95,12 @@ impl ControlChannel {
         self.stream.as_mut()?.poll_segment(now)
     }
 
-    pub fn poll_timeout(&self) -> Option<Time> {
-        self.stream.as_ref()?.poll_timeout()
+    pub fn has_pending_work(&self) -> bool {
+        self.roster_state_due_at.is_some()
+            || self
+                .stream
+                .as_ref()
+                .is_some_and(|stream| stream.poll_timeout().is_some())
     }
 }
 

@@ -1,12 +1,13 @@
 //! The inputs and outputs of a splitter session.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
 
+use proofcast_proto::PeerId;
 use proofcast_proto::cache::BlockKeyPair;
 use proofcast_proto::wire::{PlaybackReport, PlayedPosition, RosterUpdate};
-use proofcast_proto::{PeerId, Slot};
 
 use crate::api::ViewerEvent;
 use crate::egress::UplinkSample;
@@ -18,7 +19,9 @@ pub(crate) enum SessionEvent {
     Driver(ViewerEvent),
     Signal(OutgoingSignal),
     Stream(StreamUpdate),
-    /// The next change of the roster, in version order.
+    /// A sealed datagram, for a splitter whose session has ended.
+    Datagram(Vec<u8>, SocketAddr),
+    /// The next change of the roster.
     Roster(RosterUpdate),
     /// The splitter has expelled these proven forgers.
     Expelled(Vec<PeerId>),
@@ -50,11 +53,6 @@ pub(crate) enum SessionEvent {
 /// The state of other parts that a join reports in order to resume a session.
 #[derive(Default)]
 pub(crate) struct ResumeState {
-    /// The viewer's own slot and nonce.
-    pub own_entry: Option<(Slot, u32)>,
-    /// The revision of the roster entry in each slot, or 0.
-    pub revisions: Vec<u32>,
-    pub neighbors: Vec<Slot>,
     pub playback_reports: Vec<PlaybackReport>,
     pub played: Option<PlayedPosition>,
 }

@@ -9,6 +9,7 @@ mod mtu_probe;
 mod paths;
 mod ticket_renewal;
 
+use proofcast_proto::wire::{MemberMessage, RosterState};
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
@@ -147,8 +148,7 @@ impl SplitterSession {
     /// Returns when the session next needs a tick, or `None` if it may need every tick.
     pub fn get_idle_deadline(&self) -> Option<Time> {
         let paths = self.paths.as_ref()?;
-        let is_busy =
-            self.is_searching() || paths.is_tunneled() || self.channel.poll_timeout().is_some();
+        let is_busy = self.is_searching() || paths.is_tunneled() || self.channel.has_pending_work();
         (!is_busy).then(|| paths.get_next_deadline())
     }
 
@@ -210,22 +210,26 @@ impl SplitterSession {
         }
     }
 
-    pub fn handle_control_message(
-        &mut self,
-        now: Time,
-        connection: ConnectionId,
-        bytes: &[u8],
-        random: &mut StdRng,
-    ) {
+    pub fn handle_control_message(&mut self, now: Time, connection: ConnectionId, bytes: &[u8]) {
         let Ok(message) = decode_message(bytes) else {
             return;
         };
         if self.connector.is_joining(connection) {
-            self.handle_join_reply(now, connection, message);
-        } else if self.connector.is_current(connection) {
-            self.handle_member_message(now, message, random);
-        } else if let SplitterMessage::Tunnel(bytes) = message {
-            self.push_event(SessionEvent::TunneledDatagram(bytes));
+            return self.handle_join_reply(now, connection, message);
+        }
+        match message {
+            SplitterMessage::Tunnel(bytes) => {
+                self.push_event(SessionEvent::TunneledDatagram(bytes))
+            }
+            _ if !self.connector.is_current(connection) => {}
+            SplitterMessage::OpenStream {
+                id,
+                needs_roster_state,
+            } => self
+                .channel
+                .open_stream(id, needs_roster_state.then_some(now)),
+            SplitterMessage::Refusal(refusal) => self.handle_removal(now, Some(refusal)),
+            _ => {}
         }
     }
 
@@ -247,6 +251,12 @@ impl SplitterSession {
             Signal::Revocation(revocation) => self.handle_revocation(now, *revocation, random),
             Signal::LivenessProbe { epoch, sent_at } => {
                 self.handle_liveness_probe(source, epoch, sent_at, newest_manifest)
+            }
+            Signal::Removed { stream_id, refusal }
+                if self.channel.stream_id() == Some(stream_id) =>
+            {
+                self.handle_removal(now, refusal);
+                DatagramOutcome::Accepted
             }
             Signal::PingRequest => {
                 self.request_ping(PingUrgency::Immediate);
@@ -274,10 +284,7 @@ impl SplitterSession {
     /// Sends the pings that are due, and searches for another splitter if the active one is silent.
     pub fn handle_tick(&mut self, now: Time, report: PingReport) {
         let Some(paths) = &mut self.paths else { return };
-        paths.set_acknowledgements(
-            self.channel.roster_version(),
-            self.channel.get_acknowledgement(),
-        );
+        paths.set_acknowledgement(self.channel.get_acknowledgement());
         let pings = paths.poll_pings(now, report);
         let is_healthy = paths.is_healthy(now);
         let lacks_standby = paths.is_stalled_without_standby(now);
@@ -306,11 +313,6 @@ impl SplitterSession {
         self.connector.handle_timeout(now, random);
     }
 
-    /// Starts a delayed reconnection at `now`.
-    pub fn skip_reconnect_delay(&mut self, now: Time) {
-        self.connector.skip_start_delay(now);
-    }
-
     pub fn request_ping(&mut self, urgency: PingUrgency) {
         if let Some(paths) = &mut self.paths {
             paths.request_ping(urgency);
@@ -335,12 +337,23 @@ impl SplitterSession {
         }
     }
 
+    /// Sends the result of `create_state` if the splitter waits for it.
+    pub fn send_roster_state(&mut self, now: Time, create_state: impl FnOnce() -> RosterState) {
+        if self.channel.poll_roster_state_timer(now) {
+            self.channel
+                .send_message(now, &MemberMessage::RosterState(create_state()));
+        }
+    }
+
+    pub fn can_submit_report(&self) -> bool {
+        self.channel.has_capacity()
+    }
+
     pub fn send_submission(&mut self, now: Time, submission: Submission) {
         match submission {
-            Submission::ProofByConnection(proof) => {
-                self.connector.send_message(&ViewerMessage::Report(proof))
-            }
-            Submission::ProofByStream(proof) => self.channel.send_proof(now, &proof),
+            Submission::Proof(proof) => self
+                .channel
+                .send_message(now, &MemberMessage::Report(proof)),
             Submission::Accusation(accusation) => {
                 self.send_signal(Recipient::Splitter, Signal::Accusation(accusation.into()))
             }
@@ -404,7 +417,7 @@ impl SplitterSession {
     }
 
     pub fn leave(&mut self) {
-        self.connector.send_message(&ViewerMessage::Leave);
+        self.end_admission();
         self.stop_session(StopReason::Left);
     }
 
@@ -465,53 +478,26 @@ impl SplitterSession {
         is_new
     }
 
-    fn handle_member_message(&mut self, now: Time, message: SplitterMessage, random: &mut StdRng) {
-        match message {
-            SplitterMessage::Roster(update) => {
-                if let Some(paths) = &mut self.paths {
-                    paths.count_roster_update();
-                }
-                // The splitter sends deltas once a ping has confirmed this version.
-                self.request_ping(PingUrgency::Immediate);
-                self.channel.record_snapshot(&update);
-                self.push_event(SessionEvent::Roster(update));
-            }
-            SplitterMessage::BanConfirmed(peer_id) => {
-                self.push_event(SessionEvent::BanConfirmed(peer_id));
-                self.notify_driver(ViewerEvent::BanConfirmed { peer_id });
-            }
-            SplitterMessage::PendingBan { accused, proof } => {
-                self.push_event(SessionEvent::BanPending { accused, proof })
-            }
-            SplitterMessage::Tunnel(bytes) => {
-                self.push_event(SessionEvent::TunneledDatagram(bytes))
-            }
-            SplitterMessage::Redirect(addresses) => {
-                self.connector.start_search(now, addresses, false)
-            }
-            SplitterMessage::Standbys(addresses) => {
-                if let Some(paths) = &mut self.paths {
-                    paths.replace_standbys(now, &addresses);
-                }
-            }
-            SplitterMessage::OtherGroups(addresses) => {
-                self.connector.replace_other_groups(addresses)
-            }
-            SplitterMessage::MatchEnd { position } => self.update_stream(StreamUpdate::MatchEnd {
-                position: Some(position),
-            }),
-            // The viewer has replaced itself. It joins again when the splitter closes the connection.
-            SplitterMessage::Refusal(Refusal::Replaced)
-                if self.connector.may_replace_itself(now) => {}
-            SplitterMessage::Refusal(refusal) => self.handle_refusal(now, refusal),
-            SplitterMessage::Revocation(revocation) => {
-                self.handle_revocation(now, revocation, random);
-            }
-            SplitterMessage::OpenStream(id) => self.channel.open_stream(id),
-            SplitterMessage::BlockKeys(keys) => self.push_event(SessionEvent::BlockKeys(keys)),
-            SplitterMessage::Welcome(_)
-            | SplitterMessage::LastEndedMatch(_)
-            | SplitterMessage::WaitingPass(_) => {}
+    /// Tells the splitter that the session ends. If that is lost, the viewer counts as crashed.
+    fn end_admission(&mut self) {
+        let (Some(mut paths), mut datagram) = (self.paths.take(), Vec::new()) else {
+            return;
+        };
+        paths.seal_message(None, &Message::Signal(Signal::Leave), &mut datagram);
+        match self.tunnel_datagram(Recipient::Splitter, &datagram) {
+            Some(event) => self.notify_driver(event),
+            None => self.push_event(SessionEvent::Datagram(datagram, paths.active_address())),
+        }
+    }
+
+    fn handle_removal(&mut self, now: Time, refusal: Option<Refusal>) {
+        self.channel.close_stream();
+        self.connector.close_current();
+        self.reconnect_control(now);
+        let has_replaced_itself =
+            refusal == Some(Refusal::Replaced) && self.connector.may_replace_itself(now);
+        if let Some(refusal) = refusal.filter(|_| !has_replaced_itself) {
+            self.handle_refusal(now, refusal);
         }
     }
 
@@ -528,11 +514,9 @@ impl SplitterSession {
         let Some(accepted) = self.follower.check_welcome(welcome) else {
             return self.connector.abandon_join(now, connection, &[]);
         };
-        if (self.paths)
-            .take_if(|paths| paths.session_id() != welcome.session)
-            .is_some()
-        {
-            self.connector.send_message(&ViewerMessage::Leave);
+        if self.paths().map(SplitterPaths::session_id) != Some(welcome.session) {
+            self.end_admission();
+            self.channel = ControlChannel::new(&welcome.session_key);
         }
         let Some(address) = self.connector.complete_join(connection) else {
             return;
@@ -567,19 +551,43 @@ impl SplitterSession {
             return DatagramOutcome::Ignored;
         };
         for notice in notices {
-            match notice {
-                Notice::Takeover(start) => {
-                    self.handle_takeover(now, source, &start, peer_count, random)
-                }
-                Notice::Expel(peer_ids) => self.push_event(SessionEvent::Expelled(peer_ids)),
-                Notice::Roster(delta) => {
-                    if let Some(update) = self.channel.accept_delta(delta) {
-                        self.push_event(SessionEvent::Roster(update));
-                    }
-                }
-            }
+            self.handle_notice(now, source, notice, peer_count, random);
         }
         DatagramOutcome::Accepted
+    }
+
+    pub fn handle_notice(
+        &mut self,
+        now: Time,
+        source: Option<SocketAddr>,
+        notice: Notice,
+        peer_count: usize,
+        random: &mut StdRng,
+    ) {
+        let Some(paths) = &mut self.paths else { return };
+        match notice {
+            Notice::Takeover(start) => {
+                self.handle_takeover(now, source, &start, peer_count, random)
+            }
+            Notice::Route(route) => paths.set_route(route),
+            Notice::Expel(peer_ids) => self.push_event(SessionEvent::Expelled(peer_ids)),
+            Notice::Roster(update) => self.push_event(SessionEvent::Roster(update)),
+            Notice::BanConfirmed(peer_id) => {
+                self.push_event(SessionEvent::BanConfirmed(peer_id));
+                self.notify_driver(ViewerEvent::BanConfirmed { peer_id });
+            }
+            Notice::PendingBan { accused, proof } => {
+                self.push_event(SessionEvent::BanPending { accused, proof })
+            }
+            Notice::Standbys(addresses) => paths.replace_standbys(now, &addresses),
+            Notice::OtherGroups(addresses) => self.connector.replace_other_groups(addresses),
+            Notice::Redirect(addresses) => self.connector.start_search(now, addresses, false),
+            Notice::MatchEnd { position } => self.update_stream(StreamUpdate::MatchEnd {
+                position: Some(position),
+            }),
+            Notice::Revocation(revocation) => _ = self.handle_revocation(now, revocation, random),
+            Notice::BlockKeys(keys) => self.push_event(SessionEvent::BlockKeys(keys)),
+        }
     }
 
     /// Follows a splitter of the own group to its later epoch.
@@ -602,11 +610,11 @@ impl SplitterSession {
             Some(_) => start.address,
         };
         paths.select_active(now, address, start.certificate.epoch);
+        let delay = millis(random.random_range(0..=start.resume_window_ms).into());
+        self.channel.delay_roster_state(now + delay);
+        self.push_event(SessionEvent::SplitterChanged);
         if address != previous_address {
-            let delay = millis(random.random_range(0..=start.reconnect_window_ms).into());
             self.connector.close_all();
-            self.reconnect_control(now + delay);
-            self.push_event(SessionEvent::SplitterChanged);
             // Behind a partition, the previous splitter keeps its tunneled members until it is told.
             if random.random_range(0..=peer_count) < SUPERSEDED_NOTICES_PER_TEAM {
                 let notice = Signal::Superseded(Box::new(start.certificate.clone()));
@@ -630,6 +638,7 @@ impl SplitterSession {
             .is_some_and(|epoch| epoch.certificate().splitter.subject == revocation.subject)
         {
             let delay = millis(random.random_range(REVOCATION_RECONNECT_DELAY_MS));
+            self.channel.close_stream();
             self.connector.close_all();
             self.reconnect_control(now + delay);
         }
@@ -661,7 +670,9 @@ impl SplitterSession {
         let Some(result) = paths.and_then(|paths| paths.handle_pong(now, is_tunneled, pong)) else {
             return DatagramOutcome::Ignored;
         };
-        self.push_events(pong.block_keys.map(SessionEvent::BlockKeys));
+        if result.is_path_complete {
+            self.connector.close_current();
+        }
         if let Some(sequence) = pong.acknowledged_report {
             self.update_stream(StreamUpdate::PlaybackReportAcknowledged { sequence });
         }
@@ -686,14 +697,13 @@ impl SplitterSession {
         }
         if result.has_address_changed {
             self.push_event(SessionEvent::AddressChanged);
-            self.reconnect_control(now);
         } else if let Some(sample) = result.uplink_sample {
             self.push_event(SessionEvent::UplinkSample(sample));
         }
         DatagramOutcome::Accepted
     }
 
-    /// Replaces the control connection, starting with the active splitter.
+    /// Joins again, starting with the active splitter.
     fn reconnect_control(&mut self, start_at: Time) {
         let addresses = self.paths.iter().flat_map(SplitterPaths::list_addresses);
         self.connector

@@ -1,5 +1,6 @@
 //! The viewer's datagram paths to its splitters: pings, address proof, MTU probing, TLS fallback.
 
+use proofcast_proto::Route;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -47,15 +48,13 @@ const TUNNEL_SILENCE_TIMEOUT: Duration = millis(400);
 /// Less than `TUNNEL_SILENCE_TIMEOUT`, so that pongs keep a tunnel without media healthy.
 const TUNNEL_PING_INTERVAL: Duration = millis(300);
 
-/// A roster update that is this late means that the control connection is dead.
-const CONTROL_TIMEOUT: Duration = millis(2_500);
-
 /// The pong of an older ping than the last 32 is ignored.
 const MAX_PENDING_PINGS: usize = 32;
 
 /// The datagram state of one admission.
 pub(crate) struct SplitterPaths {
     id: SessionId,
+    route: Route,
     match_number: MatchNumber,
     link: Link,
     /// The viewer's state that every ping reports.
@@ -81,9 +80,6 @@ pub(crate) struct SplitterPaths {
     /// The report as the active splitter was last sent it.
     last_report: Ping,
     mtu: MtuProbe,
-    roster_update_count: u8,
-    /// Set while the connection lacks roster updates: the count that a pong reported, and when.
-    control_lag: Option<(Option<u8>, Time)>,
 }
 
 /// The state of other parts that each ping reports.
@@ -115,6 +111,8 @@ pub(crate) struct PongResult {
     /// The pong's one-way delay in excess of that of an empty path.
     pub downlink_delay: Option<Duration>,
     pub has_address_changed: bool,
+    /// Whether the active splitter has proven the address and opened the control stream.
+    pub is_path_complete: bool,
 }
 
 struct Path {
@@ -142,6 +140,7 @@ impl SplitterPaths {
         timers.set_deadline(Timer::Receipt, now);
         Self {
             id: welcome.session,
+            route: welcome.route,
             match_number: welcome.match_number,
             link: Link::to_splitter(&welcome.session_key),
             report: Ping::default(),
@@ -160,8 +159,6 @@ impl SplitterPaths {
             round_trip: None,
             manifest_received_at: now,
             mtu: MtuProbe::new(now),
-            roster_update_count: 0,
-            control_lag: None,
         }
     }
 
@@ -172,7 +169,7 @@ impl SplitterPaths {
             self.timers
                 .set_deadline(Timer::UdpTimeout, now + UDP_TIMEOUT);
         }
-        self.roster_update_count = 0;
+        self.route = welcome.route;
     }
 
     /// A new standby is pinged at once, which opens the viewer's NAT for its probes and its takeover.
@@ -197,7 +194,6 @@ impl SplitterPaths {
         self.report.epoch = epoch;
         self.last_received_at = now;
         self.pong_awaited_since = None;
-        self.control_lag = None;
     }
 
     pub fn active_address(&self) -> SocketAddr {
@@ -238,9 +234,7 @@ impl SplitterPaths {
             match_number: self.match_number,
             session: self.id,
             control_stream,
-            own_entry: state.own_entry,
-            revisions: state.revisions,
-            neighbors: state.neighbors,
+            route: self.route,
             playback_reports: state.playback_reports,
         }
     }
@@ -257,17 +251,13 @@ impl SplitterPaths {
         self.mtu.is_small() == Some(true)
     }
 
-    /// Returns whether the active splitter answers and the control connection delivers.
+    /// Returns whether the active splitter answers, and knows the viewer's control stream.
     pub fn is_healthy(&self, now: Time) -> bool {
-        let is_answering = if self.is_tunneled() {
+        if self.is_tunneled() {
             now - self.last_received_at < TUNNEL_SILENCE_TIMEOUT
         } else {
             self.get_pong_delay(now) < PONG_TIMEOUT
-        };
-        is_answering
-            && self
-                .control_lag
-                .is_none_or(|(_, since)| now - since < CONTROL_TIMEOUT)
+        }
     }
 
     /// Returns whether the media has stalled while no standby could announce a takeover, as when the
@@ -300,7 +290,7 @@ impl SplitterPaths {
             matches!(message, Message::Signal(Signal::Ping(ping)) if ping.needs_padded_reply);
         let needs_split = self.needs_small_datagrams() && !is_mtu_probe;
         let destination = address.or_else(|| (!self.is_tunneled()).then(|| self.active_address()));
-        let (link, origin) = (&mut self.link, Origin::Viewer(self.id));
+        let (link, origin) = (&mut self.link, Origin::Viewer(self.route, self.id));
         seal_datagram(link, origin, destination, needs_split, message, datagram)
     }
 
@@ -313,15 +303,12 @@ impl SplitterPaths {
     }
 
     /// Sets what the next pings confirm.
-    pub fn set_acknowledgements(&mut self, roster_version: u32, stream: Option<Acknowledgement>) {
-        (self.report.roster_version, self.report.acknowledgement) = (roster_version, stream);
+    pub fn set_acknowledgement(&mut self, acknowledgement: Option<Acknowledgement>) {
+        self.report.acknowledgement = acknowledgement;
     }
 
-    /// Counts a roster update from the control connection, which shows that it delivers.
-    pub fn count_roster_update(&mut self) {
-        self.roster_update_count = self.roster_update_count.wrapping_add(1);
-        self.control_lag
-            .take_if(|(expected, _)| *expected == Some(self.roster_update_count));
+    pub fn set_route(&mut self, route: Route) {
+        self.route = route;
     }
 
     pub fn request_ping(&mut self, urgency: PingUrgency) {
@@ -439,20 +426,29 @@ impl SplitterPaths {
             uplink_sample: None,
             downlink_delay: None,
             has_address_changed: false,
+            is_path_complete: false,
         };
         if is_from_active {
             self.apply_active_state(now, pong);
+        } else if index == 0
+            && pong.next_block.is_none()
+            && now - self.manifest_received_at >= STALL_THRESHOLD
+        {
+            // The splitter has become a standby, and its successor does not know the session.
+            self.pong_awaited_since = Some(now - PONG_TIMEOUT);
         }
         if is_tunneled {
             return Some(result);
         }
         let path = &mut self.paths[index];
         let previous_cookie = path.cookie.replace(pong.cookie);
-        let interval = if index == 0 {
-            self.ping_interval
-        } else {
-            STANDBY_PING_INTERVAL
+        let interval = match index {
+            0 if pong.is_stream_unknown => PING_RETRY_INTERVAL,
+            0 => self.ping_interval,
+            _ => STANDBY_PING_INTERVAL,
         };
+        result.is_path_complete =
+            is_from_active && ping.cookie == path.cookie && !pong.is_stream_unknown;
         path.next_ping_at = if ping.cookie == path.cookie {
             ping.sent_at + interval
         } else {
@@ -512,22 +508,13 @@ impl SplitterPaths {
     }
 
     fn apply_active_state(&mut self, now: Time, pong: &Pong) {
-        self.pong_awaited_since = None;
+        self.pong_awaited_since.take_if(|_| !pong.is_stream_unknown);
         self.ping_interval =
             millis(pong.ping_interval_ms.into()).clamp(MIN_PING_INTERVAL, STANDBY_PING_INTERVAL);
         self.last_received_at = now;
         self.mode = Some(pong.mode);
         self.is_sampled = pong.is_sampled;
         self.max_burst_delay = millis(pong.max_burst_delay_ms.into());
-        if pong
-            .roster_update_count
-            .is_some_and(|count| count.wrapping_sub(self.roster_update_count) as i8 <= 0)
-        {
-            self.control_lag = None;
-        } else {
-            self.control_lag
-                .get_or_insert((pong.roster_update_count, now));
-        }
     }
 
     /// Returns the age of the oldest ping that the active splitter has not answered.

@@ -1,5 +1,7 @@
-use proofcast_proto::wire::{Ping, RosterDelta};
-use proofcast_proto::{BlockId, ControlStream, ControlStreamId, MatchNumber, SessionId, Urgency};
+use proofcast_proto::wire::Ping;
+use proofcast_proto::{
+    BlockId, ControlKey, ControlStream, ControlStreamId, MatchNumber, Route, SessionId, Urgency,
+};
 
 use super::*;
 use crate::test_support::*;
@@ -16,7 +18,7 @@ fn send_control(
     message: SplitterMessage,
 ) -> Vec<SessionEvent> {
     let bytes = encode_message(&message);
-    session.handle_control_message(Time::ZERO, connection, &bytes, &mut create_random(1));
+    session.handle_control_message(Time::ZERO, connection, &bytes);
     drain_events(session)
 }
 
@@ -45,9 +47,20 @@ fn send_notice(
 
 /// Returns the splitter's end.
 fn open_stream(session: &mut SplitterSession) -> ControlStream {
-    let id = ControlStreamId([9; 4]);
-    send_control(session, CONNECTION, SplitterMessage::OpenStream(id));
-    ControlStream::new(id)
+    let (id, needs_roster_state) = (ControlStreamId([9; 6]), false);
+    send_control(
+        session,
+        CONNECTION,
+        SplitterMessage::OpenStream {
+            id,
+            needs_roster_state,
+        },
+    );
+    create_stream(id)
+}
+
+fn create_stream(id: ControlStreamId) -> ControlStream {
+    ControlStream::new(id, ControlKey::to_viewer(&[1; 32]))
 }
 
 fn open_connection(session: &mut SplitterSession, connection: ConnectionId) {
@@ -61,6 +74,7 @@ fn create_welcome(epoch: u32) -> SplitterMessage {
         match_number: MatchNumber(1),
         session: SessionId(1),
         session_key: [1; 32],
+        route: Route(0),
         epoch: create_epoch_start(epoch),
         standbys: Vec::new(),
         delivery: DeliveryParameters::default(),
@@ -104,13 +118,13 @@ fn create_pong(ping: Ping, cookie_byte: u8) -> Signal {
         max_burst_delay_ms: 500,
         ping_interval_ms: 800,
         is_sampled: false,
-        roster_update_count: Some(0),
+        is_stream_unknown: false,
         mode: Default::default(),
         is_fallback_refused: false,
         hold_time_ms: 0,
         acknowledged_report: None,
         has_stream_started: true,
-        block_keys: None,
+
         is_padded: false,
     })
 }
@@ -148,12 +162,13 @@ fn takeover_needs_a_certified_later_epoch_and_is_never_undone() {
     ];
     let mut random = create_random(1);
     let results = starts.map(|start| {
-        let mut stream = ControlStream::new(ControlStreamId(random.random()));
+        let mut stream = create_stream(ControlStreamId(random.random()));
         send_notice(&mut session, 0, &mut stream, Notice::Takeover(start.into()))
             == DatagramOutcome::Accepted
     });
     assert_eq!(results, [false, true, false, false]);
     assert_eq!(session.paths().unwrap().active_address(), get_address(902));
+    session.reconnect_control(Time::ZERO);
     let connection = ConnectionId(2);
     open_connection(&mut session, connection);
     let events = send_control(&mut session, connection, create_welcome(1));
@@ -165,32 +180,75 @@ fn takeover_needs_a_certified_later_epoch_and_is_never_undone() {
 }
 
 #[test]
-fn roster_changes_are_delivered_once_in_version_order() {
+fn roster_changes_are_delivered_once_in_order() {
     let mut session = create_admitted_session();
-    send_control(
-        &mut session,
-        CONNECTION,
-        SplitterMessage::Roster(create_snapshot(1)),
-    );
-    let mut stream = open_stream(&mut session);
-    let event_counts = [2, 1, 1, 2].map(|base_version| {
-        let delta = RosterDelta {
-            base_version,
-            version: base_version + 1,
-            entries: Vec::new(),
-        };
-        send_notice(&mut session, 0, &mut stream, Notice::Roster(delta));
-        drain_events(&mut session).len()
+    let (mut stream, updates) = (open_stream(&mut session), [1, 2].map(create_snapshot));
+    let segments = updates.clone().map(|update| {
+        stream.push_message(
+            Time::ZERO,
+            &encode_message(&Notice::Roster(update)),
+            Urgency::Routine,
+        );
+        stream.poll_segment(Time::ZERO).unwrap()
     });
-    assert_eq!(event_counts, [0, 1, 0, 1]);
+    let events = [1, 0, 0, 1].map(|index| {
+        send_signal(&mut session, 0, Signal::Segment(segments[index].clone()));
+        drain_events(&mut session)
+    });
+    assert_eq!(
+        events,
+        [
+            vec![],
+            updates.map(SessionEvent::Roster).into(),
+            vec![],
+            vec![]
+        ]
+    );
     let (_, ping) = poll_pings(&mut session, 0)[0];
     assert_eq!(
-        (
-            ping.roster_version,
-            ping.acknowledgement.map(|ack| ack.stream_id)
-        ),
-        (3, Some(stream.id()))
+        ping.acknowledgement.map(|ack| ack.stream_id),
+        Some(stream.id())
     );
+}
+
+#[test]
+fn connection_closes_once_the_address_is_proven_and_the_stream_is_known() {
+    let mut session = create_admitted_session();
+    let states = [(0, false), (20, true), (220, false)].map(|(time_ms, is_stream_unknown)| {
+        let (_, ping) = poll_pings(&mut session, time_ms)[0];
+        let Signal::Pong(pong) = create_pong(ping, 1) else {
+            unreachable!()
+        };
+        send_signal(
+            &mut session,
+            time_ms + 10,
+            Signal::Pong(Pong {
+                is_stream_unknown,
+                ..pong
+            }),
+        );
+        session.control_connection().is_some()
+    });
+    assert_eq!(states, [true, true, false]);
+    assert!(!session.is_searching());
+}
+
+#[test]
+fn removal_counts_only_with_the_id_of_the_current_stream() {
+    let mut session = create_admitted_session();
+    let stream = open_stream(&mut session);
+    let states = [ControlStreamId([0; 6]), stream.id()].map(|stream_id| {
+        send_signal(
+            &mut session,
+            0,
+            Signal::Removed {
+                stream_id,
+                refusal: Some(Refusal::Banned),
+            },
+        );
+        session.is_stopped()
+    });
+    assert_eq!(states, [false, true]);
 }
 
 #[test]
@@ -216,7 +274,8 @@ fn changed_cookie_reports_a_new_address_unless_the_pong_is_replayed() {
     assert_eq!(ping.cookie, [1; 8]);
     send_signal(&mut session, 30, create_pong(ping, 2));
     assert!(drain_events(&mut session).contains(&SessionEvent::AddressChanged));
-    assert!(session.is_searching());
+    // The session is not bound to an address, so it needs no new join.
+    assert!(!session.is_searching());
 }
 
 #[test]

@@ -35,6 +35,12 @@ pub struct LoadArguments {
     /// Leave this team to `lab swarm --team`
     #[arg(long, value_name = "INDEX", requires = "config")]
     exclude_team: Option<usize>,
+    /// The number of the first viewer; give each process of one test its own range
+    #[arg(long, value_name = "N", default_value = "0", value_parser = clap::value_parser!(u32).range(..=10_000_000))]
+    first_viewer: u32,
+    /// The peer limit that each viewer states
+    #[arg(long, value_name = "N")]
+    max_peers: Option<u16>,
     #[command(flatten)]
     tickets: TicketArguments,
     /// Worker threads [default: one for each core]
@@ -65,6 +71,8 @@ pub async fn run_load(arguments: LoadArguments) -> anyhow::Result<()> {
         churn_ratio_per_minute: arguments.churn,
         peak_duration: arguments.duration,
         excluded_team_index: arguments.exclude_team,
+        first_viewer_number: arguments.first_viewer as usize,
+        max_peer_count: arguments.max_peers,
         ticket_issuer: arguments.tickets.load_issuer(arguments.config.as_deref())?,
         thread_count: select_thread_count(arguments.threads)?,
     };

@@ -19,12 +19,15 @@ pub const SPLITTER: u16 = 5;
 pub const STRANGER: u16 = 6;
 const BLOCK_INTERVAL_MS: u64 = 150;
 pub const BLOCK_COUNT: usize = 4;
+const STREAM_ID: ControlStreamId = ControlStreamId([0; 6]);
 
 /// The attacker has slot 0. Each other node's index is its slot, its port and the seed of its key.
 pub struct Harness {
     pub attacker: Attacker,
     pub epoch: VerifiedEpoch,
     links: Vec<Link>,
+    stream: ControlStream,
+    reports: Vec<Proof>,
     blocks: Vec<SealedBlock>,
     pub outputs: Vec<Output>,
     pub events: Vec<ViewerEvent>,
@@ -94,13 +97,14 @@ impl Harness {
             match_number: Default::default(),
             session: SessionId(0),
             session_key: [0; 32],
+            route: Route(0),
             epoch: EpochStart {
                 certificate: certificate.clone(),
                 address: get_address(SPLITTER),
                 first_block,
                 first_position: 0,
                 sent_at: now,
-                reconnect_window_ms: 0,
+                resume_window_ms: 0,
             },
             standbys: Vec::new(),
             delivery: proofcast_proto::DeliveryParameters::default(),
@@ -128,7 +132,6 @@ impl Harness {
             (Slot(index), Some(entry))
         });
         let roster = RosterUpdate {
-            version: 0,
             own_entry: Some((Slot(0), 0)),
             is_snapshot: true,
             entries: entries.collect(),
@@ -137,7 +140,10 @@ impl Harness {
         attacker.handle_control(now, ConnectionId(1), ControlEvent::Opened);
         for message in [
             SplitterMessage::Welcome(welcome.into()),
-            SplitterMessage::Roster(roster),
+            SplitterMessage::OpenStream {
+                id: STREAM_ID,
+                needs_roster_state: false,
+            },
         ] {
             attacker.handle_control(
                 now,
@@ -154,13 +160,28 @@ impl Harness {
                 0,
             )
         });
-        Self {
+        let mut harness = Self {
             attacker,
             epoch: certificate.verify(stream).unwrap(),
             links: links.chain([Link::to_viewer(&[0; 32])]).collect(),
             blocks: Vec::new(),
             outputs: Vec::new(),
             events: Vec::new(),
+            stream: ControlStream::new(STREAM_ID, ControlKey::to_viewer(&[0; 32])),
+            reports: Vec::new(),
+        };
+        (harness.stream).push_message(
+            now,
+            &encode_message(&Notice::Roster(roster)),
+            Urgency::Routine,
+        );
+        harness.send_segments(now);
+        harness
+    }
+
+    fn send_segments(&mut self, now: Time) {
+        while let Some(segment) = self.stream.poll_segment(now) {
+            self.send_message(now, SPLITTER, Message::Signal(Signal::Segment(segment)));
         }
     }
 
@@ -243,6 +264,13 @@ impl Harness {
                 .map_or(Err(DatagramOutcome::Malformed), |datagram| {
                     link.open(stream, datagram)
                 });
+            if let Ok(Message::Signal(Signal::Segment(segment))) = &message {
+                for bytes in self.stream.handle_segment(now, segment.clone()) {
+                    if let Ok(MemberMessage::Report(proof)) = decode_message(&bytes) {
+                        self.reports.extend(Proof::from_bytes(&proof));
+                    }
+                }
+            }
             self.outputs.push(Output {
                 time_ms,
                 recipient: destination.port(),
@@ -252,6 +280,7 @@ impl Harness {
         }
         self.events
             .extend(std::iter::from_fn(|| self.attacker.poll_event()));
+        self.send_segments(now);
     }
 
     pub fn count_messages(&self, predicate: impl Fn(&Message) -> bool) -> usize {
@@ -276,16 +305,7 @@ impl Harness {
     }
 
     pub fn list_reports(&self) -> Vec<Proof> {
-        let reports = self.events.iter().filter_map(|event| {
-            let ViewerEvent::SendControl { message, .. } = event else {
-                return None;
-            };
-            let ViewerMessage::Report(proof) = decode_message(message).ok()? else {
-                return None;
-            };
-            Proof::from_bytes(&proof).ok()
-        });
-        reports.collect()
+        self.reports.clone()
     }
 
     /// Returns the result of a proof against each sent chunk that differs from the sealed one.

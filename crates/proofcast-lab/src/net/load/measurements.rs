@@ -22,6 +22,7 @@ pub struct Measurements {
     newest_block: AtomicU64,
     newest_manifest: Mutex<Option<Bytes>>,
     media_byte_count: AtomicU64,
+    control_byte_count: AtomicU64,
 }
 
 #[derive(Default)]
@@ -40,6 +41,7 @@ impl Measurements {
             newest_block: AtomicU64::new(0),
             newest_manifest: Mutex::default(),
             media_byte_count: AtomicU64::new(0),
+            control_byte_count: AtomicU64::new(0),
         }
     }
 
@@ -98,6 +100,11 @@ impl Measurements {
         self.media_byte_count.fetch_add(byte_count as u64, Relaxed);
     }
 
+    pub fn record_control(&self, byte_count: usize) {
+        self.control_byte_count
+            .fetch_add(byte_count as u64, Relaxed);
+    }
+
     pub fn record_turn(&self, now: Time, team_index: usize, content: &Content) {
         let block = content.number().block();
         lock_mutex(&self.turn_spans[team_index])
@@ -122,6 +129,7 @@ impl Measurements {
     pub fn get_counts(&self) -> LoadCounts {
         LoadCounts {
             media_byte_count: self.media_byte_count.load(Relaxed),
+            control_byte_count: self.control_byte_count.load(Relaxed),
             ..lock_mutex(&self.totals).counts.clone()
         }
     }

@@ -1,10 +1,12 @@
-//! Load test of a splitter: up to 200,000 light viewers in one process.
+//! Load test of a splitter, with one light viewer for each descriptor that the process may open.
 
 mod identities;
 mod measurements;
+mod member;
 mod network;
+mod receipts;
 mod report;
-mod stream_proxy;
+mod roster;
 mod viewer;
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -13,9 +15,10 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use proofcast_node::Clock;
-use proofcast_node::viewer::{DriverOptions, ViewerDriver};
+use proofcast_node::tls::TlsClient;
+use proofcast_proto::wire::Join;
 use proofcast_proto::{StreamId, StreamLink, Time};
-use proofcast_viewer::{ViewerConfig, ViewerEvent};
+
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
@@ -26,8 +29,8 @@ use super::{Placement, TicketIssuer, usage};
 use crate::sync::lock_mutex;
 use identities::IdentityPool;
 use measurements::Measurements;
-use network::LightNetwork;
-use viewer::LoadViewer;
+
+use viewer::{LoadViewer, ViewerOptions};
 
 /// A full team has room for a replacement once the splitter has seen the departure.
 const REPLACEMENT_DELAY: Duration = Duration::from_millis(500);
@@ -43,12 +46,15 @@ pub struct LoadOptions {
     pub viewer_count: usize,
     pub joins_per_second: f64,
     pub churn_ratio_per_minute: f64,
+    pub max_peer_count: Option<u16>,
     /// How long the test goes on after the last viewer has started.
     pub peak_duration: Duration,
     /// The viewers are spread evenly over its teams.
     pub placement: Placement,
     /// A team that is left to real viewers.
     pub excluded_team_index: Option<usize>,
+    /// The number of the first viewer. The processes of one test need disjoint ranges, to fill the teams evenly.
+    pub first_viewer_number: usize,
     pub ticket_issuer: Option<TicketIssuer>,
     pub thread_count: usize,
 }
@@ -62,6 +68,7 @@ struct LoadTest {
     team_indices: Vec<usize>,
     churn_ratio_per_minute: f64,
     churn_ends_at: Time,
+    max_peer_count: Option<u16>,
     measurements: Arc<Measurements>,
 }
 
@@ -74,10 +81,11 @@ pub async fn run_load(
         viewer_count,
         joins_per_second,
         thread_count,
+        first_viewer_number,
         ..
     } = options;
-    // A UDP socket and a connection each, and a second connection for some while they reconnect.
-    reserve_descriptors(viewer_count * 9 / 4)?;
+    // A UDP socket each, and a connection for those that are joining.
+    reserve_descriptors(viewer_count * 9 / 8)?;
     options
         .placement
         .check_team_index(options.excluded_team_index.unwrap_or(0))?;
@@ -101,6 +109,7 @@ pub async fn run_load(
         team_indices,
         churn_ratio_per_minute: options.churn_ratio_per_minute,
         churn_ends_at: ends_at - SETTLING_DURATION,
+        max_peer_count: options.max_peer_count,
         measurements: Arc::new(Measurements::new(team_count)),
     });
 
@@ -122,7 +131,9 @@ pub async fn run_load(
                 }
                 let (test, sender) = (test.clone(), sender.clone());
                 tokio::spawn(async move {
-                    let Err(error) = test.run_viewer_with_churn(index).await;
+                    let Err(error) = test
+                        .run_viewer_with_churn(first_viewer_number + index)
+                        .await;
                     let _ = sender.send(Err(error));
                 });
             }
@@ -156,58 +167,47 @@ impl LoadTest {
         index: usize,
     ) -> anyhow::Result<std::convert::Infallible> {
         let team_index = self.team_indices[index % self.team_indices.len()];
-        let network = LightNetwork {
-            source_ip: select_source_ip(&self.splitters, index),
-        };
+        let source_ip = select_source_ip(&self.splitters, index);
         loop {
-            let mut driver = self
-                .create_driver(network, team_index)
+            let mut viewer = self
+                .create_viewer(source_ip, team_index)
                 .context("cannot open a load viewer's socket")?;
             let lifetime = Duration::try_from_secs_f64(
                 -rand::random::<f64>().ln() * 60.0 / self.churn_ratio_per_minute,
             )
             .ok()
             .filter(|lifetime| self.clock.now() + *lifetime < self.churn_ends_at);
-            let receive_permanent_refusal = async {
-                loop {
-                    match driver.receive_event().await {
-                        ViewerEvent::Refused(refusal) if refusal.is_permanent() => return refusal,
-                        _ => {}
-                    }
-                }
-            };
             if let Ok(refusal) =
-                tokio::time::timeout(lifetime.unwrap_or(Duration::MAX), receive_permanent_refusal)
-                    .await
+                tokio::time::timeout(lifetime.unwrap_or(Duration::MAX), viewer.run()).await
             {
                 return Err(refusal).context("the splitter refused a load viewer");
             }
             if !rand::random_bool(CRASH_RATIO) {
-                Box::pin(driver.leave()).await;
+                viewer.leave();
             }
-            drop(driver);
+            drop(viewer);
             sleep(REPLACEMENT_DELAY).await;
         }
     }
 
-    fn create_driver(
-        &self,
-        network: LightNetwork,
-        team_index: usize,
-    ) -> std::io::Result<Box<ViewerDriver<LoadViewer, LightNetwork>>> {
+    fn create_viewer(&self, source_ip: IpAddr, team_index: usize) -> std::io::Result<LoadViewer> {
         let identity = lock_mutex(&self.identities).take_identity(team_index);
-        let mut config = ViewerConfig::new(self.stream, self.splitters.clone(), identity);
-        config.ticket = (self.ticket_issuer.as_ref())
-            .map(|issuer| issuer.issue_ticket(config.identity.public_key()));
-        let mut options = DriverOptions::new(self.clock, &config);
-        options.wakes_per_datagram = true;
-        let viewer = LoadViewer::new(
-            self.clock.now(),
-            config,
+        let ticket =
+            (self.ticket_issuer.as_ref()).map(|issuer| issuer.issue_ticket(identity.public_key()));
+        LoadViewer::new(ViewerOptions {
+            clock: self.clock,
+            stream: self.stream,
+            splitters: self.splitters.clone(),
+            source_ip,
+            tls: TlsClient::for_viewer(self.stream, &identity),
+            join: Join {
+                ticket,
+                max_peer_count: self.max_peer_count,
+                ..Join::default()
+            },
             team_index,
-            self.measurements.clone(),
-        );
-        ViewerDriver::new(viewer, network, options).map(Box::new)
+            measurements: self.measurements.clone(),
+        })
     }
 }
 

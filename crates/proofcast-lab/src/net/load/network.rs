@@ -1,30 +1,23 @@
-//! Sockets without buffers of their own, because a load viewer receives two datagrams a second.
+//! Connections from a given source address.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 
-use proofcast_node::network::{BATCH_SIZE, DatagramSocket, Network, SystemNetwork, Transmit};
-use proofcast_proto::wire::MAX_DATAGRAM_SIZE;
-use socket2::SockRef;
-use tokio::net::{TcpListener, TcpSocket, TcpStream, UdpSocket};
+use proofcast_node::network::{Network, SystemNetwork, SystemSocket};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-/// Binds every socket to `source_ip`.
 #[derive(Clone, Copy)]
-pub struct LightNetwork {
+pub struct BoundNetwork {
     pub source_ip: IpAddr,
 }
 
-pub struct LightSocket(UdpSocket);
-
-impl Network for LightNetwork {
-    type Socket = LightSocket;
+impl Network for BoundNetwork {
+    type Socket = SystemSocket;
     type Stream = TcpStream;
     type Listener = TcpListener;
 
-    fn bind_socket(&self, _address: SocketAddr, _buffer_size: usize) -> io::Result<LightSocket> {
-        let socket = std::net::UdpSocket::bind((self.source_ip, 0))?;
-        socket.set_nonblocking(true)?;
-        UdpSocket::from_std(socket).map(LightSocket)
+    fn bind_socket(&self, address: SocketAddr, buffer_size: usize) -> io::Result<SystemSocket> {
+        SystemNetwork.bind_socket(address, buffer_size)
     }
 
     fn bind_listener(&self, address: SocketAddr) -> io::Result<TcpListener> {
@@ -40,30 +33,5 @@ impl Network for LightNetwork {
         socket.set_nodelay(true)?;
         socket.bind((self.source_ip, 0).into())?;
         socket.connect(address).await
-    }
-}
-
-impl DatagramSocket for LightSocket {
-    fn receive_batch(&mut self, mut handle_datagram: impl FnMut(SocketAddr, &[u8])) -> usize {
-        let mut buffer = [0; MAX_DATAGRAM_SIZE + 1];
-        for count in 0..BATCH_SIZE {
-            let Ok((length, source)) = self.0.try_recv_from(&mut buffer) else {
-                return count;
-            };
-            handle_datagram(source, &buffer[..length]);
-        }
-        BATCH_SIZE
-    }
-
-    fn send_batch(&mut self, transmits: &[Transmit]) -> usize {
-        for transmit in transmits {
-            // `try_send_to` would refuse until the runtime has polled the new socket.
-            let _ = SockRef::from(&self.0).send_to(&transmit.payload, &transmit.destination.into());
-        }
-        transmits.len()
-    }
-
-    async fn wait_readable(&mut self) {
-        let _ = self.0.readable().await;
     }
 }

@@ -33,11 +33,13 @@ pub struct LoadCounts {
     /// Viewers whose join is not complete.
     pub joining_count: usize,
     pub join_count: usize,
-    /// Control connections that were replaced, with or without keeping the session.
+    /// Repeated joins, with or without keeping the session. A takeover normally needs none.
     pub resumed_session_count: usize,
     pub lost_session_count: usize,
     pub refusal_counts: BTreeMap<String, usize>,
     pub media_byte_count: u64,
+    /// Of the segments of the control streams.
+    pub control_byte_count: u64,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -115,6 +117,11 @@ impl fmt::Display for LoadReport {
             counts.joining_count
         )?;
         writeln!(formatter, "join latency: {}", self.join_latency)?;
+        writeln!(
+            formatter,
+            "control stream: {} bytes a join",
+            counts.control_byte_count / counts.join_count.max(1) as u64
+        )?;
         for (refusal, count) in &counts.refusal_counts {
             writeln!(formatter, "refused {count} times: {refusal}")?;
         }
@@ -146,7 +153,7 @@ impl fmt::Display for LoadReport {
         }
         writeln!(
             formatter,
-            "sessions: {} resumed, {} lost",
+            "repeated joins: {} kept their session, {} lost it",
             counts.resumed_session_count, counts.lost_session_count
         )?;
         write!(

@@ -68,6 +68,7 @@ pub async fn run_host(
             read_wall_clock(*lock_mutex(&clock_faults.wall_clock_offset_s))
         }),
         connection_runtime: tokio::runtime::Handle::current(),
+        shard_runtimes: vec![tokio::runtime::Handle::current()],
     };
 
     let feed = Feed {

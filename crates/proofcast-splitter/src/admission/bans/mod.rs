@@ -6,7 +6,7 @@ mod expulsion_queue;
 mod report_queue;
 
 use proofcast_proto::rate_limit::FairBudget;
-use proofcast_proto::wire::SplitterMessage;
+use proofcast_proto::wire::Notice;
 use proofcast_proto::{Accusation, PeerId, Proof, SessionId, Time};
 
 use self::ban_debts::Debtor;
@@ -112,7 +112,6 @@ impl BanEnforcer {
         records: &mut RecordSet,
         outbox: &mut Outbox,
     ) {
-        let membership = conditions.membership;
         let mut check_count = 0;
         while check_count < PROOF_CHECKS_PER_TICK
             && let Some((reporter, mut priority, report)) = self.reports.pop_report()
@@ -148,11 +147,7 @@ impl BanEnforcer {
                 .add_reporter(accused, session)
                 .filter(|_| is_accusation)
             {
-                membership.send_message(
-                    session,
-                    SplitterMessage::PendingBan { accused, proof },
-                    outbox,
-                );
+                outbox.send_notice(session, Notice::PendingBan { accused, proof });
             }
         }
     }

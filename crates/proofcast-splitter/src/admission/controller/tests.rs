@@ -99,7 +99,7 @@ fn each_service_level_admits_one_more_kind_of_viewer_and_none_admits_a_forger() 
                 match_number: MatchState::default().number,
                 session: SessionId(MEMBER_NUMBER.into()),
                 control_stream: None,
-                own_entry: None,
+
                 ..Resume::default()
             })
         });

@@ -109,6 +109,7 @@ fn audience_in_one_prefix_or_on_loopback_is_placed_by_identity_and_fills_the_gro
     for get_address in [get_carrier_address, get_loopback_address] {
         let mut group = Group::with_limits(Limits {
             min_team_count: 40,
+            max_team_count: 40,
             ..Limits::default()
         });
         let peers =

@@ -47,6 +47,7 @@ impl Group {
     pub fn new(prefix_fairness: bool) -> Self {
         Self::with_limits(Limits {
             prefix_fairness,
+            max_team_count: 40,
             ..Limits::default()
         })
     }
@@ -180,8 +181,7 @@ impl Group {
             session: join.session,
             ..self.welcome.clone()
         };
-        self.admission
-            .send_welcome(self.now, join, welcome, &mut self.outbox);
+        self.admission.send_welcome(join, welcome, &mut self.outbox);
         true
     }
 
@@ -215,18 +215,18 @@ impl Group {
 
     pub fn remove_viewer(&mut self, peer_id: PeerId) {
         if let Some(record) = self.members().find_record(peer_id) {
-            self.handle_input(AdmissionInput::MemberTimedOut(record.session));
+            self.handle_input(AdmissionInput::MemberLost(record.session));
         }
     }
 
     pub fn close_connection(&mut self, peer_id: PeerId) {
         let session = self.members().find_record(peer_id).unwrap().session;
-        let attachment = self
+        let connection = self
             .admission
             .membership
             .connections()
-            .get_attachment(session);
-        self.handle_connection(attachment.unwrap().connection, ConnectionEvent::Closed);
+            .find_member_connection(session);
+        self.handle_connection(connection.unwrap(), ConnectionEvent::Closed);
     }
 
     /// Acts on a verified proof against `forger`, and commits the ban. Returns whether it is banned.
@@ -346,6 +346,7 @@ fn create_welcome(config: &SplitterConfig) -> Welcome {
         match_number: Default::default(),
         session: SessionId(0),
         session_key: [0; 32],
+        route: Default::default(),
         epoch: EpochStart {
             certificate: EpochCertificate::issue(
                 config.stream,
@@ -359,7 +360,7 @@ fn create_welcome(config: &SplitterConfig) -> Welcome {
             first_block: block,
             first_position: 0,
             sent_at: Time::ZERO,
-            reconnect_window_ms: 0,
+            resume_window_ms: 0,
         },
         standbys: Vec::new(),
         delivery: Default::default(),

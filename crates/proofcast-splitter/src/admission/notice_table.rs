@@ -1,0 +1,79 @@
+//! The members whose control streams lead to this process, and what each has been told of the splitters.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+
+use proofcast_proto::SessionId;
+use proofcast_proto::wire::Notice;
+
+use super::directory::Directory;
+use crate::group_addresses::{AddressVersion, GroupAddresses};
+use crate::outbox::Outbox;
+use crate::record::MemberRecord;
+
+/// A member of a predecessor has no entry until it resumes, so it would not learn of a move.
+#[derive(Default)]
+pub struct NoticeTable(HashMap<SessionId, SentNotices>);
+
+pub struct SentNotices {
+    /// Selects the address family of the standbys.
+    address: SocketAddr,
+    standby_version: Option<AddressVersion>,
+    directory_version: AddressVersion,
+    pub is_redirected: bool,
+}
+
+impl NoticeTable {
+    pub fn contains_member(&self, session: SessionId) -> bool {
+        self.0.contains_key(&session)
+    }
+
+    pub fn get_member(&mut self, session: SessionId) -> Option<&mut SentNotices> {
+        self.0.get_mut(&session)
+    }
+
+    /// `standby_version` is that of the member's welcome, if it has had one.
+    pub fn insert_member(
+        &mut self,
+        session: SessionId,
+        address: SocketAddr,
+        standby_version: Option<AddressVersion>,
+    ) {
+        let notices = SentNotices {
+            address,
+            standby_version,
+            directory_version: AddressVersion::default(),
+            is_redirected: false,
+        };
+        self.0.insert(session, notices);
+    }
+
+    pub fn remove_member(&mut self, session: SessionId) {
+        self.0.remove(&session);
+    }
+}
+
+impl SentNotices {
+    /// Sends the lists of addresses that have changed since the member was last sent them.
+    pub fn send_addresses(
+        &mut self,
+        record: &MemberRecord,
+        addresses: &GroupAddresses,
+        directory: &Directory,
+        outbox: &mut Outbox,
+    ) {
+        let version = directory.address_version();
+        if std::mem::replace(&mut self.directory_version, version) != version {
+            outbox.send_notice(
+                record.session,
+                Notice::OtherGroups(directory.list_fallback_addresses(record.placement_hash)),
+            );
+        }
+        if self.standby_version.replace(addresses.version()) != Some(addresses.version()) {
+            outbox.send_notice(
+                record.session,
+                Notice::Standbys(addresses.list_standbys(self.address)),
+            );
+        }
+    }
+}
