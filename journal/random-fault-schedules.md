@@ -93,3 +93,13 @@ just joined, and chunks lost with a relay more than 450 ms before the splitter. 
 
 Two concurrent joins can reach one splitter under two addresses, and the second then replaces the first's session. A viewer ignores
 `Replaced` on such a connection and joins again.
+
+## A second fault inside a feed loss
+Seeds 1 to 6,000 had four failures, each with 68 to 442 missed pairs.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 1020, 4978, 5512 | A terminated splitter waits 3 s for a store that is down, and exited while it supplied its successor's lost feed. After 1 s the successor turned to the other standby. Both feeds had the same packet index, so that fetch inherited the expired timeout, and the second feed was dropped at once. | The timeout belongs to a process and an index, and the requests to a dropped process are cancelled |
+| 2534 | A partition ended during a short feed loss, and an old connection delivered heartbeats that were 3 s late. The standbys counted the leader's idle time back from their arrival, so it seemed to have sealed media 320 ms later than it had. It gave up on the repair before they took over. | The idle time counts back from the sending of the heartbeat |
+
+For seed 2534 I first guessed that the feed reports restarted too slowly, and then that the sealer flushed a last partial block. A trace of both ends showed neither.

@@ -201,6 +201,15 @@ fn schedules_with_a_second_fault_in_a_takeover_miss_no_chunk() {
     }
 }
 
+/// In three a standby exits while it supplies the feed, and in seed 2534 a partition has just ended.
+#[test]
+fn schedules_with_a_second_fault_in_a_feed_loss_miss_no_chunk() {
+    for seed in [1020, 2534, 4978, 5512] {
+        let report = run_scenario(&Plan::new(create_scenario(seed)), NonZeroUsize::MIN, |_| {});
+        assert_eq!(report.verdict, Verdict::Pass, "{report}");
+    }
+}
+
 #[test]
 fn fault_schedules_are_valid_files_and_cover_every_server_fault() {
     let (mut kinds, mut crash_triggers) = (BTreeSet::new(), BTreeSet::new());

@@ -26,16 +26,18 @@ pub struct LeaderProgress {
 }
 
 impl LeaderProgress {
-    /// `media_sealed_at` is the local time at which the leader last sealed media.
+    /// `media_idle` is the time from the leader's last media to the sending of the heartbeat, which
+    /// can precede `now` by seconds after a partition.
     pub fn apply_heartbeat(
         &mut self,
         now: Time,
         state: &ActiveState,
-        media_sealed_at: Option<Time>,
+        media_idle: Option<Duration>,
     ) {
         self.clock.add_sample(state.sent_at, now);
-        self.delivered = Some((state.delivered_position, self.convert_time(state.sent_at)));
-        self.media_sealed_at = self.media_sealed_at.max(media_sealed_at);
+        let sent_at = self.convert_time(state.sent_at);
+        self.delivered = Some((state.delivered_position, sent_at));
+        self.media_sealed_at = (self.media_sealed_at).max(media_idle.map(|idle| sent_at - idle));
     }
 
     /// Returns the local seal time if `bytes` are a genuine manifest of `epoch`.

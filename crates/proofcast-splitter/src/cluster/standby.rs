@@ -121,8 +121,7 @@ impl Standby {
         state: &ActiveState,
         media_idle: Option<Duration>,
     ) {
-        self.progress
-            .apply_heartbeat(now, state, media_idle.map(|idle| now - idle));
+        self.progress.apply_heartbeat(now, state, media_idle);
         self.is_successor = state.successor_index == Some(own_index);
         self.has_leader_viewers = state.heard_viewer_count > 0;
         if self.has_leader_viewers {

@@ -20,6 +20,8 @@ struct Group {
     active_index: usize,
     /// The standbys exchange nothing with the active splitter before this step.
     connected_step: u64,
+    /// A standby that exchanges nothing.
+    silent_index: Option<usize>,
     report_cursors: [Option<u64>; 3],
     timeline_cursors: [u64; 3],
     sealer: BlockSealer,
@@ -113,6 +115,18 @@ fn timeline_does_not_rewind_to_an_own_feed_that_lags_its_substitute() {
     assert!(group.output.is_sorted());
 }
 
+#[test]
+fn repair_continues_from_the_other_standby_if_its_source_stops_before_it_replies() {
+    for stop_step in 305..320 {
+        let get_number = |index, step| (index > 0 || !(300..370).contains(&step)).then_some(step);
+        let mut group = Group::new();
+        group.run_until(stop_step, get_number);
+        group.silent_index = Some(1);
+        group.run_until(1_500, get_number);
+        assert_eq!(group.list_run_starts(), [0], "stop at step {stop_step}");
+    }
+}
+
 impl Group {
     fn new() -> Self {
         let ingests = [(); 3].map(|()| Ingest::new());
@@ -120,6 +134,7 @@ impl Group {
             step: 0,
             active_index: 0,
             connected_step: 0,
+            silent_index: None,
             report_cursors: [None; 3],
             timeline_cursors: [0; 3],
             sealer: BlockSealer::new(0, ingests[0].timeline(), Time::ZERO),
@@ -168,6 +183,9 @@ impl Group {
 
     fn exchange_messages(&mut self, now: Time) {
         for index in self.active_index + 1..3 {
+            if self.silent_index == Some(index) {
+                continue;
+            }
             self.replicate_timeline(index);
             let report =
                 self.ingests[index].create_feed_report(now, &mut self.report_cursors[index]);
@@ -175,6 +193,9 @@ impl Group {
         }
         for index in self.active_index..3 {
             for request in self.ingests[index].handle_tick(now) {
+                if request.server_index.is_some() && request.server_index == self.silent_index {
+                    continue;
+                }
                 let server = &self.ingests[request.server_index.unwrap_or(self.active_index)];
                 let reply = server.handle_payload_request(&request.fingerprints);
                 self.ingests[index].handle_payload_reply(now, &reply);

@@ -234,6 +234,7 @@ impl Ingest {
     /// Forgets the feed of a process that is known to have stopped.
     pub fn remove_feed(&mut self, server_index: usize) {
         self.feeds.remove(&Source::Server(server_index));
+        self.fetcher.cancel_requests(server_index);
     }
 
     /// Prepares to replicate another process's timeline, which has other positions if `is_new_lineage`.
@@ -309,8 +310,12 @@ impl Ingest {
                 (None, Source::Server(server_index)) => {
                     let since = match self.progress {
                         Progress::Fetching {
-                            feed_index, since, ..
-                        } if feed_index == selection.index => since,
+                            server_index: previous_index,
+                            feed_index,
+                            since,
+                        } if (previous_index, feed_index) == (server_index, selection.index) => {
+                            since
+                        }
                         _ => now,
                     };
                     if now - since < REPORTER_TIMEOUT {

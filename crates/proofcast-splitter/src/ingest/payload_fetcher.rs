@@ -82,6 +82,11 @@ impl PayloadFetcher {
         self.create_request(now, Some(server_index), Vec::from_iter(missing))
     }
 
+    /// Lets the payloads that `server_index` has not sent be requested from another process at once.
+    pub fn cancel_requests(&mut self, server_index: usize) {
+        (self.requests).retain(|_, (_, recipient)| *recipient != Some(server_index));
+    }
+
     pub fn handle_reply(&mut self, now: Time, packets: &Bytes) {
         for packet in split_packets(packets) {
             let summary = PacketSummary::new(packet);
