@@ -58,3 +58,9 @@ Reading the code suggested three more faults, and a test confirmed each before i
 The other signature checks that members cause were bounded already: proofs and accusations at 24 a tick, and tickets by the driver's time budget for joins.
 A manifest in a liveness reply is checked only for a probed voter, which is 800 a second at most. I left those out of the shared budget:
 a voter is a heavy user, so a flood could have displaced the honest replies that veto a takeover.
+
+## Tests that the delivery rewrite had dropped
+
+Three properties had lost their tests, and hold in today's code: a banned account gets no block key, a reused slot inherits nothing, and no fallback priority exhausts a higher one.
+The quota test's flood bound had gone from 102 to 112. A flood of one request per content is served for `burst / (1 - quota)` requests. That is 100 / 0.975 = 102.6 at the old test's quota of 2.5%,
+and 100 / 0.9 = 111.1 at the new test's 10%. So the change followed from the quota, but the bound was one too high and had no lower side. It is now 110 to 111.

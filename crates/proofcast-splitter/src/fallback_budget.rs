@@ -258,6 +258,59 @@ mod tests {
     }
 
     #[test]
+    fn no_priority_exhausts_the_budget_of_a_higher_one() {
+        let (mut budget, mut session_count) = (FallbackBudget::new(Time::ZERO, 200_000), 0);
+        let heavy_count = MAX_LIGHT_DEMAND as usize + 1;
+        // Lowest first: a light demand, a heavy one, a last chance, and a member without UDP.
+        for (content_count, is_urgent, has_udp) in [
+            (1, false, true),
+            (heavy_count, false, true),
+            (1, true, true),
+            (1, false, false),
+        ] {
+            let is_granted = |_: &usize| {
+                session_count += 1;
+                let requester = Requester {
+                    session: SessionId(session_count),
+                    ..create_requester(0, 0, 0, has_udp)
+                };
+                budget.take_reply(Time::ZERO, requester, content_count, is_urgent)
+            };
+            let granted_count: usize =
+                (std::iter::repeat(content_count).take_while(is_granted)).sum();
+            assert!(granted_count >= 600, "{granted_count}");
+        }
+        assert_eq!(
+            budget.granted_chunk_count(),
+            7_500_000 / CHUNK_WIRE_SIZE as u64
+        );
+        assert_eq!(budget.refused_chunk_count(), 3 + heavy_count as u64);
+    }
+
+    #[test]
+    fn scarce_budget_goes_to_the_oldest_members_without_udp() {
+        let members = [
+            (17, false),
+            (0, true),
+            (3, false),
+            (19, false),
+            (9, false),
+            (12, false),
+        ]
+        .map(|(number, has_udp)| {
+            let requester = Requester {
+                session: SessionId(100 - u64::from(number)),
+                ..create_requester(number, number, 0, has_udp)
+            };
+            (requester, 49)
+        });
+        assert_eq!(
+            count_served(&members),
+            [0, 0, 1, 0, 1, 1].map(|count| count * BLOCK_COUNT)
+        );
+    }
+
+    #[test]
     fn flood_gets_nothing() {
         let flooder = (create_requester(0, 0, 0, false), 49);
         let counts = count_served(

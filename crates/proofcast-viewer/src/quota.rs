@@ -77,6 +77,7 @@ mod tests {
     fn quota_is_served_in_full_and_no_request_rate_gets_more_than_one_burst_beyond_it() {
         assert_eq!(count_served(10), 1_000);
         assert!((1..10).all(|period| count_served(period) <= 1_000 + 100));
-        assert!(count_served(1) <= 112);
+        // Each request adds 1 while the quota pays off 0.1, so the burst lasts for 100 / 0.9 requests.
+        assert!((110..=111).contains(&count_served(1)));
     }
 }

@@ -43,6 +43,8 @@ pub struct Network {
     pub drops_connection_attempts: bool,
     pub drops_server_messages: bool,
     pub drops_commits: bool,
+    /// Changes the config of each new viewer, by its index.
+    pub configure_viewer: fn(usize, &mut ViewerConfig),
     /// The viewer, its number for the connection and the splitter, by the splitter's number.
     pub connections: Vec<(usize, ConnectionId, usize)>,
     pub source: Vec<u8>,
@@ -99,13 +101,24 @@ impl Network {
         first_block_sequence: u32,
         limits: &Limits,
     ) -> Self {
+        Self::create_configured(root_seed, seed, |config| {
+            (config.first_block_sequence, config.limits) = (first_block_sequence, limits.clone())
+        })
+    }
+
+    /// The same, with any change to both splitters' configs.
+    pub fn create_configured(
+        root_seed: u8,
+        seed: u64,
+        configure: impl Fn(&mut SplitterConfig),
+    ) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
         let root = SecretKey::from_bytes(&[root_seed; 32]);
         let stream = StreamId::from_root_key(root.public_key());
         let keys = [(); 2].map(|()| SecretKey::from_bytes(&random.random()));
         let splitters = [0, 1].map(|server_index: usize| {
             let key = keys[server_index].clone();
-            let config = SplitterConfig {
+            let mut config = SplitterConfig {
                 stream,
                 certificate: Certificate::issue(&root, Role::Splitter, key.public_key()),
                 key,
@@ -114,10 +127,11 @@ impl Network {
                 servers: vec![vec![get_splitter_address(0)], vec![get_splitter_address(1)]],
                 server_index,
                 ticket_verifier: None,
-                first_block_sequence,
-                limits: limits.clone(),
+                first_block_sequence: 0,
+                limits: Limits::default(),
                 delivery: DeliveryConfig::default(),
             };
+            configure(&mut config);
             // The process that started first becomes active.
             let started_at = Time::ZERO - Duration::from_secs(2 * (1 - server_index as u64));
             let mut splitter = Splitter::new(started_at, config, random.random()).unwrap();
@@ -143,6 +157,7 @@ impl Network {
             drops_connection_attempts: false,
             drops_server_messages: false,
             drops_commits: false,
+            configure_viewer: |_, _| {},
             connections: Vec::new(),
             source: Vec::new(),
             random,
@@ -152,15 +167,21 @@ impl Network {
 
     /// Starts a new viewer with the same identity. The old one's connections lead nowhere.
     pub fn restart_viewer(&mut self, index: usize) {
+        self.detach_connections(index);
+        self.viewers[index] = self.create_viewer(index);
+    }
+
+    /// Makes the viewer's connections lead nowhere, without closing them.
+    pub fn detach_connections(&mut self, index: usize) {
         for entry in self.connections.iter_mut().filter(|entry| entry.0 == index) {
             entry.1 = ConnectionId(u64::MAX);
         }
-        self.viewers[index] = self.create_viewer(index);
     }
 
     fn create_viewer(&mut self, index: usize) -> ViewerNode {
         let addresses = [0, 1].map(get_splitter_address).to_vec();
-        let config = ViewerConfig::new(self.stream, addresses, create_identity(index));
+        let mut config = ViewerConfig::new(self.stream, addresses, create_identity(index));
+        (self.configure_viewer)(index, &mut config);
         ViewerNode {
             viewer: Viewer::new(self.now, config, self.random.random()),
             events: Vec::new(),

@@ -43,3 +43,36 @@ fn forged_chunk_before_the_manifest_is_reported_and_replaced_from_parity() {
     );
     assert!(pipeline.is_muted(view.now, Slot(0)));
 }
+
+#[test]
+fn new_teammate_inherits_neither_the_mute_nor_the_offer_nor_the_quota_usage_of_its_slot() {
+    let (mut fixture, block) = (Fixture::new(2), create_block(0, 0));
+    fixture.store_block(&block, DATA_MASK);
+    let (view, id, slots) = (
+        fixture.create_view(0),
+        block.header.block,
+        [Slot(0), Slot(1)],
+    );
+    let mut pipeline = MediaPipeline::new(view.now, &create_config());
+    pipeline.relay.set_uplink(1_000_000);
+    let request = BlockSignal::create_request(id, ContentSet::from_chunks(DATA_MASK));
+    let is_served = |pipeline: &mut MediaPipeline, slot| {
+        !(pipeline
+            .relay
+            .serve_request(view, &fixture.blocks, slot, &request))
+        .is_empty()
+    };
+    for slot in slots {
+        pipeline.rejected_at.insert(slot, view.now);
+        let offer = BlockSignal::create_announcement(id, ContentSet::from_stripe(0));
+        pipeline.availability.handle_signal(view.now, slot, &offer);
+        while is_served(&mut pipeline, slot) {}
+    }
+    pipeline.reset_slot(Slot(0));
+    for (slot, is_reused) in slots.into_iter().zip([true, false]) {
+        let offer = pipeline.availability.get_block(id).unwrap().get_offer(slot);
+        assert_eq!(offer.is_empty(), is_reused);
+        assert_eq!(pipeline.is_muted(view.now, slot), !is_reused);
+        assert_eq!(is_served(&mut pipeline, slot), is_reused);
+    }
+}

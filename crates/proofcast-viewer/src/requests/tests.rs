@@ -234,3 +234,24 @@ fn graded_delays_postpone_requests_only_up_to_the_maximum_burst_delay() {
         [0, 1]
     );
 }
+
+#[test]
+fn failed_neighbor_is_avoided_until_its_slot_is_reused() {
+    let count_selections = |is_reused: bool| {
+        let is_selected = |seed: &u64| {
+            let mut harness = Harness::new(DeliveryMode::Mesh, 2, 1);
+            harness.random = create_random(*seed);
+            let source = Source::Neighbor(Slot(0));
+            let record = harness.scheduler.sources.record_mut(source);
+            record.record_request(get_time(SEALED_AT_MS + 200), None, 1);
+            (0..2).for_each(|_| record.record_outcome(0.0));
+            if is_reused {
+                harness.scheduler.remove_neighbor(Slot(0));
+            }
+            (harness.poll_requests(260).iter()).any(|(other, _)| *other == source)
+        };
+        (0..200).filter(is_selected).count()
+    };
+    let counts = [false, true].map(count_selections);
+    assert!(counts[0] < 20 && counts[1] > 70, "{counts:?}");
+}

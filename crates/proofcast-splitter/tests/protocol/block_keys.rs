@@ -1,0 +1,70 @@
+//! Only the members of a ticketed stream get the keys to the blocks in its cache.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use proofcast_proto::wire::*;
+use proofcast_proto::*;
+use proofcast_splitter::{BanKey, SplitterEvent, StoreEvent};
+
+use crate::network::*;
+
+#[test]
+fn banned_account_gets_no_block_key_under_any_identity_until_it_is_pardoned() {
+    let mut network = Network::create_configured(1, 1, |config| {
+        config.ticket_verifier = Some(Arc::new(|ticket| match ticket {
+            "expired" => Err(TicketError::Expired),
+            name => Ok(AccountId::from_name(name)),
+        }));
+    });
+    network.feed_lags = [Some(0); 2];
+    network.configure_viewer = |index, config| {
+        let tickets = ["honest", "forger", "forger", "expired", "forger"];
+        config.ticket = tickets.get(index).map(|ticket| ticket.to_string());
+        config.has_cache = true;
+    };
+    network.run_for(1_000);
+    network.add_viewers(3);
+    assert_eq!(collect_key_recipients(&mut network), [0, 1, 2].into());
+
+    // Modified clients would ignore their expulsion, and keep pinging.
+    let ban = BanKey {
+        peer_id: create_identity(1).public_key(),
+        account: Some(AccountId::from_name("forger")),
+        is_pardon: false,
+    };
+    (1..=2).for_each(|index| network.detach_connections(index));
+    network.splitters[0].handle_store(network.now, StoreEvent::BansStored(vec![ban]));
+    network.add_viewers(3);
+    assert_eq!(collect_key_recipients(&mut network), [0].into());
+
+    let pardon = BanKey {
+        is_pardon: true,
+        ..ban
+    };
+    network.splitters[0].handle_store(network.now, StoreEvent::BansStored(vec![pardon]));
+    (1..6).for_each(|index| network.restart_viewer(index));
+    assert_eq!(collect_key_recipients(&mut network), [0, 2, 4].into());
+}
+
+/// Runs for several ping intervals, and returns the viewers that were sent a key on any channel.
+fn collect_key_recipients(network: &mut Network) -> BTreeSet<usize> {
+    network.datagrams.clear();
+    network.splitter_events.clear();
+    network.run_for(6_000);
+    let by_pong = (network.datagrams.iter())
+        .filter(|datagram| {
+            matches!(&datagram.message, Message::Signal(Signal::Pong(pong)) if pong.block_keys.is_some())
+        })
+        .map(|datagram| get_node_index(datagram.destination));
+    let by_connection = (network.splitter_events.iter()).filter_map(|event| match event {
+        SplitterEvent::SendControl {
+            connection,
+            message,
+        } if matches!(decode_message(message), Ok(SplitterMessage::BlockKeys(_))) => {
+            Some(network.connections[connection.0 as usize].0)
+        }
+        _ => None,
+    });
+    by_pong.chain(by_connection).collect()
+}
