@@ -68,6 +68,9 @@ pub struct Limits {
     /// Without tickets: whether teams, a full group's capacity and bans are accounted by prefix.
     /// A load test whose remote viewers choose their teams turns it off.
     pub prefix_fairness: bool,
+    /// How long a starting process waits for the records of its group's silent processes before it
+    /// admits viewers. The default covers a restart by a supervisor, and not the reboot of a host.
+    pub catch_up_timeout_s: u32,
 }
 
 #[derive(Debug, thiserror::Error, PartialEq, Eq)]
@@ -92,6 +95,7 @@ impl Default for Limits {
             prefix_joins_per_second: None,
             prefix_join_burst: None,
             prefix_fairness: true,
+            catch_up_timeout_s: 5,
         }
     }
 }

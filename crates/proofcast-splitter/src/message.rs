@@ -161,6 +161,7 @@ pub struct ShardStatus {
 pub struct ShardCounters {
     pub demotion_count: u64,
     pub redispatched_chunk_count: u64,
+    pub repair_chunk_count: u64,
     pub fallback_chunk_count: u64,
     pub dropped_fallback_chunk_count: u64,
     pub sent_datagram_byte_count: u64,
@@ -193,7 +194,8 @@ impl ShardCounters {
     fn add_counters(&mut self, other: &Self) {
         self.demotion_count += other.demotion_count;
         self.redispatched_chunk_count += other.redispatched_chunk_count;
-        self.fallback_chunk_count += other.fallback_chunk_count;
+        self.repair_chunk_count += other.repair_chunk_count;
+self.fallback_chunk_count += other.fallback_chunk_count;
         self.dropped_fallback_chunk_count += other.dropped_fallback_chunk_count;
         self.sent_datagram_byte_count += other.sent_datagram_byte_count;
         self.sent_control_byte_count += other.sent_control_byte_count;

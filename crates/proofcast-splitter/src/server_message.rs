@@ -49,7 +49,10 @@ pub enum RecordMessage {
         records: Vec<DurableRecord>,
         /// The banned peers whose proofs the sender may have, and has left out.
         offered_proofs: Vec<PeerId>,
-        /// Whether this completes the records of a sender that is up to date itself.
+    },
+    /// The sender has sent all of its records.
+    SnapshotEnd {
+        /// Whether it is up to date itself.
         is_current: bool,
     },
     ProofRequest(Vec<PeerId>),

@@ -15,6 +15,8 @@ pub struct SplitterStatus {
     /// Whether the process serves, or could take over now.
     pub is_ready: bool,
     pub readiness: Readiness,
+    /// Whether it admits no new session, because a silent process of its group may hold bans that the store lacks.
+    pub is_catching_up: bool,
     /// This process's index in `group.splitters`.
     pub splitter_index: usize,
     /// The active splitter's epoch, or 0 before one is known.
@@ -159,9 +161,11 @@ pub struct SplitterCounters {
     pub takeover_count: u64,
     pub sealed_block_count: u64,
     pub redispatched_chunk_count: u64,
+    /// Chunks sent in reply to members' requests.
     pub repair_chunk_count: u64,
-    /// Chunks sent in place of relays, and those that the fallback budget did not cover.
+    /// Chunks sent without a request, to the members of teams that have no relays.
     pub fallback_chunk_count: u64,
+    /// Requested chunks that the fallback budget did not cover.
     pub dropped_fallback_chunk_count: u64,
     pub ingested_byte_count: u64,
     /// Bytes that the own feed lost and another process supplied.

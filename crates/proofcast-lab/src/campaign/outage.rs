@@ -1,5 +1,6 @@
 //! Draws one scenario in which hosts restart and fail during an outage of the store.
 
+use proofcast_splitter::Limits;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -10,7 +11,8 @@ use crate::scenario::{Direction, ExpectedOutcome, Fault, FaultKind, Scenario};
 /// A process needs this long beside another one, or with the store, to learn its records.
 const EXCHANGE_S: f64 = 1.0;
 
-/// After the store returns, a process becomes active and the banned forger tries to join within this time.
+/// Once a process has read the store and waited for its group, it becomes active and the banned forger
+/// tries to join within this time.
 const TAIL_S: f64 = 6.0;
 
 /// Returns a small team with forgers and an operator's commands, and then an outage in which every
@@ -68,7 +70,8 @@ pub fn create_outage_scenario(seed: u64) -> Scenario {
     faults.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
     scenario.name = "random_store_outage".to_owned();
     scenario.seed = seed;
-    scenario.duration_s = (store_return_s + TAIL_S).ceil();
+    let catch_up_timeout_s = f64::from(Limits::default().catch_up_timeout_s);
+    scenario.duration_s = (store_return_s + catch_up_timeout_s + TAIL_S).ceil();
     scenario.deployment.standby_host_count = host_count - 1;
     scenario.faults = faults;
     scenario.criteria =
@@ -158,5 +161,19 @@ mod tests {
             |_| {},
         );
         assert_eq!(summary.failures, []);
+    }
+
+    /// In each, a host starts with an empty disk before any host whose spool has the ban.
+    #[test]
+    fn empty_host_that_starts_first_admits_no_banned_forger() {
+        for seed in [97, 253, 280, 567] {
+            let summary = crate::campaign::run_campaign(
+                super::create_outage_scenario,
+                seed..seed + 1,
+                std::num::NonZeroUsize::MIN,
+                |_| {},
+            );
+            assert_eq!(summary.failures, []);
+        }
     }
 }

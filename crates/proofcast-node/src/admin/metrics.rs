@@ -110,6 +110,7 @@ fn list_gauges(status: &SplitterStatus) -> Vec<Metric> {
     let mut gauges = vec![
         ("active", f64::from(status.role == SplitterRole::Active), "1 on the active splitter, 0 on a standby."),
         ("ready", f64::from(status.is_ready), "1 once the bans are loaded and the role is decided."),
+        ("catching_up", f64::from(status.is_catching_up), "1 while a process that has started waits for the bans of the store and of its group."),
         ("draining", f64::from(group.is_draining), "1 while the group moves its viewers to other groups."),
         ("epoch", f64::from(status.epoch.0), "The epoch of the group's active splitter."),
         ("standbys", group.standby_count as f64, "Other processes of the group that could take over."),
@@ -156,8 +157,8 @@ fn list_counters(counters: &SplitterCounters) -> Vec<Metric> {
         ("sealed_blocks_total", counters.sealed_block_count as f64, "Blocks signed."),
         ("redispatched_chunks_total", counters.redispatched_chunk_count as f64, "Chunks sent again through other relays."),
         ("repair_chunks_total", counters.repair_chunk_count as f64, "Chunks sent in reply to repair requests."),
-        ("fallback_chunks_total", counters.fallback_chunk_count as f64, "Chunks sent in place of relays."),
-        ("dropped_fallback_chunks_total", counters.dropped_fallback_chunk_count as f64, "Chunks that the fallback budget did not cover."),
+        ("fallback_chunks_total", counters.fallback_chunk_count as f64, "Chunks sent in place of relays, to teams that the splitter feeds itself."),
+        ("dropped_fallback_chunks_total", counters.dropped_fallback_chunk_count as f64, "Requested chunks that the fallback budget did not cover."),
         ("ingested_bytes_total", counters.ingested_byte_count as f64, "Bytes read from the feed."),
         ("repaired_feed_bytes_total", counters.repaired_feed_byte_count as f64, "Bytes that the feed lost and another splitter supplied."),
         ("dropped_feed_bytes_total", counters.dropped_feed_byte_count as f64, "Feed bytes that were skipped without being sealed."),

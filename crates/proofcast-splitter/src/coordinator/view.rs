@@ -202,6 +202,7 @@ impl CoordinatorView<'_> {
         SplitterStatus {
             role: state.role,
             readiness: state.readiness,
+            is_catching_up: self.admission.records().is_catching_up(self.now),
             splitter_index: self.config.server_index,
             is_ready: state.readiness == Readiness::Ready,
             epoch: self
@@ -312,7 +313,8 @@ impl CoordinatorView<'_> {
             repaired_feed_byte_count: self.source.repaired_byte_count(),
             demotion_count: shard.demotion_count,
             redispatched_chunk_count: shard.redispatched_chunk_count,
-            repair_chunk_count: shard.fallback_chunk_count,
+
+            repair_chunk_count: shard.repair_chunk_count,
             fallback_chunk_count: shard.fallback_chunk_count,
             dropped_fallback_chunk_count: shard.dropped_fallback_chunk_count,
             sent_datagram_byte_count: shard.sent_datagram_byte_count,

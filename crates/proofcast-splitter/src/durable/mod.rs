@@ -6,6 +6,7 @@
 //! and writes it back to a store that lacks it.
 
 mod ban_set;
+mod catch_up;
 mod quarantine;
 mod recent_bans;
 #[cfg(test)]
@@ -19,6 +20,7 @@ use bytes::Bytes;
 use proofcast_proto::{Epoch, PeerId, PublicKey, SessionId, Time, millis};
 
 pub use self::ban_set::BanSet;
+use self::catch_up::CatchUp;
 use self::quarantine::Quarantine;
 use self::recent_bans::{RecentBans, select_recent_keys};
 pub use self::trust::TrustPolicy;
@@ -50,6 +52,7 @@ pub struct RecordSet {
     /// Oldest first.
     commit_deadlines: VecDeque<(Time, BanKey)>,
     is_loaded: bool,
+    catch_up: CatchUp,
     /// When the process resumed from a pause, until the store or another process has updated it.
     stale_since: Option<Time>,
     outputs: VecDeque<RecordOutput>,
@@ -121,6 +124,7 @@ impl RecordSet {
             quarantine: Quarantine::default(),
             commit_deadlines: VecDeque::new(),
             is_loaded: false,
+            catch_up: CatchUp::new(config),
             stale_since: None,
             outputs: VecDeque::new(),
         }
@@ -142,10 +146,15 @@ impl RecordSet {
         self.is_loaded
     }
 
-    /// Returns whether a pause may have hidden a record from this process.
+    /// Returns whether this process still waits for the store or for its group after its start.
+    pub fn is_catching_up(&self, now: Time) -> bool {
+        !self.catch_up.is_complete(now)
+    }
+
+    /// Returns whether a restart or a pause may have hidden a record from this process.
     pub fn is_stale(&self, now: Time) -> bool {
-        self.stale_since
-            .is_some_and(|since| now - since < REFRESH_TIMEOUT)
+        self.is_catching_up(now)
+            || (self.stale_since).is_some_and(|since| now - since < REFRESH_TIMEOUT)
     }
 
     /// Until the store has been read, any key but the own one may have been revoked unnoticed.
@@ -174,6 +183,7 @@ impl RecordSet {
                 self.stale_since.take_if(|since| read_at >= *since);
                 let records = self.quarantine.release_records(&self.trust);
                 self.merge_records(records);
+                self.catch_up.handle_loaded(now, self.trust.revocations());
             }
             RecordInput::Paused => self.stale_since = Some(now),
             RecordInput::ServerConnected(server_index) => self.send_snapshot(now, server_index),
@@ -182,10 +192,13 @@ impl RecordSet {
                 sender,
                 message,
             } => {
-                let reply = self.handle_message(now, sender, message);
+                let reply = self.handle_message(now, server_index, sender, message);
                 self.outputs
                     .extend(reply.map(|reply| RecordOutput::SendToServer(server_index, reply)));
             }
+        }
+        for server_index in self.catch_up.poll_completion(now) {
+            self.send_snapshot(now, server_index);
         }
     }
 
@@ -255,7 +268,7 @@ impl RecordSet {
 
     fn announce_records(&mut self, records: Vec<DurableRecord>) {
         if !records.is_empty() {
-            let message = create_offer(records, false);
+            let message = create_offer(records);
             self.outputs.push_back(RecordOutput::SendToGroup(message));
         }
     }
@@ -332,6 +345,7 @@ impl RecordSet {
     fn handle_message(
         &mut self,
         now: Time,
+        server_index: usize,
         sender: PublicKey,
         message: RecordMessage,
     ) -> Option<RecordMessage> {
@@ -347,17 +361,22 @@ impl RecordSet {
             RecordMessage::Records {
                 records,
                 mut offered_proofs,
-                is_current,
             } => {
                 let records = Vec::from_iter(
                     (records.into_iter()).filter_map(|record| self.screen_record(sender, record)),
                 );
                 self.merge_records(records);
+
+                offered_proofs.retain(|peer_id| self.needs_proof(peer_id));
+                (!offered_proofs.is_empty()).then_some(RecordMessage::ProofRequest(offered_proofs))
+            }
+            RecordMessage::SnapshotEnd { is_current } => {
+                let revocations = self.trust.revocations();
+                (self.catch_up).record_snapshot(server_index, sender, is_current, revocations);
                 if is_current && !self.may_be_revoked(sender) {
                     self.stale_since = None;
                 }
-                offered_proofs.retain(|peer_id| self.needs_proof(peer_id));
-                (!offered_proofs.is_empty()).then_some(RecordMessage::ProofRequest(offered_proofs))
+                None
             }
             RecordMessage::ProofRequest(peer_ids) => self.create_proof_reply(&peer_ids),
         }
@@ -388,7 +407,6 @@ impl RecordSet {
         (!records.is_empty()).then(|| RecordMessage::Records {
             records,
             offered_proofs: bans.map(|ban| ban.key.peer_id).collect(),
-            is_current: false,
         })
     }
 
@@ -403,17 +421,20 @@ impl RecordSet {
         let pending_bans =
             (self.pending.values()).map(|pending| RecordMessage::PendingBan(pending.ban.clone()));
         let recent_bans = self.recent.list_keys().into_iter().map(Into::into);
-        let is_current = self.is_loaded && !self.is_stale(now);
-        let messages = std::iter::once(create_offer(state_records.collect(), false))
+        let is_current = !self.is_stale(now);
+        let messages = std::iter::once(create_offer(state_records.collect()))
             .chain(pending_bans)
-            .chain([create_offer(recent_bans.collect(), is_current)]);
+            .chain([
+                create_offer(recent_bans.collect()),
+                RecordMessage::SnapshotEnd { is_current },
+            ]);
         self.outputs
             .extend(messages.map(|message| RecordOutput::SendToServer(server_index, message)));
     }
 }
 
 /// Returns a message with `records`, whose proofs the receiver requests if it lacks them.
-fn create_offer(mut records: Vec<DurableRecord>, is_current: bool) -> RecordMessage {
+fn create_offer(mut records: Vec<DurableRecord>) -> RecordMessage {
     let mut offered_proofs = Vec::new();
     for record in &mut records {
         if let DurableRecord::Ban(ban) = record
@@ -426,7 +447,6 @@ fn create_offer(mut records: Vec<DurableRecord>, is_current: bool) -> RecordMess
     RecordMessage::Records {
         records,
         offered_proofs,
-        is_current,
     }
 }
 

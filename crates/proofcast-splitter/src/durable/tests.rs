@@ -188,7 +188,7 @@ fn quarantine_outlasts_a_restart_in_its_stored_format() {
     let match_and_epoch = [2, 2, 1, 3, 0xbc, 5];
     let snapshot =
         Bytes::from([&[1][..], &sender.own_key.0, &[3], &pardon, &match_and_epoch].concat());
-    let input = create_input(&sender, 1, create_offer(records.clone(), false));
+    let input = create_input(&sender, 1, create_offer(records.clone()));
     assert_eq!(
         apply_input(&mut first, Time::ZERO, input),
         [RecordOutput::SpoolQuarantine(snapshot.clone())]
@@ -257,7 +257,11 @@ fn slow_store_delays_the_confirmation_but_not_the_expulsion() {
 #[test]
 fn paused_process_is_stale_until_a_later_read_or_a_current_process_updates_it() {
     let now = Time::ZERO + millis(1_000);
-    let [mut paused, mut other] = [0, 1].map(create_set);
+    let [mut paused, mut other] = [0, 1].map(|server_index| {
+        let mut config = create_config(server_index);
+        config.limits.catch_up_timeout_s = 0;
+        RecordSet::new(&config)
+    });
     apply_input(&mut other, now, RecordInput::Proven(create_account_ban()));
     paused.handle_input(now, RecordInput::Paused);
     paused.handle_input(
@@ -277,6 +281,53 @@ fn paused_process_is_stale_until_a_later_read_or_a_current_process_updates_it() 
             (paused.is_stale(now), paused.pending_ban_count()),
             (expected_stale, 1)
         );
-        other.handle_input(now, RecordInput::Loaded { read_at: now });
+        apply_input(&mut other, now, RecordInput::Loaded { read_at: now });
+    }
+}
+
+#[test]
+fn starting_process_is_stale_until_every_other_one_has_sent_its_records() {
+    let (mut group, ban) = (Group::new(&[0]), create_account_ban());
+    group.apply_input(2, RecordInput::Recovered(DurableRecord::Ban(ban.clone())));
+    for (sender_index, expected_stale) in [(1, true), (1, true), (2, false)] {
+        group.apply_input(sender_index, RecordInput::ServerConnected(0));
+        assert_eq!(group.sets[0].is_stale(Time::ZERO), expected_stale);
+    }
+    assert!(group.sets[0].bans().contains_peer(&ban.key.peer_id));
+}
+
+#[test]
+fn one_process_that_has_caught_up_suffices_unless_its_key_is_revoked() {
+    for is_sender_revoked in [false, true] {
+        let mut group = Group::new(&[0]);
+        for sender_index in [1, 2] {
+            group.apply_input(sender_index, RecordInput::ServerConnected(0));
+        }
+        assert!(group.sets[1].is_stale(Time::ZERO));
+        if is_sender_revoked {
+            let revocation = create_revocation(group.sets[0].own_key);
+            group.apply_input(1, RecordInput::Record(revocation));
+        }
+        group.load_store(1);
+        assert_eq!(group.sets[1].is_stale(Time::ZERO), is_sender_revoked);
+    }
+}
+
+#[test]
+fn wait_for_silent_processes_runs_from_the_first_read_of_the_store() {
+    let get_time = |time_ms| Time::ZERO + millis(time_ms);
+    for (server_count, timeout_s, expected_end_ms) in [(3, 5, 65_000), (2, 90, 150_000), (1, 5, 0)]
+    {
+        let mut config = create_config(0);
+        config.servers.truncate(server_count);
+        config.limits.catch_up_timeout_s = timeout_s;
+        let mut set = RecordSet::new(&config);
+        assert!(set.is_stale(get_time(60_000)));
+        for read_at in [60_000, 64_000].map(get_time) {
+            set.handle_input(read_at, RecordInput::Loaded { read_at });
+        }
+        for time_ms in [64_999, 65_000, 149_999, 150_000] {
+            assert_eq!(set.is_stale(get_time(time_ms)), time_ms < expected_end_ms);
+        }
     }
 }

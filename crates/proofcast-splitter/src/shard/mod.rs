@@ -87,7 +87,8 @@ pub struct Shard {
     certificate_budget: FairBudget,
     blocks: BlockArchive,
     fallback: FallbackServer,
-
+    /// The contents that were sent without a request.
+    direct_chunk_count: u64,
     egress: EgressScheduler,
     /// They precede the queues of `egress`: second fragments, beacons, and those for removed members.
     sealed_datagrams: VecDeque<(Vec<u8>, SocketAddr)>,
@@ -150,7 +151,7 @@ impl Shard {
             ),
             blocks: BlockArchive::default(),
             fallback: FallbackServer::new(now, config),
-
+            direct_chunk_count: 0,
             egress: EgressScheduler::new(limits.uplink_kbps),
             sealed_datagrams: VecDeque::new(),
             timers,
@@ -338,7 +339,8 @@ impl Shard {
             teams,
             member_heard_at: self.member_heard_at,
             counters: ShardCounters {
-                fallback_chunk_count: self.fallback.budget().granted_chunk_count(),
+                repair_chunk_count: self.fallback.budget().granted_chunk_count(),
+                fallback_chunk_count: self.direct_chunk_count,
                 dropped_fallback_chunk_count: self.fallback.budget().refused_chunk_count(),
                 viewer_second_count: self.pings.playback_ledger().second_count(),
                 errored_viewer_second_count: self.pings.playback_ledger().errored_second_count(),
@@ -753,6 +755,7 @@ impl Shard {
                     }
                 }
                 TeamOutput::Direct { session, content } => {
+                    self.direct_chunk_count += 1;
                     self.egress
                         .push_message(session, Message::Direct { content }, None)
                 }

@@ -295,3 +295,25 @@ fn splitter_is_not_ready_after_its_certificate_expires() {
         assert_eq!(status.is_ready, expected == Readiness::Ready);
     }
 }
+
+#[test]
+fn direct_feed_and_replies_to_requests_have_separate_counters() {
+    let get_counts = |network: &Network| {
+        let counters = network.splitters[0].get_status(network.now).group.counters;
+        (counters.fallback_chunk_count, counters.repair_chunk_count)
+    };
+    let mut network = Network::create(1, 1, 0, &Default::default());
+    network.add_viewers(2);
+    network.run_for(3_000);
+    let (fallback_count, repair_count) = get_counts(&network);
+    network.run_for(2_000);
+    let counts = get_counts(&network);
+    assert!(counts.0 >= fallback_count + 180, "{counts:?}");
+    assert_eq!(counts.1, repair_count);
+
+    network.is_dropped = |datagram| matches!(datagram.message, Message::Direct { .. });
+    network.run_for(500);
+    network.is_dropped = |_| false;
+    network.run_for(2_000);
+    assert!(get_counts(&network).1 > repair_count);
+}

@@ -1,11 +1,11 @@
-//! A splitter with no standby crashes and loses its disk between a report and its commit, so only
-//! the reporters still hold the proof. The `forgery` tests crash it after the commit.
+//! A splitter crashes and loses its disk between a report and its commit, so only the reporters or a
+//! stopped standby's spool still hold the proof. The `forgery` tests crash it after the commit.
 
 use anyhow::Result;
 use nix::sys::signal::Signal;
 use proofcast_local::{LocalAttacker, wait_until};
 
-use crate::harness::{Harness, send_signal};
+use crate::harness::{Harness, edit_config, send_signal};
 
 #[test]
 fn ban_survives_a_crash_before_the_report_is_read() -> Result<()> {
@@ -64,6 +64,41 @@ fn ban_survives_a_crash_after_the_proof_is_checked() -> Result<()> {
 #[test]
 fn ban_survives_a_crash_after_the_expulsion() -> Result<()> {
     assert_ban_survives_crash(|harness| Ok(harness.expel_forgers(1, "")?.remove(0)))
+}
+
+#[test]
+fn empty_host_admits_nobody_until_the_host_that_spooled_a_ban_returns() -> Result<()> {
+    let mut harness = Harness::new(2)?;
+    edit_config(
+        &harness,
+        "# catch_up_timeout_s = 5",
+        "catch_up_timeout_s = 600",
+    )?;
+    harness.start_nodes(2)?;
+    let lock = harness.lock_store()?;
+    let forger = harness.expel_forgers(1, "")?.remove(0);
+    harness.viewers.clear();
+    (0..2).for_each(|index| harness.splitters[index].process = None);
+    let [spool, other_spool] = ["spool", "other-spool"].map(|name| harness.get_path(name));
+    std::fs::rename(&spool, &other_spool)?;
+    drop(lock);
+    assert_eq!(harness.list_bans()?, []);
+
+    harness.start_splitter(0)?;
+    let returning_forger = harness.spawn_command(&format!(
+        "watch stream.link --http 127.0.0.1:0 --identity {}",
+        forger.identity_file_name
+    ))?;
+    harness.splitters[0].wait_for_status("the forger has tried to join", |status| {
+        status.is_catching_up && status.group.counters.refusal_count > 0
+    })?;
+    std::fs::remove_dir_all(&spool)?;
+    std::fs::rename(&other_spool, &spool)?;
+    harness.start_splitter(1)?;
+    returning_forger.wait_for_log("banned")?;
+    assert!(!returning_forger.read_log().contains("joined at"));
+    harness.start_viewer("")?;
+    harness.wait_for_playback(0)
 }
 
 /// Blocks all commits while `run_until_crash` runs, then kills the splitter and the forger.

@@ -1,0 +1,81 @@
+//! Whether a process that has just started may lack records that only another host holds.
+//!
+//! A ban that was made during an outage of the store is only in its group's spools. A silent host
+//! that holds one looks the same as one that was never started or is gone for good, so the wait
+//! has a timeout. See journal/catching-up.md.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use proofcast_proto::{PublicKey, RevocationList, Time};
+
+use crate::config::SplitterConfig;
+
+pub struct CatchUp {
+    other_server_indices: Vec<usize>,
+    timeout: Duration,
+    /// The key of each process that has sent all of its records, by server index.
+    sender_keys: BTreeMap<usize, PublicKey>,
+    /// Those of them that had caught up themselves.
+    current_keys: BTreeMap<usize, PublicKey>,
+    /// `None` until the store has been read, because the host may be cut off from everything.
+    deadline: Option<Time>,
+    is_complete: bool,
+    is_announced: bool,
+}
+
+impl CatchUp {
+    pub fn new(config: &SplitterConfig) -> Self {
+        Self {
+            other_server_indices: config.list_other_servers().collect(),
+            timeout: Duration::from_secs(config.limits.catch_up_timeout_s.into()),
+            sender_keys: BTreeMap::new(),
+            current_keys: BTreeMap::new(),
+            deadline: None,
+            is_complete: false,
+            is_announced: false,
+        }
+    }
+
+    pub fn is_complete(&self, now: Time) -> bool {
+        self.is_complete || self.deadline.is_some_and(|deadline| now >= deadline)
+    }
+
+    /// Returns the other processes once the wait has ended, because they may be waiting too.
+    pub fn poll_completion(&mut self, now: Time) -> Vec<usize> {
+        match self.is_complete(now) && !std::mem::replace(&mut self.is_announced, true) {
+            true => self.other_server_indices.clone(),
+            false => Vec::new(),
+        }
+    }
+
+    /// Call it after each read of the store.
+    pub fn handle_loaded(&mut self, now: Time, revocations: &RevocationList) {
+        self.deadline.get_or_insert(now + self.timeout);
+        self.update_completion(revocations);
+    }
+
+    pub fn record_snapshot(
+        &mut self,
+        server_index: usize,
+        sender: PublicKey,
+        is_current: bool,
+        revocations: &RevocationList,
+    ) {
+        self.sender_keys.insert(server_index, sender);
+        (self.current_keys).extend(is_current.then_some((server_index, sender)));
+        self.update_completion(revocations);
+    }
+
+    /// A snapshot counts only once the store has shown that its sender is not revoked.
+    fn update_completion(&mut self, revocations: &RevocationList) {
+        let count_trusted = |keys: &BTreeMap<usize, PublicKey>| {
+            (keys.values())
+                .filter(|key| !revocations.contains_key(**key))
+                .count()
+        };
+        self.is_complete |= self.deadline.is_some()
+            && (count_trusted(&self.current_keys) > 0
+                || count_trusted(&self.sender_keys) >= self.other_server_indices.len());
+    }
+}
