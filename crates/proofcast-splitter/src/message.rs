@@ -195,7 +195,7 @@ impl ShardCounters {
         self.demotion_count += other.demotion_count;
         self.redispatched_chunk_count += other.redispatched_chunk_count;
         self.repair_chunk_count += other.repair_chunk_count;
-self.fallback_chunk_count += other.fallback_chunk_count;
+        self.fallback_chunk_count += other.fallback_chunk_count;
         self.dropped_fallback_chunk_count += other.dropped_fallback_chunk_count;
         self.sent_datagram_byte_count += other.sent_datagram_byte_count;
         self.sent_control_byte_count += other.sent_control_byte_count;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use proofcast_proto::wire::*;
 use proofcast_proto::*;
-use proofcast_splitter::{BanKey, SplitterEvent, StoreEvent};
+use proofcast_splitter::{BanKey, StoreEvent};
 
 use crate::network::*;
 
@@ -34,6 +34,11 @@ fn banned_account_gets_no_block_key_under_any_identity_until_it_is_pardoned() {
         is_pardon: false,
     };
     (1..=2).for_each(|index| network.detach_connections(index));
+    network.is_dropped = |datagram| {
+        [1, 2]
+            .map(get_viewer_address)
+            .contains(&datagram.destination)
+    };
     network.splitters[0].handle_store(network.now, StoreEvent::BansStored(vec![ban]));
     network.add_viewers(3);
     assert_eq!(collect_key_recipients(&mut network), [0].into());
@@ -43,28 +48,18 @@ fn banned_account_gets_no_block_key_under_any_identity_until_it_is_pardoned() {
         ..ban
     };
     network.splitters[0].handle_store(network.now, StoreEvent::BansStored(vec![pardon]));
+    network.is_dropped = |_| false;
     (1..6).for_each(|index| network.restart_viewer(index));
     assert_eq!(collect_key_recipients(&mut network), [0, 2, 4].into());
 }
 
-/// Runs for several ping intervals, and returns the viewers that were sent a key on any channel.
+/// Runs for longer than the period of a key, and returns the viewers that were sent one.
 fn collect_key_recipients(network: &mut Network) -> BTreeSet<usize> {
     network.datagrams.clear();
-    network.splitter_events.clear();
-    network.run_for(6_000);
-    let by_pong = (network.datagrams.iter())
-        .filter(|datagram| {
-            matches!(&datagram.message, Message::Signal(Signal::Pong(pong)) if pong.block_keys.is_some())
-        })
-        .map(|datagram| get_node_index(datagram.destination));
-    let by_connection = (network.splitter_events.iter()).filter_map(|event| match event {
-        SplitterEvent::SendControl {
-            connection,
-            message,
-        } if matches!(decode_message(message), Ok(SplitterMessage::BlockKeys(_))) => {
-            Some(network.connections[connection.0 as usize].0)
-        }
-        _ => None,
-    });
-    by_pong.chain(by_connection).collect()
+    network.run_for(50_000);
+    let is_key = |notice: &Notice| matches!(notice, Notice::BlockKeys(_));
+    (network.datagrams.iter())
+        .filter(|datagram| datagram.notices.iter().any(is_key))
+        .map(|datagram| get_node_index(datagram.destination))
+        .collect()
 }
