@@ -6,13 +6,19 @@
 use std::collections::{BTreeMap, HashMap};
 use std::hash::Hash;
 use std::net::IpAddr;
+use std::time::Duration;
 
 use proofcast_proto::rate_limit::TokenBucket;
 use proofcast_proto::wire::CHUNK_WIRE_SIZE;
-use proofcast_proto::{SessionId, Time};
+use proofcast_proto::{SessionId, Time, millis};
 
-/// The capacity of the bucket, which bounds how long a reply waits for the uplink.
+/// The capacity of the bucket. It exceeds a block interval, because all members request a block at once.
 const BURST_SECONDS: f64 = 0.3;
+
+/// A reply that would wait longer for the uplink is refused, because the member's request would time
+/// out first and be repeated. A member without UDP has no other source, and a longer timeout.
+const MAX_BACKLOG: Duration = millis(130);
+const MAX_ONLY_PATH_BACKLOG: Duration = millis(300);
 
 /// The time constant with which demand is forgotten.
 const DEMAND_DECAY_SECONDS: f64 = 2.0;
@@ -23,7 +29,7 @@ const MAX_LIGHT_DEMAND: f64 = 100.0;
 /// In streams. A viewer stays below it while it fetches a start point and repeats refused requests.
 const FLOOD_DEMAND_RATIO: f64 = 2.6;
 
-/// The rest of the budget stays free for the members with a light demand.
+/// The rest of the budget, up to one stream, stays free for the members with a light demand.
 const HEAVY_DEMAND_SHARE: f64 = 0.85;
 
 /// The part of the bucket that each lower priority must leave for the next higher one.
@@ -126,7 +132,8 @@ impl FallbackBudget {
             requester.prefix.ok_or(requester.session)
         });
         interleave_groups(&mut heavy, |requester| requester.team_index);
-        let mut remaining = chunks_per_second * DEMAND_DECAY_SECONDS * HEAVY_DEMAND_SHARE;
+        let capacity = chunks_per_second * DEMAND_DECAY_SECONDS;
+        let mut remaining = (capacity * HEAVY_DEMAND_SHARE).max(capacity - self.stream_demand);
         for demand in heavy {
             let amount = demand.amount.min(self.stream_demand * decay);
             let is_flood =
@@ -138,13 +145,15 @@ impl FallbackBudget {
         }
     }
 
-    /// Returns whether `requester` is sent `content_count` contents. It gets all or none.
+    /// Returns whether `requester` is sent `content_count` contents. It gets all or none. They would wait
+    /// for the uplink for `backlog`.
     pub fn take_reply(
         &mut self,
         now: Time,
         requester: Requester,
         content_count: usize,
         is_urgent: bool,
+        backlog: Duration,
     ) -> bool {
         let demand = (self.demands.entry(requester.session)).or_insert(Demand {
             requester,
@@ -152,8 +161,13 @@ impl FallbackBudget {
             is_refused: false,
         });
         (demand.requester, demand.amount) = (requester, demand.amount + content_count as f64);
+        let max_backlog = if requester.has_udp {
+            MAX_BACKLOG
+        } else {
+            MAX_ONLY_PATH_BACKLOG
+        };
         let priority = match demand.amount > MAX_LIGHT_DEMAND {
-            _ if demand.is_refused => None,
+            _ if demand.is_refused || backlog > max_backlog => None,
             _ if !requester.has_udp => Some(Priority::OnlyPath),
             true => Some(Priority::HeavyDemand),
             false if is_urgent => Some(Priority::LastChance),
@@ -224,7 +238,7 @@ mod tests {
             budget.allocate_rate(now, 49, 13_200);
             for ((requester, content_count), count) in members.iter().zip(&mut counts).rev() {
                 *count += usize::from(
-                    budget.take_reply(now, *requester, *content_count, false)
+                    budget.take_reply(now, *requester, *content_count, false, Duration::ZERO)
                         && index >= BLOCK_COUNT,
                 );
             }
@@ -274,7 +288,13 @@ mod tests {
                     session: SessionId(session_count),
                     ..create_requester(0, 0, 0, has_udp)
                 };
-                budget.take_reply(Time::ZERO, requester, content_count, is_urgent)
+                budget.take_reply(
+                    Time::ZERO,
+                    requester,
+                    content_count,
+                    is_urgent,
+                    Duration::ZERO,
+                )
             };
             let granted_count: usize =
                 (std::iter::repeat(content_count).take_while(is_granted)).sum();
@@ -321,5 +341,28 @@ mod tests {
             .concat(),
         );
         assert_eq!(counts, [0, 0, 0, 0, 0, 0, BLOCK_COUNT]);
+    }
+
+    #[test]
+    fn reply_that_would_wait_too_long_for_the_uplink_is_refused() {
+        for (has_udp, backlog_ms, is_granted) in [
+            (true, 100, true),
+            (true, 200, false),
+            (false, 200, true),
+            (false, 400, false),
+        ] {
+            let requester = Requester {
+                session: SessionId(1),
+                team_index: 0,
+                prefix: None,
+                has_udp,
+                entered_team_at: Time::ZERO,
+            };
+            let mut budget = FallbackBudget::new(Time::ZERO, 25_000);
+            assert_eq!(
+                budget.take_reply(Time::ZERO, requester, 1, false, millis(backlog_ms)),
+                is_granted
+            );
+        }
     }
 }

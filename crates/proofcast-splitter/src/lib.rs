@@ -15,6 +15,7 @@ mod experiments;
 mod expiring_map;
 mod fallback_budget;
 mod group_addresses;
+mod handshake_limiter;
 mod ingest;
 mod match_tracker;
 mod message;
@@ -41,6 +42,7 @@ pub use crate::event::{
 };
 #[cfg(feature = "lab")]
 pub use crate::experiments::{Experiments, Schedule};
+pub use crate::handshake_limiter::HandshakeLimiter;
 pub use crate::match_tracker::MatchState;
 pub use crate::server_message::MAX_SERVER_MESSAGE_SIZE;
 pub use crate::status::{

@@ -310,7 +310,7 @@ impl Viewer {
         }
         self.session.advance_search(now, &mut self.random);
         self.session
-            .maintain_media_connections(now, !self.media.requests().has_reliable_cache());
+            .maintain_media_connections(now, self.media.requests().count_media_connections());
         self.route_session_events(now);
         let paths = self.session.paths();
         if let (None, Some(cache)) = (paths, &mut self.cache) {

@@ -6,6 +6,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::net::SocketAddr;
 
 use proofcast_proto::Time;
+use proofcast_splitter::HandshakeLimiter;
 
 use super::Context;
 use super::cache_connections::CacheConnections;
@@ -25,6 +26,8 @@ pub(super) struct Endpoint<'a> {
     pub node: Node,
     pub link: Link,
     pub tcp: TcpStack,
+    /// Set while a splitter listens.
+    pub handshake_limiter: Option<HandshakeLimiter>,
     pub cache: CacheConnections,
     /// While false, the machine answers nothing.
     pub is_powered: bool,
@@ -47,6 +50,7 @@ impl<'a> Endpoint<'a> {
             context,
             node,
             link: Link::new(context.plan, node),
+            handshake_limiter: None,
             tcp: TcpStack::new(node, get_link_class(context.plan, node).mtu_bytes),
             cache: CacheConnections::new(get_link_class(context.plan, node).mtu_bytes),
             is_powered: false,
@@ -316,7 +320,14 @@ impl<'a> Endpoint<'a> {
                 }
             }
             Payload::Segment(segment) => {
-                self.tcp.handle_segment(packet.at, packet.sender, *segment)
+                let key = self.tcp.find_new_connection(&segment);
+                self.tcp.handle_segment(packet.at, packet.sender, *segment);
+                let address = self.get_address(packet.sender).ip();
+                if let Some((key, limiter)) = key.zip(self.handshake_limiter.as_mut())
+                    && !limiter.try_accept(packet.at, address)
+                {
+                    self.tcp.reject_connection(key);
+                }
             }
             Payload::CacheSegment(segment) => self.cache.handle_segment(packet.at, *segment),
             Payload::Notice(notice) => self.notices.push(*notice),

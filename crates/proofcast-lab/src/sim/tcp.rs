@@ -87,6 +87,7 @@ struct Connection {
     state: State,
     failure: Option<Failure>,
     is_rebound: bool,
+    is_rejected: bool,
     /// When the handshake or the linger time ends.
     expires_at: Option<Time>,
     /// This connection's entry in `timers`.
@@ -189,6 +190,19 @@ impl TcpStack {
         self.connections
             .values_mut()
             .for_each(|connection| connection.is_rebound = true);
+    }
+
+    /// Returns the connection that `segment` opens, if it is a first SYN.
+    pub fn find_new_connection(&self, segment: &Segment) -> Option<ConnectionKey> {
+        let is_syn = matches!(&segment.body, Body::Stream(body) if matches!(body.get_first_item(), Some(Item::Syn { .. })));
+        (is_syn && !self.connections.contains_key(&segment.key)).then_some(segment.key)
+    }
+
+    /// Makes the process close the connection instead of starting TLS. The kernel still accepts it.
+    pub fn reject_connection(&mut self, key: ConnectionKey) {
+        if let Some(connection) = self.connections.get_mut(&key) {
+            connection.is_rejected = true;
+        }
     }
 
     pub fn handle_segment(&mut self, now: Time, sender: Node, segment: Segment) {
@@ -331,6 +345,7 @@ impl Connection {
             state: State::Opening,
             failure: None,
             is_rebound: false,
+            is_rejected: false,
             expires_at: Some(now + HANDSHAKE_TIMEOUT),
             timer_at: None,
         }
@@ -356,6 +371,7 @@ impl Connection {
             match item.or(self.failure.map(|_| Item::Finish))? {
                 Item::Syn { .. } => {}
                 Item::SynAck => self.write_item(Item::ClientHello),
+                Item::ClientHello if self.is_rejected => self.abort(),
                 Item::ClientHello => self.write_item(Item::ServerFinished),
                 Item::ServerFinished => {
                     self.write_item(Item::ClientFinished(self.identity?));

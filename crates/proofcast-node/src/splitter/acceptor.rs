@@ -7,12 +7,14 @@ use std::time::{Duration, Instant};
 
 use proofcast_proto::ConnectionId;
 use proofcast_proto::wire::MAX_VIEWER_MESSAGE_SIZE;
+use proofcast_splitter::HandshakeLimiter;
 use tokio::runtime::Handle;
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::pending::PendingHandshakes;
 use super::server_link::ServerLinks;
 use super::{Update, UpdateSender};
+use crate::clock::Clock;
 use crate::connection::{Connection, MAX_CONTROL_QUEUE_SIZE, read_frame};
 use crate::network::{Network, StreamListener};
 use crate::tls::{ClientIdentity, TlsServer};
@@ -27,6 +29,8 @@ const MAX_PENDING_COUNT: usize = 8_192;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 
 pub struct Acceptor<N> {
+    pub clock: Clock,
+    pub uplink_kbps: u32,
     pub tls: TlsServer,
     pub updates: UpdateSender,
     pub server_links: Arc<ServerLinks<N>>,
@@ -38,6 +42,7 @@ impl<N: Network> Acceptor<N> {
     pub async fn accept_connections(self: Arc<Self>, mut listener: N::Listener) {
         let mut tasks = JoinSet::<(IpAddr, ConnectionId)>::new();
         let mut pending = PendingHandshakes::<AbortHandle>::new();
+        let mut limiter = HandshakeLimiter::new(self.uplink_kbps);
         let mut has_logged_error = false;
         for id in (0..).map(ConnectionId) {
             let result = listener.accept_stream().await;
@@ -45,6 +50,7 @@ impl<N: Network> Acceptor<N> {
                 pending.remove(address, id);
             }
             match result {
+                Ok((_, address)) if !limiter.try_accept(self.clock.now(), address.ip()) => {}
                 Ok((stream, address)) => {
                     let handshake = self.clone().open_connection(stream, address, id);
                     let task = tasks.spawn(async move {

@@ -184,6 +184,8 @@ impl SplitterDriver {
         }
         let (updates, viewer_updates) = UpdateSender::new();
         let acceptor = Arc::new(Acceptor {
+            clock,
+            uplink_kbps: config.limits.uplink_kbps,
             tls: TlsServer::new(
                 config.stream,
                 &config.key,

@@ -29,7 +29,7 @@ pub const MAX_LANDMARK_COUNT: usize = 52;
 pub const MAX_NEIGHBOR_COUNT: usize = 32;
 
 /// At a round trip of 110 ms and 1.5% loss, one TCP connection carries about 1 Mb/s.
-pub const MEDIA_CONNECTION_COUNT: usize = 6;
+pub const MAX_MEDIA_CONNECTION_COUNT: usize = 12;
 
 /// Fits a welcome with the largest startup header.
 pub const MAX_SPLITTER_MESSAGE_SIZE: usize = 128 * 1024;

@@ -12,8 +12,8 @@ mod waiting_pass;
 
 pub use control::{
     EdgeQuotas, EpochStart, Join, LANDMARK_INTERVAL, Landmark, MAX_LANDMARK_COUNT,
-    MAX_NEIGHBOR_COUNT, MAX_SPLITTER_MESSAGE_SIZE, MAX_TICKET_SIZE, MAX_VIEWER_MESSAGE_SIZE,
-    MEDIA_CONNECTION_COUNT, MemberMessage, Notice, PlayedPosition, Resume, RosterEntry,
+    MAX_MEDIA_CONNECTION_COUNT, MAX_NEIGHBOR_COUNT, MAX_SPLITTER_MESSAGE_SIZE, MAX_TICKET_SIZE,
+    MAX_VIEWER_MESSAGE_SIZE, MemberMessage, Notice, PlayedPosition, Resume, RosterEntry,
     RosterState, RosterUpdate, SplitterMessage, ViewerMessage, Welcome,
 };
 pub use datagram::CHUNK_WIRE_SIZE;

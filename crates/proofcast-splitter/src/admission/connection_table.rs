@@ -4,7 +4,7 @@ use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use proofcast_proto::wire::MEDIA_CONNECTION_COUNT;
+use proofcast_proto::wire::MAX_MEDIA_CONNECTION_COUNT;
 use proofcast_proto::{ConnectionId, PeerId, SessionId, Time, millis};
 
 /// A connection that has neither been admitted nor carried a request for this long is closed.
@@ -53,7 +53,7 @@ impl ConnectionTable {
             .or_default();
         connections.retain(|(id, _)| *id != connection.id);
         connections.push((connection.id, now));
-        if connections.len() > MEDIA_CONNECTION_COUNT {
+        if connections.len() > MAX_MEDIA_CONNECTION_COUNT {
             connections.remove(0);
         }
     }

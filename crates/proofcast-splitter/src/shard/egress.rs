@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use proofcast_proto::rate_limit::{Pacer, TokenBucket, compute_send_duration};
+use proofcast_proto::rate_limit::{Pacer, compute_send_duration};
 use proofcast_proto::wire::{CHUNK_WIRE_SIZE, IP_AND_UDP_HEADER_SIZE, Message, Signal};
-use proofcast_proto::{ConnectionId, SessionId, Time};
+use proofcast_proto::{ConnectionId, SessionId, Time, millis};
 
 use crate::rate_meter::RateMeter;
 
@@ -19,24 +19,28 @@ const TCP_SEGMENT_SIZE: usize = 1_200;
 const MIN_QUEUE_LENGTH: usize = 2_048;
 const MAX_QUEUE_LENGTH: usize = 400_000;
 
-/// The share of the uplink within which notices and signals precede turns. So a wave of expulsions
-/// does not make turns late, and a backlog of turns does not make viewers take late pongs for a failure.
-const SIGNAL_SHARE: f64 = 0.25;
+/// The share of the uplink within which signals precede turns, so that a backlog of turns does not make
+/// viewers take late pongs for a failure. Notices get at most as much, so that a wave of expulsions
+/// does not make turns late.
+const CONTROL_SHARE: f64 = 0.25;
 
-/// That share may be spent this many seconds at a time, which covers the announcements of a takeover.
-const SIGNAL_BURST_SECONDS: f64 = 0.3;
+/// Notices get half of what the turns and the unpaced traffic leave, but at least this share.
+const MIN_NOTICE_SHARE: f64 = 0.1;
 
-/// Strict priority between classes. Heartbeats, other messages between splitters and small control
+/// A class may spend this much of its share at once, which covers the announcements of a takeover.
+const SHARE_BURST: Duration = millis(400);
+
+/// Strict priority between classes, beyond the shares of signals and notices. Heartbeats, other messages between splitters and small control
 /// messages precede them all: they are sent at once, and only charged.
 pub struct EgressScheduler {
     /// Indexed by [`Class`].
-    queues: [VecDeque<Transmit>; Class::Fallback as usize + 1],
+    queues: [ClassQueue; Class::Fallback as usize + 1],
     pacer: Pacer,
-    /// In bytes.
-    signal_budget: TokenBucket,
+    /// Of the uplink, as of the last unpaced traffic.
+    notice_share: f64,
     rate_kbps: u32,
     max_queue_length: usize,
-    /// Of everything but the fallback class.
+    /// Of the turns and the unpaced traffic.
     essential_meter: RateMeter,
     /// The TCP bytes that bypassed the queues since the last poll.
     uncharged_byte_count: usize,
@@ -54,15 +58,25 @@ pub enum Path {
     Tunnel(ConnectionId),
 }
 
-/// Highest priority first, beyond [`SIGNAL_SHARE`]. Per-member budgets bound what one member adds to a class.
+#[derive(Default)]
+struct ClassQueue {
+    entries: VecDeque<Transmit>,
+    byte_count: usize,
+    /// When the entries that preceded the turns would have left at the rate of the class's share.
+    share_used_until: Option<Time>,
+}
+
+/// Highest priority first. Per-member budgets bound what one member adds to a class.
 #[derive(Clone, Copy)]
-enum Class {
+pub enum Class {
     Turn,
-    /// Pongs and refusals.
+    /// Pongs and ping requests.
     Signal,
     /// The control streams: takeovers, expulsions and rosters.
     Notice,
 
+    /// Refusals. Their count grows with the overload, and their recipients have timeouts.
+    Reply,
     /// Media for single viewers.
     Fallback,
 }
@@ -70,11 +84,11 @@ enum Class {
 impl EgressScheduler {
     pub fn new(uplink_kbps: u32) -> Self {
         let chunks_per_second = uplink_kbps as usize * 125 / CHUNK_WIRE_SIZE;
-        let signal_rate = f64::from(uplink_kbps) * 125.0 * SIGNAL_SHARE;
+
         Self {
             queues: Default::default(),
             pacer: Pacer::new(),
-            signal_budget: TokenBucket::new(signal_rate, signal_rate * SIGNAL_BURST_SECONDS),
+            notice_share: CONTROL_SHARE,
             // The rest is for TLS handshakes, acknowledgements and retransmissions.
             rate_kbps: uplink_kbps / 20 * 19,
             max_queue_length: chunks_per_second.clamp(MIN_QUEUE_LENGTH, MAX_QUEUE_LENGTH),
@@ -86,10 +100,7 @@ impl EgressScheduler {
     }
 
     /// Replaces the uplink, which is the shard's part of the splitter's.
-    pub fn set_uplink(&mut self, now: Time, uplink_kbps: u32) {
-        let signal_rate = f64::from(uplink_kbps) * 125.0 * SIGNAL_SHARE;
-        self.signal_budget
-            .set_rate(now, signal_rate, signal_rate * SIGNAL_BURST_SECONDS);
+    pub fn set_uplink(&mut self, uplink_kbps: u32) {
         let Self {
             rate_kbps,
             max_queue_length,
@@ -111,18 +122,16 @@ impl EgressScheduler {
     }
 
     pub fn has_queued_notices(&self) -> bool {
-        !self.queues[Class::Notice as usize].is_empty()
+        !self.queues[Class::Notice as usize].entries.is_empty()
     }
 
-    /// Returns how long the queued turns take to send.
-    pub fn get_turn_backlog(&self) -> Duration {
-        compute_send_duration(
-            self.queues[Class::Turn as usize].len() * CHUNK_WIRE_SIZE,
-            self.rate_kbps,
-        )
+    /// Returns how long the queues of `class` and the higher ones take to send.
+    pub fn get_backlog(&self, class: Class) -> Duration {
+        let queues = self.queues[..=class as usize].iter();
+        compute_send_duration(queues.map(|queue| queue.byte_count).sum(), self.rate_kbps)
     }
 
-    /// Returns the rate that the other classes leave for the fallback.
+    /// Returns the rate that the turns and the unpaced traffic leave.
     pub fn get_spare_kbps(&self, now: Time) -> u32 {
         self.rate_kbps
             .saturating_sub(self.essential_meter.get_rate_kbps(now))
@@ -132,13 +141,15 @@ impl EgressScheduler {
     pub fn push_message(&mut self, session: SessionId, message: Message, path: Option<Path>) {
         let class = match &message {
             Message::Signal(Signal::Segment(_)) => Class::Notice,
+            Message::Signal(Signal::Block(_)) => Class::Reply,
             Message::Turn { .. } => Class::Turn,
             Message::Direct { .. } => Class::Fallback,
             _ => Class::Signal,
         };
         let queue = &mut self.queues[class as usize];
-        if queue.len() < self.max_queue_length {
-            queue.push_back((session, message, path));
+        if queue.entries.len() < self.max_queue_length {
+            queue.byte_count += message.estimate_wire_size();
+            queue.entries.push_back((session, message, path));
         }
     }
 
@@ -147,7 +158,7 @@ impl EgressScheduler {
     }
 
     pub fn clear_queues(&mut self) {
-        self.queues.iter_mut().for_each(VecDeque::clear);
+        self.queues = Default::default();
     }
 
     /// Returns the next item that pacing allows. Record its bytes if it is sent.
@@ -155,28 +166,26 @@ impl EgressScheduler {
         if let byte_count @ 1.. = std::mem::take(&mut self.uncharged_byte_count) {
             self.essential_meter.record_bytes(now, byte_count);
             self.pacer.record_send(now, byte_count, self.rate_kbps);
+            let spare_share = f64::from(self.get_spare_kbps(now)) / f64::from(self.rate_kbps);
+            self.notice_share = (spare_share / 2.0).clamp(MIN_NOTICE_SHARE, CONTROL_SHARE);
         }
         if !self.pacer.can_send(now) {
             return None;
         }
-        // Signals that arrive faster than they leave would otherwise hold back expulsions forever.
-        if self.queues[Class::Signal as usize].len() > self.max_queue_length / 2
-            && let Some(notice) = self.queues[Class::Notice as usize].pop_front()
-        {
-            return Some(notice);
-        }
-        let mut is_within_share = |(_, message, _): &mut Transmit| {
-            self.signal_budget
-                .try_take(now, message.estimate_wire_size() as f64)
-        };
-        [Class::Signal, Class::Notice]
-            .into_iter()
-            .find_map(|class| self.queues[class as usize].pop_front_if(&mut is_within_share))
-            .or_else(|| self.queues.iter_mut().find_map(VecDeque::pop_front))
+        let rate_kbps = f64::from(self.rate_kbps);
+        [
+            (Class::Signal, CONTROL_SHARE),
+            (Class::Notice, self.notice_share),
+        ]
+        .into_iter()
+        .find_map(|(class, share)| {
+            self.queues[class as usize].pop_within_share(now, (rate_kbps * share) as u32)
+        })
+        .or_else(|| self.queues.iter_mut().find_map(ClassQueue::pop_entry))
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        (!self.queues.iter().all(VecDeque::is_empty)).then(|| self.pacer.idle_at())
+        (self.queues.iter().any(|queue| !queue.entries.is_empty())).then(|| self.pacer.idle_at())
     }
 
     /// Records `message`, which was sent on `path` as `byte_count` bytes.
@@ -190,7 +199,7 @@ impl EgressScheduler {
         };
         *total += byte_count as u64;
         self.pacer.record_send(now, wire_size, self.rate_kbps);
-        if !matches!(message, Message::Direct { .. }) {
+        if matches!(message, Message::Turn { .. }) {
             self.essential_meter.record_bytes(now, wire_size);
         }
     }
@@ -206,25 +215,56 @@ impl EgressScheduler {
     }
 }
 
+impl ClassQueue {
+    fn pop_entry(&mut self) -> Option<Transmit> {
+        let entry = self.entries.pop_front()?;
+        self.byte_count -= entry.1.estimate_wire_size();
+        Some(entry)
+    }
+
+    /// Returns the next entry unless the class has used up `share_kbps`.
+    fn pop_within_share(&mut self, now: Time, share_kbps: u32) -> Option<Transmit> {
+        let (_, message, _) = self.entries.front()?;
+        let used_until = self.share_used_until.map_or(now, |time| time.max(now));
+        if used_until - now >= SHARE_BURST {
+            return None;
+        }
+        self.share_used_until =
+            Some(used_until + compute_send_duration(message.estimate_wire_size(), share_kbps));
+        self.pop_entry()
+    }
+}
+
 fn compute_tcp_size(byte_count: usize) -> usize {
     byte_count + (byte_count * TCP_OVERHEAD / TCP_SEGMENT_SIZE).max(TCP_OVERHEAD)
 }
 
 #[cfg(test)]
 mod tests {
-    use proofcast_proto::millis;
+
     use proofcast_proto::wire::{MAX_DATAGRAM_SIZE, Slice};
 
     use super::*;
     use crate::test_support::create_block;
 
+    fn push_notice(egress: &mut EgressScheduler, session: SessionId) {
+        let (queue, message) = (
+            &mut egress.queues[Class::Notice as usize],
+            Message::Signal(Signal::PingRequest),
+        );
+        queue.byte_count += message.estimate_wire_size();
+        queue.entries.push_back((session, message, None));
+    }
+
     #[test]
-    fn backlog_of_signals_does_not_hold_back_a_notice() {
+    fn backlog_of_signals_holds_back_a_notice_only_by_its_share() {
         let mut egress = EgressScheduler::new(10_000);
         (0..MIN_QUEUE_LENGTH).for_each(|_| egress.push_signal(SessionId(1), Signal::PingRequest));
-        let notice = Message::Signal(Signal::PingRequest);
-        egress.queues[Class::Notice as usize].push_back((SessionId(2), notice, None));
-        assert_eq!(egress.poll_transmit(Time::ZERO).unwrap().0, SessionId(2));
+        push_notice(&mut egress, SessionId(2));
+        let index = std::iter::from_fn(|| egress.poll_transmit(Time::ZERO))
+            .position(|(session, ..)| session == SessionId(2));
+        // The signals' burst is 100 ms of the uplink, which carries 1,484 of them.
+        assert!((1_480..1_490).contains(&index.unwrap()), "{index:?}");
     }
 
     #[test]
@@ -240,8 +280,7 @@ mod tests {
                 None,
             );
         }
-        let notice = Message::Signal(Signal::PingRequest);
-        egress.queues[Class::Notice as usize].push_back((SessionId(3), notice, None));
+        push_notice(&mut egress, SessionId(3));
         egress.push_signal(SessionId(2), Signal::PingRequest);
         egress.push_message(
             SessionId(1),

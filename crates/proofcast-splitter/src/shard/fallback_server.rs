@@ -40,13 +40,15 @@ impl FallbackServer {
         );
     }
 
-    /// Returns all the requested contents that exist or none, and a refusal of the rest.
+    /// Returns all the requested contents that exist or none, and a refusal of the rest. `backlog` is how long
+    /// they would wait for the uplink.
     pub fn serve_request(
         &mut self,
         now: Time,
         requester: Requester,
         blocks: &BlockArchive,
         request: &BlockSignal,
+        backlog: Duration,
     ) -> Vec<Message> {
         let (mut held, mut served) = (ContentSet::EMPTY, ContentSet::EMPTY);
         let mut messages = Vec::new();
@@ -57,7 +59,7 @@ impl FallbackServer {
                 now - block.header.sealed_at + millis(block.header.age_ms.into()) > self.urgent_age;
             if self
                 .budget
-                .take_reply(now, requester, available.len(), is_urgent)
+                .take_reply(now, requester, available.len(), is_urgent, backlog)
             {
                 served = available;
             }

@@ -31,7 +31,7 @@ use proofcast_proto::{
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use self::egress::{EgressScheduler, Path};
+use self::egress::{Class, EgressScheduler, Path};
 use self::epoch_state::{EpochState, ShardRole};
 use self::fallback_server::FallbackServer;
 use self::ping_responder::{PingContext, PingResponder};
@@ -184,7 +184,7 @@ impl Shard {
                     Team::new(self.team_config.clone(), self.random.random())
                 });
                 let uplink_kbps = f64::from(self.uplink_kbps) * self.teams.get_share();
-                self.egress.set_uplink(now, uplink_kbps.max(1_000.0) as u32);
+                self.egress.set_uplink(uplink_kbps.max(1_000.0) as u32);
                 self.report_status();
             }
             ShardInput::InsertMember { location, record } => {
@@ -222,7 +222,9 @@ impl Shard {
                 let load = TeamLoad {
                     stream_kbps,
                     uplink_kbps,
-                    turn_backlog: self.egress.get_turn_backlog(),
+                    turn_backlog: self.egress.get_backlog(Class::Turn),
+                    control_backlog: self.egress.get_backlog(Class::Reply),
+                    backlog: self.egress.get_backlog(Class::Fallback),
                 };
                 let demands = self.teams.iter_mut().map(|team| team.plan_block(now, load));
                 self.outputs
@@ -572,7 +574,10 @@ impl Shard {
                 self.sessions.push_notice(now, *session, &notice, urgency);
             }
         }
-        self.send_segments(now);
+        // Expulsions that follow each other closely share a segment.
+        if !self.egress.has_queued_notices() {
+            self.send_segments(now);
+        }
     }
 
     fn announce_revocation(&mut self, now: Time, revocation: Revocation) {
@@ -702,10 +707,13 @@ impl Shard {
             has_udp,
             entered_team_at: member.entered_team_at(),
         };
-        for message in self
-            .fallback
-            .serve_request(now, requester, &self.blocks, request)
-        {
+        for message in self.fallback.serve_request(
+            now,
+            requester,
+            &self.blocks,
+            request,
+            self.egress.get_backlog(Class::Fallback),
+        ) {
             self.egress.push_message(id, message, path);
         }
     }

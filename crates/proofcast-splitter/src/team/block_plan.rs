@@ -6,7 +6,7 @@ use proofcast_proto::rate_limit::{INITIAL_UPLINK_KBPS, compute_send_duration};
 use proofcast_proto::wire::{CHUNK_WIRE_SIZE, DeliveryMode};
 use proofcast_proto::{Slot, millis};
 
-use super::stripe_plan::plan_stripes;
+use super::stripe_plan::{RELAYS_PER_STRIPE, plan_stripes};
 use crate::delivery_config::DeliveryConfig;
 use crate::experiments::Schedule;
 use crate::record::RelayState;
@@ -15,7 +15,7 @@ use crate::record::RelayState;
 const MIN_MESH_SIZE: usize = 8;
 
 /// A mesh needs this share of the team's members, so that 20% attackers are at most a third of it.
-const MIN_MESH_RATIO: f64 = 0.6;
+pub const MIN_MESH_RATIO: f64 = 0.6;
 
 /// A mesh needs relays whose uplinks add up to this multiple of its need. With less, bursts queue
 /// behind each other, while requests go to whoever has uplink to spare.
@@ -27,8 +27,14 @@ const MESH_RETURN_MARGIN: f64 = 1.15;
 /// The part of a team's share of the splitter's uplink that its turns may take.
 const MAX_TURN_UPLINK_RATIO: f64 = 0.65;
 
+/// With a longer backlog when a block is planned, the uplink has no room for optional traffic.
+pub const MAX_IDLE_BACKLOG: Duration = millis(20);
+
 /// Wire bytes per stream byte: headers, manifests and parity.
 const TRAFFIC_FACTOR: f64 = 1.25;
+
+/// The same for one copy in stripes, each of which has the manifest.
+const STRIPE_TRAFFIC_FACTOR: f64 = 1.45;
 
 /// Relays are added until their uplinks add up to this multiple of the team's need, so that bursts
 /// rarely queue behind each other.
@@ -78,6 +84,8 @@ pub struct PlanInput<'a> {
     pub previous_mode: DeliveryMode,
     /// The share of a block's bursts that a typical member misses.
     pub loss_ratio: f64,
+    /// Whether much of the team has recently lacked a block long after its turns.
+    pub is_falling_short: bool,
 }
 
 /// The stream, and one team's share of the splitter's uplink.
@@ -87,6 +95,10 @@ pub struct TeamLoad {
     pub uplink_kbps: f64,
     /// How long earlier turns still occupy the splitter's uplink.
     pub turn_backlog: Duration,
+    /// The same for all queued traffic but the fallback.
+    pub control_backlog: Duration,
+    /// The same for all queued traffic.
+    pub backlog: Duration,
 }
 
 /// One member at the time of planning.
@@ -298,16 +310,18 @@ impl PlanInput<'_> {
 }
 
 impl TeamLoad {
-    /// Returns what the turns for `copy_count` copies leave. It is positive, so rosters never stop.
-    pub fn compute_spare_kbps(self, copy_count: usize) -> f64 {
-        (self.uplink_kbps - self.stream_kbps * TRAFFIC_FACTOR * copy_count as f64)
+    /// Returns what the turns of a full team leave. It is positive, so rosters never stop.
+    pub fn compute_spare_kbps(self) -> f64 {
+        (self.uplink_kbps - self.compute_copy_kbps() * RELAYS_PER_STRIPE as f64)
             .max(self.uplink_kbps / 10.0)
     }
 
     pub fn get_max_copy_count(self) -> usize {
-        ((self.uplink_kbps * MAX_TURN_UPLINK_RATIO / (self.stream_kbps.max(1.0) * TRAFFIC_FACTOR))
-            as usize)
-            .max(1)
+        ((self.uplink_kbps * MAX_TURN_UPLINK_RATIO / self.compute_copy_kbps()) as usize).max(1)
+    }
+
+    fn compute_copy_kbps(self) -> f64 {
+        self.stream_kbps.max(1.0) * STRIPE_TRAFFIC_FACTOR
     }
 }
 

@@ -18,11 +18,16 @@ const LOSS_GAIN: f64 = 0.003;
 const MASS_FAILURE_RATIO: f64 = 0.3;
 const MIN_MASS_FAILURE_COUNT: usize = 4;
 
+/// An overdue block counts against the team for this long.
+const SHORTFALL_RETENTION: Duration = Duration::from_secs(3);
+
 #[derive(Default)]
 pub struct DeliveryTracker {
     /// Oldest first.
     dispatches: Vec<Dispatch>,
     loss_ratio: f64,
+    /// When a block was last overdue.
+    overdue_at: Option<Time>,
 }
 
 /// The result of one evaluation round of one block.
@@ -37,6 +42,11 @@ impl DeliveryTracker {
     /// The share of a block's bursts that a typical member misses.
     pub fn loss_ratio(&self) -> f64 {
         self.loss_ratio
+    }
+
+    /// Returns whether much of the team has recently lacked a block long after its turns.
+    pub fn is_falling_short(&self, now: Time) -> bool {
+        self.overdue_at > Some(now - SHORTFALL_RETENTION)
     }
 
     /// Returns the oldest block that the team lacked at last report.
@@ -80,6 +90,7 @@ impl DeliveryTracker {
         let covered_until = now - (RECEIPT_INTERVAL + median_round_trip * 3 / 2);
         let evaluations = Vec::from_iter(self.dispatches.iter_mut().filter_map(|dispatch| {
             let slices = dispatch.evaluate_assignments(covered_until, graph)?;
+            self.overdue_at = self.overdue_at.max(dispatch.is_overdue().then_some(now));
             Some(Evaluation {
                 block: dispatch.block(),
                 relays: evaluate_relays(&slices),

@@ -14,6 +14,9 @@ const MIN_REPORTER_COUNT: usize = 3;
 /// A claim counts once one in this many reporters makes it, which 20% liars cannot do alone.
 const QUORUM_DIVISOR: usize = 3;
 
+/// A chunk that some members hold reaches the others within this many rounds of receipts.
+const SPREADING_ROUND_COUNT: u32 = 1;
+
 pub struct Dispatch {
     block: BlockId,
     /// A redispatch after this time would miss the play deadline.
@@ -37,6 +40,8 @@ struct SliceState {
     manifest_mask: u64,
     /// The contents of recent turns, and when each turn is due.
     in_flight: Vec<(ContentSet, Time)>,
+    /// The evaluation rounds in which the slice has lacked data.
+    incomplete_round_count: u32,
 }
 
 /// One turn: a content or a stripe that a relay is to send to a slice.
@@ -91,6 +96,7 @@ impl Dispatch {
             chunk_mask: 0,
             manifest_mask: 0,
             in_flight: Vec::new(),
+            incomplete_round_count: 0,
         };
         Self {
             block,
@@ -109,6 +115,11 @@ impl Dispatch {
 
     pub fn is_incomplete(&self) -> bool {
         self.is_incomplete
+    }
+
+    /// Returns whether a slice has lacked data for longer than a redispatch should have been needed.
+    pub fn is_overdue(&self) -> bool {
+        (self.slices.iter()).any(|slice| slice.incomplete_round_count > SPREADING_ROUND_COUNT + 1)
     }
 
     pub fn is_finished(&self, now: Time) -> bool {
@@ -173,6 +184,7 @@ impl Dispatch {
             let is_incomplete =
                 holdings.len() >= MIN_REPORTER_COUNT && holdings.len() * divisor > reporters.len();
             needs_round |= is_incomplete;
+            state.incomplete_round_count += u32::from(is_incomplete);
             state
                 .in_flight
                 .retain(|(_, due_at)| *due_at > covered_until);
@@ -227,8 +239,15 @@ impl SliceState {
         );
         chunks.sort_unstable();
         let max_count = chunks.last().map_or(0, |(count, _)| *count);
+        // A chunk that has had the time to spread and still reaches only some lies beyond a partition.
+        let max_rare_count = max_count
+            * if self.incomplete_round_count > SPREADING_ROUND_COUNT {
+                2
+            } else {
+                1
+            };
         chunks.retain(|(count, index)| {
-            count * QUORUM_DIVISOR <= max_count && in_flight.chunk_mask() >> index & 1 == 0
+            count * QUORUM_DIVISOR <= max_rare_count && in_flight.chunk_mask() >> index & 1 == 0
         });
         // One parity chunk is left for each viewer's own loss.
         chunks.truncate((chunks.len() + 1).saturating_sub(parity_count));

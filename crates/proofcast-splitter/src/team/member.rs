@@ -11,7 +11,7 @@ use super::block_plan::{RelayProfile, compute_burst_duration};
 use super::liveness::Liveness;
 use super::neighbor_graph::NodeProfile;
 use super::relay_score::{RelayScore, TurnResult};
-use crate::record::{MemberRecord, MemberState};
+use crate::record::{MemberRecord, MemberState, RelayState};
 
 /// A member relays this long after it enters a team, when its teammates know it.
 pub const SETTLING_TIME: Duration = millis(800);
@@ -179,6 +179,7 @@ impl Member {
             nat: self.claims.nat,
             is_ipv6: self.claims.address.map(|address| address.is_ipv6()),
             is_silent: self.liveness.is_silent(now),
+            is_demoted: self.score.state() == RelayState::Demoted,
         }
     }
 
@@ -286,8 +287,14 @@ impl Member {
         self.liveness.record_contact(now);
         self.round_trip = millis(ping.round_trip_ms.into());
         self.is_offline = false;
+        // Each splitter sees a symmetric NAT at another port, and teammates can use none of them. A new
+        // entry would invalidate the edges that its neighbors claim after a takeover.
+        let is_same_host = |known: &SocketAddr| {
+            ping.nat == NatBehavior::Symmetric
+                && address.is_some_and(|address| address.ip() == known.ip())
+        };
         self.claims = Claims {
-            address,
+            address: self.claims.address.filter(is_same_host).or(address),
             needs_small_datagrams: ping.needs_small_datagrams,
             mesh_role: ping.mesh_role,
             nat: ping.nat,

@@ -365,8 +365,9 @@ impl Team {
             self.counts.demoted += usize::from(member.state().relay_state == RelayState::Demoted);
         }
         self.turns.set_load(now, load);
-        self.roster
-            .set_spare_uplink(now, load.compute_spare_kbps(self.turns.plan().copy_count));
+        self.roster.set_load(now, load);
+        self.graph
+            .set_uplink_busy(load.control_backlog > block_plan::MAX_IDLE_BACKLOG);
         self.schedule_turns(now, |turns, context, random| {
             turns.update_plan(context, random)
         });

@@ -44,6 +44,7 @@ const QUOTA_TOLERANCE: f64 = 1.4;
 pub struct NeighborGraph {
     nodes: SlotMap<Node>,
     changes: Vec<EdgeChange>,
+    is_uplink_busy: bool,
 }
 
 /// What the graph knows of a member.
@@ -62,6 +63,7 @@ pub struct NodeProfile {
     /// `None` without a proven address.
     pub is_ipv6: Option<bool>,
     pub is_silent: bool,
+    pub is_demoted: bool,
 }
 
 /// An edge whose ends need a roster delta.
@@ -84,13 +86,20 @@ struct Node {
     is_synchronized: bool,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum PathForecast {
+    Works,
+    Uncertain,
+    Fails,
+}
+
 /// One end of an edge.
 struct Edge {
     neighbor: Slot,
     created_at: Time,
     /// What this end may request from `neighbor`.
     quota_percent: u8,
-    /// When this end last reported `neighbor` as unreachable.
+    /// When this end last reported that `neighbor` does not answer.
     reported_at: Option<Time>,
 }
 
@@ -129,6 +138,11 @@ impl NeighborGraph {
 
     pub fn take_changes(&mut self) -> Vec<EdgeChange> {
         std::mem::take(&mut self.changes)
+    }
+
+    /// While the splitter's uplink is busy, members get only the edges that they need.
+    pub fn set_uplink_busy(&mut self, is_uplink_busy: bool) {
+        self.is_uplink_busy = is_uplink_busy;
     }
 
     /// Adds a member without edges, or updates one.
@@ -180,10 +194,10 @@ impl NeighborGraph {
                 .is_some_and(|node| !node.is_synchronized)
                 && self.find_edge(slot, neighbor).is_none()
             {
-                self.add_edge(Time::MIN, slot, neighbor);
+                self.add_edge(now, Time::MIN, slot, neighbor);
             }
         }
-        self.update_quotas(slot);
+        self.update_quotas(now, slot);
     }
 
     /// Removes the edge if its other end has reported it too, or has enough suppliers without it.
@@ -193,7 +207,7 @@ impl NeighborGraph {
         let Some(reverse) = self.find_edge(neighbor, slot) else {
             return;
         };
-        let is_mutual = reverse.reported_at > Some(now - REPORT_RETENTION);
+        let is_mutual = reverse.is_reported(now);
         let is_symmetric = |slot| self.nodes[slot].profile.nat == NatBehavior::Symmetric;
         let restrictions = [
             (slot, is_symmetric(neighbor)),
@@ -203,7 +217,14 @@ impl NeighborGraph {
             self.nodes[end].is_restricted |= is_restricted;
         }
         let other = &self.nodes[neighbor];
-        let is_replaceable = self.nodes[slot].has_free_nat_entry();
+        let node = &self.nodes[slot];
+        // An edge that only one end reports may still work, so it needs a NAT entry for its replacement now.
+        let edge_count = if is_mutual {
+            node.edges.len()
+        } else {
+            node.profile.max_degree
+        };
+        let is_replaceable = edge_count < node.count_nat_entries();
         if is_replaceable && (is_mutual || other.supplier_count > other.get_min_supplier_count()) {
             self.remove_edge(now, slot, neighbor);
         } else if let Some(edge) = self.nodes[slot]
@@ -213,6 +234,7 @@ impl NeighborGraph {
         {
             edge.reported_at = Some(now);
         }
+        self.update_quotas(now, slot);
     }
 
     /// Gives the member the suppliers that it lacks, and a few optional edges.
@@ -224,14 +246,16 @@ impl NeighborGraph {
             .retain(|(_, removed_at)| now - *removed_at < NAT_TIMEOUT);
         if node.lacks_suppliers() {
             self.add_suppliers(now, slot);
+        } else if self.is_uplink_busy {
+            return;
         }
-        for _ in 0..OPTIONAL_EDGES_PER_VISIT {
+        for _ in 0..OPTIONAL_EDGES_PER_VISIT * usize::from(!self.is_uplink_busy) {
             let Some(neighbor) = self.find_optional_neighbor(now, slot) else {
                 break;
             };
-            self.add_edge(now, slot, neighbor);
+            self.add_edge(now, now, slot, neighbor);
         }
-        self.update_quotas(slot);
+        self.update_quotas(now, slot);
     }
 
     /// Draws from all suppliers, full or not. Members with vacancies are mostly those that joined
@@ -244,7 +268,8 @@ impl NeighborGraph {
         });
         let mut candidates = Vec::from_iter(candidates.map(|(candidate, other)| {
             let order = (
-                !node.can_reach(other),
+                node.predict_path(other),
+                other.profile.is_demoted,
                 !other.has_free_nat_entry(),
                 node.get_rank(other),
             );
@@ -279,7 +304,7 @@ impl NeighborGraph {
                         self.remove_edge(now, end, neighbor);
                     }
                 }
-                self.add_edge(now, slot, candidate);
+                self.add_edge(now, now, slot, candidate);
             }
         }
     }
@@ -289,10 +314,14 @@ impl NeighborGraph {
         let node = Some(&self.nodes[slot]).filter(|node| has_vacancy(node))?;
         let candidates = self.list_candidates(now, slot, |other| {
             has_vacancy(other)
-                && node.can_reach(other)
+                && node.predict_path(other) == PathForecast::Works
                 && (node.profile.is_supplier() || other.profile.is_supplier())
         });
-        Some(candidates.min_by_key(|(_, other)| node.get_rank(other))?.0)
+        // Members that a partition has cut off have the fewest edges, and can reach each other.
+        let is_well_connected = |other: &Node| other.edges.len() * 3 > other.profile.max_degree * 2;
+        let best =
+            candidates.min_by_key(|(_, other)| (is_well_connected(other), node.get_rank(other)));
+        Some(best?.0)
     }
 
     fn list_candidates(
@@ -346,13 +375,21 @@ impl NeighborGraph {
                 && node.supplier_count > min_count)
     }
 
-    /// Divides the member's quota over its edges, in proportion to its neighbors' uplinks.
-    fn update_quotas(&mut self, slot: Slot) {
-        let total_weight = self.sum_quota_weights(slot);
+    /// Divides the member's quota over its edges, in proportion to its neighbors' uplinks. The edges
+    /// that it has reported do not count toward the total, so the others can supply it.
+    fn update_quotas(&mut self, now: Time, slot: Slot) {
+        let total_weight = self.sum_quota_weights(now, slot);
         for index in 0..self.nodes[slot].edges.len() {
             let neighbor = self.nodes[slot].edges[index].neighbor;
             let percent = self.nodes[neighbor].profile.compute_quota(total_weight);
-            let current = &mut self.nodes[slot].edges[index].quota_percent;
+            let edge = &mut self.nodes[slot].edges[index];
+            // The smallest quota still allows probes.
+            let percent = if edge.is_reported(now) {
+                percent.min(1)
+            } else {
+                percent
+            };
+            let current = &mut edge.quota_percent;
             if f64::from(percent.max(*current))
                 > f64::from(percent.min(*current)) * QUOTA_TOLERANCE + 1.0
             {
@@ -365,19 +402,20 @@ impl NeighborGraph {
         }
     }
 
-    fn sum_quota_weights(&self, slot: Slot) -> f64 {
-        (self.list_neighbors(slot))
-            .map(|neighbor| self.nodes[neighbor].profile)
+    fn sum_quota_weights(&self, now: Time, slot: Slot) -> f64 {
+        (self.nodes[slot].edges.iter())
+            .filter(|edge| !edge.is_reported(now))
+            .map(|edge| self.nodes[edge.neighbor].profile)
             .filter(|profile| !profile.is_silent)
             .map(NodeProfile::get_quota_weight)
             .sum()
     }
 
-    fn add_edge(&mut self, created_at: Time, slot: Slot, neighbor: Slot) {
+    fn add_edge(&mut self, now: Time, created_at: Time, slot: Slot, neighbor: Slot) {
         for (end, neighbor) in [(slot, neighbor), (neighbor, slot)] {
             let profile = self.nodes[neighbor].profile;
-            let quota_percent =
-                profile.compute_quota(self.sum_quota_weights(end) + profile.get_quota_weight());
+            let quota_percent = profile
+                .compute_quota(self.sum_quota_weights(now, end) + profile.get_quota_weight());
             let node = &mut self.nodes[end];
             node.supplier_count += usize::from(profile.is_supplier());
             node.removals.retain(|(nonce, _)| *nonce != profile.nonce);
@@ -422,6 +460,12 @@ impl NeighborGraph {
             .edges
             .iter()
             .find(|edge| edge.neighbor == neighbor)
+    }
+}
+
+impl Edge {
+    fn is_reported(&self, now: Time) -> bool {
+        self.reported_at > Some(now - REPORT_RETENTION)
     }
 }
 
@@ -477,10 +521,21 @@ impl Node {
     }
 
     fn has_free_nat_entry(&self) -> bool {
-        !self.profile.is_bounded
-            || self.edges.len() + self.removals.len()
-                < self.profile.max_degree
-                    + self.profile.max_degree.saturating_sub(MIN_PEER_LIMIT) / 2
+        self.edges.len() < self.count_nat_entries()
+    }
+
+    /// Returns how many neighbors the member's NAT holds beside its former ones.
+    fn count_nat_entries(&self) -> usize {
+        let NodeProfile {
+            is_bounded,
+            max_degree,
+            ..
+        } = self.profile;
+        match is_bounded {
+            true => (max_degree + max_degree.saturating_sub(MIN_PEER_LIMIT) / 2)
+                .saturating_sub(self.removals.len()),
+            false => usize::MAX,
+        }
     }
 
     fn get_min_supplier_count(&self) -> usize {
@@ -491,19 +546,20 @@ impl Node {
         self.supplier_count < self.get_min_supplier_count()
     }
 
-    /// Returns false if the address families or the NATs are known to prevent a path.
-    fn can_reach(&self, other: &Self) -> bool {
-        let is_blocked = |sender: &Self, receiver: &Self| {
-            sender.profile.nat == NatBehavior::Symmetric
-                && match receiver.profile.nat {
-                    NatBehavior::Open => false,
-                    NatBehavior::Unknown => receiver.is_restricted,
-                    NatBehavior::Symmetric => true,
+    /// Returns what the address families and the NATs say of a path between the two.
+    fn predict_path(&self, other: &Self) -> PathForecast {
+        let predict =
+            |sender: &Self, receiver: &Self| match (sender.profile.nat, receiver.profile.nat) {
+                _ if sender.profile.is_ipv6 != receiver.profile.is_ipv6 => PathForecast::Fails,
+                (NatBehavior::Symmetric, NatBehavior::Unknown) if !receiver.is_restricted => {
+                    PathForecast::Uncertain
                 }
-        };
-        self.profile.is_ipv6 == other.profile.is_ipv6
-            && !is_blocked(self, other)
-            && !is_blocked(other, self)
+                (NatBehavior::Symmetric, NatBehavior::Unknown | NatBehavior::Symmetric) => {
+                    PathForecast::Fails
+                }
+                _ => PathForecast::Works,
+            };
+        predict(self, other).max(predict(other, self))
     }
 
     /// The lower, the better. The odd factor keeps members with similar hashes from forming a cluster.

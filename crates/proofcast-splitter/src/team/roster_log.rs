@@ -1,7 +1,8 @@
 //! A team's roster as each member sees it, and how far each has been told.
 //!
 //! A member sees its neighbors. The members without a peer limit also see each other. That takes
-//! the square of the team's size in entries, so they are sent within a budget, after the neighbors.
+//! the square of the team's size in entries, so they are sent within a budget, after the neighbors,
+//! and only while the team can use a mesh and the splitter's uplink can pay for it.
 
 use std::collections::BTreeSet;
 
@@ -9,6 +10,7 @@ use proofcast_proto::rate_limit::TokenBucket;
 use proofcast_proto::wire::{MAX_NEIGHBOR_COUNT, RosterEntry, RosterState, RosterUpdate};
 use proofcast_proto::{ControlStream, Slot, Time, Urgency};
 
+use super::block_plan::{MAX_IDLE_BACKLOG, MIN_MESH_RATIO, TeamLoad};
 use super::neighbor_graph::{EdgeChange, NeighborGraph};
 use crate::slot_map::SlotMap;
 
@@ -16,7 +18,14 @@ use crate::slot_map::SlotMap;
 const MAX_ENTRIES_PER_DELTA: usize = 120;
 
 /// The entries of the mesh take at most this part of the uplink that the team's turns leave.
-const MESH_UPLINK_RATIO: f64 = 0.5;
+const MESH_UPLINK_RATIO: f64 = 0.7;
+
+/// Their part while other traffic waits for the uplink.
+const BUSY_MESH_UPLINK_RATIO: f64 = 0.05;
+
+/// A team whose mesh takes longer to send with all its spare uplink has none. Joins and expulsions
+/// cost a datagram to every member of a mesh, and that uplink could not keep up with them either.
+const MAX_MESH_SECONDS: f64 = 10.0;
 
 /// The wire size of an entry with an IPv4 address.
 const ENTRY_SIZE: f64 = 56.0;
@@ -30,6 +39,8 @@ const MAX_SLOT_COUNT: usize = 1_300;
 pub struct RosterLog {
     /// In entries.
     mesh_budget: TokenBucket,
+    /// Whether the members without a peer limit are to see each other.
+    has_mesh: bool,
     entries: SlotMap<RosterEntry>,
     /// The version at which each slot of the mesh last changed, in ascending order.
     mesh_changes: Vec<(u64, Slot)>,
@@ -42,11 +53,12 @@ pub struct RosterLog {
 }
 
 struct Cursor {
+    is_bounded: bool,
     /// `None` for a member that sees only its neighbors.
     sent_mesh_version: Option<u64>,
     /// The current and former neighbors whose changes have not been sent.
     changed_neighbors: Vec<Slot>,
-    /// The slots of the mesh that did not fit the snapshot or its budget.
+    /// The slots that the member lacks of the mesh, or still holds of a mesh that has ended.
     deferred_slots: Vec<Slot>,
     is_urgent: bool,
 }
@@ -56,6 +68,7 @@ impl Default for RosterLog {
         Self {
             // Nothing competes for the uplink before the first block.
             mesh_budget: TokenBucket::new(MIN_BURST_ENTRY_COUNT * 20.0, MIN_BURST_ENTRY_COUNT),
+            has_mesh: true,
             entries: SlotMap::default(),
             mesh_changes: Vec::new(),
             mesh_version: 0,
@@ -67,19 +80,38 @@ impl Default for RosterLog {
 }
 
 impl RosterLog {
-    pub fn set_spare_uplink(&mut self, now: Time, spare_kbps: f64) {
-        let rate = spare_kbps * 125.0 * MESH_UPLINK_RATIO / ENTRY_SIZE;
+    /// Sets the budget for the entries of the mesh, and decides whether the team has one.
+    pub fn set_load(&mut self, now: Time, load: TeamLoad) {
+        let entry_rate = load.compute_spare_kbps() * 125.0 / ENTRY_SIZE;
+        let is_busy = load.backlog > MAX_IDLE_BACKLOG;
+        let ratio = if is_busy {
+            BUSY_MESH_UPLINK_RATIO
+        } else {
+            MESH_UPLINK_RATIO
+        };
+        let rate = entry_rate * ratio;
         self.mesh_budget
             .set_rate(now, rate, (rate / 10.0).max(MIN_BURST_ENTRY_COUNT));
+        let mesh_size = self
+            .entries
+            .values()
+            .filter(|entry| !entry.is_bounded)
+            .count() as f64;
+        // Each change costs the whole mesh, so it is kept within wider limits than it is started in.
+        let margin = if self.has_mesh { 0.75 } else { 1.0 };
+        self.has_mesh = mesh_size >= self.entries.len() as f64 * MIN_MESH_RATIO * margin
+            && mesh_size.powi(2) * margin <= entry_rate * MAX_MESH_SECONDS;
     }
 
     /// Returns whether the member in `slot` lacks too much of the mesh to relay to it.
     pub fn is_lagging(&self, slot: Slot) -> bool {
-        self.cursors.get(slot).is_some_and(|cursor| {
+        let is_lagging = |cursor: &Cursor| {
             let unsent_count =
                 cursor.deferred_slots.len() + cursor.select_unsent(&self.mesh_changes).len();
-            unsent_count > MAX_NEIGHBOR_COUNT.max(self.entries.len() / 5)
-        })
+            cursor.sent_mesh_version.is_none()
+                || unsent_count > MAX_NEIGHBOR_COUNT.max(self.entries.len() / 5)
+        };
+        !self.has_mesh || self.cursors.get(slot).is_some_and(is_lagging)
     }
 
     /// Returns the neighbors that `resume` claims, and whose current revision it knows. Revisions are
@@ -95,7 +127,9 @@ impl RosterLog {
 
     /// Returns whether the member in `slot` is known to see only its current neighbors.
     pub fn sees_only_neighbors(&self, slot: Slot) -> bool {
-        (self.cursors.get(slot)).is_some_and(|cursor| cursor.sent_mesh_version.is_none())
+        (self.cursors.get(slot)).is_some_and(|cursor| {
+            cursor.sent_mesh_version.is_none() && cursor.deferred_slots.is_empty()
+        })
     }
 
     pub fn set_entry(&mut self, slot: Slot, entry: Option<RosterEntry>, graph: &NeighborGraph) {
@@ -151,7 +185,8 @@ impl RosterLog {
         graph: &NeighborGraph,
     ) -> RosterUpdate {
         let cursor = Cursor {
-            sent_mesh_version: (!is_bounded).then_some(self.mesh_version),
+            is_bounded,
+            sent_mesh_version: (self.has_mesh && !is_bounded).then_some(self.mesh_version),
             changed_neighbors: Vec::new(),
             deferred_slots: Vec::new(),
             is_urgent: false,
@@ -178,7 +213,8 @@ impl RosterLog {
                 .then_some((slot, entry))
         });
         let mut entries = Vec::from_iter(entries);
-        if !is_bounded
+        if self.has_mesh
+            && !is_bounded
             && (entries.len() > MAX_ENTRIES_PER_DELTA
                 || !self.mesh_budget.try_take(now, entries.len() as f64))
         {
@@ -227,13 +263,22 @@ impl RosterLog {
         graph: &NeighborGraph,
     ) -> Option<(RosterUpdate, Urgency)> {
         let cursor = self.cursors.get_mut(slot)?;
+        if !cursor.is_bounded && cursor.sent_mesh_version.is_some() != self.has_mesh {
+            cursor.sent_mesh_version = self.has_mesh.then_some(self.mesh_version);
+            // The member gets no more expulsions once it has been sent the removals.
+            cursor.is_urgent = true;
+            cursor.deferred_slots = Vec::from_iter(self.mesh_changes.iter().map(|(_, slot)| *slot));
+        }
         let neighbor_count = cursor.changed_neighbors.len().min(MAX_ENTRIES_PER_DELTA);
         let mut slots = BTreeSet::from_iter(cursor.changed_neighbors.drain(..neighbor_count));
         let mut is_urgent = std::mem::take(&mut cursor.is_urgent);
         let changes = cursor.select_unsent(&self.mesh_changes);
         let mesh_count = (cursor.deferred_slots.len() + changes.len())
             .min(MAX_ENTRIES_PER_DELTA - neighbor_count);
-        if mesh_count > 0 && self.mesh_budget.try_take(now, mesh_count as f64) {
+        // A removal takes three bytes, and a datagram's headers as much as two entries.
+        if mesh_count > 0
+            && (!self.has_mesh || self.mesh_budget.try_take(now, mesh_count as f64 + 2.0))
+        {
             is_urgent |= cursor.sent_mesh_version < Some(self.expulsion_version);
             for (version, changed) in changes.iter().take(mesh_count) {
                 cursor.sent_mesh_version = Some(*version);
@@ -275,12 +320,15 @@ impl RosterLog {
         graph: &NeighborGraph,
     ) -> Option<RosterEntry> {
         let (entry, quotas) = (self.entries.get(other)?, graph.get_quotas(slot, other));
-        let is_bounded = entry.is_bounded || self.cursors.get(slot)?.sent_mesh_version.is_none();
-        (!is_bounded || quotas.is_some()).then_some(RosterEntry {
-            is_bounded,
-            quotas,
-            ..*entry
-        })
+        let cursor = self.cursors.get(slot)?;
+        let is_bounded = entry.is_bounded || cursor.is_bounded;
+        ((!is_bounded && cursor.sent_mesh_version.is_some()) || quotas.is_some()).then_some(
+            RosterEntry {
+                is_bounded,
+                quotas,
+                ..*entry
+            },
+        )
     }
 
     fn record_neighbor_change(&mut self, slot: Slot, neighbor: Slot, is_urgent: bool) {

@@ -13,6 +13,10 @@ use crate::record::RelayState;
 /// would leave too little of the splitter's uplink for a wave of joins.
 pub const RELAYS_PER_STRIPE: usize = 2;
 
+/// Attackers explain no more demotions than this share of a team. The others come from a partition, whose
+/// smaller side needs its relays, so only the members with the highest miss rates lose their turns.
+const MAX_DEMOTED_RATIO: f64 = 0.25;
+
 /// Two stripes of a full block. Members request only what they need, so it adds no download.
 const PARITY_RATIO: f64 = 0.25;
 
@@ -28,7 +32,9 @@ pub fn plan_stripes(input: PlanInput) -> BlockPlan {
     let members = input.members.iter().filter(|member| member.is_reachable);
     let degrees = Vec::from_iter(members.clone().map(|member| member.neighbor_count));
     let (member_count, median_degree) = (degrees.len(), find_median(degrees, usize::cmp));
-    let copy_count = RELAYS_PER_STRIPE.min(input.max_copy_count);
+    // In a partition, each side gets a stripe only if one of its relays is on that side.
+    let copy_count =
+        (RELAYS_PER_STRIPE + usize::from(input.is_falling_short)).min(input.max_copy_count);
     let slice_count = (copy_count * median_degree * BURST_COVERAGE_DIVISOR)
         .div_ceil(member_count)
         .max(1);
@@ -39,10 +45,22 @@ pub fn plan_stripes(input: PlanInput) -> BlockPlan {
         )
     };
     let burst_budget = millis(input.config.burst_budget_ms.into());
+    let is_demoted =
+        |member: &RelayProfile| member.state == RelayState::Demoted && !member.awaits_probe;
+    let mut miss_rates = Vec::from_iter(
+        members
+            .clone()
+            .filter(|member| is_demoted(member))
+            .map(|member| member.miss_rate),
+    );
+    miss_rates.sort_by(|left, right| right.total_cmp(left));
+    let max_excused_miss_rate = miss_rates
+        .get((member_count as f64 * MAX_DEMOTED_RATIO) as usize)
+        .copied();
     // The reasons against a member, the gravest first.
     let list_defects = |member: &RelayProfile| {
         [
-            member.state == RelayState::Demoted && !member.awaits_probe,
+            is_demoted(member) && Some(member.miss_rate) > max_excused_miss_rate,
             member.is_in_grace_period || member.neighbor_count * 2 < median_degree,
             get_burst_duration(member) > burst_budget,
         ]

@@ -13,6 +13,8 @@ const LOAD: TeamLoad = TeamLoad {
     stream_kbps: 3_000.0,
     uplink_kbps: 1e6,
     turn_backlog: Duration::ZERO,
+    control_backlog: Duration::ZERO,
+    backlog: Duration::ZERO,
 };
 
 /// Returns a team of proven relays whose slots equal their sessions.
@@ -201,4 +203,49 @@ fn members_are_marked_offline_only_when_many_are_silent() {
             .filter(|member| member.state().is_offline);
         assert_eq!(offline_members.count(), expected);
     }
+}
+
+#[test]
+fn team_has_a_mesh_only_while_the_uplink_can_pay_for_its_rosters() {
+    let (mut team, mut now, mut known_slots) = (create_team(200), START, BTreeSet::new());
+    let mut update = team.create_roster(now, Slot(0), None);
+    for (uplink_kbps, has_mesh) in [(25_000.0, true), (8_000.0, false), (25_000.0, true)] {
+        now = now + millis(100);
+        team.plan_block(
+            now,
+            TeamLoad {
+                uplink_kbps,
+                ..LOAD
+            },
+        );
+        let deltas = std::iter::from_fn(|| Some(team.poll_roster_delta(now, Slot(0))?.0));
+        for (slot, entry) in update
+            .take()
+            .into_iter()
+            .chain(deltas)
+            .flat_map(|update| update.entries)
+        {
+            match entry {
+                Some(_) => known_slots.insert(slot),
+                None => known_slots.remove(&slot),
+            };
+        }
+        assert_eq!(known_slots.len(), if has_mesh { 200 } else { 0 });
+        assert_eq!(team.turns.plan().mode == DeliveryMode::Mesh, has_mesh);
+        assert_eq!(team.roster.sees_only_neighbors(Slot(0)), !has_mesh);
+    }
+}
+
+#[test]
+fn block_gets_no_turns_while_earlier_turns_would_make_it_late() {
+    let mut team = create_team(20);
+    team.plan_block(
+        START,
+        TeamLoad {
+            turn_backlog: millis(600),
+            ..LOAD
+        },
+    );
+    team.dispatch_block(START, &create_block(0, 48, 8));
+    assert_eq!(list_chunk_turns(&drain_outputs(&mut team)), []);
 }

@@ -98,6 +98,8 @@ impl TurnScheduler {
             stream_kbps: self.load.stream_kbps,
             max_copy_count: self.load.get_max_copy_count(),
             loss_ratio: self.tracker.loss_ratio(),
+            is_falling_short: self.tracker.is_falling_short(context.now),
+
             previous_mode: previous.mode,
         });
         self.planner.set_plan(plan, random);
@@ -105,9 +107,19 @@ impl TurnScheduler {
 
     pub fn dispatch_block(&mut self, context: &mut TurnContext, block: &SealedBlock) {
         let (plan, delivery) = (self.planner.plan(), &context.config.delivery);
+        // These turns would arrive too late, delay the next block's, and get their relays demoted.
+        if self.load.turn_backlog > delivery.parameters().play_deadline() / 4 {
+            return;
+        }
         let (demand, data_count) = (plan.get_parity_demand(), block.data_count());
-        let sent_count =
-            (data_count + demand.count_parity_chunks(delivery, data_count)).min(block.chunks.len());
+        // Turns that exceed the uplink give up half of their parity first.
+        let parity_count = demand.count_parity_chunks(delivery, data_count)
+            / if self.is_backlogged(context.config) {
+                2
+            } else {
+                1
+            };
+        let sent_count = (data_count + parity_count).min(block.chunks.len());
         let mut contents = ContentSet::from_block(sent_count);
         if delivery.experiments.omits_manifests && sent_count > 0 {
             contents -= ContentSet::MANIFEST;

@@ -24,6 +24,10 @@ use peer::{KEEPALIVE_INTERVAL, Peer, SETTLING_TIME};
 /// Reaches a team of 500 in half a second with half of a 1 Mb/s uplink.
 const MAX_HELLOS_PER_TICK: usize = 20;
 
+/// The new teammates, by their count among the neighbors, that test whether the NAT is open. Members
+/// behind symmetric NATs can use only such neighbors. With fewer neighbors, the delay would cost too much.
+const NAT_TEST_RANKS: std::ops::Range<usize> = 12..15;
+
 pub(crate) struct PeerTable {
     stream: StreamId,
     identity: SecretKey,
@@ -44,6 +48,7 @@ pub(crate) struct PeerTable {
     accepts_bursts: bool,
     /// Whether a teammate has reached the viewer from an address that the viewer had not sent to.
     has_open_nat: bool,
+    added_neighbor_count: usize,
     timers: TimerTable<Timer>,
 }
 
@@ -78,6 +83,7 @@ impl PeerTable {
             reachable_mesh_count: 0,
             accepts_bursts: true,
             has_open_nat: false,
+            added_neighbor_count: 0,
             timers: TimerTable::default(),
         }
     }
@@ -236,6 +242,15 @@ impl PeerTable {
                 && self.own_entry.is_none_or(|(own_slot, _)| slot != own_slot)
             {
                 changes.push(self.add_peer(now, slot, entry));
+                if entry.quotas.is_some() {
+                    if !self.has_open_nat
+                        && NAT_TEST_RANKS.contains(&self.added_neighbor_count)
+                        && let Some(peer) = self.get_peer_mut(slot)
+                    {
+                        peer.start_nat_test(now);
+                    }
+                    self.added_neighbor_count += 1;
+                }
             }
         }
         self.neighbor_slots = self
@@ -388,6 +403,7 @@ impl PeerTable {
             let cookie = self.compute_path_cookie(slot, source);
             return cookie.map(Signal::PathChallenge);
         }
+        self.has_open_nat |= self.get_peer(slot).is_some_and(Peer::is_nat_test);
         self.confirm_address(now, slot, source);
         hello.needs_reply.then_some(Signal::Hello(Hello {
             needs_reply: false,

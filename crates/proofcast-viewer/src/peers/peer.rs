@@ -38,6 +38,8 @@ pub(crate) struct Peer {
     accepts_bursts: bool,
     /// Whether it sees the viewer at another address than the roster's.
     has_challenged_address: bool,
+    /// Whether the first hello is held back, to find out whether its own get through the NAT unasked.
+    is_nat_test: bool,
 }
 
 impl Peer {
@@ -52,6 +54,7 @@ impl Peer {
             hello_attempt: 1,
             accepts_bursts: true,
             has_challenged_address: false,
+            is_nat_test: false,
         }
     }
 
@@ -158,6 +161,15 @@ impl Peer {
             && self.last_received_at < Some(now - SETTLING_TIME)
     }
 
+    /// Holds the first hello back until the teammate has sent two.
+    pub(super) fn start_nat_test(&mut self, now: Time) {
+        (self.is_nat_test, self.next_hello_at) = (true, now + FIRST_HELLO_RETRY_DELAY * 3 / 2);
+    }
+
+    pub(super) fn is_nat_test(&self) -> bool {
+        self.is_nat_test
+    }
+
     pub(super) fn has_challenged_address(&self) -> bool {
         self.has_challenged_address
     }
@@ -170,6 +182,7 @@ impl Peer {
     pub(super) fn schedule_next_hello(&mut self, now: Time) -> bool {
         let is_overdue = self.last_received_at < Some(now - (KEEPALIVE_INTERVAL + SETTLING_TIME));
         let needs_reply = is_overdue || self.hello_attempt > 0;
+        self.is_nat_test = false;
         let mut interval = KEEPALIVE_INTERVAL;
         if needs_reply {
             interval = interval.min(FIRST_HELLO_RETRY_DELAY * (1 << self.hello_attempt.min(8)) / 2);

@@ -103,3 +103,23 @@ fn address_change_restarts_hellos_and_settling() {
     assert!(peers.reachable_slots().is_empty() && !peers.is_settled(get_time(6_000)));
     assert_eq!(collect_hellos(&mut peers, 5_000..5_020).len(), 4);
 }
+
+#[test]
+fn only_a_hello_that_precedes_the_viewers_own_shows_an_open_nat() {
+    let slot = Slot(NAT_TEST_RANKS.start as u16);
+    for (arrival_ms, expected) in [(420, NatBehavior::Open), (700, NatBehavior::Unknown)] {
+        let mut peers = create_peer_table(&create_config(), 16);
+        collect_hellos(&mut peers, 0..arrival_ms);
+        let hello = Hello {
+            needs_reply: true,
+            accepts_bursts: true,
+        };
+        peers.handle_hello(
+            get_time(arrival_ms),
+            slot,
+            create_entry(slot.0).address,
+            hello,
+        );
+        assert_eq!(peers.get_nat_behavior(), expected);
+    }
+}

@@ -1,6 +1,8 @@
 //! The path of a chunk: verifier, block buffer, then relay service and playout.
 
-use std::collections::{BTreeMap, VecDeque};
+mod receipts;
+
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -12,12 +14,13 @@ use proofcast_proto::{
     Time, VerifiedManifest, create_mask, iterate_mask,
 };
 
+use self::receipts::{BurstRecorder, create_receipts};
 use crate::api::{ViewerConfig, ViewerCounters, ViewerEvent};
 use crate::availability::AvailabilityTable;
 use crate::block_buffer::{Block, BlockBuffer};
 use crate::egress::MediaClass;
 use crate::messages::{
-    Arrival, Forgery, OutgoingSignal, PathStatus, PingUrgency, Recipient, Sender, StreamUpdate,
+    Arrival, Forgery, OutgoingSignal, PathStatus, PingUrgency, Sender, StreamUpdate,
 };
 use crate::playback_meter::{PlaybackMeter, Sources};
 use crate::playout::Playout;
@@ -25,9 +28,6 @@ use crate::relay::RelayService;
 use crate::requests::{OutgoingRequest, RequestScheduler, RequestView, Source};
 use crate::stream_view::StreamView;
 use crate::verifier::{ContentVerifier, Rejection};
-
-/// How long the sender of rejected content gets no credit in receipts.
-const MUTE_DURATION: Duration = Duration::from_secs(10);
 
 /// Connects the parts that handle media. Call [`Self::poll_event`] after each input.
 pub(crate) struct MediaPipeline {
@@ -38,10 +38,7 @@ pub(crate) struct MediaPipeline {
     relay: RelayService,
     playout: Playout,
     meter: PlaybackMeter,
-    /// When content of each teammate was last rejected.
-    rejected_at: BTreeMap<Slot, Time>,
-    /// A monitor checks the relay signature of every burst.
-    is_monitor: bool,
+    bursts: BurstRecorder,
     counters: ViewerCounters,
     events: VecDeque<PipelineEvent>,
 }
@@ -65,8 +62,7 @@ impl MediaPipeline {
             relay: RelayService::new(config.stream, config.identity.clone()),
             playout: Playout::default(),
             meter: PlaybackMeter::new(now),
-            rejected_at: BTreeMap::new(),
-            is_monitor: config.monitor_credential.is_some(),
+            bursts: BurstRecorder::new(config.monitor_credential.is_some()),
             counters: ViewerCounters::default(),
             events: VecDeque::new(),
         }
@@ -131,23 +127,12 @@ impl MediaPipeline {
         }
     }
 
-    /// Returns the receipts of the recent blocks for which the viewer expected every burst.
     pub fn create_receipts(
         &self,
         view: StreamView,
         mode: Option<DeliveryMode>,
     ) -> Option<OutgoingSignal> {
-        let window = view.now - view.delivery.get_receipt_window()..view.now;
-        let receipts = self.blocks.list_receipts(|sealed_at| {
-            window.contains(&sealed_at)
-                && match mode {
-                    Some(DeliveryMode::Stripes) => {
-                        view.peers.is_settled(sealed_at) && !view.peers.reachable_slots().is_empty()
-                    }
-                    _ => view.peers.expects_all_bursts(sealed_at),
-                }
-        });
-        (!receipts.is_empty()).then_some((Recipient::Splitter, Signal::Receipts(receipts)))
+        create_receipts(view, &self.blocks, mode)
     }
 
     /// Discards what is known about the previous teammate in `slot`.
@@ -155,7 +140,7 @@ impl MediaPipeline {
         self.availability.remove_neighbor(slot);
         self.requests.remove_neighbor(slot);
         self.relay.remove_peer(slot);
-        self.rejected_at.remove(&slot);
+        self.bursts.remove_peer(slot);
     }
 
     /// Records how long a pong waited in the downlink's queue.
@@ -182,7 +167,13 @@ impl MediaPipeline {
         let mut served = ContentSet::EMPTY;
         if !signal.requested.is_empty() {
             self.decode_blocks(view);
-            served = self.relay.serve_request(view, &self.blocks, slot, signal);
+            served = self.relay.serve_request(
+                view,
+                &self.blocks,
+                slot,
+                signal,
+                self.requests.is_reliable(sender),
+            );
         }
         let held = self.blocks.get_held(signal.block);
         let refusal = signal.create_refusal(held, served);
@@ -273,7 +264,7 @@ impl MediaPipeline {
         }) = arrival.sender
             && view.peers.get_quotas(slot).is_some()
             && self.blocks.is_in_window(number.block())
-            && !self.is_muted(view.now, slot)
+            && !self.bursts.is_muted(view.now, slot)
         {
             self.availability.record_stripe(arrival.received_at, number);
         }
@@ -513,7 +504,9 @@ impl MediaPipeline {
             None => is_new && !was_requested,
             Some(sender) => {
                 source.is_none()
-                    && self.record_burst(view, statement, sender)
+                    && self
+                        .bursts
+                        .record_burst(view, &mut self.blocks, statement, sender)
                     && sender.purpose == Purpose::Burst
             }
         };
@@ -523,35 +516,6 @@ impl MediaPipeline {
         }
         self.counters.repaired_chunk_count +=
             u64::from(was_requested && is_new && statement.kind == ContentKind::Chunk);
-    }
-
-    /// Enters a burst in the block's receipt, and returns whether it was the first for its number.
-    fn record_burst(
-        &mut self,
-        view: StreamView,
-        statement: RelayStatement,
-        sender: Sender,
-    ) -> bool {
-        let RelayStatement { kind, number, .. } = statement;
-        // Anyone can repeat a manifest under a copy index that the splitter never issued.
-        let is_unissued_copy = kind == ContentKind::Manifest
-            && number.index() >= view.delivery.manifest_copy_count as usize;
-        if is_unissued_copy
-            || view.peers.get_peer(sender.slot).is_none()
-            || self.is_muted(view.now, sender.slot)
-            || !self.blocks.is_burst_missing(kind, number)
-        {
-            return false;
-        }
-        if self.is_monitor
-            && let Some(epoch) = view.epochs.get_epoch(number.epoch())
-            && !statement.is_signed_by(epoch, &sender.peer_id, &sender.signature)
-        {
-            self.rejected_at.insert(sender.slot, view.now);
-            return false;
-        }
-        self.blocks.record_burst(kind, number);
-        true
     }
 
     /// Passes the newly verified data chunks in `chunk_mask` to playout.
@@ -580,16 +544,10 @@ impl MediaPipeline {
         }
     }
 
-    fn is_muted(&self, now: Time, slot: Slot) -> bool {
-        self.rejected_at
-            .get(&slot)
-            .is_some_and(|time| now - *time < MUTE_DURATION)
-    }
-
     fn report_forgery(&mut self, view: StreamView, forgery: Box<Forgery>) {
         let (Sender { slot, peer_id, .. }, number) = (forgery.sender, forgery.statement.number);
         if view.peers.get_peer_id(slot) == Some(peer_id) {
-            self.rejected_at.insert(slot, view.now);
+            self.bursts.mute_peer(view.now, slot);
             self.requests.record_forgery(slot, number.block());
         }
         self.counters.forged_chunk_count += 1;

@@ -41,7 +41,7 @@ fn forged_chunk_before_the_manifest_is_reported_and_replaced_from_parity() {
         (forgery_count, pipeline.get_counters().decoded_chunk_count),
         (1, 1)
     );
-    assert!(pipeline.is_muted(view.now, Slot(0)));
+    assert!(pipeline.bursts.is_muted(view.now, Slot(0)));
 }
 
 #[test]
@@ -59,11 +59,11 @@ fn new_teammate_inherits_neither_the_mute_nor_the_offer_nor_the_quota_usage_of_i
     let is_served = |pipeline: &mut MediaPipeline, slot| {
         !(pipeline
             .relay
-            .serve_request(view, &fixture.blocks, slot, &request))
+            .serve_request(view, &fixture.blocks, slot, &request, true))
         .is_empty()
     };
     for slot in slots {
-        pipeline.rejected_at.insert(slot, view.now);
+        pipeline.bursts.mute_peer(view.now, slot);
         let offer = BlockSignal::create_announcement(id, ContentSet::from_stripe(0));
         pipeline.availability.handle_signal(view.now, slot, &offer);
         while is_served(&mut pipeline, slot) {}
@@ -72,7 +72,7 @@ fn new_teammate_inherits_neither_the_mute_nor_the_offer_nor_the_quota_usage_of_i
     for (slot, is_reused) in slots.into_iter().zip([true, false]) {
         let offer = pipeline.availability.get_block(id).unwrap().get_offer(slot);
         assert_eq!(offer.is_empty(), is_reused);
-        assert_eq!(pipeline.is_muted(view.now, slot), !is_reused);
+        assert_eq!(pipeline.bursts.is_muted(view.now, slot), !is_reused);
         assert_eq!(is_served(&mut pipeline, slot), is_reused);
     }
 }

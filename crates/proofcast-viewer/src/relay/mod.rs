@@ -156,13 +156,15 @@ impl RelayService {
         DatagramOutcome::Accepted
     }
 
-    /// Queues what the neighbor's quota allows and the uplink can send soon, and returns it.
+    /// Queues what the neighbor's quota allows and the uplink can send soon, and returns it. A neighbor that
+    /// ignores the viewer's own requests, so that `is_reliable` is false, has half its quota.
     pub fn serve_request(
         &mut self,
         view: StreamView,
         blocks: &BlockBuffer,
         slot: Slot,
         request: &BlockSignal,
+        is_reliable: bool,
     ) -> ContentSet {
         let Some((quotas, block)) = view
             .peers
@@ -172,7 +174,9 @@ impl RelayService {
             return ContentSet::EMPTY;
         };
         let quota = Quota {
-            percent: quotas.upload_percent,
+            percent: quotas
+                .upload_percent
+                .div_ceil(if is_reliable { 1 } else { 2 }),
             stream_content_count: blocks.content_count(),
         };
         let usage = self.usage.entry(slot).or_default().quota;

@@ -77,7 +77,13 @@ fn burst_is_dropped_after_its_timeout() {
 fn request_gets_only_the_held_chunks() {
     let (mut service, fixture) = create_service();
     let view = fixture.create_view(1_000);
-    let reply = service.serve_request(view, &fixture.blocks, Slot(4), &create_request(0b11110));
+    let reply = service.serve_request(
+        view,
+        &fixture.blocks,
+        Slot(4),
+        &create_request(0b11110),
+        true,
+    );
     assert_eq!(reply, ContentSet::from_chunks(0b110));
     assert_eq!(drain_media(&mut service, view), [(4, 1), (4, 2)]);
 }
@@ -86,8 +92,9 @@ fn request_gets_only_the_held_chunks() {
 fn request_flood_is_limited_and_leaves_budget_for_another_teammate() {
     let (mut service, fixture) = create_service();
     let (view, request) = (fixture.create_view(1_000), create_request(1));
-    let mut is_served =
-        |slot| service.serve_request(view, &fixture.blocks, slot, &request) == request.requested;
+    let mut is_served = |slot| {
+        service.serve_request(view, &fixture.blocks, slot, &request, true) == request.requested
+    };
     let served_count = (0..1_000).filter(|_| is_served(Slot(0))).count();
     assert!((1..66).contains(&served_count), "{served_count}");
     assert!(is_served(Slot(1)));
@@ -129,7 +136,7 @@ fn cached_signature_is_dropped_with_its_block() {
             1,
         );
         let view = fixture.create_view(1_000);
-        service.serve_request(view, &fixture.blocks, Slot(0), &create_request(1));
+        service.serve_request(view, &fixture.blocks, Slot(0), &create_request(1), true);
         assert_eq!(drain_media(&mut service, view), [(0, 0)]);
     }
 }

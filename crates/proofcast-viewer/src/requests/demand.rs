@@ -51,8 +51,9 @@ impl RequestView<'_> {
 
     /// Returns the live blocks, oldest first, and then the backlog of those sealed before
     /// `live_since`. The blocks after the newest known one are included, or a viewer that learns of
-    /// blocks only by requesting them would never catch up.
-    pub(super) fn list_demands(&self, live_since: Time) -> Vec<Demand> {
+    /// blocks only by requesting them would never catch up. A block whose reply would wait in the
+    /// downlink's queue until after its deadline is left out.
+    pub(super) fn list_demands(&self, live_since: Time, queue_delay: Duration) -> Vec<Demand> {
         let StreamView {
             now,
             delivery,
@@ -90,7 +91,7 @@ impl RequestView<'_> {
                 }));
             }
         }
-        demands.retain(|demand| demand.deadline - now > self.get_round_trip());
+        demands.retain(|demand| demand.deadline - now > self.get_round_trip() + queue_delay);
         demands.sort_by_key(|demand| demand.is_backlog);
         demands
     }

@@ -20,7 +20,13 @@ const MIN_QUEUE_DELAY: Duration = millis(60);
 const SAMPLE_LIFETIME: Duration = millis(500);
 
 /// In streams. The window always allows this rate, so an underestimate cannot sustain itself.
-const MIN_CAPACITY: f64 = 1.2;
+const MIN_CAPACITY: f64 = 1.5;
+
+/// The weight of one requested content in the share that is answered, which thus spans two blocks.
+const YIELD_GAIN: f64 = 0.01;
+
+/// A lower share does not widen the window further.
+const MIN_YIELD: f64 = 0.3;
 
 /// In streams. A narrower downlink cannot drain the queue that bursts with their parity build.
 const MIN_BURST_CAPACITY: f64 = 2.3;
@@ -35,6 +41,8 @@ pub(super) struct DownlinkEstimator {
     peak_rate: f64,
     recent_rate: f64,
     unrequested_rate: f64,
+    /// The share of the requested contents that their sources neither refused nor ignored.
+    request_yield: f64,
     /// The last sample, and when it was taken.
     queue_delay: Option<(Duration, Time)>,
     bursts_refused_at: Option<Time>,
@@ -54,6 +62,7 @@ impl DownlinkEstimator {
             peak_rate: 0.0,
             recent_rate: 0.0,
             unrequested_rate: 0.0,
+            request_yield: 1.0,
             queue_delay: None,
             bursts_refused_at: None,
         }
@@ -92,7 +101,22 @@ impl DownlinkEstimator {
             * duration.as_secs_f64()) as usize
     }
 
+    /// Returns how many contents to request for each one that the downlink is to carry. A link that has
+    /// proven narrow gets no more, because all of them may arrive.
+    pub fn get_request_factor(&self, now: Time) -> f64 {
+        match self.accepts_bursts(now) && !self.is_congested(now) {
+            true => 1.0 / self.request_yield.max(MIN_YIELD),
+            false => 1.0,
+        }
+    }
+
+    /// Records requested contents that never reached the downlink.
+    pub fn record_unanswered(&mut self, content_count: usize) {
+        self.request_yield *= (1.0 - YIELD_GAIN).powi(content_count as i32);
+    }
+
     pub fn record_content(&mut self, was_requested: bool) {
+        self.request_yield += (1.0 - self.request_yield) * YIELD_GAIN * f64::from(was_requested);
         self.periods[1].content_count += 1;
         self.periods[1].unrequested_count += u32::from(!was_requested);
     }
@@ -154,9 +178,9 @@ mod tests {
 
     #[test]
     fn capacity_follows_the_peak_rate_and_always_exceeds_the_stream() {
-        let capacities = [0, 400, 2_000]
+        let capacities = [0, 500, 2_000]
             .map(|rate| create_estimator(rate).count_capacity(millis(200), STREAM_RATE));
-        assert_eq!(capacities, [72, 80, 400]);
+        assert_eq!(capacities, [90, 100, 400]);
     }
 
     #[test]

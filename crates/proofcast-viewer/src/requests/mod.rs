@@ -17,7 +17,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use proofcast_proto::cache::BlockFetch;
-use proofcast_proto::wire::{BlockSignal, DeliveryMode};
+use proofcast_proto::wire::{BlockSignal, DeliveryMode, MAX_MEDIA_CONNECTION_COUNT};
 use proofcast_proto::{BlockId, ContentSet, STRIPE_SIZE, Slot, Time, millis};
 
 use crate::block_buffer::{Block, BlockBuffer};
@@ -60,6 +60,8 @@ pub(crate) struct RequestScheduler {
     /// As of the last poll.
     has_late_block: bool,
 
+    /// It grows with each timeout on a connection, because each one carries little on a lossy link.
+    connection_count: usize,
     request_count: u64,
     failed_request_count: u64,
 }
@@ -83,6 +85,7 @@ impl RequestScheduler {
             policies: PolicySelector::new(has_cache),
             has_late_block: false,
 
+            connection_count: MAX_MEDIA_CONNECTION_COUNT / 2,
             request_count: 0,
             failed_request_count: 0,
         }
@@ -98,6 +101,19 @@ impl RequestScheduler {
 
     pub fn has_reliable_cache(&self) -> bool {
         self.has_cache && self.sources.is_reliable(Source::Cache)
+    }
+
+    /// Returns how many connections to the splitter a viewer without UDP needs.
+    pub fn count_media_connections(&self) -> usize {
+        if self.has_reliable_cache() {
+            0
+        } else {
+            self.connection_count
+        }
+    }
+
+    pub fn is_reliable(&self, source: Source) -> bool {
+        self.sources.is_reliable(source)
     }
 
     pub fn has_reliable_neighbor(&self, peers: &PeerTable) -> bool {
@@ -198,6 +214,9 @@ impl RequestScheduler {
             .record_mut(request.source)
             .record_refusal(refused_count, is_estimate);
         self.failed_request_count += u64::from(!is_estimate);
+        if !is_estimate {
+            self.downlink.record_unanswered(refused_count);
+        }
     }
 
     pub fn finish_fetch(
@@ -254,6 +273,7 @@ impl RequestScheduler {
                 .burst_delay_mut()
                 .limit_delay(path.max_burst_delay);
         }
+
         let has_neighbors = self.has_reliable_neighbor(view.stream.peers);
         let stream_rate = view.blocks.estimate_content_rate();
         self.downlink.update_rates(now, stream_rate);
@@ -263,6 +283,7 @@ impl RequestScheduler {
         let is_narrow = is_congested || !self.downlink.accepts_bursts(now);
         let demands = view.list_demands(
             self.started_at + view.stream.delivery.play_deadline() * u32::from(is_narrow),
+            self.downlink.get_queue_delay(now),
         );
         let mut window = self.compute_window(view, &demands, stream_rate);
 
@@ -361,10 +382,13 @@ impl RequestScheduler {
                 .sum()
         };
         let excess_delay = queue_delay.saturating_sub(TARGET_QUEUE_DELAY);
+
         let capacity = self
             .downlink
             .count_capacity(
-                duration.saturating_sub(excess_delay.mul_f64(0.25)),
+                duration
+                    .saturating_sub(excess_delay.mul_f64(0.25))
+                    .mul_f64(self.downlink.get_request_factor(now)),
                 stream_rate,
             )
             .max(CHUNKS_PER_REQUEST);
@@ -500,12 +524,20 @@ impl RequestScheduler {
                         .record_mut(request.source)
                         .record_outcome(delivered_ratio);
                     self.failed_request_count += 1;
+                    if matches!(request.source, Source::Connection(_)) {
+                        self.connection_count =
+                            (self.connection_count + 1).min(MAX_MEDIA_CONNECTION_COUNT);
+                    }
+                }
+                // A full downlink loses parts of a reply, and a dead source all of it.
+                if request.progressed_at.is_none() && !request.source.uses_tcp() {
+                    self.downlink.record_unanswered(missing_count);
                 }
                 // A neighbor that fails a block is not asked for it again, whatever its record.
                 if delivered_ratio < 0.5 && request.source.is_neighbor() {
                     block.exclude_source(request.source);
-                } else if request.source == Source::Cache {
-                    block.set_retry_time(Source::Cache, now);
+                } else if missing_count > 0 && !request.source.is_neighbor() {
+                    block.set_retry_time(request.source.get_sender(), now);
                 }
             }
         }

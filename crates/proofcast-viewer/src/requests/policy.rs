@@ -128,9 +128,10 @@ impl PolicySelector {
             presumes_holdings: match mode {
                 Some(DeliveryMode::Mesh | DeliveryMode::Direct) => are_bursts_over,
                 _ => {
-                    now - demand.sealed_at
-                        >= delivery.play_deadline().mul_f64(1.0 - LATE_DEADLINE_RATIO)
-                            - delivery.block_interval()
+                    is_last_resort
+                        || now - demand.sealed_at
+                            >= delivery.play_deadline().mul_f64(1.0 - LATE_DEADLINE_RATIO)
+                                - delivery.block_interval()
                 }
             },
             uses_cache: is_last_resort
@@ -146,10 +147,10 @@ impl PolicySelector {
                         && requests
                             .get_block(demand.id)
                             .is_some_and(|block| block.has_failure()))),
-            adds_redundancy: is_late
+            adds_redundancy: (is_late || demand.precedes_bursts)
                 && has_neighbors
                 && is_deficit_small
-                && !demand.precedes_bursts
+                && !demand.is_backlog
                 && demand.is_sealed,
         };
         let is_near_miss = remaining_time

@@ -37,6 +37,8 @@ struct Candidate {
     source: Source,
     offer: ContentSet,
     max_chunk_count: usize,
+    /// The chunks that it has been asked for and may still deliver.
+    in_flight_count: usize,
     is_probe: bool,
     /// The lower, the sooner the source is asked: its tier, and its cost in seconds.
     order: (u8, f64),
@@ -100,7 +102,7 @@ impl Selector<'_> {
         let (mut requests, mut manifest_count) =
             (Vec::new(), usize::from(pending.has_manifest()) * 2);
         for candidate in candidates {
-            let offer = candidate.offer;
+            let (mut offer, mut source_count) = (candidate.offer, candidate.in_flight_count);
             if candidate.is_probe {
                 requests.push((candidate.source, offer.iter().take(1).collect(), true));
                 continue;
@@ -109,7 +111,9 @@ impl Selector<'_> {
                 let count = target_count
                     .min(max_count)
                     .saturating_sub(in_flight_count)
-                    .min(candidate.max_chunk_count.min(missing_count));
+                    .min(candidate.max_chunk_count)
+                    // The redundant chunks come from another source.
+                    .min(missing_count.saturating_sub(source_count));
                 // A chunk is requested twice only if the block has no other to offer.
                 let is_exhausted =
                     in_flight_count >= missing_count && (offer - pending).chunk_count() == 0;
@@ -120,6 +124,7 @@ impl Selector<'_> {
                     }
                     Source::Cache if offer.has_manifest() && max_count == previous_count => break,
                     Source::Cache if offer.has_manifest() => ContentSet::ALL,
+                    Source::Cache if count == 0 => break,
                     Source::Cache => select_range(chunk_mask, count),
                     // Nothing of a block is usable without the manifest, so two sources may send it.
                     _ if manifest_count < 2 => {
@@ -131,11 +136,17 @@ impl Selector<'_> {
                 if contents.is_empty() {
                     break;
                 }
-                requests.push((candidate.source, contents, false));
+                // A cache that has stopped answering is still asked, but no other source waits for it.
+                let is_probe = candidate.source == Source::Cache
+                    && policy.uses_splitter
+                    && !self.sources.is_reliable(Source::Cache);
+                requests.push((candidate.source, contents, is_probe));
                 manifest_count += usize::from(contents.has_manifest())
                     * if candidate.source.is_neighbor() { 1 } else { 2 };
                 in_flight_count += contents.chunk_count();
                 pending |= contents;
+                offer -= contents;
+                source_count += contents.chunk_count();
                 if matches!(
                     candidate.source,
                     Source::Neighbor(_) | Source::Connection(_)
@@ -164,14 +175,25 @@ impl Selector<'_> {
         let data = ContentSet::from_block(demand.data_count);
         let mut candidates = Vec::new();
         let mut add_candidate =
-            |source, offer: ContentSet, max_chunk_count, tier, cost_factor: f64| {
-                let offer = (offer & demand.contents) - demand.expected;
+            |source, offer: ContentSet, max_chunk_count, tier: u8, cost_factor: f64| {
+                // A second request for a chunk is only worth its bytes at another source.
+                let requested: ContentSet = (block
+                    .into_iter()
+                    .flat_map(|block| block.list_open_requests()))
+                .filter(|request| request.source == source)
+                .map(|request| request.pending)
+                .collect();
+                let offer = (offer & demand.contents) - demand.expected - requested;
                 if offer.is_empty()
                     || block.and_then(|block| block.get_retry_time(source)) > Some(now)
                 {
                     return;
                 }
                 let record = self.sources.get_record(source);
+                // The cache or the splitter goes last once it has failed this block.
+                let has_failed = !source.is_neighbor()
+                    && block.is_some_and(|block| block.get_retry_time(source).is_some());
+                let tier = tier + if has_failed { 4 } else { 0 };
                 // The splitter is the last resort, so it is asked whatever its record.
                 let is_probe = !record.is_reliable() && source.is_neighbor();
                 if !is_probe || (demand.is_sealed && record.is_probe_due(now)) {
@@ -183,6 +205,7 @@ impl Selector<'_> {
                         source,
                         offer,
                         max_chunk_count,
+                        in_flight_count: (requested - demand.expected).chunk_count(),
                         is_probe,
                         order: (tier, cost),
                     });
@@ -243,14 +266,7 @@ impl Selector<'_> {
             // A few datagrams are faster and cheaper than a new HTTPS connection.
             let is_small = demand.expected.has_manifest()
                 && demand.count_missing_chunks() <= CHUNKS_PER_REQUEST;
-            let has_cache_failed =
-                block.is_some_and(|block| block.get_retry_time(Source::Cache).is_some());
-            let tier =
-                if (is_small && !path.is_tunneled) || (has_cache_failed && !cache.is_reliable()) {
-                    0
-                } else {
-                    2
-                };
+            let tier = if is_small && !path.is_tunneled { 0 } else { 2 };
             if !path.is_tunneled {
                 add_candidate(Source::Splitter, data, MAX_BLOCK_CHUNKS, tier, 1.0);
             }

@@ -255,3 +255,19 @@ fn failed_neighbor_is_avoided_until_its_slot_is_reused() {
     let counts = [false, true].map(count_selections);
     assert!(counts[0] < 20 && counts[1] > 70, "{counts:?}");
 }
+
+#[test]
+fn redundant_request_never_goes_to_the_source_of_the_first() {
+    let mut harness = Harness::new(DeliveryMode::Mesh, 20, 2);
+    let requests = harness.poll_requests(1_300);
+    let splitter_requests = requests
+        .iter()
+        .filter(|(source, _)| *source == Source::Splitter);
+    assert_eq!(
+        splitter_requests
+            .map(|(_, contents)| contents.len())
+            .sum::<usize>(),
+        2
+    );
+    assert!(requests.iter().any(|(source, _)| source.is_neighbor()));
+}

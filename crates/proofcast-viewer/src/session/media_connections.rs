@@ -6,7 +6,6 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use proofcast_proto::wire::MEDIA_CONNECTION_COUNT;
 use proofcast_proto::{ConnectionId, Time, millis};
 
 use crate::api::ViewerEvent;
@@ -42,11 +41,12 @@ impl MediaConnections {
         }
     }
 
-    /// Returns the events that keep every connection open to `address`, or none without one.
+    /// Returns the events that keep `count` connections open to `address`, or none without one.
     pub fn maintain_connections(
         &mut self,
         now: Time,
         address: Option<SocketAddr>,
+        count: usize,
         mut allocate_id: impl FnMut() -> ConnectionId,
     ) -> Vec<ViewerEvent> {
         let mut events = Vec::new();
@@ -56,7 +56,7 @@ impl MediaConnections {
             self.closed_at = None;
         }
         if let Some(address) = address.filter(|_| self.closed_at <= Some(now - REOPEN_DELAY)) {
-            for _ in self.opening.len() + self.open.len()..MEDIA_CONNECTION_COUNT {
+            for _ in self.opening.len() + self.open.len()..count {
                 let connection = allocate_id();
                 self.opening.push(connection);
                 events.push(ViewerEvent::Connect {

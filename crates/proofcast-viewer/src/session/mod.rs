@@ -405,14 +405,14 @@ impl SplitterSession {
         self.media_connections.open_ids()
     }
 
-    /// Keeps media connections open while the viewer has no UDP and `needs_splitter` is set.
-    pub fn maintain_media_connections(&mut self, now: Time, needs_splitter: bool) {
+    /// Keeps `count` media connections open while the viewer has no UDP.
+    pub fn maintain_media_connections(&mut self, now: Time, count: usize) {
         let paths = self
             .paths()
-            .filter(|paths| needs_splitter && paths.is_tunneled());
+            .filter(|paths| count > 0 && paths.is_tunneled());
         let address = paths.map(SplitterPaths::active_address);
         let events = (self.media_connections)
-            .maintain_connections(now, address, || self.connector.allocate_id());
+            .maintain_connections(now, address, count, || self.connector.allocate_id());
         self.push_events(events.into_iter().map(SessionEvent::Driver));
     }
 

@@ -48,6 +48,9 @@ const TUNNEL_SILENCE_TIMEOUT: Duration = millis(400);
 /// Less than `TUNNEL_SILENCE_TIMEOUT`, so that pongs keep a tunnel without media healthy.
 const TUNNEL_PING_INTERVAL: Duration = millis(300);
 
+/// The first address proof waits this long for a standby's pong, which may reveal a symmetric NAT.
+const STANDBY_PONG_DELAY: Duration = millis(40);
+
 /// The pong of an older ping than the last 32 is ignored.
 const MAX_PENDING_PINGS: usize = 32;
 
@@ -350,6 +353,9 @@ impl SplitterPaths {
     pub fn poll_pings(&mut self, now: Time, report: PingReport) -> Vec<OutgoingSignal> {
         self.report.uplink_kbps = report.uplink_kbps;
         (self.report.mesh_role, self.report.nat) = (report.mesh_role, report.nat);
+        if self.has_symmetric_nat() {
+            self.report.nat = NatBehavior::Symmetric;
+        }
         self.report.needs_block_keys = report.needs_block_keys;
         self.report.playback_report = report.playback_report;
         self.advance_pings(now);
@@ -440,6 +446,9 @@ impl SplitterPaths {
         if is_tunneled {
             return Some(result);
         }
+        let awaits_standby = self.paths[1..]
+            .iter()
+            .any(|path| !path.has_answered && path.unanswered_count == 1);
         let path = &mut self.paths[index];
         let previous_cookie = path.cookie.replace(pong.cookie);
         let interval = match index {
@@ -452,7 +461,7 @@ impl SplitterPaths {
         path.next_ping_at = if ping.cookie == path.cookie {
             ping.sent_at + interval
         } else {
-            now
+            now + STANDBY_PONG_DELAY * u32::from(index == 0 && awaits_standby)
         };
         (path.unanswered_count, path.has_answered) = (0, true);
 
@@ -483,6 +492,16 @@ impl SplitterPaths {
             }
         }
         Some(result)
+    }
+
+    /// Two splitters that see different addresses reveal the NAT before the first neighbors are drawn.
+    fn has_symmetric_nat(&self) -> bool {
+        let active = &self.paths[0];
+        let is_same_family = |path: &&Path| path.address.is_ipv6() == active.address.is_ipv6();
+        let mut cookies = (self.paths.iter().filter(is_same_family)).filter_map(|path| path.cookie);
+        active
+            .cookie
+            .is_some_and(|own| cookies.any(|cookie| cookie != own))
     }
 
     /// Makes pings due before their interval ends if the media has stalled or the report has changed.

@@ -40,6 +40,7 @@ impl Harness {
             nat: NatBehavior::Unknown,
             is_ipv6: Some(false),
             is_silent: false,
+            is_demoted: false,
         };
         self.graph.set_profile(self.now, slot, profile);
         self.graph.synchronize_member(self.now, slot, &[]);
