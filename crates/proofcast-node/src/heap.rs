@@ -5,16 +5,33 @@
 
 #![allow(unsafe_code, reason = "calls a C library")]
 
+use proofcast_splitter::SplitterStatus;
 use std::time::Duration;
+use tokio::sync::watch;
 
 /// Half the time for which a splitter retains a backlog.
 const TRIM_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Starts a thread that releases the heap's free pages until the process exits.
-pub fn spawn_heap_trimmer() {
-    std::thread::spawn(|| {
+/// A trim locks each arena for a time that grows with the heap. With 200,000 viewers that stopped
+/// the splitter for long enough to cause a takeover; with this many it takes milliseconds.
+const MAX_TRIMMED_VIEWER_COUNT: usize = 10_000;
+
+/// Starts a thread that releases the heap's free pages while the audience in `status` is small.
+pub fn spawn_heap_trimmer(status: watch::Receiver<SplitterStatus>) {
+    std::thread::spawn(move || {
+        let mut peak_count = 0;
         loop {
             std::thread::sleep(TRIM_INTERVAL);
+            // The heap of a larger audience stays until that has left.
+            let viewer_count = status.borrow().viewer_count;
+            peak_count = if viewer_count == 0 {
+                0
+            } else {
+                viewer_count.max(peak_count)
+            };
+            if peak_count > MAX_TRIMMED_VIEWER_COUNT {
+                continue;
+            }
             // SAFETY: `malloc_trim` is thread-safe and has no preconditions.
             unsafe { nix::libc::malloc_trim(0) };
         }

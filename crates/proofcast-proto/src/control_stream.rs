@@ -245,6 +245,11 @@ impl ControlStream {
         }
     }
 
+    /// Notes that a ping has carried [`Self::get_acknowledgement`], so that no segment has to.
+    pub fn record_ping(&mut self) {
+        self.timers.stop_timer(Timer::Acknowledgement);
+    }
+
     /// Takes the acknowledgement that a ping carried. Even one of another stream, or none, shows
     /// that the path works, so the next retransmission skips the backoff.
     pub fn handle_acknowledgement(&mut self, now: Time, acknowledgement: Option<Acknowledgement>) {

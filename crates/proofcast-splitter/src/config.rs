@@ -88,7 +88,8 @@ impl Default for Limits {
         Self {
             team_capacity: 500,
             min_team_count: 1,
-            max_team_count: 400,
+            // 10 Gb/s is 8 streams of 3 Mb/s for each, and 200,000 viewers leave room to replace crashed ones.
+            max_team_count: 416,
             shard_count: None,
             uplink_kbps: 10_000_000,
             fallback_kbps: None,

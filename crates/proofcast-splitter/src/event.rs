@@ -32,8 +32,9 @@ pub enum FeedEvent<'a> {
 /// From a viewer's control connection.
 #[derive(Clone, Copy, Debug)]
 pub enum ConnectionEvent<'a> {
-    /// The remote end has proven that it holds the key `peer_id`. `queue_delay` is how long this
-    /// event has waited for the state machine, which refuses joins while it is overloaded.
+    /// The remote end has proven that it holds the key `peer_id`, which passes [`PeerId::is_valid`].
+    /// That check costs more than the rest of a join, so it belongs to the handshake. `queue_delay` is
+    /// how long this event has waited for the state machine, which refuses joins while it is overloaded.
     Opened {
         address: SocketAddr,
         peer_id: PeerId,

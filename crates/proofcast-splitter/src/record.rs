@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::admission::SourceAddress;
 
+/// A splitter draws the sessions at random, so no viewer can make their hashes collide.
+pub type SessionMap<Value> = foldhash::HashMap<SessionId, Value>;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Location {
     pub team_index: usize,

@@ -46,8 +46,6 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    proofcast_node::heap::spawn_heap_trimmer();
     let core_count = std::thread::available_parallelism()?.get();
     let config = arguments.stream.load_config()?;
     let shard_count = config
@@ -120,6 +118,8 @@ async fn run_splitter(
     let key = options.config.certificate.subject;
     info!("release {}, splitter key {key}", env!("CARGO_PKG_VERSION"));
     let mut driver = SplitterDriver::new(SystemNetwork, options)?;
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    proofcast_node::heap::spawn_heap_trimmer(driver.subscribe_status());
     if let Some(origin) = origin {
         info!("serving blocks to caches on {}", origin.local_address());
         driver.attach_origin(origin);

@@ -13,6 +13,9 @@ use nix::sys::socket::{
 
 use super::system::{Arrival, ReceiveBuffer};
 
+/// A shorter run saves less than its own system call costs.
+const MIN_SEGMENT_COUNT: usize = 3;
+
 /// Makes [`receive_datagrams`] report the local address of each datagram.
 pub fn enable_local_addresses(socket: &UdpSocket) -> io::Result<()> {
     Ok(match socket.local_addr()? {
@@ -91,6 +94,7 @@ pub fn receive_datagrams(
 }
 
 /// Sends a prefix of `datagrams` and returns its length. An error concerns the first datagram.
+/// A run of one size for one destination passes the kernel as one packet, which the device splits.
 ///
 /// `source` and the destinations are in the socket's address family.
 pub fn send_datagrams<'a>(
@@ -129,12 +133,47 @@ pub fn send_datagrams<'a>(
         None => None,
     };
     let (control_message, control_buffer) = control.unzip();
+    let find_run_end = |start: usize| {
+        let is_in_run = |index: &usize| {
+            destinations[*index] == destinations[start]
+                && slices[*index][0].len() == slices[start][0].len()
+        };
+        (start..slices.len()).take_while(is_in_run).count() + start
+    };
+    let mut count = (0..slices.len())
+        .find(|start| find_run_end(*start) - start >= MIN_SEGMENT_COUNT)
+        .unwrap_or(slices.len());
+    if count == 0 {
+        count = find_run_end(0);
+        #[cfg(target_os = "linux")]
+        {
+            let segment_size = slices[0][0].len() as u16;
+            let controls = Vec::from_iter(
+                control_message
+                    .into_iter()
+                    .chain([ControlMessage::UdpGsoSegments(&segment_size)]),
+            );
+            // It fails on a device without checksum offload, and on a path with a smaller MTU.
+            if nix::sys::socket::sendmsg(
+                socket.as_raw_fd(),
+                slices[..count].as_flattened(),
+                &controls,
+                MsgFlags::empty(),
+                destinations[0].as_ref(),
+            )
+            .is_ok()
+            {
+                return Ok(count);
+            }
+        }
+    }
+    let (slices, destinations) = (&slices[..count], &destinations[..count]);
     let mut headers = MultiHeaders::preallocate(slices.len(), control_buffer);
     Ok(sendmmsg(
         socket.as_raw_fd(),
         &mut headers,
-        &slices,
-        &destinations,
+        slices,
+        destinations,
         control_message.as_slice(),
         MsgFlags::empty(),
     )?

@@ -310,6 +310,25 @@ fn skip_receive_errors(mut receive: impl FnMut() -> io::Result<()>) {
 mod tests {
     use super::*;
 
+    #[test]
+    fn runs_of_equal_datagrams_arrive_separately_and_in_order() {
+        let (mut sender, mut receiver) = (bind_socket("127.0.0.1:0"), bind_socket("127.0.0.1:0"));
+        let destination = receiver.local_addr().unwrap();
+        let sizes = [10, 1_300, 1_300, 1_300, 1_300, 20, 20, 900, 900, 900];
+        let transmits = Vec::from_iter((0..).zip(sizes).map(|(index, size)| Transmit {
+            destination,
+            payload: vec![index; size],
+        }));
+        assert_eq!(sender.send_batch(&transmits), sizes.len());
+        let mut payloads = Vec::new();
+        receiver.receive_batch(|_, datagram| payloads.push(datagram.to_vec()));
+        assert!(
+            payloads
+                .iter()
+                .eq(transmits.iter().map(|transmit| &transmit.payload))
+        );
+    }
+
     #[cfg(target_os = "linux")]
     #[test]
     fn datagram_arrives_at_the_socket_of_its_route_and_the_port_stays_exclusive() -> io::Result<()>

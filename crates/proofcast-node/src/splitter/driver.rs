@@ -46,6 +46,8 @@ const VIEWER_UPDATE_BUDGET: Duration = Duration::from_millis(2);
 /// An input that never waits gets this long before everything else gets its turn.
 const MEDIA_BUDGET: Duration = Duration::from_millis(2);
 
+/// Standbys begin to suspect a failure after about this long.
+const MIN_LOGGED_STALL: Duration = Duration::from_millis(150);
 const STATUS_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct SplitterDriver {
@@ -333,6 +335,13 @@ impl SplitterDriver {
             self.handle_event(now, event);
         }
         if now >= self.next_status_at {
+            let delay = now - self.next_status_at;
+            if delay >= MIN_LOGGED_STALL {
+                tracing::warn!(
+                    "the main thread was stalled for {} ms; a standby takes over after 350 ms",
+                    delay.as_millis()
+                );
+            }
             self.next_status_at = now + STATUS_INTERVAL;
             self.coordinator.handle_command(
                 now,

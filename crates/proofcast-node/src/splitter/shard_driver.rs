@@ -12,7 +12,7 @@ use crate::network::{DatagramPump, DatagramSocket};
 /// From this many members on, datagrams are read on a timer, because each would cost a wakeup.
 const MIN_POLLED_MEMBER_COUNT: usize = 1_000;
 /// Small against the 15 ms of queueing delay that viewers measure from their pings' arrival times.
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// The outputs of one iteration, after the shard's index.
 pub type OutputBatch = (usize, Vec<ShardOutput>);

@@ -277,6 +277,40 @@ mod tests {
         );
     }
 
+    /// The neutral element as a key. With itself as `R` and 0 as `S`, it signs every message.
+    #[derive(Debug)]
+    struct SmallOrderKey;
+
+    impl rustls::sign::SigningKey for SmallOrderKey {
+        fn choose_scheme(&self, _: &[SignatureScheme]) -> Option<Box<dyn rustls::sign::Signer>> {
+            Some(Box::new(Self))
+        }
+
+        fn algorithm(&self) -> rustls::SignatureAlgorithm {
+            rustls::SignatureAlgorithm::ED25519
+        }
+    }
+
+    impl rustls::sign::Signer for SmallOrderKey {
+        fn sign(&self, _: &[u8]) -> Result<Vec<u8>, rustls::Error> {
+            Ok([&[1][..], &[0; 63]].concat())
+        }
+
+        fn scheme(&self) -> SignatureScheme {
+            SignatureScheme::ED25519
+        }
+    }
+
+    #[tokio::test]
+    async fn server_rejects_an_identity_of_small_order() {
+        let key = CertifiedKey::new(
+            vec![[&[1][..], &[0; 31]].concat().into()],
+            Arc::new(SmallOrderKey),
+        );
+        let client = TlsClient::new(get_stream(), Arc::new(key.into()), VIEWER_ALPN);
+        assert_eq!(run_handshake(client, create_server()).await.1, None);
+    }
+
     #[tokio::test]
     async fn handshake_fails_between_streams_of_one_broadcaster() {
         let stream = get_stream().with_name("final".parse().unwrap());

@@ -28,7 +28,7 @@ pub struct TlsServer {
 /// Who a client has proven to be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ClientIdentity {
-    /// The holder of this identity key.
+    /// The holder of this identity key, which is the canonical encoding of a point of prime order.
     Viewer(PeerId),
     /// The holder of this key, which is certified as a splitter of the stream.
     Splitter(PublicKey),
@@ -80,7 +80,10 @@ impl TlsServer {
             |alpn| session.alpn_protocol() == Some(&format_alpn(alpn, self.verifier.stream));
         let identity = match session.peer_certificates() {
             Some([entry]) if has_alpn(VIEWER_ALPN) => {
-                parse_subject(entry).map(ClientIdentity::Viewer)
+                parse_subject(entry).and_then(|peer_id| match peer_id.is_valid() {
+                    true => Ok(ClientIdentity::Viewer(peer_id)),
+                    false => Err(rustls::CertificateError::BadEncoding.into()),
+                })
             }
             Some([entry]) if has_alpn(SPLITTER_ALPN) => self
                 .verifier

@@ -1,5 +1,6 @@
 //! Viewers' connections, and which member each belongs to.
 
+use crate::record::SessionMap;
 use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -14,7 +15,7 @@ const JOIN_TIMEOUT: Duration = millis(5_000);
 pub struct ConnectionTable {
     connections: HashMap<ConnectionId, Connection>,
     /// Of the members that are joining, or have no UDP.
-    member_connections: HashMap<SessionId, ConnectionId>,
+    member_connections: SessionMap<ConnectionId>,
     /// The media connections of each member without UDP, with their last use, least recent first.
     media_connections: HashMap<PeerId, Vec<(ConnectionId, Time)>>,
     /// Oldest first.

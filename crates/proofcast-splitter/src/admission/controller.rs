@@ -32,7 +32,7 @@ pub struct AdmissionController {
     stream: StreamId,
     placement_secret: [u8; 32],
     ticket_verifier: Option<TicketVerifier>,
-    is_valid_key: fn(&PeerId) -> bool,
+
     prefix_fairness: bool,
     new_identity_limiter: JoinLimiter,
     /// Without it, a prefix could keep any number of identities known, to have them banned at once.
@@ -110,7 +110,7 @@ impl AdmissionController {
             stream: config.stream,
             placement_secret: config.placement_secret,
             ticket_verifier: config.ticket_verifier.clone(),
-            is_valid_key: PeerId::is_valid,
+
             prefix_fairness: limits.prefix_fairness,
             new_identity_limiter: JoinLimiter::new(limits),
             returning_identity_limiter: JoinLimiter::default(),
@@ -261,7 +261,7 @@ impl AdmissionController {
             connection, join, ..
         } = request;
         let (peer_id, is_monitor) = (connection.peer_id, join.monitor_credential.is_some());
-        check_condition((self.is_valid_key)(&peer_id), Refusal::InvalidCredential)?;
+
         let account = match &join.monitor_credential {
             Some(credential) => {
                 let is_valid = credential.subject == peer_id

@@ -155,11 +155,6 @@ impl JoinProcessor {
         self.controller.prune_budgets(now);
     }
 
-    #[cfg(test)]
-    pub fn skip_key_validation(&mut self) {
-        self.controller.skip_key_validation();
-    }
-
     fn answer_join(
         &mut self,
         mut request: JoinRequest,

@@ -1,5 +1,6 @@
 //! Every member of the group, by team and by each key that finds one.
 
+use crate::record::SessionMap;
 use std::collections::{BTreeSet, HashMap};
 use std::net::IpAddr;
 
@@ -29,7 +30,7 @@ pub struct RelaySource {
 #[derive(Default)]
 pub struct MemberTable {
     teams: Vec<TeamRecords>,
-    locations: HashMap<SessionId, Location>,
+    locations: SessionMap<Location>,
     peer_sessions: HashMap<PeerId, SessionId>,
     account_sessions: HashMap<AccountId, Vec<SessionId>>,
     prefixes: PrefixTable,
@@ -294,17 +295,22 @@ impl MemberTable {
         }))
     }
 
-    pub fn create_snapshot(&self) -> impl ExactSizeIterator<Item = TeamUpdate> {
-        self.teams.iter().enumerate().map(|(team_index, team)| {
-            let records = team
-                .list_records()
-                .map(|(slot, record)| (slot, Some(record.clone())))
-                .collect();
-            TeamUpdate {
-                team_index,
-                is_complete: true,
-                records,
-            }
-        })
+    /// Yields the complete records of each team from `first_index` on.
+    pub fn create_snapshot(&self, first_index: usize) -> impl Iterator<Item = TeamUpdate> {
+        self.teams
+            .iter()
+            .enumerate()
+            .skip(first_index)
+            .map(|(team_index, team)| {
+                let records = team
+                    .list_records()
+                    .map(|(slot, record)| (slot, Some(record.clone())))
+                    .collect();
+                TeamUpdate {
+                    team_index,
+                    is_complete: true,
+                    records,
+                }
+            })
     }
 }

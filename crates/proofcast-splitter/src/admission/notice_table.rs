@@ -1,6 +1,6 @@
 //! The members whose control streams lead to this process, and what each has been told of the splitters.
 
-use std::collections::HashMap;
+use crate::record::SessionMap;
 use std::net::SocketAddr;
 
 use proofcast_proto::SessionId;
@@ -13,7 +13,7 @@ use crate::record::MemberRecord;
 
 /// A member of a predecessor has no entry until it resumes, so it would not learn of a move.
 #[derive(Default)]
-pub struct NoticeTable(HashMap<SessionId, SentNotices>);
+pub struct NoticeTable(SessionMap<SentNotices>);
 
 pub struct SentNotices {
     /// Selects the address family of the standbys.

@@ -437,11 +437,15 @@ impl Cluster {
     }
 
     /// Queues `updates` for the standbys, and a snapshot for each that needs one. Returns the latter.
-    pub fn replicate_members<Snapshot: Iterator<Item = Update>>(
+    pub fn replicate_members<
+        Snapshot: Iterator<Item = Update>,
+        Teams: Iterator<Item = TeamUpdate>,
+    >(
         &mut self,
         now: Time,
         updates: Vec<TeamUpdate>,
-        create_snapshot: impl Fn(Epoch) -> Snapshot,
+        start_snapshot: impl Fn(Epoch) -> Snapshot,
+        list_teams_from: impl Fn(usize) -> Teams,
     ) -> Vec<usize> {
         let Role::Active { epoch, replicator } = &mut self.role else {
             return Vec::new();
@@ -456,9 +460,11 @@ impl Cluster {
             .filter(|(index, heartbeat)| {
                 heartbeat.candidacy.needs_snapshot
                     && heartbeat.candidacy.leader_epoch == Some(epoch)
-                    && replicator.send_snapshot(now, *index, create_snapshot(epoch))
+                    && replicator.send_snapshot(now, *index, start_snapshot(epoch))
             });
-        servers.map(|(index, _)| index).collect()
+        let indices = servers.map(|(index, _)| index).collect();
+        replicator.continue_snapshots(list_teams_from);
+        indices
     }
 
     /// Sends the standbys the queued updates and the timeline's new packets.

@@ -4,11 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::ingest::Timeline;
-use crate::server_message::{ServerMessage, Update};
+use crate::server_message::{ServerMessage, TeamUpdate, Update};
 use proofcast_proto::{Epoch, Time, millis};
 
 /// A snapshot may take this long to arrive before it is sent again.
 const SNAPSHOT_INTERVAL: Duration = millis(1_000);
+
+/// What a heartbeat interval adds to a snapshot: about 1 MB, which takes the thread a few milliseconds.
+const SNAPSHOT_TEAMS_PER_STEP: usize = 16;
 
 pub struct Replicator {
     epoch: Epoch,
@@ -20,6 +23,8 @@ pub struct Replicator {
 struct UpdateStream {
     started_at: Time,
     next_sequence: u64,
+    /// The first team that the snapshot has not covered. `None` once it has covered all.
+    next_team_index: Option<usize>,
     /// The first timeline index that has not been sent. `None` before the first batch.
     timeline_cursor: Option<u64>,
 }
@@ -47,7 +52,7 @@ impl Replicator {
     }
 
     /// Restarts the sequence for a standby with `updates`, unless a snapshot is still on its way.
-    /// Returns whether it did.
+    /// Returns whether it did. [`Self::continue_snapshots`] adds the teams.
     pub fn send_snapshot(
         &mut self,
         now: Time,
@@ -62,6 +67,7 @@ impl Replicator {
         let mut stream = UpdateStream {
             started_at: now,
             next_sequence: 0,
+            next_team_index: Some(0),
             timeline_cursor: None,
         };
         let messages =
@@ -69,6 +75,24 @@ impl Replicator {
         self.messages.extend(messages);
         self.streams.insert(server_index, stream);
         true
+    }
+
+    /// Sends the next teams of each unfinished snapshot. Changes that are sent meanwhile stay in order with them.
+    pub fn continue_snapshots<Teams: Iterator<Item = TeamUpdate>>(
+        &mut self,
+        list_teams_from: impl Fn(usize) -> Teams,
+    ) {
+        for (server_index, stream) in &mut self.streams {
+            let Some(first_index) = stream.next_team_index else {
+                continue;
+            };
+            let mut teams = list_teams_from(first_index).peekable();
+            for team in teams.by_ref().take(SNAPSHOT_TEAMS_PER_STEP) {
+                let message = stream.create_message(self.epoch, Update::Team(team));
+                self.messages.push((*server_index, message));
+            }
+            stream.next_team_index = teams.peek().map(|team| team.team_index);
+        }
     }
 
     /// Sends an update to every standby that has been sent a snapshot.
@@ -83,7 +107,8 @@ impl Replicator {
     pub fn send_timeline(&mut self, timeline: &Timeline) {
         let end_index = timeline.packets().end_index();
         for (server_index, stream) in &mut self.streams {
-            if stream.timeline_cursor != Some(end_index) {
+            // The end of the timeline tells the standby that its snapshot is complete.
+            if stream.next_team_index.is_none() && stream.timeline_cursor != Some(end_index) {
                 let batch =
                     (timeline.packets()).create_batch(stream.timeline_cursor.get_or_insert(0));
                 let is_last = batch.end_index() == end_index;
@@ -160,6 +185,7 @@ mod tests {
             replicator.send_snapshot(now, 1, [Update::TeamCount(0)].into_iter());
             deliver_messages(&mut replicator, &mut replica);
             assert_eq!(replica, Replica::Loading { next_sequence: 1 });
+            replicator.continue_snapshots(|_| std::iter::empty());
             replicator.send_timeline(&Timeline::default());
             deliver_messages(&mut replicator, &mut replica);
             assert!(replica.is_current());

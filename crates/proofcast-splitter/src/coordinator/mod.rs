@@ -605,19 +605,19 @@ impl Coordinator {
 
     fn replicate_members(&mut self, now: Time) {
         let updates = self.admission.take_updates();
-        let create_snapshot = |epoch| {
-            let teams = self.admission.members().create_snapshot();
+        let members = self.admission.members();
+        let start_snapshot = |epoch| {
             let manifests = self
                 .blocks
                 .list_blocks(epoch)
                 .map(|block| Update::Manifest(block.manifest.clone()));
-            std::iter::once(Update::TeamCount(teams.len()))
-                .chain(teams.map(Update::Team))
-                .chain(manifests)
+            std::iter::once(Update::TeamCount(members.teams().len())).chain(manifests)
         };
         for server_index in self
             .cluster
-            .replicate_members(now, updates, create_snapshot)
+            .replicate_members(now, updates, start_snapshot, |index| {
+                members.create_snapshot(index)
+            })
         {
             self.update_records(now, RecordInput::ServerConnected(server_index));
         }

@@ -3,6 +3,7 @@
 //! The shard of a team is its index modulo the count of shards. Messages to one shard stay in order,
 //! but each shard may lag by any time, so nothing here waits for one.
 
+use crate::record::SessionMap;
 use std::collections::{HashMap, VecDeque};
 
 use proofcast_proto::{SessionId, Time};
@@ -17,9 +18,9 @@ pub struct ShardRouter {
     shard_count: usize,
     team_count: usize,
     /// Each member's shard index and placement hash.
-    members: HashMap<SessionId, (usize, u64)>,
+    members: SessionMap<(usize, u64)>,
     /// The members that their previous shards have not given up yet.
-    transfers: HashMap<SessionId, PendingTransfer>,
+    transfers: SessionMap<PendingTransfer>,
     /// Of the members that have left, by placement hash, so that a rejoin clears no demotion.
     penalties: ExpiringMap<u64, Box<RelayScore>>,
     /// By placement hash: the removals that a shard has not answered, each with the session that has replaced it.
@@ -39,8 +40,8 @@ impl ShardRouter {
         Self {
             shard_count,
             team_count: 0,
-            members: HashMap::new(),
-            transfers: HashMap::new(),
+            members: SessionMap::default(),
+            transfers: SessionMap::default(),
             penalties: ExpiringMap::default(),
             pending_removals: HashMap::new(),
             charge_count: 0,

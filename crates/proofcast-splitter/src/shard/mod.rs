@@ -59,10 +59,11 @@ use proofcast_proto::Route;
 const MAX_DELTAS_PER_TICK: usize = 200;
 
 /// A viewer ignores the turns of an epoch whose announcement it lacks, so that is retransmitted early.
-/// The timeout grows with the audience by the time to send one copy and read its answer.
+/// The timeout grows with the shard's members by the time to send one copy and answer its ping.
 const ANNOUNCEMENT_TIMEOUT: Duration = millis(80);
-const ANNOUNCEMENT_TIMEOUT_PER_MEMBER: Duration = Duration::from_micros(10);
+const ANNOUNCEMENT_TIMEOUT_PER_MEMBER: Duration = Duration::from_micros(40);
 
+const STALL_CHECK_INTERVAL: Duration = millis(500);
 /// This many identities fit one segment.
 const MAX_PEERS_PER_NOTICE: usize = 35;
 
@@ -110,6 +111,7 @@ pub struct MemberTransfer {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Timer {
     Tick,
+    StallCheck,
 }
 
 /// How a datagram arrived.
@@ -137,6 +139,7 @@ impl Shard {
         let limits = &config.limits;
         let mut timers = TimerTable::default();
         timers.set_deadline(Timer::Tick, now);
+        timers.set_deadline(Timer::StallCheck, now);
         Self {
             team_config: TeamConfig::new(config),
             pings: PingResponder::new(config),
@@ -286,6 +289,13 @@ impl Shard {
         }
         if self.epoch.is_active() {
             self.visit_members(now);
+            if self
+                .timers
+                .poll_periodic(Timer::StallCheck, now, STALL_CHECK_INTERVAL)
+            {
+                let sessions = self.sessions.list_stalled_sessions(now, self.resumed_at);
+                self.outputs.extend(sessions.map(ShardOutput::MemberLost));
+            }
             for team_index in self.teams.list_indices() {
                 self.teams[team_index].handle_tick(now, &self.blocks);
                 self.drain_team(team_index);
@@ -302,7 +312,7 @@ impl Shard {
     pub fn poll_timeout(&self) -> Option<Time> {
         let deadlines = [
             self.timers
-                .get_next_deadline()
+                .get_deadline(Timer::Tick)
                 .filter(|_| self.teams.team_count() > 0),
             self.egress.poll_timeout(),
         ];
@@ -722,8 +732,13 @@ impl Shard {
     /// each member still gets its roster deltas in batches.
     fn visit_members(&mut self, now: Time) {
         let mut delta_count = 0;
+        let max_urgent_count = (MAX_DELTAS_PER_TICK / 2).div_ceil(self.teams.team_count().max(1));
         for team in self.teams.iter_mut() {
-            while let Some((slot, id)) = team.poll_urgent_member() {
+            // The rest wait, and later changes join them.
+            for _ in 0..max_urgent_count {
+                let Some((slot, id)) = team.poll_urgent_member() else {
+                    break;
+                };
                 delta_count += self
                     .sessions
                     .push_deltas(now, id, || team.poll_roster_delta(now, slot));
@@ -738,9 +753,7 @@ impl Shard {
                 let Some((slot, id)) = team.visit_next_slot(now, self.resumed_at) else {
                     continue;
                 };
-                if self.sessions.is_stream_stalled(now, id, self.resumed_at) {
-                    self.outputs.push_back(ShardOutput::MemberLost(id));
-                }
+
                 delta_count += self
                     .sessions
                     .push_deltas(now, id, || team.poll_roster_delta(now, slot));

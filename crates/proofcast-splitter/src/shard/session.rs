@@ -42,6 +42,8 @@ pub struct Session {
     stream: Option<ControlStream>,
     /// Whether the member may have used `stream`, so that it cannot open it again.
     is_stream_used: bool,
+    /// Whether [`super::SessionTable`] polls `stream` on its next tick.
+    pub is_scheduled: bool,
 }
 
 impl Session {
@@ -62,6 +64,7 @@ impl Session {
             unanswered_probe_count: 0,
             stream: None,
             is_stream_used: false,
+            is_scheduled: false,
         }
     }
 

@@ -1,10 +1,10 @@
 //! A shard's sessions, and which of their control streams have work to do.
 
 use crate::record::Location;
+use crate::record::SessionMap;
 use crate::team::Team;
 use proofcast_proto::Route;
 use proofcast_proto::wire::RosterState;
-use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use proofcast_proto::wire::{Notice, RosterUpdate};
@@ -18,9 +18,9 @@ const STALL_TIMEOUT: Duration = millis(30_000);
 
 #[derive(Default)]
 pub struct SessionTable {
-    sessions: HashMap<SessionId, Session>,
+    sessions: SessionMap<Session>,
     /// The sessions whose streams may have a segment or a timer. Idle ones cost nothing per tick.
-    scheduled: BTreeSet<SessionId>,
+    scheduled: Vec<SessionId>,
 }
 
 impl SessionTable {
@@ -32,8 +32,9 @@ impl SessionTable {
         self.sessions.len()
     }
 
-    pub fn insert_session(&mut self, id: SessionId, session: Session) {
-        self.scheduled.extend(session.stream().map(|_| id));
+    pub fn insert_session(&mut self, id: SessionId, mut session: Session) {
+        session.is_scheduled = session.stream().is_some();
+        self.scheduled.extend(session.is_scheduled.then_some(id));
         self.sessions.insert(id, session);
     }
 
@@ -75,10 +76,17 @@ impl SessionTable {
         delta_count
     }
 
-    /// Time before `resumed_at` does not count, because this process was not sending.
-    pub fn is_stream_stalled(&self, now: Time, id: SessionId, resumed_at: Time) -> bool {
-        (self.get_stream(id).and_then(ControlStream::waiting_since))
-            .is_some_and(|since| now - since.max(resumed_at) > STALL_TIMEOUT)
+    /// Returns the members that have not acknowledged for too long. Time before `resumed_at` does not
+    /// count, because this process was not sending.
+    pub fn list_stalled_sessions(
+        &self,
+        now: Time,
+        resumed_at: Time,
+    ) -> impl Iterator<Item = SessionId> {
+        self.scheduled.iter().copied().filter(move |id| {
+            (self.get_stream(*id).and_then(ControlStream::waiting_since))
+                .is_some_and(|since| now - since.max(resumed_at) > STALL_TIMEOUT)
+        })
     }
 
     pub fn push_notice(&mut self, now: Time, id: SessionId, notice: &Notice, urgency: Urgency) {
@@ -131,7 +139,11 @@ impl SessionTable {
 
     /// Includes the session in the next [`Self::collect_segments`].
     pub fn schedule_stream(&mut self, id: SessionId) {
-        self.scheduled.insert(id);
+        if let Some(session) = self.sessions.get_mut(&id)
+            && !std::mem::replace(&mut session.is_scheduled, true)
+        {
+            self.scheduled.push(id);
+        }
     }
 
     /// Returns the segments that are due.
@@ -142,10 +154,11 @@ impl SessionTable {
                 segments.extend(std::iter::from_fn(|| {
                     Some((*id, session.poll_segment(now)?))
                 }));
-                session
+                session.is_scheduled = session
                     .stream()
                     .and_then(ControlStream::poll_timeout)
-                    .is_some()
+                    .is_some();
+                session.is_scheduled
             })
         });
         segments
@@ -206,8 +219,8 @@ mod tests {
         assert_eq!(Vec::from_iter(&table.scheduled), [&SessionId(1)]);
         let now = Time::ZERO + STALL_TIMEOUT + millis(1);
         assert_eq!(
-            [0, 1].map(|id| table.is_stream_stalled(now, SessionId(id), Time::ZERO)),
-            [false, true]
+            Vec::from_iter(table.list_stalled_sessions(now, Time::ZERO)),
+            [SessionId(1)]
         );
     }
 }

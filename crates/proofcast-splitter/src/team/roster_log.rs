@@ -271,7 +271,9 @@ impl RosterLog {
         }
         let neighbor_count = cursor.changed_neighbors.len().min(MAX_ENTRIES_PER_DELTA);
         let mut slots = BTreeSet::from_iter(cursor.changed_neighbors.drain(..neighbor_count));
-        let mut is_urgent = std::mem::take(&mut cursor.is_urgent);
+        cursor.is_urgent = false;
+        // A lost edge is one of many, and the next ping shows the loss. So only an expulsion is acknowledged.
+        let mut is_urgent = false;
         let changes = cursor.select_unsent(&self.mesh_changes);
         let mesh_count = (cursor.deferred_slots.len() + changes.len())
             .min(MAX_ENTRIES_PER_DELTA - neighbor_count);
@@ -289,6 +291,9 @@ impl RosterLog {
                     .deferred_slots
                     .drain(..mesh_count.saturating_sub(changes.len())),
             );
+        }
+        if cursor.deferred_slots.is_empty() {
+            cursor.deferred_slots.shrink_to_fit();
         }
         if slots.is_empty() {
             return None;

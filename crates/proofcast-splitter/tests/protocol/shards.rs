@@ -133,6 +133,29 @@ fn stalled_shard_delays_no_other_team_and_its_late_transfers_arrive() {
 }
 
 #[test]
+fn standby_gets_every_team_of_a_snapshot_that_takes_several_steps() {
+    let limits = Limits {
+        min_team_count: 50,
+        prefix_join_burst: Some(100),
+        ..Limits::default()
+    };
+    let mut network = Network::create(1, 1, 0, &limits);
+    network.add_viewers(30);
+    network.run_for(500);
+    // It misses these members' records, and so asks for a snapshot.
+    network.drops_server_messages = true;
+    network.add_viewers(30);
+    network.run_for(60);
+    network.drops_server_messages = false;
+    network.run_for(1_500);
+    let statuses = (network.splitters.each_ref()).map(|splitter| splitter.get_status(network.now));
+    assert_eq!(
+        statuses.map(|status| (status.viewer_count, status.is_ready)),
+        [(60, true); 2]
+    );
+}
+
+#[test]
 fn viewer_that_misses_its_removal_learns_of_its_ban_from_its_next_join() {
     let mut network = Network::start();
     network.is_dropped =

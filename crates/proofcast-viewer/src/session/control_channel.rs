@@ -45,6 +45,10 @@ impl ControlChannel {
         }
     }
 
+    pub fn record_ping(&mut self) {
+        self.stream.iter_mut().for_each(ControlStream::record_ping);
+    }
+
     pub fn close_stream(&mut self) {
         (self.stream, self.roster_state_due_at) = (None, None);
     }
@@ -61,11 +65,15 @@ impl ControlChannel {
             .is_some()
     }
 
+    /// Drops a message above the size limit, which only a faulty splitter can cause.
     pub fn send_message(&mut self, now: Time, message: &MemberMessage) {
-        if let Some(stream) = &mut self.stream {
+        let message = encode_message(message);
+        if let Some(stream) = &mut self.stream
+            && message.len() <= ControlStream::MAX_MESSAGE_SIZE
+        {
             stream.push_message(
                 now,
-                &encode_message(message),
+                &message,
                 Urgency::Urgent(ControlStream::DEFAULT_TIMEOUT),
             );
         }

@@ -225,9 +225,12 @@ impl SplitterSession {
             SplitterMessage::OpenStream {
                 id,
                 needs_roster_state,
-            } => self
-                .channel
-                .open_stream(id, needs_roster_state.then_some(now)),
+            } => {
+                self.channel
+                    .open_stream(id, needs_roster_state.then_some(now));
+                // The address proof may have overtaken it.
+                self.request_ping(PingUrgency::Immediate);
+            }
             SplitterMessage::Refusal(refusal) => self.handle_removal(now, Some(refusal)),
             _ => {}
         }
@@ -286,6 +289,13 @@ impl SplitterSession {
         let Some(paths) = &mut self.paths else { return };
         paths.set_acknowledgement(self.channel.get_acknowledgement());
         let pings = paths.poll_pings(now, report);
+        let active = Recipient::SplitterAt(paths.active_address());
+        if !paths.is_tunneled()
+            && self.connector.current_id().is_none()
+            && pings.iter().any(|(recipient, _)| *recipient == active)
+        {
+            self.channel.record_ping();
+        }
         let is_healthy = paths.is_healthy(now);
         let lacks_standby = paths.is_stalled_without_standby(now);
         if is_healthy && !lacks_standby {

@@ -51,7 +51,7 @@ pub struct LoadMember {
     /// When the oldest ping that the active splitter has not answered was sent.
     pong_awaited_since: Option<Time>,
     is_path_complete: bool,
-    removal: Option<Option<Refusal>>,
+
     timers: TimerTable<Timer>,
     signals: VecDeque<(SocketAddr, Signal)>,
 }
@@ -103,7 +103,7 @@ impl LoadMember {
             },
             pong_awaited_since: None,
             is_path_complete: false,
-            removal: None,
+
             timers,
             signals: VecDeque::new(),
         }
@@ -113,15 +113,10 @@ impl LoadMember {
         self.session
     }
 
-    /// Whether the splitter has accepted the address proof, so that the connection may close.
-    pub fn is_path_complete(&self) -> bool {
+    /// Returns whether the splitter has accepted the address proof, and still answers.
+    pub fn has_path(&self, now: Time) -> bool {
         self.is_path_complete
-    }
-
-    /// Returns `Some` if the viewer has to join again, with the refusal that ended its session, if any.
-    pub fn poll_loss(&mut self, now: Time) -> Option<Option<Refusal>> {
-        let is_silent = (self.pong_awaited_since).is_some_and(|since| now - since >= PONG_TIMEOUT);
-        self.removal.take().or(is_silent.then_some(None))
+            && (self.pong_awaited_since).is_none_or(|since| now - since < PONG_TIMEOUT)
     }
 
     pub fn create_resume(&self) -> Resume {
@@ -150,27 +145,36 @@ impl LoadMember {
     }
 
     pub fn open_stream(&mut self, now: Time, id: ControlStreamId, needs_roster_state: bool) {
+        self.paths[0].next_ping_at = now;
         self.stream = Some(ControlStream::new(id, self.control_key));
         if needs_roster_state {
             self.timers.set_deadline(Timer::RosterState, now);
         }
     }
 
-    pub fn handle_datagram(&mut self, now: Time, source: SocketAddr, bytes: &[u8]) {
-        let Ok(datagram) = Datagram::parse(self.stream_id, bytes) else {
-            return;
-        };
-        match self.link.open(self.stream_id, datagram) {
-            Ok(Message::Signal(signal)) => self.handle_signal(now, source, signal, bytes.len()),
-            Ok(message) => {
+    /// Returns the refusal with which the datagram ends the session, if any.
+    pub fn handle_datagram(
+        &mut self,
+        now: Time,
+        source: SocketAddr,
+        bytes: &[u8],
+    ) -> Option<Refusal> {
+        let datagram = Datagram::parse(self.stream_id, bytes).ok()?;
+        match self.link.open(self.stream_id, datagram).ok()? {
+            Message::Signal(Signal::Removed { refusal, .. }) => {
+                self.is_path_complete = false;
+                return refusal;
+            }
+            Message::Signal(signal) => self.handle_signal(now, source, signal, bytes.len()),
+            message => {
                 self.measurements.record_media(bytes.len());
                 if let Message::Turn { content, .. } = message {
                     self.measurements
                         .record_turn(now, self.team_index, &content);
                 }
             }
-            Err(_) => {}
         }
+        None
     }
 
     pub fn leave(&mut self) {
@@ -221,6 +225,9 @@ impl LoadMember {
         // The proof of the address is also the probe of the MTU.
         let is_padded = index == 0 && path.cookie != [0; 8] && !self.is_path_complete;
         let acknowledgement = self.stream.as_ref().map(ControlStream::get_acknowledgement);
+        if index == 0 && self.is_path_complete {
+            self.stream.iter_mut().for_each(ControlStream::record_ping);
+        }
         Some((
             path.address,
             Signal::Ping(Ping {
@@ -277,7 +284,7 @@ impl LoadMember {
                 };
                 self.signals.push_back((source, reply));
             }
-            Signal::Removed { refusal, .. } => self.removal = Some(refusal),
+
             _ => {}
         }
     }

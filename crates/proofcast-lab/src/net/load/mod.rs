@@ -1,21 +1,24 @@
-//! Load test of a splitter, with one light viewer for each descriptor that the process may open.
+//! Load test of a splitter: light viewers, 200,000 and more in one process.
 
 mod identities;
+mod join;
 mod measurements;
 mod member;
 mod network;
 mod receipts;
 mod report;
 mod roster;
+mod socket;
 mod viewer;
 
+use socket::{VIEWERS_PER_LOOPBACK_SOCKET, ViewerSocket};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use proofcast_node::Clock;
-use proofcast_node::tls::TlsClient;
+
 use proofcast_proto::wire::Join;
 use proofcast_proto::{StreamId, StreamLink, Time};
 
@@ -84,8 +87,15 @@ pub async fn run_load(
         first_viewer_number,
         ..
     } = options;
-    // A UDP socket each, and a connection for those that are joining.
-    reserve_descriptors(viewer_count * 9 / 8)?;
+    let splitters = resolve_link(&options.link).await?;
+    let viewers_per_socket = match select_source_ip(&splitters, 0).is_loopback() {
+        true => VIEWERS_PER_LOOPBACK_SOCKET,
+        false => 1,
+    };
+    // One second of joins may hold connections.
+    reserve_descriptors(
+        viewer_count / viewers_per_socket + viewer_count.min(joins_per_second as usize),
+    )?;
     options
         .placement
         .check_team_index(options.excluded_team_index.unwrap_or(0))?;
@@ -102,9 +112,10 @@ pub async fn run_load(
     let ends_at = get_start_time(viewer_count) + options.peak_duration;
     let test = Arc::new(LoadTest {
         stream: options.link.stream,
-        splitters: resolve_link(&options.link).await?,
+        splitters,
+        identities: Mutex::new(IdentityPool::new(options.placement, viewer_count)),
+        // It starts after the keys are generated.
         clock: Clock::default(),
-        identities: Mutex::new(IdentityPool::new(options.placement)),
         ticket_issuer: options.ticket_issuer,
         team_indices,
         churn_ratio_per_minute: options.churn_ratio_per_minute,
@@ -124,22 +135,30 @@ pub async fn run_load(
             {}
         });
         runtime.spawn(async move {
-            for index in (thread_index..viewer_count).step_by(thread_count) {
-                let delay = get_start_time(index) - test.clock.now();
-                if !delay.is_zero() {
-                    sleep(delay).await;
+            let numbers = (thread_index..viewer_count)
+                .step_by(thread_count)
+                .map(|index| (index, first_viewer_number + index));
+            let numbers = Vec::from_iter(numbers);
+            for group in numbers.chunks(viewers_per_socket) {
+                let socket = ViewerSocket::spawn(select_source_ip(&test.splitters, 0));
+                let socket = match socket.context("cannot open a load viewer's socket") {
+                    Ok(socket) => socket,
+                    Err(error) => return drop(sender.send(Err(error))),
+                };
+                for &(index, number) in group {
+                    let delay = get_start_time(index) - test.clock.now();
+                    if !delay.is_zero() {
+                        sleep(delay).await;
+                    }
+                    let (test, sender, socket) = (test.clone(), sender.clone(), socket.clone());
+                    tokio::spawn(async move {
+                        let Err(error) = test.run_viewer_with_churn(number, socket).await;
+                        let _ = sender.send(Err(error));
+                    });
                 }
-                let (test, sender) = (test.clone(), sender.clone());
-                tokio::spawn(async move {
-                    let Err(error) = test
-                        .run_viewer_with_churn(first_viewer_number + index)
-                        .await;
-                    let _ = sender.send(Err(error));
-                });
             }
         });
     }
-
     let mut lags = Vec::new();
     while test.clock.now() < ends_at {
         sleep(Duration::from_secs(1).min(ends_at - test.clock.now())).await;
@@ -165,13 +184,12 @@ impl LoadTest {
     async fn run_viewer_with_churn(
         &self,
         index: usize,
+        socket: Arc<ViewerSocket>,
     ) -> anyhow::Result<std::convert::Infallible> {
         let team_index = self.team_indices[index % self.team_indices.len()];
         let source_ip = select_source_ip(&self.splitters, index);
         loop {
-            let mut viewer = self
-                .create_viewer(source_ip, team_index)
-                .context("cannot open a load viewer's socket")?;
+            let mut viewer = self.create_viewer(source_ip, socket.clone(), team_index);
             let lifetime = Duration::try_from_secs_f64(
                 -rand::random::<f64>().ln() * 60.0 / self.churn_ratio_per_minute,
             )
@@ -190,7 +208,12 @@ impl LoadTest {
         }
     }
 
-    fn create_viewer(&self, source_ip: IpAddr, team_index: usize) -> std::io::Result<LoadViewer> {
+    fn create_viewer(
+        &self,
+        source_ip: IpAddr,
+        socket: Arc<ViewerSocket>,
+        team_index: usize,
+    ) -> LoadViewer {
         let identity = lock_mutex(&self.identities).take_identity(team_index);
         let ticket =
             (self.ticket_issuer.as_ref()).map(|issuer| issuer.issue_ticket(identity.public_key()));
@@ -199,12 +222,13 @@ impl LoadTest {
             stream: self.stream,
             splitters: self.splitters.clone(),
             source_ip,
-            tls: TlsClient::for_viewer(self.stream, &identity),
-            join: Join {
+            socket,
+            identity: Box::new(identity),
+            join: Box::new(Join {
                 ticket,
                 max_peer_count: self.max_peer_count,
                 ..Join::default()
-            },
+            }),
             team_index,
             measurements: self.measurements.clone(),
         })

@@ -11,13 +11,6 @@ use crate::test_support::{create_config, create_root_key};
 const MEMBER_NUMBER: u16 = 0;
 const FORGER_NUMBER: u16 = 66;
 
-impl AdmissionController {
-    /// Accepts any bytes as an identity. The check of a key costs more than the rest of a join.
-    pub fn skip_key_validation(&mut self) {
-        self.is_valid_key = |_| true;
-    }
-}
-
 impl JoinRequest {
     /// Returns a first join with the identity of [`MemberRecord::create_numbered`].
     pub fn create_numbered(number: u16) -> Self {

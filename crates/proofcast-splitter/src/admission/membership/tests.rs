@@ -145,7 +145,7 @@ fn standby_and_shards_follow_random_joins_leaves_and_lost_updates() {
         active.check_shard_inputs();
         let updates = match (round % 7, active.membership.take_updates()) {
             (0 | 1, _) => continue,
-            (2, _) => active.membership.members().create_snapshot().collect(),
+            (2, _) => active.membership.members().create_snapshot(0).collect(),
             (_, updates) => updates,
         };
         for update in updates {

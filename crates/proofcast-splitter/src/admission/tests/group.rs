@@ -72,7 +72,6 @@ impl Group {
             move_count: 0,
             honest_peers: Vec::new(),
         };
-        group.admission.joins.skip_key_validation();
         group.handle_input(AdmissionInput::RoleChanged { is_active: true });
         group
     }
@@ -289,7 +288,7 @@ impl Group {
         let mut inputs = vec![AdmissionInput::OpenTeamCount(
             self.admission.open_team_count(),
         )];
-        inputs.extend(self.members().create_snapshot().map(|update| {
+        inputs.extend(self.members().create_snapshot(0).map(|update| {
             AdmissionInput::TeamUpdate(decode_message(&encode_message(&update)).unwrap())
         }));
         self.handle_input(AdmissionInput::Record(RecordInput::ServerConnected(1)));
@@ -303,7 +302,6 @@ impl Group {
         }
         inputs.push(AdmissionInput::RoleChanged { is_active: true });
         self.admission = Admission::new(self.now, &self.config, self.random.random());
-        self.admission.joins.skip_key_validation();
         self.active_since = self.now;
         inputs
             .into_iter()
