@@ -128,7 +128,11 @@ fn run_scale_test(extra_arguments: &str) -> TempDir {
         String::from_utf8_lossy(&output.stderr)
     );
     let run_directory = directory.path().join("run");
-    assert_promises(&read_json(&run_directory.join("team.json")));
+    let team_report = read_json(&run_directory.join("team.json"));
+    assert_promises(&team_report);
+    // The splitter sends each chunk at least once, to a team of fewer than 20.
+    let offload_ratio = team_report["metrics"]["offload_ratio"].as_f64().unwrap();
+    assert!(offload_ratio < 0.95, "offload_ratio is {offload_ratio}");
     let load = read_json(&run_directory.join("load1.json"));
     assert_eq!(load["peak_viewer_count"], 60);
     assert_eq!(load["served_team_count"], 2);

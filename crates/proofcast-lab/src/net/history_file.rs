@@ -161,9 +161,6 @@ impl MergedHistory {
         if plan.scenario.authentication.scheme != Scheme::Manifest {
             report.mark_unsupported("authentication.scheme");
         }
-        if plan.scenario.deployment.cdn_delay_ms.is_some() {
-            report.mark_unsupported("deployment.cdn_delay_ms");
-        }
         self.lags.sort_unstable();
         let [p99, max] = [99, 100].map(|percent| super::usage::get_percentile(&self.lags, percent));
         report.diagnostics.counters.extend([

@@ -13,8 +13,8 @@ use tokio::sync::mpsc;
 use super::clock::StreamClock;
 use super::history_file::{Entry, HistoryWriter};
 use super::peer_protocol::PeerProtocol;
-use super::shaping::{AccessLink, ShapedNetwork, Transport};
-use super::swarm::Broadcast;
+use super::shaping::{AccessLink, CacheProxy, ExternalServers, ShapedNetwork, Transport};
+use super::swarm::{Broadcast, create_shared_source};
 use super::throttle::Throttle;
 use crate::attack::{AttackerNotice, Coalition};
 use crate::history::{Event, ViewerRecorder};
@@ -42,6 +42,7 @@ struct Peer<'a, T> {
     context: &'a PeerContext,
     index: usize,
     network: ShapedNetwork<T>,
+    cache_proxy: Option<CacheProxy>,
     /// The state machine's clock, which like a real viewer's knows nothing of the stream.
     local_clock: Clock,
     lifecycle: Lifecycle<'a>,
@@ -59,7 +60,10 @@ impl PeerContext {
         broadcast: Option<Broadcast>,
     ) -> Self {
         Self {
-            source: Source::new(&plan.scenario, plan.end_at),
+            source: match broadcast {
+                Some(_) => create_shared_source(&plan),
+                None => Source::new(&plan.scenario, plan.end_at),
+            },
             coalition: Arc::new(plan.create_coalition()),
             plan,
             clock,
@@ -108,6 +112,7 @@ impl PeerContext {
                 link: AccessLink::new(&self.plan, Node::Peer(index), self.clock),
                 transport,
             },
+            cache_proxy: None,
             local_clock: Clock::default(),
             lifecycle: Lifecycle::new(&self.plan, index),
             throttle: Throttle {
@@ -120,6 +125,18 @@ impl PeerContext {
             },
             notices,
         };
+        if let Some(Broadcast {
+            splitters, cache, ..
+        }) = &self.broadcast
+        {
+            peer.network.link.lock_state().external_servers = ExternalServers {
+                splitters: splitters.clone(),
+                cache: cache.as_ref().map(|cache| cache.address),
+            };
+            peer.cache_proxy = (cache.as_ref())
+                .map(|cache| cache.start_proxy(peer.network.clone()))
+                .transpose()?;
+        }
         let mut previous = None;
         while peer.lifecycle.poll_timeout() < self.plan.end_at
             && self.clock.now() < self.plan.end_at
@@ -144,9 +161,15 @@ impl PeerContext {
     }
 
     fn record_traffic(&self, link: &AccessLink) {
-        self.history.write_entries([Entry::Record(
-            link.lock_state().take_traffic(self.clock.now()),
-        )]);
+        let records = {
+            let mut state = link.lock_state();
+            [
+                state.take_splitter_traffic(),
+                Some(state.take_traffic(self.clock.now())),
+            ]
+        };
+        self.history
+            .write_entries(records.into_iter().flatten().map(Entry::Record));
     }
 }
 
@@ -157,7 +180,9 @@ impl<'a, T: Transport> Peer<'a, T> {
         previous: Option<PeerProtocol<'a>>,
     ) -> io::Result<Driver<'a, T>> {
         let (context, node) = (self.context, Node::Peer(self.index));
-        let config = context.create_viewer_config(self.index, generation);
+        let mut config = context.create_viewer_config(self.index, generation);
+        config.cdn_url = self.cache_proxy.as_ref().map(|proxy| proxy.url.clone());
+        config.has_cache = config.cdn_url.is_some();
         let peer_id = config.identity.public_key();
         let options = DriverOptions::new(self.local_clock, &config);
         let (now, local_now) = (context.clock.now(), self.local_clock.now());

@@ -150,11 +150,16 @@ impl Plan {
         let mut config = ViewerConfig::new(self.stream, splitters, identity);
         config.monitor_credential = (self.peers[peer_index].role == PeerRole::Monitor)
             .then(|| Certificate::issue(&self.root_key, Role::Monitor, peer_id));
+        self.apply_viewer_settings(peer_index, &mut config);
+        config
+    }
+
+    /// Sets the fields of `config` that the scenario decides for the peer at `peer_index`.
+    pub fn apply_viewer_settings(&self, peer_index: usize, config: &mut ViewerConfig) {
         config.max_peer_count = self.scenario.link_classes[self.peers[peer_index].link_class]
             .max_peer_count
             .map(usize::from);
-        proofcast_viewer::lab::set_pull_repair(&mut config, self.scenario.protocol.pull_repair);
-        config
+        proofcast_viewer::lab::set_pull_repair(config, self.scenario.protocol.pull_repair);
     }
 
     /// Returns `None` for an honest peer. `stream_started_at` is on the attacker's clock.

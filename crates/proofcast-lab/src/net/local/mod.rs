@@ -139,6 +139,9 @@ pub async fn run_scenario(
         event,
     }));
     let mut report = history.create_report(plan);
+    if plan.scenario.deployment.cdn_delay_ms.is_some() {
+        report.mark_unsupported("deployment.cdn_delay_ms");
+    }
     if has_timed_out {
         report.mark_partial(format!(
             "some processes were still running {EXIT_TIMEOUT:?} after the end"

@@ -33,8 +33,18 @@ pub struct LinkState {
     plan: Arc<Plan>,
     node: Node,
     pub link: Link,
+    pub external_servers: ExternalServers,
     traffic: Traffic,
+    /// What `external_servers.splitters` have offered to the downlink since `traffic_since`.
+    splitter_traffic: Traffic,
     traffic_since: Time,
+}
+
+/// Servers that the lab does not run. They keep no history, so each peer counts what they send to it.
+#[derive(Default)]
+pub struct ExternalServers {
+    pub splitters: Vec<SocketAddr>,
+    pub cache: Option<SocketAddr>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -60,7 +70,9 @@ impl AccessLink {
             plan: plan.clone(),
             node,
             link: Link::new(plan, node),
+            external_servers: ExternalServers::default(),
             traffic: Traffic::default(),
+            splitter_traffic: Traffic::default(),
             traffic_since: clock.now(),
         };
         Self {
@@ -85,6 +97,17 @@ impl LinkState {
         }
     }
 
+    /// Returns the external splitters' traffic to this node as that of host 0, if there was any.
+    /// Call it before [`Self::take_traffic`].
+    pub fn take_splitter_traffic(&mut self) -> Option<Record> {
+        let traffic = std::mem::take(&mut self.splitter_traffic);
+        (traffic != Traffic::default()).then_some(Record {
+            at: self.traffic_since,
+            node: Node::Host(0),
+            event: Event::Traffic(traffic),
+        })
+    }
+
     pub fn take_drop_counts(&mut self) -> Event {
         let counts = serde_json::json!({
             "uplink": self.link.uplink.take_drop_counts(),
@@ -101,7 +124,7 @@ impl LinkState {
     }
 
     /// Offers a packet of `size` bytes to one half, and returns when it leaves that half.
-    pub(super) fn transmit_packet(
+    fn transmit_packet(
         &mut self,
         now: Time,
         direction: Direction,
@@ -130,8 +153,25 @@ impl LinkState {
     ) -> Option<Time> {
         if direction == Direction::Uplink {
             self.traffic.sent_control_bytes += size as u64;
+        } else if self.external_servers.cache == Some(remote) {
+            self.traffic.cache_bytes += size as u64;
+        } else if self.external_servers.splitters.contains(&remote) {
+            self.splitter_traffic.sent_control_bytes += size as u64;
         }
         self.transmit_packet(now, direction, remote, size)
+    }
+
+    /// Offers a datagram of `size` bytes to the downlink, and returns when it leaves the downlink.
+    pub(super) fn receive_datagram(
+        &mut self,
+        now: Time,
+        source: SocketAddr,
+        size: usize,
+    ) -> Option<Time> {
+        if self.external_servers.splitters.contains(&source) {
+            self.splitter_traffic.sent_datagram_bytes += size as u64;
+        }
+        self.transmit_packet(now, Direction::Downlink, source, size)
     }
 
     /// Passes a datagram through the NAT and the uplink, and appends what is not lost to `packets`.

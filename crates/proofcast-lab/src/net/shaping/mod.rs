@@ -1,6 +1,7 @@
 //! A [`Network`] that applies one node's access link to real sockets.
 
 mod access_link;
+mod cache_proxy;
 mod direct;
 mod loopback;
 mod socket;
@@ -18,7 +19,8 @@ use tokio::net::{TcpListener, TcpStream};
 
 use super::clock::StreamClock;
 
-pub use access_link::{AccessLink, Annotation};
+pub use access_link::{AccessLink, Annotation, ExternalServers};
+pub use cache_proxy::{Cache, CacheProxy};
 pub use direct::DirectTransport;
 pub use loopback::{LoopbackTransport, PortReservation};
 

@@ -9,7 +9,6 @@ use proofcast_node::network::{BATCH_SIZE, DatagramSocket, Transmit};
 
 use super::{AccessLink, DelayQueue, Packet, PacketSocket, wait_until};
 use crate::link::UDP_HEADER_SIZE;
-use crate::scenario::Direction;
 
 /// More than a gigabit link holds in flight. Beyond it, the kernel's buffer fills and drops.
 const MAX_QUEUED_PACKET_COUNT: usize = 32_768;
@@ -45,12 +44,11 @@ impl<S: PacketSocket> DatagramSocket for ShapedSocket<S> {
         let now = self.link.clock.now();
         while let Some((entered_at, packet)) = self.before_downlink.pop_due_item(now) {
             let size = packet.payload.len() + UDP_HEADER_SIZE;
-            if let Some(arrives_at) = self.link.lock_state().transmit_packet(
-                entered_at,
-                Direction::Downlink,
-                packet.header.source,
-                size,
-            ) {
+            if let Some(arrives_at) =
+                self.link
+                    .lock_state()
+                    .receive_datagram(entered_at, packet.header.source, size)
+            {
                 self.in_downlink.insert_item(arrives_at, packet);
             }
         }

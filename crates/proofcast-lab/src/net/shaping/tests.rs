@@ -6,6 +6,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
 use super::*;
+use crate::history::Event;
 use crate::net::clock::StreamClock;
 use crate::plan::{Node, Plan};
 use crate::scenario::Scenario;
@@ -173,5 +174,61 @@ async fn power_loss_does_not_close_a_connection() {
         timeout(Duration::from_millis(300), server.read_u8())
             .await
             .is_err()
+    );
+}
+
+#[tokio::test]
+async fn cache_proxy_applies_the_downlink_and_counts_the_cache_bytes() {
+    const BODY_SIZE: usize = 20_000;
+    let link = create_fixture("delay_ms = 60").peers[0].link.clone();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}/base", listener.local_addr().unwrap());
+    let cache = Cache::resolve_url(&url.parse().unwrap()).await.unwrap();
+    link.lock_state().external_servers.cache = Some(cache.address);
+    let network = ShapedNetwork {
+        link: link.clone(),
+        transport: DirectTransport {
+            clock: link.clock,
+            local_ip: std::net::Ipv4Addr::LOCALHOST,
+        },
+    };
+    let proxy = cache.start_proxy(network).unwrap();
+    let proxy_url = proxy.url.to_string();
+    let proxy_address = proxy_url["http://".len()..].strip_suffix("/base").unwrap();
+
+    let started_at = link.clock.now();
+    let mut client = TcpStream::connect(proxy_address).await.unwrap();
+    let (mut server, _) = listener.accept().await.unwrap();
+    server.write_all(&[7; BODY_SIZE]).await.unwrap();
+    client.read_exact(&mut [0; BODY_SIZE]).await.unwrap();
+    // The handshake's round trip and one more downlink delay.
+    assert!(link.clock.now() - started_at >= Duration::from_millis(3 * 60));
+    let mut state = link.lock_state();
+    assert_eq!(state.take_splitter_traffic(), None);
+    let Event::Traffic(traffic) = state.take_traffic(link.clock.now()).event else {
+        panic!("expected Event::Traffic");
+    };
+    assert!(traffic.cache_bytes > BODY_SIZE as u64);
+}
+
+#[test]
+fn packets_of_an_external_splitter_count_as_host_traffic_even_if_lost() {
+    let link = create_fixture("loss_ratio = 0.9").peers[0].link.clone();
+    let [splitter, teammate] = [1, 2].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+    let mut state = link.lock_state();
+    state.external_servers.splitters = vec![splitter];
+    for source in [splitter, teammate] {
+        state.receive_datagram(Time::ZERO, source, 1_000);
+        state.transmit_segment(Time::ZERO, crate::scenario::Direction::Downlink, source, 50);
+    }
+    let record = state.take_splitter_traffic().unwrap();
+    let expected = crate::history::Traffic {
+        sent_datagram_bytes: 1_000,
+        sent_control_bytes: 50,
+        ..Default::default()
+    };
+    assert_eq!(
+        (record.node, record.event),
+        (Node::Host(0), Event::Traffic(expected))
     );
 }

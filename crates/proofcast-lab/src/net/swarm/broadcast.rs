@@ -8,11 +8,13 @@ use proofcast_proto::{Certificate, Role, SecretKey};
 use proofcast_viewer::ViewerConfig;
 
 use crate::attack::PeerRole;
+use crate::net::shaping::Cache;
 use crate::net::{Placement, TicketIssuer};
 use crate::plan::Plan;
 
 pub struct Broadcast {
     pub splitters: Vec<SocketAddr>,
+    pub cache: Option<Cache>,
     pub(super) stream_start: SystemTime,
     pub(super) placement: Placement,
     pub(super) team_index: usize,
@@ -33,6 +35,7 @@ impl Broadcast {
         config.ticket = (self.ticket_issuer.as_ref()).map(|issuer| issuer.issue_ticket(peer_id));
         config.monitor_credential = (self.get_issuer(plan, peer_index))
             .map(|root_key| Certificate::issue(root_key, Role::Monitor, peer_id));
+        plan.apply_viewer_settings(peer_index, &mut config);
         config
     }
 
@@ -64,5 +67,28 @@ impl Broadcast {
         self.root_key
             .as_ref()
             .filter(|_| plan.peers[peer_index].role == PeerRole::Monitor)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::Scenario;
+
+    #[test]
+    fn viewer_has_the_peer_limit_of_its_link_class() {
+        let text = include_str!("../../../../../scenarios/match_night_bounded.toml");
+        let plan = Plan::new(Scenario::parse(text).unwrap());
+        let broadcast = Broadcast {
+            splitters: Vec::new(),
+            cache: None,
+            stream_start: SystemTime::UNIX_EPOCH,
+            placement: Placement::UNKNOWN,
+            team_index: 0,
+            root_key: None,
+            ticket_issuer: None,
+        };
+        let config = broadcast.create_viewer_config(&plan, 10, 0);
+        assert_eq!(config.max_peer_count, Some(32));
     }
 }

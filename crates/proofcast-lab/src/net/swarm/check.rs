@@ -18,12 +18,8 @@ use crate::report::Report;
 use crate::scenario::{Metric, Scenario};
 use crate::time::{convert_to_seconds, convert_to_time};
 
-/// The lab neither sees the splitters' sockets nor gives each viewer a process.
-const UNOBSERVED_METRICS: &[Metric] = &[
-    Metric::OffloadRatio,
-    Metric::ViewerCpuP95Cores,
-    Metric::ViewerMemoryMaxMib,
-];
+/// A swarm does not give each viewer a process.
+const UNOBSERVED_METRICS: &[Metric] = &[Metric::ViewerCpuP95Cores, Metric::ViewerMemoryMaxMib];
 
 const METRICS_FROM_STORE: &[Metric] = &[
     Metric::ExpulsionLatencyMaxMs,
@@ -174,17 +170,18 @@ async fn read_history(
         header.format_version
     );
     ensure!(
-        header.scenario_hash == hash_scenario(&plan.scenario)?,
+        header.scenario_hash == hash_scenario(&plan.scenario, header.writer)?,
         "recorded with another scenario, seed or --set"
     );
     let mut is_complete = false;
     while let Some(entry) = read_entry(input).await? {
         if let Entry::Record(Record { node, event, .. }) = &entry {
-            let is_planned_peer = matches!(node, Node::Peer(index) if *index < plan.peers.len());
-            ensure!(
-                is_planned_peer && !matches!(event, Event::FaultStarted { .. }),
-                "invalid record of {node:?}"
-            );
+            let is_valid = match (*node, event) {
+                (_, Event::FaultStarted { .. }) => false,
+                (Node::Peer(index), _) => index < plan.peers.len(),
+                (Node::Host(index), _) => index == 0 && matches!(event, Event::Traffic(_)),
+            };
+            ensure!(is_valid, "invalid record of {node:?}");
         }
         is_complete |= matches!(entry, Entry::End);
         history.add_entry(entry);

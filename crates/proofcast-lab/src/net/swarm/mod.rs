@@ -15,6 +15,7 @@ use std::time::Duration;
 use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
+use proofcast_proto::wire::encode_message;
 use proofcast_proto::{SecretKey, StreamLink};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -26,17 +27,18 @@ pub use source::run_source;
 use super::clock::StreamClock;
 use super::history_file::{Entry, Header, HistoryWriter, Writer};
 use super::peer::PeerContext;
-use super::shaping::DirectTransport;
+use super::shaping::{Cache, DirectTransport};
 use super::system::{Workers, reserve_descriptors, resolve_link};
 use super::{Placement, TicketIssuer};
 use crate::attack::{BehaviorKind, SenderAuth};
 use crate::plan::Plan;
 use crate::report::Progress;
 use crate::scenario::{FaultKind, NatKind, Scenario};
-use crate::time::SECOND;
+use crate::source::Source;
+use crate::time::{SECOND, convert_to_time};
 
 /// Raised with every change to the encoding of a history entry.
-const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION: u8 = 4;
 
 pub struct SwarmOptions<'a> {
     pub link: StreamLink,
@@ -78,11 +80,18 @@ pub async fn run_swarm(scenario: Scenario, options: SwarmOptions<'_>) -> anyhow:
         "the link model needs a splitter with an IPv4 address"
     );
     let is_local = splitters.iter().all(|address| address.ip().is_loopback());
+    let cache = match &options.link.cdn_url {
+        Some(url) if scenario.deployment.cdn_delay_ms.is_some() && !url.is_https() => {
+            Some(Cache::resolve_url(url).await?)
+        }
+        _ => None,
+    };
 
     let clock = StreamClock::from_wall_time(stream_start);
     let mut plan = Plan::new(scenario);
     // A UDP socket with its duplicate, and a connection with its replacement.
-    reserve_descriptors(4 * plan.peers.len().div_ceil(shard_count))?;
+    let descriptor_count = 4 + cache.as_ref().map_or(0, |_| Cache::DESCRIPTORS_PER_VIEWER);
+    reserve_descriptors(descriptor_count * plan.peers.len().div_ceil(shard_count))?;
     let history = create_history(
         options.history_path,
         &plan.scenario,
@@ -94,12 +103,13 @@ pub async fn run_swarm(scenario: Scenario, options: SwarmOptions<'_>) -> anyhow:
         },
     )?;
     history.write_entries(
-        list_unsupported_fields(&plan.scenario, options.root_key.is_some())
+        list_unsupported_fields(&plan.scenario, options.root_key.is_some(), cache.is_some())
             .into_iter()
             .map(Entry::Unsupported),
     );
     let broadcast = Broadcast {
         splitters,
+        cache,
         stream_start,
         placement: options.placement,
         team_index: options.team_index,
@@ -178,15 +188,30 @@ fn create_history(
     );
     history.write_entries([Entry::Header(Header {
         format_version: FORMAT_VERSION,
-        scenario_hash: hash_scenario(scenario)?,
+        scenario_hash: hash_scenario(scenario, writer)?,
         stream_start,
         writer,
     })]);
     history.check_output().map(|()| history)
 }
 
-/// The criteria are left out, so that one recording can be judged by several.
-fn hash_scenario(scenario: &Scenario) -> anyhow::Result<[u8; 32]> {
+/// Returns the feed of `lab source`. It ignores the seed, so that teams with different seeds share it.
+pub(super) fn create_shared_source(plan: &Plan) -> Source {
+    let scenario = Scenario {
+        seed: 0,
+        ..plan.scenario.clone()
+    };
+    Source::new(&scenario, plan.end_at)
+}
+
+/// The criteria are left out, so that one recording can be judged by several. For the source only
+/// the feed counts, so that its history serves teams with different audiences.
+fn hash_scenario(scenario: &Scenario, writer: Writer) -> anyhow::Result<[u8; 32]> {
+    if writer == Writer::Source {
+        let source = Source::new(scenario, convert_to_time(scenario.duration_s));
+        let feed = encode_message(&(&scenario.stream, source.chunk_times()));
+        return Ok(blake3::hash(&feed).into());
+    }
     let scenario = Scenario {
         criteria: Default::default(),
         ..scenario.clone()
@@ -195,10 +220,17 @@ fn hash_scenario(scenario: &Scenario) -> anyhow::Result<[u8; 32]> {
 }
 
 /// Returns the fields that need emulated addresses, or knowledge that only a splitter has.
-fn list_unsupported_fields(scenario: &Scenario, has_root_key: bool) -> Vec<String> {
+fn list_unsupported_fields(
+    scenario: &Scenario,
+    has_root_key: bool,
+    has_cache: bool,
+) -> Vec<String> {
     let mut fields = Vec::new();
     if scenario.deployment.monitors_per_team > 0 && !has_root_key {
         fields.push("deployment.monitors_per_team".into());
+    }
+    if scenario.deployment.cdn_delay_ms.is_some() && !has_cache {
+        fields.push("deployment.cdn_delay_ms".into());
     }
     for (index, class) in scenario.link_classes.iter().enumerate() {
         fields.extend(
@@ -228,4 +260,25 @@ fn list_unsupported_fields(scenario: &Scenario, has_root_key: bool) -> Vec<Strin
         }
     }
     fields
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn teams_with_different_seeds_and_audiences_share_one_source() {
+        let text = include_str!("../../../../../scenarios/net_smoke.toml");
+        let first = Scenario::parse(text).unwrap();
+        let (mut other_team, mut other_feed) = (first.clone(), first.clone());
+        other_team.seed += 1;
+        other_team.population.initial_honest_count += 1;
+        other_feed.stream.bitrate_steps[0].bitrate_kbps *= 2.0;
+        let hashes = [&first, &other_team, &other_feed]
+            .map(|scenario| hash_scenario(scenario, Writer::Source).unwrap());
+        assert!(hashes[0] == hashes[1] && hashes[0] != hashes[2]);
+        let feeds = [first, other_team]
+            .map(|scenario| create_shared_source(&Plan::new(scenario)).create_bytes(0..10));
+        assert!(feeds[0] == feeds[1]);
+    }
 }

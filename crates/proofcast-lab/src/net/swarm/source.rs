@@ -6,11 +6,10 @@ use std::time::SystemTime;
 
 use proofcast_proto::{CHUNK_SIZE, Time};
 
-use super::create_history;
+use super::{create_history, create_shared_source};
 use crate::net::clock::StreamClock;
 use crate::net::history_file::{Entry, Writer};
 use crate::plan::Plan;
-use crate::source::Source;
 
 /// Latencies count from the schedule, so the history holds only how well it was kept.
 pub async fn run_source(
@@ -21,7 +20,7 @@ pub async fn run_source(
 ) -> anyhow::Result<()> {
     let (clock, source) = (
         StreamClock::from_wall_time(stream_start),
-        Source::new(&plan.scenario, plan.end_at),
+        create_shared_source(plan),
     );
     let mut senders = Vec::new();
     for output in outputs {
