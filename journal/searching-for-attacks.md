@@ -62,3 +62,18 @@ Five of the six findings have narrow downlinks, so the repair traffic toward a n
 Then two candidates never ended, and the search waited for them. Stack samples showed a loop in the viewer's `Connector`. An urgent search ends its
 round at once, and a failed attempt reset the delay before the next round. A real viewer would have reconnected once per round trip for 3 s. The lab's
 attacker fails a connection in zero time, so virtual time stood still. The connector now keeps the delay. A candidate still has no time limit of its own.
+
+## The search with protocol 3
+
+The bases were `match_night`, `match_night_bounded`, `match_night_mixed` and `attacks/vdsl_starve_and_lie`, with `--max-team-size 30 --max-duration 32 --count 199
+--window-size 64 --seed 1 --max-findings 4`. The build was cd9bed6 with both changes of [request-window.md](request-window.md). All findings have 100% without attackers. None is fixed.
+
+| Features | Result | Two other seeds |
+|---|---|---|
+| Unsolicited forgeries, while the forgers flood `repeated_join` | 3 missed expulsions, and 100% error-free | One misses expulsions too |
+| VDSL, cross traffic, withheld replies, 400 block requests a second | 96.6%; worst viewer 87.5% on time | 97.4%; 98.9% |
+| The same, with withheld bursts, unsigned forgeries and more floods | 93.4%; worst viewer 97.0% on time | 93.4%; 98.0% |
+
+The first also fails on cd9bed6 itself, and passes without `repeated_join`. No viewer rejects a forgery in it, and 909 datagrams fail authentication.
+The likely cause is that each join replaces the forger's session, so its forgeries have an outdated MAC and are dropped unread, while the checker counts their arrival. That is not confirmed.
+In the other two, viewers' uplink queues drop 5,500 and 9,000 datagrams, and the splitter refuses more chunks than it serves.

@@ -28,3 +28,19 @@ An independent check found that a flood of pings could hold back notices without
 
 Overload still collapses: `match_night` has 79% error-free seconds at 16 Mb/s and 4% at 12, with expulsions of 20 s. The cause is not confirmed. The likely one is that
 a newcomer's first roster waits behind all turns, refusals and deltas. The plan also counts a copy in stripes as 1.25 streams, although it is about 1.6.
+
+## Shares for each class
+
+Commit d3dd806 replaced the threshold for notices with a share for each class, refuses the fallback by the real backlog, limits handshakes, and drops the mesh
+when its rosters do not fit. Its own measurements were lost, so the gain of each part is unknown, and the sweep below 25 Mb/s has not been repeated.
+These are `sim` runs of cd9bed6 against 1a3da60:
+
+| Scenario | Before | After |
+|---|---|---|
+| `match_night`: expulsion; failover; pairs missed (worst of 5 seeds, then of 3) | 1,657 ms; 1,060 ms; 10 | 884 ms; 947 ms; 0 |
+| `match_night_hard_nat`, worst class | 64% | 94.9%, 99.0% and 100% on seeds 1 to 3 |
+| `cache_outage`, worst class | 90% | 98.8% |
+| `fast_class_outage`, worst class | 89% | 97.3% (mean of 2 seeds) |
+| `split_team`, overall | 98.6% and 87% | 90.6% (mean of 2 seeds) |
+
+A wrong guess cost most of that sweep: a 120 s run of 500 viewers was budgeted at 200 core-seconds. It took 500 to over 600, and 19 of 164 runs finished.
