@@ -4,68 +4,52 @@
 
 mod egress;
 mod epoch_state;
-
 mod fallback_server;
+mod member_table;
 mod ping_responder;
 mod playback_ledger;
 mod session;
 mod session_table;
 mod team_table;
+mod transmitter;
 
-use proofcast_proto::Slot;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use bytes::Bytes;
-
 use proofcast_proto::rate_limit::FairBudget;
 use proofcast_proto::wire::{
-    BlockSignal, Datagram, DeliveryMode, EpochStart, MemberMessage, Message, Notice, Origin,
-    Refusal, Signal, SplitterMessage, encode_message,
+    BlockSignal, Datagram, DeliveryMode, MemberMessage, Message, Notice, Origin, Refusal, Signal,
+    SplitterMessage, encode_message,
 };
 use proofcast_proto::{
-    ConnectionId, ControlStream, ControlStreamId, DatagramOutcome, PeerId, Revocation, SessionId,
-    Time, TimerTable, Urgency, millis,
+    ConnectionId, ControlStreamId, DatagramOutcome, PeerId, Revocation, SessionId, StreamId, Time,
+    TimerTable, millis,
 };
-use rand::rngs::StdRng;
-use rand::{Rng, SeedableRng};
+use rand::Rng;
 
-use self::egress::{Class, EgressScheduler, Path};
+use self::egress::{Class, Path};
 use self::epoch_state::{EpochState, ShardRole};
 use self::fallback_server::FallbackServer;
+use self::member_table::MemberTable;
 use self::ping_responder::{PingContext, PingResponder};
 use self::playback_ledger::LedgerEntry;
 pub use self::playback_ledger::SourceTotals;
 use self::session::Session;
-use self::session_table::SessionTable;
-use self::team_table::TeamTable;
+use self::transmitter::Transmitter;
 use crate::block_archive::BlockArchive;
 use crate::cluster::Beacon;
-use crate::config::{SplitterConfig, TeamConfig};
+use crate::config::SplitterConfig;
 use crate::event::SplitterEvent;
 use crate::fallback_budget::Requester;
-use crate::group_addresses::select_address;
 use crate::message::{
     Activation, MemberInput, Report, ShardCounters, ShardInput, ShardOutput, ShardStatus,
 };
-use crate::record::{Location, MemberRecord};
+use crate::record::Location;
 use crate::team::{Member, Presence, Team, TeamLoad, TeamOutput};
-use crate::tick::{TICK_INTERVAL, VISITS_PER_TEAM_AND_TICK, was_paused};
-use proofcast_proto::Route;
-
-/// At kickoff every visit has changes to send. Beyond this count the visits slow down and the deltas
-/// grow, so that the media keeps its share of the thread.
-const MAX_DELTAS_PER_TICK: usize = 200;
-
-/// A viewer ignores the turns of an epoch whose announcement it lacks, so that is retransmitted early.
-/// The timeout grows with the shard's members by the time to send one copy and answer its ping.
-const ANNOUNCEMENT_TIMEOUT: Duration = millis(80);
-const ANNOUNCEMENT_TIMEOUT_PER_MEMBER: Duration = Duration::from_micros(40);
+use crate::tick::{TICK_INTERVAL, was_paused};
 
 const STALL_CHECK_INTERVAL: Duration = millis(500);
-/// This many identities fit one segment.
-const MAX_PEERS_PER_NOTICE: usize = 35;
 
 /// The epoch certificates of all members that are verified, at two signatures each: about 1% of a
 /// core. One genuine certificate suffices, and the fair share lets it pass a flood.
@@ -79,20 +63,16 @@ const MAX_QUEUED_OUTPUT_COUNT: usize = 16_384;
 pub struct Shard {
     /// Of the whole splitter.
     uplink_kbps: u32,
-    team_config: TeamConfig,
+    stream: StreamId,
     pings: PingResponder,
-    random: StdRng,
     epoch: EpochState,
-    teams: TeamTable,
-    sessions: SessionTable,
+    members: MemberTable,
     certificate_budget: FairBudget,
     blocks: BlockArchive,
     fallback: FallbackServer,
     /// The contents that were sent without a request.
     direct_chunk_count: u64,
-    egress: EgressScheduler,
-    /// They precede the queues of `egress`: second fragments, beacons, and those for removed members.
-    sealed_datagrams: VecDeque<(Vec<u8>, SocketAddr)>,
+    transmitter: Transmitter,
     timers: TimerTable<Timer>,
     /// When this process last became active or resumed from a pause.
     resumed_at: Time,
@@ -141,13 +121,11 @@ impl Shard {
         timers.set_deadline(Timer::Tick, now);
         timers.set_deadline(Timer::StallCheck, now);
         Self {
-            team_config: TeamConfig::new(config),
+            stream: config.stream,
             pings: PingResponder::new(config),
-            random: StdRng::from_seed(seed),
             epoch: EpochState::default(),
-            teams: TeamTable::new(index, count),
+            members: MemberTable::new(config, (index, count), seed),
             uplink_kbps: limits.uplink_kbps,
-            sessions: SessionTable::default(),
             certificate_budget: FairBudget::new(
                 CERTIFICATES_PER_SECOND / count as f64,
                 CERTIFICATE_BURST,
@@ -155,8 +133,7 @@ impl Shard {
             blocks: BlockArchive::default(),
             fallback: FallbackServer::new(now, config),
             direct_chunk_count: 0,
-            egress: EgressScheduler::new(limits.uplink_kbps),
-            sealed_datagrams: VecDeque::new(),
+            transmitter: Transmitter::new(limits.uplink_kbps),
             timers,
             resumed_at: now,
             member_heard_at: None,
@@ -178,20 +155,20 @@ impl Shard {
                     next_epoch_key: *next_epoch_key,
                     beacons,
                 });
-                self.egress.clear_queues();
-                self.sessions.close_streams();
-                self.teams.iter_mut().for_each(Team::stop_delivery);
+                self.transmitter.egress.clear_queues();
+                self.members.sessions.close_streams();
+                self.members.teams.iter_mut().for_each(Team::stop_delivery);
             }
             ShardInput::SetTeamCount(count) => {
-                (self.teams).set_total_count(count, || {
-                    Team::new(self.team_config.clone(), self.random.random())
-                });
-                let uplink_kbps = f64::from(self.uplink_kbps) * self.teams.get_share();
-                self.egress.set_uplink(uplink_kbps.max(1_000.0) as u32);
+                self.members.set_team_count(count);
+                let uplink_kbps = f64::from(self.uplink_kbps) * self.members.teams.get_share();
+                self.transmitter
+                    .egress
+                    .set_uplink(uplink_kbps.max(1_000.0) as u32);
                 self.report_status();
             }
             ShardInput::InsertMember { location, record } => {
-                self.insert_member(now, location, &record)
+                self.members.insert_member(now, location, &record)
             }
             ShardInput::Member(id, input) => self.handle_member_input(now, id, input),
             ShardInput::AcceptTransfer {
@@ -201,16 +178,16 @@ impl Shard {
             } => self.accept_transfer(now, location, nonce, *transfer),
             ShardInput::ChargeUplink(sizes) => sizes
                 .into_iter()
-                .for_each(|size| self.egress.record_other_traffic(size)),
+                .for_each(|size| self.transmitter.egress.record_other_traffic(size)),
             ShardInput::SendBeacon(datagram, address) => {
-                self.sealed_datagrams.push_back((datagram, address))
+                self.transmitter.push_sealed_datagram(datagram, address)
             }
             ShardInput::AnnounceExpulsions {
                 team_index,
                 peer_ids,
             } => self.announce_expulsions(now, team_index, &peer_ids),
             ShardInput::CheckLiveness { team_index } => {
-                self.teams[team_index].start_liveness_check(now);
+                self.members.teams[team_index].start_liveness_check(now);
                 self.drain_team(team_index);
             }
             ShardInput::KeyRevoked(revocation) => self.announce_revocation(now, *revocation),
@@ -220,16 +197,20 @@ impl Shard {
                 self.report_status();
             }
             ShardInput::PlanBlock { stream_kbps } => {
-                let uplink_kbps =
-                    f64::from(self.egress.rate_kbps()) / self.teams.team_count() as f64;
+                let uplink_kbps = f64::from(self.transmitter.egress.rate_kbps())
+                    / self.members.teams.team_count() as f64;
                 let load = TeamLoad {
                     stream_kbps,
                     uplink_kbps,
-                    turn_backlog: self.egress.get_backlog(Class::Turn),
-                    control_backlog: self.egress.get_backlog(Class::Reply),
-                    backlog: self.egress.get_backlog(Class::Fallback),
+                    turn_backlog: self.transmitter.egress.get_backlog(Class::Turn),
+                    control_backlog: self.transmitter.egress.get_backlog(Class::Reply),
+                    backlog: self.transmitter.egress.get_backlog(Class::Fallback),
                 };
-                let demands = self.teams.iter_mut().map(|team| team.plan_block(now, load));
+                let demands = self
+                    .members
+                    .teams
+                    .iter_mut()
+                    .map(|team| team.plan_block(now, load));
                 self.outputs
                     .push_back(ShardOutput::BlockPlanned(demands.collect()));
             }
@@ -238,11 +219,11 @@ impl Shard {
                 self.fallback.allocate_rate(
                     now,
                     &block,
-                    self.egress.get_spare_kbps(now),
-                    self.teams.get_share(),
+                    self.transmitter.egress.get_spare_kbps(now),
+                    self.members.teams.get_share(),
                 );
-                for team_index in self.teams.list_indices() {
-                    self.teams[team_index].dispatch_block(now, &block);
+                for team_index in self.members.teams.list_indices() {
+                    self.members.teams[team_index].dispatch_block(now, &block);
                     self.drain_team(team_index);
                 }
                 self.blocks.insert_block(block, now);
@@ -272,7 +253,7 @@ impl Shard {
     }
 
     pub fn member_count(&self) -> usize {
-        self.sessions.session_count()
+        self.members.sessions.session_count()
     }
 
     fn receive_datagram(&mut self, now: Time, source: Source, bytes: &[u8]) -> DatagramOutcome {
@@ -288,22 +269,22 @@ impl Shard {
             return;
         }
         if self.epoch.is_active() {
-            self.visit_members(now);
+            self.members.visit_members(now, self.resumed_at);
             if self
                 .timers
                 .poll_periodic(Timer::StallCheck, now, STALL_CHECK_INTERVAL)
             {
-                let sessions = self.sessions.list_stalled_sessions(now, self.resumed_at);
+                let sessions = self
+                    .members
+                    .sessions
+                    .list_stalled_sessions(now, self.resumed_at);
                 self.outputs.extend(sessions.map(ShardOutput::MemberLost));
             }
-            for team_index in self.teams.list_indices() {
-                self.teams[team_index].handle_tick(now, &self.blocks);
+            for team_index in self.members.teams.list_indices() {
+                self.members.teams[team_index].handle_tick(now, &self.blocks);
                 self.drain_team(team_index);
             }
-            // A segment that still waits for the uplink must not be retransmitted.
-            if !self.egress.has_queued_notices() {
-                self.send_segments(now);
-            }
+            self.send_segments(now);
         }
         self.report_status();
     }
@@ -313,24 +294,15 @@ impl Shard {
         let deadlines = [
             self.timers
                 .get_deadline(Timer::Tick)
-                .filter(|_| self.teams.team_count() > 0),
-            self.egress.poll_timeout(),
+                .filter(|_| self.members.teams.team_count() > 0),
+            self.transmitter.egress.poll_timeout(),
         ];
         deadlines.into_iter().flatten().min()
     }
 
     /// Replaces `datagram` with the next datagram and returns its destination.
     pub fn poll_transmit(&mut self, now: Time, datagram: &mut Vec<u8>) -> Option<SocketAddr> {
-        if let Some((bytes, address)) = self.sealed_datagrams.pop_front() {
-            bytes.clone_into(datagram);
-            return Some(address);
-        }
-        loop {
-            let (id, message, path) = self.egress.poll_transmit(now)?;
-            if let Some(address) = self.send_message(now, id, message, path, datagram) {
-                return Some(address);
-            }
-        }
+        (self.transmitter).poll_transmit(now, &mut self.members, &mut self.outputs, datagram)
     }
 
     pub fn poll_output(&mut self) -> Option<ShardOutput> {
@@ -338,10 +310,10 @@ impl Shard {
     }
 
     pub(crate) fn get_status(&self) -> ShardStatus {
-        let mut teams = Vec::from_iter(self.teams.iter().map(|team| team.get_summary()));
+        let mut teams = Vec::from_iter(self.members.teams.iter().map(|team| team.get_summary()));
         for team_index in self.fallback.budget().list_fed_members() {
             if let Some(team) = teams
-                .get_mut(self.teams.get_local_index(team_index))
+                .get_mut(self.members.teams.get_local_index(team_index))
                 .filter(|team| team.status.mode != DeliveryMode::Direct)
             {
                 team.status.direct_count += 1;
@@ -357,8 +329,8 @@ impl Shard {
                 viewer_second_count: self.pings.playback_ledger().second_count(),
                 errored_viewer_second_count: self.pings.playback_ledger().errored_second_count(),
                 sources: self.pings.playback_ledger().sources(),
-                sent_datagram_byte_count: self.egress.datagram_byte_count(),
-                sent_control_byte_count: self.egress.control_byte_count(),
+                sent_datagram_byte_count: self.transmitter.egress.datagram_byte_count(),
+                sent_control_byte_count: self.transmitter.egress.control_byte_count(),
                 ..self.counters
             },
         }
@@ -370,11 +342,11 @@ impl Shard {
     }
 
     fn handle_member_input(&mut self, now: Time, id: SessionId, input: MemberInput) {
-        let Some(session) = self.sessions.get_session(id) else {
+        let Some(session) = self.members.sessions.get_session(id) else {
             return;
         };
         let Location { team_index, slot } = session.location();
-        let team = &mut self.teams[team_index];
+        let team = &mut self.members.teams[team_index];
         match input {
             MemberInput::Connected {
                 connection,
@@ -383,9 +355,10 @@ impl Shard {
             } => {
                 session.set_connection(Some(connection));
                 team.handle_presence(now, slot, Presence::Connected);
-                let Some(stream_id) =
-                    session.select_stream(claimed_stream, ControlStreamId(self.random.random()))
-                else {
+                let Some(stream_id) = session.select_stream(
+                    claimed_stream,
+                    ControlStreamId(self.members.random.random()),
+                ) else {
                     return;
                 };
                 // The stream of a takeover is retransmitted at once.
@@ -393,9 +366,9 @@ impl Shard {
                 self.pings.send_block_keys(now, &self.epoch, session);
                 team.reset_roster(slot);
                 if !is_resumed {
-                    self.sessions.push_roster(now, id, team, None);
+                    self.members.sessions.push_roster(now, id, team, None);
                 }
-                self.sessions.schedule_stream(id);
+                self.members.sessions.schedule_stream(id);
                 self.send_control(
                     connection,
                     &SplitterMessage::OpenStream {
@@ -415,15 +388,15 @@ impl Shard {
                 if matches!(*notice, Notice::Redirect(_)) {
                     team.handle_presence(now, slot, Presence::Redirected);
                 }
-                self.sessions.forward_notice(now, id, &notice);
+                self.members.sessions.forward_notice(now, id, &notice);
             }
             MemberInput::Moved { location, nonce } => {
-                if let Some(transfer) = self.take_member(now, id, false) {
+                if let Some(transfer) = self.start_transfer(now, id) {
                     self.accept_transfer(now, location, nonce, transfer);
                 }
             }
             MemberInput::Transfer => {
-                let transfer = self.take_member(now, id, false).map(Box::new);
+                let transfer = self.start_transfer(now, id).map(Box::new);
                 self.outputs.extend(transfer.map(ShardOutput::Transfer));
             }
             MemberInput::Removed { refusal } => self.remove_member(now, id, refusal),
@@ -435,28 +408,19 @@ impl Shard {
             MemberInput::Tunnel(connection, datagram) => {
                 _ = self.receive_datagram(now, Source::Tunnel(id, connection), &datagram)
             }
-
             MemberInput::Probe(epoch) => self
+                .transmitter
                 .egress
                 .push_signal(id, session.create_probe(now, epoch)),
         }
     }
 
-    fn take_member(
-        &mut self,
-        now: Time,
-        id: SessionId,
-        is_expelled: bool,
-    ) -> Option<MemberTransfer> {
-        let session = self.sessions.remove_session(id)?;
-        let Location { team_index, slot } = session.location();
+    fn start_transfer(&mut self, now: Time, id: SessionId) -> Option<MemberTransfer> {
+        let (session, member) = self.members.remove_member(now, id, false)?;
         Some(MemberTransfer {
-            member: self.teams[team_index].remove_member(now, slot, is_expelled)?,
-            ledger_entry: self
-                .pings
-                .playback_ledger_mut()
-                .take_entry(session.peer_id()),
+            ledger_entry: (self.pings.playback_ledger_mut()).take_entry(session.peer_id()),
             session,
+            member,
         })
     }
 
@@ -467,136 +431,65 @@ impl Shard {
         nonce: u32,
         transfer: MemberTransfer,
     ) {
-        let (id, team) = (transfer.session_id(), &mut self.teams[location.team_index]);
+        let id = transfer.session_id();
         let MemberTransfer {
-            mut session,
-            mut member,
+            session,
+            member,
             ledger_entry,
         } = transfer;
-        self.pings
-            .playback_ledger_mut()
-            .restore_entry(now, session.peer_id(), ledger_entry);
-        member.enter_team(now, nonce, &mut self.random);
-        self.outputs
-            .push_back(ShardOutput::StateChanged(id, member.state()));
-        team.insert_member(now, location.slot, member);
-        session.set_location(location);
-        if !self.epoch.is_active() {
-            session.reset_stream(None);
-        }
-        self.sessions.insert_session(id, session);
-        if self.epoch.is_active() {
-            self.sessions.push_roster(now, id, team, None);
-        }
+        (self.pings.playback_ledger_mut()).restore_entry(now, session.peer_id(), ledger_entry);
+        let is_active = self.epoch.is_active();
+        let state = (self.members).enter_team(now, (session, member), location, nonce, is_active);
+        self.outputs.push_back(ShardOutput::StateChanged(id, state));
     }
 
-    /// Tells the member once. If that is lost, its pings go unanswered, and its next join gets the refusal.
     fn remove_member(&mut self, now: Time, id: SessionId, refusal: Option<Refusal>) {
         let is_expelled = matches!(
             refusal,
             Some(Refusal::Banned | Refusal::AccountBanned { .. })
         );
-        let Some(MemberTransfer {
-            mut session,
-            member,
-            ledger_entry,
-        }) = self.take_member(now, id, is_expelled)
-        else {
+        let Some((mut session, member)) = self.members.remove_member(now, id, is_expelled) else {
             return;
         };
-        self.pings
-            .playback_ledger_mut()
-            .restore_entry(now, session.peer_id(), ledger_entry);
-        if let Some(stream_id) = session.stream().map(ControlStream::id) {
-            let (message, mut datagram) = (
-                Message::Signal(Signal::Removed { stream_id, refusal }),
-                Vec::new(),
-            );
-            if let Some((path @ Path::Udp(address), _)) =
-                session.seal_message(&message, member.state(), None, &mut datagram)
-            {
-                self.egress
-                    .record_message(now, &message, path, datagram.len());
-                self.sealed_datagrams.push_back((datagram, address));
-            }
-        }
+        (self.transmitter).push_removal(now, &mut session, member.state(), refusal);
         self.outputs.push_back(ShardOutput::MemberRemoved {
             placement_hash: session.placement_hash(),
             penalty: member.into_penalty().map(Box::new),
         });
     }
 
-    fn insert_member(&mut self, now: Time, location: Location, record: &MemberRecord) {
-        let session = self.sessions.remove_session(record.session);
-        let mut member = (session.as_ref().map(Session::location))
-            .and_then(|previous| {
-                self.teams[previous.team_index].remove_member(now, previous.slot, false)
-            })
-            .unwrap_or_else(|| Member::new(now, record, self.team_config.capacity));
-        member.apply_record(now, record);
-
-        self.teams[location.team_index].insert_member(now, location.slot, member);
-        let mut session = session.unwrap_or_else(|| Session::new(record, location));
-        session.set_location(location);
-        self.sessions.insert_session(record.session, session);
-    }
-
     fn become_active(&mut self, now: Time, activation: Activation) {
-        let Activation {
-            epoch_key, start, ..
-        } = activation;
+        self.members.announce_takeover(now, &activation);
         self.epoch.set_role(ShardRole::Active {
-            epoch_key,
-            next_block: start.first_block,
+            epoch_key: activation.epoch_key,
+            next_block: activation.start.first_block,
         });
         (self.resumed_at, self.member_heard_at) = (now, Some(now));
-        let member_count: usize = self.teams.iter().map(|team| team.members().len()).sum();
-        let timeout = ANNOUNCEMENT_TIMEOUT + ANNOUNCEMENT_TIMEOUT_PER_MEMBER * member_count as u32;
-        self.sessions
-            .open_streams(ControlStreamId(self.random.random()));
-        for team_index in self.teams.list_indices() {
-            let team = &mut self.teams[team_index];
-            team.start_delivery(now, &activation.silent_sessions);
-            for member in team.members().values() {
-                let address = select_address(&activation.own_addresses, member.state().address);
-                let start = EpochStart {
-                    address: address.unwrap_or(start.address),
-                    ..start.clone()
-                };
-                let notice = Notice::Takeover(Box::new(start));
-                self.sessions
-                    .push_notice(now, member.session(), &notice, Urgency::Urgent(timeout));
-                // The member's move may not have reached it, or this process.
-                let route = Notice::Route(Route::from_team_index(team_index));
-                self.sessions
-                    .push_notice(now, member.session(), &route, Urgency::Routine);
-            }
-        }
-        self.send_segments(now);
+        self.transmitter
+            .push_segments(now, &mut self.members.sessions);
     }
 
     fn announce_expulsions(&mut self, now: Time, team_index: usize, peer_ids: &[PeerId]) {
-        let urgency = Urgency::Urgent(ControlStream::DEFAULT_TIMEOUT);
-        let recipients = self.teams[team_index].take_expulsion_recipients();
-        for peer_ids in peer_ids.chunks(MAX_PEERS_PER_NOTICE) {
-            let notice = Notice::Expel(peer_ids.to_vec());
-            for session in &recipients {
-                self.sessions.push_notice(now, *session, &notice, urgency);
-            }
-        }
-        // Expulsions that follow each other closely share a segment.
-        if !self.egress.has_queued_notices() {
-            self.send_segments(now);
-        }
+        self.members.announce_expulsions(now, team_index, peer_ids);
+        self.send_segments(now);
     }
 
     fn announce_revocation(&mut self, now: Time, revocation: Revocation) {
         self.epoch.record_revocation(revocation);
-        for member in self.teams.iter().flat_map(|team| team.members().values()) {
-            self.sessions
-                .forward_notice(now, member.session(), &Notice::Revocation(revocation));
+        for member in self
+            .members
+            .teams
+            .iter()
+            .flat_map(|team| team.members().values())
+        {
+            self.members.sessions.forward_notice(
+                now,
+                member.session(),
+                &Notice::Revocation(revocation),
+            );
             // A member that follows the revoked key has no stream here.
-            self.egress
+            self.transmitter
+                .egress
                 .push_signal(member.session(), Signal::Revocation(Box::new(revocation)));
         }
     }
@@ -607,7 +500,7 @@ impl Shard {
         source: Source,
         bytes: &[u8],
     ) -> Result<(), DatagramOutcome> {
-        let stream = self.team_config.stream;
+        let stream = self.stream;
         let datagram = Datagram::parse(stream, bytes).map_err(|_| DatagramOutcome::Malformed)?;
         let (id, path) = match (datagram.origin, source) {
             (Origin::Viewer(_, id), Source::Udp(address)) => (id, Path::Udp(address)),
@@ -617,11 +510,12 @@ impl Shard {
             _ => return Err(DatagramOutcome::Unauthenticated),
         };
         let session = self
+            .members
             .sessions
             .get_session(id)
             .ok_or(DatagramOutcome::Unauthenticated)?;
         let Location { team_index, slot } = session.location();
-        let team = &mut self.teams[team_index];
+        let team = &mut self.members.teams[team_index];
         match session.open_signal(now, stream, datagram)? {
             Signal::Ping(ping) => {
                 if self.epoch.is_active() {
@@ -631,11 +525,11 @@ impl Shard {
                     epoch: &self.epoch,
                     session,
                     team,
-                    egress: &mut self.egress,
+                    egress: &mut self.transmitter.egress,
                     is_fallback_refused: self.fallback.budget().is_refused(id),
                 };
                 self.pings.handle_ping(now, context, id, path, &ping);
-                self.continue_stream(now, id, team_index, slot);
+                self.members.continue_stream(now, id, team_index, slot);
             }
             Signal::Receipts(receipts) if team.handle_receipts(now, slot, &receipts) => {}
             Signal::Block(request) if self.epoch.is_active() => {
@@ -652,13 +546,15 @@ impl Shard {
                             ShardOutput::Report(id, Report::Proof(proof)),
                         ),
                         MemberMessage::RosterState(state) if !team.roster().has_snapshot(slot) => {
-                            self.sessions.push_roster(now, id, team, Some(&state));
+                            self.members
+                                .sessions
+                                .push_roster(now, id, team, Some(&state));
                             self.outputs.push_back(ShardOutput::MemberResumed(id));
                         }
                         MemberMessage::RosterState(_) => {}
                     }
                 }
-                self.continue_stream(now, id, team_index, slot);
+                self.members.continue_stream(now, id, team_index, slot);
             }
             Signal::Leave if self.epoch.is_active() => {
                 self.outputs.push_back(ShardOutput::MemberLost(id))
@@ -687,22 +583,12 @@ impl Shard {
         Ok(())
     }
 
-    /// An acknowledgement may have made room for the rest of a roster.
-    fn continue_stream(&mut self, now: Time, id: SessionId, team_index: usize, slot: Slot) {
-        let team = &mut self.teams[team_index];
-        if team.roster().is_delta_due(slot) {
-            self.sessions
-                .push_deltas(now, id, || team.poll_roster_delta(now, slot));
-        }
-        self.sessions.schedule_stream(id);
-    }
-
     fn handle_request(&mut self, now: Time, id: SessionId, path: Path, request: &BlockSignal) {
-        let Some(session) = self.sessions.get_session(id) else {
+        let Some(session) = self.members.sessions.get_session(id) else {
             return;
         };
         let Location { team_index, slot } = session.location();
-        let member = &self.teams[team_index].members()[slot];
+        let member = &self.members.teams[team_index].members()[slot];
         let has_udp = member.state().address.is_some();
         // Media goes only to a proven address, and never on the control connection.
         let path = match path {
@@ -722,65 +608,32 @@ impl Shard {
             requester,
             &self.blocks,
             request,
-            self.egress.get_backlog(Class::Fallback),
+            self.transmitter.egress.get_backlog(Class::Fallback),
         ) {
-            self.egress.push_message(id, message, path);
-        }
-    }
-
-    /// Visits are spread evenly, so a new member is known to some teammates within milliseconds while
-    /// each member still gets its roster deltas in batches.
-    fn visit_members(&mut self, now: Time) {
-        let mut delta_count = 0;
-        let max_urgent_count = (MAX_DELTAS_PER_TICK / 2).div_ceil(self.teams.team_count().max(1));
-        for team in self.teams.iter_mut() {
-            // The rest wait, and later changes join them.
-            for _ in 0..max_urgent_count {
-                let Some((slot, id)) = team.poll_urgent_member() else {
-                    break;
-                };
-                delta_count += self
-                    .sessions
-                    .push_deltas(now, id, || team.poll_roster_delta(now, slot));
-            }
-        }
-        for round in 0..VISITS_PER_TEAM_AND_TICK {
-            for team in self
-                .teams
-                .iter_mut()
-                .filter(|team| round < team.members().slot_count())
-            {
-                let Some((slot, id)) = team.visit_next_slot(now, self.resumed_at) else {
-                    continue;
-                };
-
-                delta_count += self
-                    .sessions
-                    .push_deltas(now, id, || team.poll_roster_delta(now, slot));
-            }
-            if delta_count >= MAX_DELTAS_PER_TICK {
-                break;
-            }
+            self.transmitter.egress.push_message(id, message, path);
         }
     }
 
     fn drain_team(&mut self, team_index: usize) {
-        while let Some(output) = self.teams[team_index].poll_output() {
+        while let Some(output) = self.members.teams[team_index].poll_output() {
             match output {
                 TeamOutput::Turn(id, content, slice) => {
                     if let ShardRole::Active { epoch_key, .. } = self.epoch.role()
-                        && let Some(session) = self.sessions.get_session(id)
+                        && let Some(session) = self.members.sessions.get_session(id)
                         && let Some(message) = session.create_turn(epoch_key, content, slice)
                     {
-                        self.egress.push_message(id, message, None);
+                        self.transmitter.egress.push_message(id, message, None);
                     }
                 }
                 TeamOutput::Direct { session, content } => {
                     self.direct_chunk_count += 1;
-                    self.egress
+                    self.transmitter
+                        .egress
                         .push_message(session, Message::Direct { content }, None)
                 }
-                TeamOutput::Signal { session, signal } => self.egress.push_signal(session, signal),
+                TeamOutput::Signal { session, signal } => {
+                    self.transmitter.egress.push_signal(session, signal)
+                }
                 TeamOutput::StateChanged { session, state } => self
                     .outputs
                     .push_back(ShardOutput::StateChanged(session, state)),
@@ -793,7 +646,6 @@ impl Shard {
                 TeamOutput::Redispatched { chunk_count } => {
                     self.counters.redispatched_chunk_count += chunk_count as u64
                 }
-
                 TeamOutput::CapacityChanged { has_deficit } => {
                     self.outputs
                         .push_back(ShardOutput::Event(SplitterEvent::CapacityChanged {
@@ -805,54 +657,19 @@ impl Shard {
         }
     }
 
-    /// Replaces `datagram` with the authenticated `message` and returns its destination, unless the
-    /// message goes into a connection or its member has no path.
-    fn send_message(
-        &mut self,
-        now: Time,
-        id: SessionId,
-        mut message: Message,
-        path: Option<Path>,
-        datagram: &mut Vec<u8>,
-    ) -> Option<SocketAddr> {
-        if let Message::Signal(Signal::Pong(pong)) = &mut message {
-            pong.hold_time_ms =
-                u16::try_from((now - pong.received_at).as_millis()).unwrap_or(u16::MAX);
-        }
-        let session = self.sessions.get_session(id)?;
-        let Location { team_index, slot } = session.location();
-        let state = self.teams[team_index].members().get(slot)?.state();
-        let (path, second_fragment) = session.seal_message(&message, state, path, datagram)?;
-        let byte_count = datagram.len() + second_fragment.as_ref().map_or(0, Vec::len);
-        self.egress.record_message(now, &message, path, byte_count);
-        match path {
-            Path::Udp(address) => {
-                self.sealed_datagrams
-                    .extend(second_fragment.zip(Some(address)));
-                Some(address)
-            }
-            Path::Tunnel(connection) => {
-                let message =
-                    encode_message(&SplitterMessage::Tunnel(Bytes::copy_from_slice(datagram)));
-                self.outputs
-                    .push_back(ShardOutput::Event(SplitterEvent::SendControl {
-                        connection,
-                        message,
-                    }));
-                None
-            }
-        }
-    }
-
+    /// Waits while notices are queued: those must not be retransmitted, and later ones then share a segment.
     fn send_segments(&mut self, now: Time) {
-        for (id, segment) in self.sessions.collect_segments(now) {
-            self.egress.push_signal(id, Signal::Segment(segment));
+        if !self.transmitter.egress.has_queued_notices() {
+            self.transmitter
+                .push_segments(now, &mut self.members.sessions);
         }
     }
 
     fn send_control(&mut self, connection: ConnectionId, message: &SplitterMessage) {
         let message = encode_message(message);
-        self.egress.record_control_message(message.len());
+        self.transmitter
+            .egress
+            .record_control_message(message.len());
         self.outputs
             .push_back(ShardOutput::Event(SplitterEvent::SendControl {
                 connection,

@@ -1,0 +1,191 @@
+//! A shard's members: each has a slot in a team and a session, whose stream carries the team's changes.
+
+use std::time::Duration;
+
+use proofcast_proto::wire::{EpochStart, Notice};
+use proofcast_proto::{
+    ControlStream, ControlStreamId, PeerId, Route, SessionId, Slot, Time, Urgency, millis,
+};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::session::Session;
+use super::session_table::SessionTable;
+use super::team_table::TeamTable;
+use crate::config::{SplitterConfig, TeamConfig};
+use crate::group_addresses::select_address;
+use crate::message::Activation;
+use crate::record::{Location, MemberRecord, MemberState};
+use crate::team::{Member, Team};
+use crate::tick::VISITS_PER_TEAM_AND_TICK;
+
+/// At kickoff every visit has changes to send. Beyond this count the visits slow down and the deltas
+/// grow, so that the media keeps its share of the thread.
+const MAX_DELTAS_PER_TICK: usize = 200;
+
+/// A viewer ignores the turns of an epoch whose announcement it lacks, so that is retransmitted early.
+/// The timeout grows with the shard's members by the time to send one copy and answer its ping.
+const ANNOUNCEMENT_TIMEOUT: Duration = millis(80);
+const ANNOUNCEMENT_TIMEOUT_PER_MEMBER: Duration = Duration::from_micros(40);
+
+/// This many identities fit one segment.
+const MAX_PEERS_PER_NOTICE: usize = 35;
+
+pub struct MemberTable {
+    pub teams: TeamTable,
+    pub sessions: SessionTable,
+    pub random: StdRng,
+    team_config: TeamConfig,
+}
+
+impl MemberTable {
+    /// Creates the table of the shard at `index` of `count`.
+    pub fn new(config: &SplitterConfig, (index, count): (usize, usize), seed: [u8; 32]) -> Self {
+        Self {
+            teams: TeamTable::new(index, count),
+            sessions: SessionTable::default(),
+            random: StdRng::from_seed(seed),
+            team_config: TeamConfig::new(config),
+        }
+    }
+
+    /// `count` is that of all shards.
+    pub fn set_team_count(&mut self, count: usize) {
+        (self.teams).set_total_count(count, || {
+            Team::new(self.team_config.clone(), self.random.random())
+        });
+    }
+
+    pub fn insert_member(&mut self, now: Time, location: Location, record: &MemberRecord) {
+        let session = self.sessions.remove_session(record.session);
+        let mut member = (session.as_ref().map(Session::location))
+            .and_then(|previous| {
+                self.teams[previous.team_index].remove_member(now, previous.slot, false)
+            })
+            .unwrap_or_else(|| Member::new(now, record, self.team_config.capacity));
+        member.apply_record(now, record);
+
+        self.teams[location.team_index].insert_member(now, location.slot, member);
+        let mut session = session.unwrap_or_else(|| Session::new(record, location));
+        session.set_location(location);
+        self.sessions.insert_session(record.session, session);
+    }
+
+    pub fn remove_member(
+        &mut self,
+        now: Time,
+        id: SessionId,
+        is_expelled: bool,
+    ) -> Option<(Session, Member)> {
+        let session = self.sessions.remove_session(id)?;
+        let Location { team_index, slot } = session.location();
+        let member = self.teams[team_index].remove_member(now, slot, is_expelled)?;
+        Some((session, member))
+    }
+
+    /// Inserts a member of another team at `location`, and returns its new state.
+    pub fn enter_team(
+        &mut self,
+        now: Time,
+        (mut session, mut member): (Session, Member),
+        location: Location,
+        nonce: u32,
+        is_active: bool,
+    ) -> MemberState {
+        member.enter_team(now, nonce, &mut self.random);
+        let (id, state) = (member.session(), member.state());
+        let team = &mut self.teams[location.team_index];
+        team.insert_member(now, location.slot, member);
+        session.set_location(location);
+        if !is_active {
+            session.reset_stream(None);
+        }
+        self.sessions.insert_session(id, session);
+        if is_active {
+            self.sessions.push_roster(now, id, team, None);
+        }
+        state
+    }
+
+    /// Starts the delivery in every team, and queues the new epoch for every member.
+    pub fn announce_takeover(&mut self, now: Time, activation: &Activation) {
+        let member_count = self.sessions.session_count();
+        let timeout = ANNOUNCEMENT_TIMEOUT + ANNOUNCEMENT_TIMEOUT_PER_MEMBER * member_count as u32;
+        self.sessions
+            .open_streams(ControlStreamId(self.random.random()));
+        for team_index in self.teams.list_indices() {
+            let team = &mut self.teams[team_index];
+            team.start_delivery(now, &activation.silent_sessions);
+            for member in team.members().values() {
+                let address = select_address(&activation.own_addresses, member.state().address);
+                let start = EpochStart {
+                    address: address.unwrap_or(activation.start.address),
+                    ..activation.start.clone()
+                };
+                let notice = Notice::Takeover(Box::new(start));
+                self.sessions
+                    .push_notice(now, member.session(), &notice, Urgency::Urgent(timeout));
+                // The member's move may not have reached it, or this process.
+                let route = Notice::Route(Route::from_team_index(team_index));
+                self.sessions
+                    .push_notice(now, member.session(), &route, Urgency::Routine);
+            }
+        }
+    }
+
+    pub fn announce_expulsions(&mut self, now: Time, team_index: usize, peer_ids: &[PeerId]) {
+        let urgency = Urgency::Urgent(ControlStream::DEFAULT_TIMEOUT);
+        let recipients = self.teams[team_index].take_expulsion_recipients();
+        for peer_ids in peer_ids.chunks(MAX_PEERS_PER_NOTICE) {
+            let notice = Notice::Expel(peer_ids.to_vec());
+            for session in &recipients {
+                self.sessions.push_notice(now, *session, &notice, urgency);
+            }
+        }
+    }
+
+    /// An acknowledgement may have made room for the rest of a roster.
+    pub fn continue_stream(&mut self, now: Time, id: SessionId, team_index: usize, slot: Slot) {
+        let team = &mut self.teams[team_index];
+        if team.roster().is_delta_due(slot) {
+            self.sessions
+                .push_deltas(now, id, || team.poll_roster_delta(now, slot));
+        }
+        self.sessions.schedule_stream(id);
+    }
+
+    /// Visits are spread evenly, so a new member is known to some teammates within milliseconds while
+    /// each member still gets its roster deltas in batches.
+    pub fn visit_members(&mut self, now: Time, resumed_at: Time) {
+        let mut delta_count = 0;
+        let max_urgent_count = (MAX_DELTAS_PER_TICK / 2).div_ceil(self.teams.team_count().max(1));
+        for team in self.teams.iter_mut() {
+            // The rest wait, and later changes join them.
+            for _ in 0..max_urgent_count {
+                let Some((slot, id)) = team.poll_urgent_member() else {
+                    break;
+                };
+                delta_count += self
+                    .sessions
+                    .push_deltas(now, id, || team.poll_roster_delta(now, slot));
+            }
+        }
+        for round in 0..VISITS_PER_TEAM_AND_TICK {
+            for team in self
+                .teams
+                .iter_mut()
+                .filter(|team| round < team.members().slot_count())
+            {
+                let Some((slot, id)) = team.visit_next_slot(now, resumed_at) else {
+                    continue;
+                };
+                delta_count += self
+                    .sessions
+                    .push_deltas(now, id, || team.poll_roster_delta(now, slot));
+            }
+            if delta_count >= MAX_DELTAS_PER_TICK {
+                break;
+            }
+        }
+    }
+}
