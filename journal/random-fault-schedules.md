@@ -103,3 +103,11 @@ Seeds 1 to 6,000 had four failures, each with 68 to 442 missed pairs.
 | 2534 | A partition ended during a short feed loss, and an old connection delivered heartbeats that were 3 s late. The standbys counted the leader's idle time back from their arrival, so it seemed to have sealed media 320 ms later than it had. It gave up on the repair before they took over. | The idle time counts back from the sending of the heartbeat |
 
 For seed 2534 I first guessed that the feed reports restarted too slowly, and then that the sealer flushed a last partial block. A trace of both ends showed neither.
+
+## A late heartbeat as evidence of starvation
+With shards and the later delivery changes, seed 5491 was the one failure of 6,000: 175 missed pairs. A replaced host was partitioned just after it had learned of the new leader.
+When the partition ended, the first delayed heartbeat arrived alone. It said that no media had been sealed, which had been true 2 s earlier, and its arrival counted as the leader being alive now.
+So the standby concluded that the leader ran without a feed, and took over without any members.
+
+The same fault as seed 2534, in the other half of the comparison: starvation now needs a heartbeat or a block from after the time in question. That the takeover came at 6.211 s on every seed,
+with or without attackers, ruled out the first guess, that the forgers' rejoins had counted as votes.

@@ -201,10 +201,10 @@ fn schedules_with_a_second_fault_in_a_takeover_miss_no_chunk() {
     }
 }
 
-/// In three a standby exits while it supplies the feed, and in seed 2534 a partition has just ended.
+/// In three a standby exits while it supplies the feed, and in seeds 2534 and 5491 a partition has just ended.
 #[test]
-fn schedules_with_a_second_fault_in_a_feed_loss_miss_no_chunk() {
-    for seed in [1020, 2534, 4978, 5512] {
+fn schedules_with_a_second_fault_miss_no_chunk() {
+    for seed in [1020, 2534, 4978, 5491, 5512] {
         let report = run_scenario(&Plan::new(create_scenario(seed)), NonZeroUsize::MIN, |_| {});
         assert_eq!(report.verdict, Verdict::Pass, "{report}");
     }

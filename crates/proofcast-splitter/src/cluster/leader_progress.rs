@@ -91,6 +91,12 @@ impl LeaderProgress {
         )
     }
 
+    /// Returns the time of the leader's latest heartbeat or block. What it did after that is unknown.
+    pub fn get_observation_time(&self) -> Option<Time> {
+        let sealed_at = self.list_blocks().next().map(|block| block.sealed_at);
+        sealed_at.max(self.delivered.map(|(_, sent_at)| sent_at))
+    }
+
     /// Yields the known blocks, newest first.
     pub fn list_blocks(&self) -> impl Iterator<Item = &KnownBlock> {
         self.blocks.values().rev()

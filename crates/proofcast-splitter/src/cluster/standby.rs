@@ -204,7 +204,9 @@ impl Standby {
         let stopped_at = self.progress.get_media_end_time().unwrap_or(self.heard_at);
         (ingest.find_continuation_time(now, stopped_at)).is_some_and(|since| {
             let since = since.max(self.heard_at);
-            now - since >= FEED_TIMEOUT && self.detector.alive_at() - since >= FEED_TIMEOUT / 2
+            // A heartbeat that a partition has delayed says nothing of the time since it was sent.
+            now - since >= FEED_TIMEOUT
+                && self.progress.get_observation_time() >= Some(since + FEED_TIMEOUT / 2)
         })
     }
 }
