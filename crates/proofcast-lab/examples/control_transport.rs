@@ -214,17 +214,23 @@ impl ServerCertVerifier for AcceptAnyServer {
 }
 
 /// The server authenticates no client, which favors QUIC.
+#[allow(deprecated, reason = "the splitter uses the same provider")]
 fn create_quic_configs() -> (Arc<ServerConfig>, ClientConfig) {
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
     let key = rustls::crypto::ring::sign::any_eddsa_type(
         &[&PKCS8_ED25519_PREFIX[..], &[1; 32]].concat().into(),
     )
     .unwrap();
     let certificate = SingleCertAndKey::from(CertifiedKey::new(vec![vec![0; 97].into()], key));
-    let mut server = rustls::ServerConfig::builder()
+    let mut server = rustls::ServerConfig::builder_with_provider(provider.clone())
+        .with_safe_default_protocol_versions()
+        .unwrap()
         .with_no_client_auth()
         .with_cert_resolver(Arc::new(certificate));
     server.send_tls13_tickets = 0;
-    let client = rustls::ClientConfig::builder()
+    let client = rustls::ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .unwrap()
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(AcceptAnyServer))
         .with_no_client_auth();

@@ -5,25 +5,23 @@
 
 #![allow(unsafe_code, reason = "calls a C library")]
 
-use proofcast_splitter::SplitterStatus;
 use std::time::Duration;
-use tokio::sync::watch;
 
 /// Half the time for which a splitter retains a backlog.
 const TRIM_INTERVAL: Duration = Duration::from_secs(2);
 
-/// A trim locks each arena for a time that grows with the heap. With 200,000 viewers that stopped
-/// the splitter for long enough to cause a takeover; with this many it takes milliseconds.
+/// A trim locks each arena for a time that grows with the heap. With this many viewers it takes
+/// milliseconds, and a stall of 350 ms causes a takeover.
 const MAX_TRIMMED_VIEWER_COUNT: usize = 10_000;
 
-/// Starts a thread that releases the heap's free pages while the audience in `status` is small.
-pub fn spawn_heap_trimmer(status: watch::Receiver<SplitterStatus>) {
+/// Starts a thread that releases the heap's free pages while the audience is small.
+pub fn spawn_heap_trimmer(count_viewers: impl Fn() -> usize + Send + 'static) {
     std::thread::spawn(move || {
         let mut peak_count = 0;
         loop {
             std::thread::sleep(TRIM_INTERVAL);
             // The heap of a larger audience stays until that has left.
-            let viewer_count = status.borrow().viewer_count;
+            let viewer_count = count_viewers();
             peak_count = if viewer_count == 0 {
                 0
             } else {
@@ -52,7 +50,7 @@ mod tests {
         let mut backlog = Vec::from_iter((0..BACKLOG_KIB).map(|index| (index, vec![1_u8; 1024])));
         let peak_kib = read_resident_kib();
         backlog.retain(|(index, _)| index % 1024 == 1023);
-        spawn_heap_trimmer();
+        spawn_heap_trimmer(|| 0);
         let deadline = Instant::now() + Duration::from_secs(30);
         while read_resident_kib() > peak_kib - BACKLOG_KIB / 2 {
             assert!(Instant::now() < deadline, "the resident size did not fall");

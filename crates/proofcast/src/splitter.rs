@@ -119,7 +119,10 @@ async fn run_splitter(
     info!("release {}, splitter key {key}", env!("CARGO_PKG_VERSION"));
     let mut driver = SplitterDriver::new(SystemNetwork, options)?;
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    proofcast_node::heap::spawn_heap_trimmer(driver.subscribe_status());
+    proofcast_node::heap::spawn_heap_trimmer({
+        let status = driver.subscribe_status();
+        move || status.borrow().viewer_count
+    });
     if let Some(origin) = origin {
         info!("serving blocks to caches on {}", origin.local_address());
         driver.attach_origin(origin);
