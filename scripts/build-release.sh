@@ -8,7 +8,8 @@ files=(README.md CHANGELOG.md LICENSE docs)
 case $* in
 "")
   prefix=proofcast profile=release features=--features=full
-  files+=(deploy scenarios)
+  CARGO_TARGET_DIR=target scripts/build-web.sh >&2
+  files+=(deploy scenarios target/web)
   ;;
 --viewer-only) prefix=proofcast-viewer profile=viewer features=--no-default-features ;;
 *)

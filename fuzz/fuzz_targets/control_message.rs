@@ -2,13 +2,25 @@
 
 #![no_main]
 
-use proofcast_proto::wire::{SplitterMessage, ViewerMessage, decode_message, encode_message};
+use proofcast_proto::wire::{
+    BrowserMessage, GatewayMessage, Introduction, MemberMessage, Notice, SplitterMessage,
+    ViewerMessage, decode_message, encode_message,
+};
+
+macro_rules! check_round_trips {
+    ($bytes:expr, $($message_type:ty),+) => {$(
+        if let Ok(message) = decode_message::<$message_type>($bytes) {
+            assert_eq!(decode_message(&encode_message(&message)), Ok(message));
+        }
+    )+};
+}
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    if let Ok(message) = decode_message::<ViewerMessage>(bytes) {
-        assert_eq!(decode_message(&encode_message(&message)), Ok(message));
-    }
-    if let Ok(message) = decode_message::<SplitterMessage>(bytes) {
-        assert_eq!(decode_message(&encode_message(&message)), Ok(message));
-    }
+    check_round_trips!(bytes, ViewerMessage, SplitterMessage, MemberMessage, Notice);
+    check_round_trips!(
+        bytes,
+        Vec<BrowserMessage>,
+        Vec<GatewayMessage>,
+        Introduction
+    );
 });

@@ -1,6 +1,6 @@
 //! Recovers whole packets from datagrams, with or without RTP.
 
-use std::time::Instant;
+use web_time::Instant;
 
 use bytes::Bytes;
 

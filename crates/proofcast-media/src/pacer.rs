@@ -1,6 +1,7 @@
 //! Limits a feed to real time.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use web_time::Instant;
 
 use crate::media_clock::MediaClock;
 use crate::packet::{PACKET_SIZE, Packet};

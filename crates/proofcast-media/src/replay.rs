@@ -1,7 +1,7 @@
 //! The recent packets of a stream, shared by any number of outputs.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use web_time::Instant;
 
 use bytes::Bytes;
 

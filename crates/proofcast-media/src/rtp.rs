@@ -1,7 +1,8 @@
 //! RTP (RFC 3550) header parsing and reordering.
 
 use std::collections::{HashSet, VecDeque};
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use web_time::Instant;
 
 use crate::fingerprint::compute_fingerprint;
 

@@ -1,7 +1,8 @@
 //! Splits a feed at its start points.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use web_time::Instant;
 
 use bytes::{Bytes, BytesMut};
 

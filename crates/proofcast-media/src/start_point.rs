@@ -1,7 +1,8 @@
 //! Finds the points of a stream at which a player can start.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use web_time::Instant;
 
 use crate::packet::{Packet, split_packets};
 use crate::pes::PesHeader;

@@ -1,7 +1,8 @@
 //! Decides what counts as a start point, from what a stream declares and what it really carries.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use web_time::Instant;
 
 use serde::{Deserialize, Serialize};
 

@@ -1,15 +1,16 @@
 //! An HTTP/1.1 server with bounded connections and memory.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
 use std::time::Duration;
 
 use axum::Router;
-use axum::extract::Request;
+use axum::extract::{ConnectInfo, Request};
 use axum::http::uri::Authority;
 use axum::http::{StatusCode, header};
 use axum::middleware::map_request;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
@@ -74,10 +75,10 @@ async fn accept_connections(
     loop {
         tokio::select! {
             // This `accept` retries after errors such as descriptor exhaustion.
-            (stream, _) = axum::serve::Listener::accept(&mut listener),
+            (stream, address) = axum::serve::Listener::accept(&mut listener),
                 if connections.len() < max_connection_count =>
             {
-                connections.spawn(serve_connection(stream, router.clone(), stop_receiver.clone()));
+                connections.spawn(serve_connection(stream, address, router.clone(), stop_receiver.clone()));
             }
             Some(_) = connections.join_next() => {}
             () = &mut shutdown => break,
@@ -89,16 +90,23 @@ async fn accept_connections(
 
 async fn serve_connection(
     stream: TcpStream,
+    address: SocketAddr,
     router: Router,
     mut stop_receiver: watch::Receiver<()>,
 ) {
     // This fails only if the client is already gone, which the first read reports.
     let _ = stream.set_nodelay(true);
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(move |mut request: Request<_>| {
+        request.extensions_mut().insert(ConnectInfo(address));
+        router.call(request)
+    });
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
         .max_buf_size(MAX_BUFFER_SIZE)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
+        .serve_connection(TokioIo::new(stream), service)
+        .with_upgrades();
     let mut connection = pin!(connection);
     let result = tokio::select! {
         result = &mut connection => result,

@@ -41,6 +41,8 @@ pub mod ban_log;
 #[cfg(feature = "splitter")]
 #[allow(missing_docs)]
 pub mod config;
+#[cfg(feature = "splitter")]
+pub mod gateway;
 #[cfg(all(feature = "splitter", target_os = "linux", target_env = "gnu"))]
 pub mod heap;
 #[cfg(feature = "splitter")]

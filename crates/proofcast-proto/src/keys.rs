@@ -92,6 +92,7 @@ pub(crate) enum Domain {
     Stream = 7,
     Revocation = 8,
     Live = 9,
+    Join = 10,
 }
 
 impl SecretKey {

@@ -11,8 +11,10 @@ const SCHEME: &str = "proofcast://";
 
 /// A fragment and not a query, because zsh rejects an unquoted `?`.
 const CDN_SEPARATOR: &str = "#cdn=";
+const GATEWAY_SEPARATOR: &str = "#gateways=";
+const STUN_SEPARATOR: &str = "#stun=";
 
-/// `proofcast://HOST:PORT[,HOST:PORT...]/ROOT_PUBLIC_KEY[/STREAM_NAME][#cdn=URL]`
+/// `proofcast://HOST:PORT[,HOST:PORT...]/ROOT_PUBLIC_KEY[/STREAM_NAME][#gateways=URL,...][#stun=HOST:PORT,...][#cdn=URL]`
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StreamLink {
     pub stream: StreamId,
@@ -20,6 +22,10 @@ pub struct StreamLink {
     pub splitters: Vec<String>,
     /// The HTTP cache that carries the stream's blocks.
     pub cdn_url: Option<CdnUrl>,
+    /// The WebSocket URLs of the gateways. Only a stream for browsers has any.
+    pub gateway_urls: Vec<String>,
+    /// Each is `HOST:PORT`.
+    pub stun_servers: Vec<String>,
 }
 
 #[derive(Debug, thiserror::Error, PartialEq, Eq)]
@@ -38,6 +44,10 @@ pub enum StreamLinkError {
     InvalidSplitterCount(usize),
     #[error(transparent)]
     InvalidCdnUrl(#[from] InvalidCdnUrl),
+    #[error("gateway URL {0:?} is not ws://HOST[:PORT][/PATH] or wss://HOST[:PORT][/PATH]")]
+    InvalidGatewayUrl(String),
+    #[error("STUN server {0:?} is not HOST:PORT with a port from 1 to 65535")]
+    InvalidStunServer(String),
 }
 
 impl StreamLink {
@@ -54,6 +64,30 @@ impl StreamLink {
                 stream,
                 splitters,
                 cdn_url: None,
+                gateway_urls: Vec::new(),
+                stun_servers: Vec::new(),
+            }),
+        }
+    }
+
+    /// Adds what a browser needs.
+    pub fn with_gateways(
+        self,
+        gateway_urls: Vec<String>,
+        stun_servers: Vec<String>,
+    ) -> Result<Self, StreamLinkError> {
+        if let Some(url) = gateway_urls.iter().find(|url| !is_valid_gateway_url(url)) {
+            return Err(StreamLinkError::InvalidGatewayUrl(url.clone()));
+        }
+        match stun_servers
+            .iter()
+            .find(|address| !is_valid_address(address))
+        {
+            Some(address) => Err(StreamLinkError::InvalidStunServer(address.clone())),
+            None => Ok(Self {
+                gateway_urls,
+                stun_servers,
+                ..self
             }),
         }
     }
@@ -68,6 +102,8 @@ impl FromStr for StreamLink {
             Some((text, url)) => (text, Some(url.parse()?)),
             None => (text, None),
         };
+        let (text, stun_servers) = split_list(text, STUN_SEPARATOR);
+        let (text, gateway_urls) = split_list(text, GATEWAY_SEPARATOR);
         let (splitters, key) = text
             .trim_end_matches('/')
             .split_at_checked(SCHEME.len())
@@ -87,7 +123,7 @@ impl FromStr for StreamLink {
             StreamId::new(key, name),
             splitters.split(',').map(str::to_owned).collect(),
         )?;
-        Ok(Self { cdn_url, ..link })
+        Self { cdn_url, ..link }.with_gateways(gateway_urls, stun_servers)
     }
 }
 
@@ -99,8 +135,31 @@ impl fmt::Display for StreamLink {
             self.splitters.join(","),
             self.stream.name().append_to(self.stream.root_key())
         )?;
+        for (separator, items) in [
+            (GATEWAY_SEPARATOR, &self.gateway_urls),
+            (STUN_SEPARATOR, &self.stun_servers),
+        ] {
+            if !items.is_empty() {
+                write!(formatter, "{separator}{}", items.join(","))?;
+            }
+        }
         (self.cdn_url.iter()).try_for_each(|url| write!(formatter, "{CDN_SEPARATOR}{url}"))
     }
+}
+
+/// Returns the text before `separator`, and the comma-separated items after it.
+fn split_list<'a>(text: &'a str, separator: &str) -> (&'a str, Vec<String>) {
+    match text.split_once(separator) {
+        Some((text, list)) => (text, list.split(',').map(str::to_owned).collect()),
+        None => (text, Vec::new()),
+    }
+}
+
+/// Apart from its scheme, it has the form of a cache's URL.
+fn is_valid_gateway_url(url: &str) -> bool {
+    (url.strip_prefix("ws")).is_some_and(|rest| {
+        !rest.contains([',', '#']) && format!("http{rest}").parse::<CdnUrl>().is_ok()
+    })
 }
 
 pub(crate) fn is_valid_address(address: &str) -> bool {
@@ -112,4 +171,42 @@ pub(crate) fn is_valid_address(address: &str) -> bool {
         port.parse::<u16>().is_ok_and(|port| port != 0)
             && (is_name || address.parse::<SocketAddr>().is_ok())
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SecretKey;
+
+    #[test]
+    fn link_for_browsers_round_trips_and_names_its_invalid_part() {
+        let prefix = format!(
+            "proofcast://a:1/{}/web",
+            SecretKey::from_bytes(&[1; 32]).public_key()
+        );
+        let text = format!("{prefix}#gateways=wss://b/gateway,ws://c:2#stun=d:3#cdn=https://e/f");
+        let link: StreamLink = text.parse().unwrap();
+        assert_eq!(link.gateway_urls, ["wss://b/gateway", "ws://c:2"]);
+        assert_eq!(link.stun_servers, ["d:3"]);
+        assert_eq!(link.to_string(), text);
+        for (suffix, expected) in [
+            (
+                "#gateways=https://b",
+                StreamLinkError::InvalidGatewayUrl("https://b".into()),
+            ),
+            (
+                "#gateways=",
+                StreamLinkError::InvalidGatewayUrl(String::new()),
+            ),
+            (
+                "#gateways=ws://b#stun=d",
+                StreamLinkError::InvalidStunServer("d".into()),
+            ),
+        ] {
+            assert_eq!(
+                format!("{prefix}{suffix}").parse::<StreamLink>(),
+                Err(expected)
+            );
+        }
+    }
 }

@@ -53,6 +53,9 @@ pub struct Limits {
     /// Teams that stay open however small the audience. It saves moves during a steep kickoff.
     pub min_team_count: u32,
     pub max_team_count: u32,
+    /// Whether neighbors may send each other WebRTC signalling. It follows from `[browsers]`.
+    #[serde(skip)]
+    pub forwards_signalling: bool,
     /// The threads that run the teams: a power of two. By default the driver selects it.
     pub shard_count: Option<u32>,
     /// The splitter keeps all that it sends below this rate.
@@ -90,6 +93,7 @@ impl Default for Limits {
             min_team_count: 1,
             // 10 Gb/s is 8 streams of 3 Mb/s for each, and 200,000 viewers leave room to replace crashed ones.
             max_team_count: 416,
+            forwards_signalling: false,
             shard_count: None,
             uplink_kbps: 10_000_000,
             fallback_kbps: None,

@@ -84,12 +84,35 @@ pub struct ViewerConfig {
     /// Caps the teammates that the viewer talks to and that learn its address, as for a router with a
     /// small NAT table. The viewer then holds only its neighbors, at most 32, and relays to them.
     pub max_peer_count: Option<usize>,
+    /// How the viewer reaches its teammates.
+    pub peer_transport: PeerTransport,
     /// Whether the driver answers [`ViewerEvent::Fetch`] from an HTTP cache.
     pub has_cache: bool,
     /// The base URL of that cache, from the link. Only the driver reads it.
     pub cdn_url: Option<CdnUrl>,
     /// Whether the viewer requests the chunks that it lacks. Only the lab turns it off.
     pub(crate) is_repair_enabled: bool,
+}
+
+/// How a viewer exchanges datagrams with its teammates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum PeerTransport {
+    /// At the addresses in the roster.
+    Udp,
+    /// At [`get_channel_address`]. The driver opens a channel for each [`ViewerEvent::PeerAdded`].
+    DataChannels,
+    /// The viewer sends no datagram at all, so no roster lists it. It plays from the cache or the splitter.
+    None,
+}
+
+/// Returns the address that stands for the data channel to `peer_id`. Its port is 0, which no socket has.
+pub fn get_channel_address(peer_id: PeerId) -> SocketAddr {
+    (
+        std::array::from_fn::<u8, 16, _>(|index| peer_id.0[index]),
+        0,
+    )
+        .into()
 }
 
 /// What happened on a control connection.
@@ -174,6 +197,13 @@ pub enum ViewerEvent {
     PeerRemoved {
         /// The peer's public key.
         peer_id: PeerId,
+    },
+    /// A neighbor has called [`crate::Viewer::send_signalling`]. The payload is untrusted.
+    Signalling {
+        /// The peer's public key.
+        peer_id: PeerId,
+        /// What the neighbor sent.
+        payload: Bytes,
     },
     /// `peer_id` sent content that the splitter did not sign.
     ForgeryRejected {
@@ -290,6 +320,27 @@ pub struct ViewerCounters {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct FetchId(pub u64);
 
+impl ViewerStatus {
+    /// Returns the text for [`Self::problem`], given why the driver reaches no splitter, and the
+    /// last answer to a join unless that was a welcome.
+    pub fn describe_problem(
+        &self,
+        connection_error: Option<&str>,
+        refusal: Option<Refusal>,
+    ) -> Option<String> {
+        Some(match (self.state, connection_error, refusal) {
+            (ViewerState::Watching | ViewerState::Ended, ..) => return None,
+            (ViewerState::Waiting, ..) if self.errored_second_count == 0 => {
+                "the splitter answers, but the stream has not started".to_owned()
+            }
+            (ViewerState::Waiting, ..) => "the splitter answers, but no media arrives".to_owned(),
+            (_, Some(error), _) => error.to_owned(),
+            (_, _, Some(refusal)) => refusal.to_string(),
+            _ => "no splitter has answered yet".to_owned(),
+        })
+    }
+}
+
 impl ViewerConfig {
     /// Returns the settings of a viewer without a ticket and without limits.
     pub fn new(stream: StreamId, splitters: Vec<SocketAddr>, identity: SecretKey) -> Self {
@@ -302,6 +353,7 @@ impl ViewerConfig {
             ticket: None,
             max_upload_kbps: None,
             max_peer_count: None,
+            peer_transport: PeerTransport::Udp,
             has_cache: false,
             cdn_url: None,
             is_repair_enabled: true,

@@ -57,7 +57,7 @@ mod verifier;
 mod viewer;
 
 pub use api::{
-    ControlEvent, FetchId, MediaPath, ViewerConfig, ViewerCounters, ViewerEvent, ViewerProtocol,
-    ViewerState, ViewerStatus,
+    ControlEvent, FetchId, MediaPath, PeerTransport, ViewerConfig, ViewerCounters, ViewerEvent,
+    ViewerProtocol, ViewerState, ViewerStatus, get_channel_address,
 };
 pub use viewer::Viewer;

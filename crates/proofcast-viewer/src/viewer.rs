@@ -1,6 +1,5 @@
 //! Routes the driver's inputs to the viewer's parts, and each part's outputs to the others.
 
-use proofcast_proto::wire::RosterState;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -9,12 +8,14 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use proofcast_proto::cache::{CachePath, VerifiedLiveDocument};
-use proofcast_proto::wire::{Datagram, DeliveryMode, Message, Origin, PendingFragment, Signal};
+use proofcast_proto::wire::{
+    Datagram, DeliveryMode, MemberMessage, Message, Origin, PendingFragment, RosterState, Signal,
+};
 use proofcast_proto::{ConnectionId, DatagramOutcome, PeerId, Slot, Time, TimerTable, millis};
 
 use crate::api::{
-    ControlEvent, FetchId, MediaPath, ViewerConfig, ViewerCounters, ViewerEvent, ViewerProtocol,
-    ViewerStatus,
+    ControlEvent, FetchId, MediaPath, PeerTransport, ViewerConfig, ViewerCounters, ViewerEvent,
+    ViewerProtocol, ViewerStatus,
 };
 use crate::cache_client::{CacheClient, CacheResponse};
 use crate::egress::{EgressScheduler, Transmit};
@@ -113,6 +114,23 @@ impl Viewer {
     /// Replaces [`ViewerConfig::ticket`] for every later join.
     pub fn set_ticket(&mut self, ticket: String) {
         self.session.set_ticket(ticket);
+    }
+
+    /// Tells the viewer that its datagrams reach the splitters from another address from now on.
+    pub fn handle_address_change(&mut self) {
+        self.session.ping_all_splitters();
+    }
+
+    /// Tells a viewer with [`PeerTransport::DataChannels`] that datagrams now reach `peer_id`.
+    pub fn handle_channel_opened(&mut self, now: Time, peer_id: PeerId) {
+        self.peers.handle_channel_opened(now, peer_id);
+    }
+
+    /// Sends `payload` through the splitter to the neighbor `peer_id`. A takeover can lose it.
+    pub fn send_signalling(&mut self, now: Time, peer_id: PeerId, payload: Bytes) {
+        if let Some(slot) = self.peers.find_slot(peer_id) {
+            (self.session).send_member_message(now, &MemberMessage::Signalling(slot, payload));
+        }
     }
 
     #[cfg(feature = "lab")]
@@ -483,6 +501,10 @@ impl Viewer {
                     self.events.extend(change.map(ViewerEvent::from));
                 }
             }
+            SessionEvent::Signalling(slot, payload) => self.events.extend(
+                (self.peers.get_peer_id(slot))
+                    .map(|peer_id| ViewerEvent::Signalling { peer_id, payload }),
+            ),
             SessionEvent::Admitted => {
                 self.reporter.schedule_resubmission(now);
                 self.timers.set_deadline(Timer::Tick, now);
@@ -612,7 +634,7 @@ impl ViewerProtocol for Viewer {
 
     fn poll_transmit(&mut self, now: Time, datagram: &mut Vec<u8>) -> Option<SocketAddr> {
         let mut destination = self.dequeue_fragment(datagram);
-        while destination.is_none() {
+        while destination.is_none() || self.config.peer_transport == PeerTransport::None {
             let (recipient, message) = self.dequeue_message(now)?;
             destination = self.encode_datagram(recipient, &message, datagram);
         }

@@ -1,7 +1,7 @@
 //! The commands that the viewer-only build leaves out.
 
 use crate::stream_arguments::StreamArguments;
-use crate::{bans, certify, demo, init, lab, link, matches, report, revoke, splitter};
+use crate::{bans, certify, demo, gateway, init, lab, link, matches, report, revoke, splitter};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -13,6 +13,8 @@ pub enum Command {
     Link(StreamArguments),
     /// Broadcast a feed, as the active splitter or a standby
     Splitter(splitter::Arguments),
+    /// Connect browsers to the splitters of a stream
+    Gateway(gateway::Arguments),
     /// End the match, or start the next one
     #[command(subcommand)]
     Match(matches::Command),
@@ -39,6 +41,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Init(arguments) => init::run_command(arguments),
         Command::Link(arguments) => link::run_command(arguments),
         Command::Splitter(arguments) => splitter::run_command(arguments),
+        Command::Gateway(arguments) => gateway::run_command(arguments),
         Command::Match(command) => matches::run_command(command),
         Command::Report(arguments) => report::run_command(arguments),
         Command::Bans(arguments) => bans::run_command(arguments),

@@ -15,6 +15,8 @@ mod certify;
 #[cfg(feature = "full")]
 mod demo;
 #[cfg(feature = "full")]
+mod gateway;
+#[cfg(feature = "full")]
 mod init;
 #[cfg(feature = "full")]
 mod lab;

@@ -9,7 +9,9 @@ use anyhow::{Context, ensure};
 use proofcast_node::Clock;
 use proofcast_node::key_file::{KeyKind, generate_key, load_certificate, load_or_create_key};
 use proofcast_node::output::{OutputUrl, launch_player, serve_viewer_http, write_output};
-use proofcast_node::viewer::{DriverOptions, Playback, ViewerConfig, ViewerState, resolve_link};
+use proofcast_node::viewer::{
+    DriverOptions, PeerTransport, Playback, ViewerConfig, ViewerState, resolve_link,
+};
 use proofcast_proto::Role;
 use tokio::net::TcpListener;
 use tokio::task::{JoinHandle, JoinSet};
@@ -46,6 +48,9 @@ pub struct Arguments {
     /// Exchange datagrams with at most this many viewers, for a router with a small NAT table
     #[arg(long = "max-peers", value_name = "COUNT", value_parser = clap::value_parser!(u16).range(8..))]
     max_peer_count: Option<u16>,
+    /// Upload nothing and show this computer's address to no viewer; play from the cache or the splitter
+    #[arg(long, conflicts_with_all = ["max_upload_kbps", "max_peer_count", "monitor_credential"])]
+    no_peers: bool,
     /// The ticket from the broadcaster's login, if the stream needs one
     #[arg(
         long,
@@ -109,6 +114,11 @@ async fn watch_stream(arguments: Arguments) -> anyhow::Result<()> {
         });
     }
     tracing::info!("watching as peer {peer_id}; player: http://{http_address}/");
+    if !arguments.no_peers {
+        tracing::info!(
+            "this viewer uploads to other viewers, who see its IP address; --no-peers turns that off"
+        );
+    }
 
     let mut output_result = Ok(Ok(()));
     let shutdown = async {
@@ -152,6 +162,9 @@ async fn create_config(arguments: &Arguments) -> anyhow::Result<ViewerConfig> {
         .unwrap_or_else(|_| proofcast_node::viewer::create_config(&link, identity));
     config.max_upload_kbps = arguments.max_upload_kbps;
     config.max_peer_count = arguments.max_peer_count.map(usize::from);
+    if arguments.no_peers {
+        config.peer_transport = PeerTransport::None;
+    }
     config.ticket = load_ticket(
         arguments.ticket_file.as_deref(),
         arguments.ticket.as_deref(),

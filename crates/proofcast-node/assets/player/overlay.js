@@ -7,7 +7,7 @@ const LIVE_THRESHOLD_SECONDS = 4;
 const NOTICES = { waiting: "Waiting for the stream…", reconnecting: "Reconnecting…" };
 
 export class Overlay {
-  /** Why the viewer has no media, or null. */
+  /** @type {string | null} Why the viewer has no media. */
   problem = null;
   #video;
   #codecAdvice;

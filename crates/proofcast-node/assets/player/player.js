@@ -28,6 +28,7 @@ export class LivePlayer {
   #codecs = { codecs: [], unsupportedCodecs: [] };
   #position = 0;
   #progressTimeMs = -Infinity;
+  #abortController = new AbortController();
 
   /** `openStream(signal)` resolves to a ReadableStream of MPEG-TS bytes that begins at a keyframe. */
   constructor(video, openStream) {
@@ -38,15 +39,22 @@ export class LivePlayer {
   /** Starts to play, and calls `onUpdate` with a {@link Playback} several times a second. */
   startPlayback(onUpdate) {
     if (!mpegts.isSupported()) {
-      onUpdate({ condition: "unplayable", delaySeconds: 0, ...this.#codecs });
+      // Later, so that a caller can first add its listeners.
+      setTimeout(() => onUpdate({ condition: "unplayable", delaySeconds: 0, ...this.#codecs }));
       return;
     }
     mpegts.LoggingControl.enableVerbose = false;
-    this.#video.addEventListener("play", () => {
-      if (this.#session.isSuspended) this.#restartSession();
-    });
+    const { signal } = this.#abortController;
+    this.#video.addEventListener("play", () => this.#session.isSuspended && this.#restartSession(), { signal });
     this.#restartSession();
-    setInterval(() => onUpdate(this.#checkPlayback()), CHECK_INTERVAL_MS);
+    const timer = setInterval(() => onUpdate(this.#checkPlayback()), CHECK_INTERVAL_MS);
+    signal.addEventListener("abort", () => clearInterval(timer));
+  }
+
+  /** Closes the stream and releases the video element. */
+  destroy() {
+    if (!this.#abortController.signal.aborted) this.#session?.destroy();
+    this.#abortController.abort();
   }
 
   setMatchEnded(hasMatchEnded) {

@@ -51,10 +51,21 @@ pub struct ConfigFile {
     pub private_addresses: BTreeMap<String, String>,
     pub store: StoreConfig,
     pub tickets: Option<TicketConfig>,
+    pub browsers: Option<BrowserConfig>,
     #[serde(default)]
     pub limits: Limits,
     #[serde(default)]
     pub delivery: DeliveryConfig,
+}
+
+/// The `[browsers]` table.
+#[derive(Clone, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BrowserConfig {
+    pub gateway_urls: Vec<String>,
+    pub gateway_networks: Vec<ipnet::IpNet>,
+    #[serde(default)]
+    pub stun_servers: Vec<String>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -104,7 +115,8 @@ impl ConfigFile {
             .take(StreamLink::MAX_SPLITTER_COUNT);
         let mut link = StreamLink::new(self.stream, addresses.cloned().collect())?;
         link.cdn_url.clone_from(&self.cdn_url);
-        Ok(link)
+        let browsers = self.browsers.clone().unwrap_or_default();
+        link.with_gateways(browsers.gateway_urls, browsers.stun_servers)
     }
 
     /// Loads the keys, and opens the store and the spool, for the process that listens on `listen_address`.
@@ -140,7 +152,10 @@ impl ConfigFile {
                 .transpose()
                 .map_err(convert_error)?,
             first_block_sequence: 0,
-            limits: self.limits.clone(),
+            limits: Limits {
+                forwards_signalling: self.browsers.is_some(),
+                ..self.limits.clone()
+            },
             delivery: self.delivery.clone(),
         };
         config
@@ -155,6 +170,7 @@ impl ConfigFile {
                     private: self.private_addresses.get(&entry.host_port).cloned(),
                 })
                 .collect(),
+            gateway_networks: self.browsers.clone().unwrap_or_default().gateway_networks,
             store: self.open_store()?,
             spool: spool::open_spool(&self.path, self.spool_directory.as_deref(), self.stream)
                 .map_err(convert_error)?,
@@ -218,6 +234,15 @@ impl ConfigFile {
                 .into());
             }
             StreamLink::new(self.stream, vec![private_address.clone()])?;
+        }
+        if let Some(browsers) = &self.browsers {
+            if browsers.gateway_urls.is_empty() || browsers.gateway_networks.is_empty() {
+                return Err(
+                    "[browsers] needs at least one entry in gateway_urls and in gateway_networks"
+                        .into(),
+                );
+            }
+            self.create_link()?;
         }
         self.store.validate()?;
         self.limits.validate()?;

@@ -20,7 +20,7 @@ use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 
 pub use self::counters::OriginCounters;
-pub use self::response::create_block_response;
+pub use self::response::{add_cors_headers, create_block_response};
 use self::service::OriginService;
 use crate::http_server::serve_public_http;
 

@@ -59,7 +59,8 @@ pub(super) fn create_error_response(status: StatusCode) -> Response {
     (status, detail, [(header::CACHE_CONTROL, "no-store")]).into_response()
 }
 
-pub(super) fn add_cors_headers(response: Response) -> Response {
+/// Lets a page of any origin read `response`.
+pub fn add_cors_headers(response: Response) -> Response {
     let headers = [
         (header::ACCESS_CONTROL_ALLOW_ORIGIN, "*"),
         (header::ACCESS_CONTROL_EXPOSE_HEADERS, "Content-Range"),

@@ -5,9 +5,13 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use proofcast_proto::ConnectionId;
-use proofcast_proto::wire::MAX_VIEWER_MESSAGE_SIZE;
+use ipnet::IpNet;
+use proofcast_proto::wire::{
+    Introduction, MAX_VIEWER_MESSAGE_SIZE, Refusal, SplitterMessage, decode_message, encode_message,
+};
+use proofcast_proto::{ConnectionId, StreamId};
 use proofcast_splitter::HandshakeLimiter;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::runtime::Handle;
 use tokio::task::{AbortHandle, JoinSet};
 
@@ -30,7 +34,10 @@ const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 
 pub struct Acceptor<N> {
     pub clock: Clock,
+    pub stream: StreamId,
     pub uplink_kbps: u32,
+    /// Empty unless the stream is for browsers.
+    pub gateway_networks: Vec<IpNet>,
     pub tls: TlsServer,
     pub updates: UpdateSender,
     pub server_links: Arc<ServerLinks<N>>,
@@ -50,7 +57,10 @@ impl<N: Network> Acceptor<N> {
                 pending.remove(address, id);
             }
             match result {
-                Ok((_, address)) if !limiter.try_accept(self.clock.now(), address.ip()) => {}
+                // A gateway limits its browsers by their own addresses.
+                Ok((_, address))
+                    if !self.is_gateway(address)
+                        && !limiter.try_accept(self.clock.now(), address.ip()) => {}
                 Ok((stream, address)) => {
                     let handshake = self.clone().open_connection(stream, address, id);
                     let task = tasks.spawn(async move {
@@ -84,18 +94,36 @@ impl<N: Network> Acceptor<N> {
         }
     }
 
+    fn is_gateway(&self, address: SocketAddr) -> bool {
+        (self.gateway_networks.iter()).any(|network| network.contains(&address.ip().to_canonical()))
+    }
+
     async fn open_connection(
         self: Arc<Self>,
         stream: N::Stream,
-        address: SocketAddr,
+        mut address: SocketAddr,
         id: ConnectionId,
     ) -> io::Result<()> {
         let (stream, identity) = self.tls.accept(stream).await?;
         // Boxed, so that the long-lived task does not reserve room for moved copies of it.
         let mut stream = Box::new(stream);
-        let first_message = read_frame(&mut stream, MAX_VIEWER_MESSAGE_SIZE).await?;
+        let mut first_message = read_frame(&mut stream, MAX_VIEWER_MESSAGE_SIZE).await?;
         let peer_id = match identity {
-            ClientIdentity::Viewer(peer_id) => peer_id,
+            ClientIdentity::Viewer(peer_id) if self.gateway_networks.is_empty() => peer_id,
+            ClientIdentity::Viewer(_) => return send_refusal(stream, Refusal::BrowsersOnly).await,
+            ClientIdentity::Gateway(challenge) if self.is_gateway(address) => {
+                let introduction: Introduction =
+                    decode_message(&first_message).map_err(io::Error::other)?;
+                let Some(peer_id) = introduction.proof.verify(self.stream, &challenge) else {
+                    return send_refusal(stream, Refusal::InvalidCredential).await;
+                };
+                address = introduction.address;
+                first_message = read_frame(&mut stream, MAX_VIEWER_MESSAGE_SIZE).await?;
+                peer_id
+            }
+            ClientIdentity::Gateway(_) => {
+                return send_refusal(stream, Refusal::UnknownGateway).await;
+            }
             ClientIdentity::Splitter(key) => {
                 let links = self.server_links.clone();
                 self.server_link_runtime.spawn(links.serve_inbound_link(
@@ -126,4 +154,12 @@ impl<N: Network> Acceptor<N> {
         });
         Ok(())
     }
+}
+
+async fn send_refusal(stream: impl AsyncRead + AsyncWrite, refusal: Refusal) -> io::Result<()> {
+    let (sender, connection) = Connection::new(MAX_CONTROL_QUEUE_SIZE);
+    let _ = sender.try_send(encode_message(&SplitterMessage::Refusal(refusal)));
+    drop(sender);
+    (connection.exchange_messages(stream, MAX_VIEWER_MESSAGE_SIZE, drop)).await;
+    Ok(())
 }

@@ -78,6 +78,8 @@ pub struct SplitterOptions {
     pub listen_address: SocketAddr,
     /// The names of the processes in `config.servers`.
     pub server_names: Vec<ServerNames>,
+    /// If there are any, the stream admits only the browsers of gateways in these networks.
+    pub gateway_networks: Vec<ipnet::IpNet>,
     pub store: Box<dyn Store>,
     pub spool: Spool,
     pub clock: Clock,
@@ -187,7 +189,9 @@ impl SplitterDriver {
         let (updates, viewer_updates) = UpdateSender::new();
         let acceptor = Arc::new(Acceptor {
             clock,
+            stream: config.stream,
             uplink_kbps: config.limits.uplink_kbps,
+            gateway_networks: options.gateway_networks,
             tls: TlsServer::new(
                 config.stream,
                 &config.key,

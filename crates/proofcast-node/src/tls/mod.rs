@@ -20,6 +20,8 @@ use rustls::{AlertDescription, CertificateError, DigitallySignedStruct, Signatur
 use tokio_rustls::{TlsConnector, client};
 
 #[cfg(feature = "splitter")]
+pub(crate) use self::server::export_challenge;
+#[cfg(feature = "splitter")]
 pub use self::server::{ClientIdentity, TlsServer};
 use crate::network::Network;
 use crate::trust::TrustStore;

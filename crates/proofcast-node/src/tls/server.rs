@@ -17,6 +17,10 @@ use super::{
 use crate::trust::TrustStore;
 
 const SPLITTER_ALPN: &str = "proofcast-splitter";
+const GATEWAY_ALPN: &str = "proofcast-gateway";
+
+/// The label of the exported keying material (RFC 8446, section 7.5).
+const CHALLENGE_LABEL: &[u8] = b"EXPORTER-proofcast-join";
 
 /// Accepts viewers and other splitters on one port.
 #[derive(Clone)]
@@ -32,9 +36,20 @@ pub enum ClientIdentity {
     Viewer(PeerId),
     /// The holder of this key, which is certified as a splitter of the stream.
     Splitter(PublicKey),
+    /// A gateway, which proves nothing. Its browser has to sign this challenge.
+    Gateway([u8; 32]),
 }
 
 impl TlsClient {
+    /// Creates the client with which a gateway connects for its browsers. Any `key` will do.
+    pub fn for_gateway(stream: StreamId, key: &SecretKey) -> Self {
+        Self::new(
+            stream,
+            create_signer(key, key.public_key().0.to_vec()),
+            GATEWAY_ALPN,
+        )
+    }
+
     /// Creates the client with which a splitter connects to the other splitters of `stream`.
     pub fn for_splitter(stream: StreamId, key: &SecretKey, certificate: &Certificate) -> Self {
         Self::new(
@@ -59,7 +74,7 @@ impl TlsServer {
             .expect("the provider has TLS 1.3 cipher suites")
             .with_client_cert_verifier(verifier.clone())
             .with_cert_resolver(create_signer(key, certificate.to_bytes()));
-        config.alpn_protocols = [VIEWER_ALPN, SPLITTER_ALPN]
+        config.alpn_protocols = [VIEWER_ALPN, SPLITTER_ALPN, GATEWAY_ALPN]
             .map(|alpn| format_alpn(alpn, stream))
             .into();
         config.send_tls13_tickets = 0;
@@ -89,10 +104,17 @@ impl TlsServer {
                 .verifier
                 .verify_splitter(entry)
                 .map(ClientIdentity::Splitter),
+            _ if has_alpn(GATEWAY_ALPN) => Ok(ClientIdentity::Gateway(export_challenge(session))),
             _ => Err(rustls::Error::NoApplicationProtocol),
         };
         Ok((stream, identity.map_err(io::Error::other)?))
     }
+}
+
+/// Returns bytes that both ends of `connection` derive, and those of no other connection.
+pub(crate) fn export_challenge<Data>(connection: &rustls::ConnectionCommon<Data>) -> [u8; 32] {
+    (connection.export_keying_material([0; 32], CHALLENGE_LABEL, None))
+        .expect("the handshake is complete")
 }
 
 impl ClientCertVerifier for Verifier {

@@ -18,8 +18,8 @@ pub use proofcast_proto::{
     Certificate, Epoch, PeerId, SecretKey, StreamId, StreamLink, StreamLinkError,
 };
 pub use proofcast_viewer::{
-    ControlEvent, MediaPath, Viewer, ViewerConfig, ViewerCounters, ViewerEvent, ViewerProtocol,
-    ViewerState, ViewerStatus,
+    ControlEvent, MediaPath, PeerTransport, Viewer, ViewerConfig, ViewerCounters, ViewerEvent,
+    ViewerProtocol, ViewerState, ViewerStatus,
 };
 use tokio::sync::watch;
 use tokio::time::timeout;

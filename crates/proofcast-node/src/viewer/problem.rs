@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use proofcast_proto::Time;
 use proofcast_proto::wire::Refusal;
-use proofcast_viewer::{ViewerEvent, ViewerState, ViewerStatus};
+use proofcast_viewer::{ViewerEvent, ViewerStatus};
 
 /// An ordinary start takes less, so it logs no warning.
 const LOG_DELAY: Duration = Duration::from_secs(5);
@@ -63,17 +63,10 @@ impl ProblemReporter {
     }
 
     fn describe_problem(&self, status: &ViewerStatus, failures: NetworkFailures) -> Option<String> {
-        let cause = match (status.state, failures.connection_error, self.refusal) {
-            (ViewerState::Watching | ViewerState::Ended, ..) => return None,
-            (ViewerState::Waiting, ..) if status.errored_second_count == 0 => {
-                "the splitter answers, but the stream has not started".to_owned()
-            }
-            (ViewerState::Waiting, ..) => "the splitter answers, but no media arrives".to_owned(),
-            (_, Some(error), _) => error.to_owned(),
-            (_, _, Some(refusal)) => refusal.to_string(),
-            _ if failures.lacks_addresses => "no splitter name in the link resolves".to_owned(),
-            _ => "no splitter has answered yet".to_owned(),
-        };
+        let lookup_error = (failures.lacks_addresses && self.refusal.is_none())
+            .then_some("no splitter name in the link resolves");
+        let cause =
+            status.describe_problem(failures.connection_error.or(lookup_error), self.refusal)?;
         let counters = &status.counters;
         Some(match failures.cache_error {
             Some(error) => format!("{cause}; the HTTP cache fails: {error}"),
@@ -89,6 +82,8 @@ impl ProblemReporter {
 
 #[cfg(test)]
 mod tests {
+    use proofcast_viewer::ViewerState;
+
     use super::*;
 
     #[test]

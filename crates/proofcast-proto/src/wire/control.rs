@@ -97,6 +97,8 @@ pub enum Notice {
     Revocation(Revocation),
     /// On a ticketed stream, for a member whose pings ask for them.
     BlockKeys(BlockKeyPair),
+    /// What the neighbor in this slot sent as [`MemberMessage::Signalling`].
+    Signalling(Slot, Bytes),
 }
 
 /// A message on the [`crate::ControlStream`] from a viewer to the active splitter.
@@ -106,6 +108,8 @@ pub enum MemberMessage {
     Report(Bytes),
     /// Sent once on each stream but the first of a session.
     RosterState(RosterState),
+    /// Sets up a data channel with the neighbor in this slot. Only a stream for browsers forwards it.
+    Signalling(Slot, Bytes),
 }
 
 /// The roster that a viewer holds. The splitter answers with the differences.

@@ -2,6 +2,7 @@
 
 mod control;
 mod datagram;
+mod gateway;
 mod link;
 mod playback_report;
 mod reader;
@@ -19,6 +20,9 @@ pub use control::{
 pub use datagram::CHUNK_WIRE_SIZE;
 pub use datagram::{
     Datagram, IP_AND_UDP_HEADER_SIZE, MAX_DATAGRAM_SIZE, Message, Origin, Purpose, Scope, Slice,
+};
+pub use gateway::{
+    BrowserMessage, GatewayMessage, IdentityProof, Introduction, MAX_SIGNALLING_SIZE,
 };
 pub use link::Link;
 pub use link::PendingFragment;

@@ -42,6 +42,10 @@ pub enum Refusal {
         "no other viewer supplies this one, probably because its network blocks UDP, and the splitter has no uplink left for it"
     )]
     FallbackExhausted,
+    #[error("this stream is for browsers; open the broadcaster's page, or use the link for apps")]
+    BrowsersOnly,
+    #[error("the gateway's address is not in browsers.gateway_networks of the splitter's config")]
+    UnknownGateway,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -92,6 +96,8 @@ impl Refusal {
             Self::MatchEnded => "match_ended",
             Self::NoMatch => "no_match",
             Self::FallbackExhausted => "fallback_exhausted",
+            Self::BrowsersOnly => "browsers_only",
+            Self::UnknownGateway => "unknown_gateway",
         }
     }
 

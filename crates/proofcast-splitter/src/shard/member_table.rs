@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use proofcast_proto::wire::{EpochStart, Notice};
 use proofcast_proto::{
     ControlStream, ControlStreamId, PeerId, Route, SessionId, Slot, Time, Urgency, millis,
@@ -36,6 +37,7 @@ pub struct MemberTable {
     pub sessions: SessionTable,
     pub random: StdRng,
     team_config: TeamConfig,
+    forwards_signalling: bool,
 }
 
 impl MemberTable {
@@ -46,6 +48,7 @@ impl MemberTable {
             sessions: SessionTable::default(),
             random: StdRng::from_seed(seed),
             team_config: TeamConfig::new(config),
+            forwards_signalling: config.limits.forwards_signalling,
         }
     }
 
@@ -141,6 +144,23 @@ impl MemberTable {
             for session in &recipients {
                 self.sessions.push_notice(now, *session, &notice, urgency);
             }
+        }
+    }
+
+    /// Passes `payload` from the member `id` to the one in `neighbor`, if the two are neighbors.
+    pub fn forward_signalling(&mut self, now: Time, id: SessionId, neighbor: Slot, payload: Bytes) {
+        let Some(session) = self.sessions.get_session(id) else {
+            return;
+        };
+        let Location { team_index, slot } = session.location();
+        let team = &mut self.teams[team_index];
+        if self.forwards_signalling
+            && let Some(recipient) = team.find_neighbor(slot, neighbor)
+            && session.take_signalling_tokens(now, payload.len())
+        {
+            // The recipient must know of the edge first.
+            (self.sessions).push_deltas(now, recipient, || team.poll_roster_delta(now, neighbor));
+            (self.sessions).forward_notice(now, recipient, &Notice::Signalling(slot, payload));
         }
     }
 

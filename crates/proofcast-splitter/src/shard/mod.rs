@@ -540,19 +540,7 @@ impl Shard {
             }
             Signal::Segment(segment) if self.epoch.is_active() => {
                 for message in session.handle_segment(now, segment) {
-                    match message {
-                        MemberMessage::Report(proof) => push_report(
-                            &mut self.outputs,
-                            ShardOutput::Report(id, Report::Proof(proof)),
-                        ),
-                        MemberMessage::RosterState(state) if !team.roster().has_snapshot(slot) => {
-                            self.members
-                                .sessions
-                                .push_roster(now, id, team, Some(&state));
-                            self.outputs.push_back(ShardOutput::MemberResumed(id));
-                        }
-                        MemberMessage::RosterState(_) => {}
-                    }
+                    self.handle_member_message(now, id, Location { team_index, slot }, message);
                 }
                 self.members.continue_stream(now, id, team_index, slot);
             }
@@ -581,6 +569,30 @@ impl Shard {
         }
         self.drain_team(team_index);
         Ok(())
+    }
+
+    fn handle_member_message(
+        &mut self,
+        now: Time,
+        id: SessionId,
+        location: Location,
+        message: MemberMessage,
+    ) {
+        let team = &mut self.members.teams[location.team_index];
+        match message {
+            MemberMessage::Report(proof) => push_report(
+                &mut self.outputs,
+                ShardOutput::Report(id, Report::Proof(proof)),
+            ),
+            MemberMessage::RosterState(state) if !team.roster().has_snapshot(location.slot) => {
+                (self.members.sessions).push_roster(now, id, team, Some(&state));
+                self.outputs.push_back(ShardOutput::MemberResumed(id));
+            }
+            MemberMessage::RosterState(_) => {}
+            MemberMessage::Signalling(neighbor, payload) => {
+                self.members.forward_signalling(now, id, neighbor, payload)
+            }
+        }
     }
 
     fn handle_request(&mut self, now: Time, id: SessionId, path: Path, request: &BlockSignal) {

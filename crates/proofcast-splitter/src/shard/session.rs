@@ -6,7 +6,8 @@ use std::net::{IpAddr, SocketAddr};
 
 use proofcast_proto::rate_limit::{FairBudget, TokenBucket, Usage};
 use proofcast_proto::wire::{
-    Datagram, Link, Message, Notice, Origin, Signal, Slice, TurnKey, encode_message,
+    Datagram, Link, MAX_SIGNALLING_SIZE, Message, Notice, Origin, Signal, Slice, TurnKey,
+    encode_message,
 };
 use proofcast_proto::{
     Acknowledgement, ConnectionId, Content, ControlStream, ControlStreamId, DatagramOutcome, Epoch,
@@ -22,6 +23,12 @@ const MESSAGES_PER_SECOND: f64 = 100.0;
 /// A padded ping draws a padded pong, so it takes more of the member's message budget.
 const PADDED_SIGNAL_COST: f64 = 10.0;
 
+/// A data channel takes about 600 bytes from each end, so a member can open 50 at once, and then one a second.
+const SIGNALLING_BYTES_PER_SECOND: f64 = 600.0;
+const SIGNALLING_BURST_SIZE: f64 = 30_000.0;
+/// What a forwarded message costs beside its payload.
+const SIGNALLING_OVERHEAD: usize = 80;
+
 pub struct Session {
     peer_id: PeerId,
     placement_hash: u64,
@@ -31,6 +38,7 @@ pub struct Session {
     control_key: ControlKey,
     turn_key: Option<TurnKey>,
     message_budget: TokenBucket,
+    signalling_budget: TokenBucket,
     certificate_usage: Usage,
     /// The address that this process has proven. Behind a symmetric NAT it differs from the roster's.
     own_path: Option<SocketAddr>,
@@ -56,6 +64,7 @@ impl Session {
             link: Link::to_viewer(&record.session_key),
             turn_key: None,
             message_budget: TokenBucket::new(MESSAGES_PER_SECOND, MESSAGES_PER_SECOND),
+            signalling_budget: TokenBucket::new(SIGNALLING_BYTES_PER_SECOND, SIGNALLING_BURST_SIZE),
             certificate_usage: Usage::default(),
             own_path: None,
             connection: None,
@@ -136,6 +145,14 @@ impl Session {
     /// Returns whether the member may send one more message.
     fn take_message_token(&mut self, now: Time) -> bool {
         self.message_budget.try_take(now, 1.0)
+    }
+
+    /// Returns whether the member may have `size` more bytes of signalling forwarded.
+    pub fn take_signalling_tokens(&mut self, now: Time, size: usize) -> bool {
+        size <= MAX_SIGNALLING_SIZE
+            && self
+                .signalling_budget
+                .try_take(now, (size + SIGNALLING_OVERHEAD) as f64)
     }
 
     /// Takes a token of `budget` within the member's fair share.
@@ -227,8 +244,8 @@ impl Session {
         }
     }
 
-    /// Returns the messages that `segment` completes, as far as the message budget allows. A roster
-    /// state is not sent again, so it is exempt.
+    /// Returns the messages that `segment` completes, as far as the message budget allows. It applies
+    /// to reports: a roster state is not sent again, and signalling has a budget of its own.
     pub fn handle_segment(&mut self, now: Time, segment: Segment) -> Vec<MemberMessage> {
         self.is_stream_used |= self.has_stream(Some(segment.acknowledgement));
         let messages =
@@ -237,7 +254,7 @@ impl Session {
             .iter()
             .filter_map(|bytes| decode_message(bytes).ok()))
         .filter(|message| {
-            matches!(message, MemberMessage::RosterState(_)) || self.take_message_token(now)
+            !matches!(message, MemberMessage::Report(_)) || self.take_message_token(now)
         })
         .collect()
     }

@@ -99,8 +99,8 @@ impl SessionTable {
     /// Sends a notice of the coordinator.
     pub fn forward_notice(&mut self, now: Time, id: SessionId, notice: &Notice) {
         let urgency = match notice {
-            // A member can cause these at will, and resubmits its report if one is dropped.
-            Notice::BanConfirmed(_) | Notice::PendingBan { .. }
+            // A member can cause these at will, and recovers if one is dropped.
+            Notice::BanConfirmed(_) | Notice::PendingBan { .. } | Notice::Signalling(..)
                 if !self.get_stream(id).is_some_and(ControlStream::has_capacity) =>
             {
                 return;

@@ -229,6 +229,12 @@ impl Team {
         }
     }
 
+    /// Returns the session in `neighbor`, if it is a neighbor of the member in `slot`.
+    pub fn find_neighbor(&self, slot: Slot, neighbor: Slot) -> Option<SessionId> {
+        self.graph.get_quotas(slot, neighbor)?;
+        Some(self.members.get(neighbor)?.session())
+    }
+
     /// Replaces the `neighbors` that the member in `slot` cannot reach.
     pub fn handle_unreachable(&mut self, now: Time, slot: Slot, neighbors: &[Slot]) {
         self.update_graph(|graph| {

@@ -14,6 +14,7 @@ mod real_encodes;
 mod revocation;
 mod robustness;
 mod shards;
+mod signalling;
 mod soundness;
 mod status;
 mod streams;

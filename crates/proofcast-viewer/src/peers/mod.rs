@@ -6,6 +6,7 @@
 mod peer;
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -14,9 +15,11 @@ use proofcast_proto::wire::{
     Datagram, EdgeQuotas, Hello, Link, MeshRole, Message, NatBehavior, Origin, RosterEntry,
     RosterUpdate, Scope, Signal, Slice, compute_cookie,
 };
-use proofcast_proto::{DatagramOutcome, PeerId, SecretKey, Slot, StreamId, Time, TimerTable};
+use proofcast_proto::{
+    DatagramOutcome, PeerId, SecretKey, Slot, StreamId, Time, TimerTable, millis,
+};
 
-use crate::api::{ViewerConfig, ViewerEvent};
+use crate::api::{PeerTransport, ViewerConfig, ViewerEvent, get_channel_address};
 use crate::messages::{OutgoingSignal, Recipient};
 use crate::sealing::SealedDatagram;
 use peer::{KEEPALIVE_INTERVAL, Peer, SETTLING_TIME};
@@ -28,11 +31,14 @@ const MAX_HELLOS_PER_TICK: usize = 20;
 /// behind symmetric NATs can use only such neighbors. With fewer neighbors, the delay would cost too much.
 const NAT_TEST_RANKS: std::ops::Range<usize> = 12..15;
 
+/// Hellos start when a data channel opens, or after this long, and then show it as unreachable.
+const CHANNEL_SETUP_TIMEOUT: Duration = millis(5_000);
+
 pub(crate) struct PeerTable {
     stream: StreamId,
     identity: SecretKey,
     cookie_secret: [u8; 32],
-
+    has_channels: bool,
     /// The viewer's own slot and nonce.
     own_entry: Option<(Slot, u32)>,
     /// Indexed by slot.
@@ -72,7 +78,7 @@ impl PeerTable {
             stream: config.stream,
             identity: config.identity.clone(),
             cookie_secret,
-
+            has_channels: config.peer_transport == PeerTransport::DataChannels,
             own_entry: None,
             peers: Vec::new(),
             peer_count: 0,
@@ -230,7 +236,10 @@ impl PeerTable {
                 .set_deadline(Timer::Settling, now + SETTLING_TIME);
         }
         self.own_entry = update.own_entry.or(self.own_entry);
-        for (slot, entry) in update.entries {
+        for (slot, mut entry) in update.entries {
+            if let Some(entry) = entry.as_mut().filter(|_| self.has_channels) {
+                entry.address = get_channel_address(entry.peer_id);
+            }
             if let (Some(peer), Some(entry)) = (self.get_peer_mut(slot), entry)
                 && (peer.entry().peer_id, peer.entry().nonce) == (entry.peer_id, entry.nonce)
             {
@@ -242,7 +251,7 @@ impl PeerTable {
                 && self.own_entry.is_none_or(|(own_slot, _)| slot != own_slot)
             {
                 changes.push(self.add_peer(now, slot, entry));
-                if entry.quotas.is_some() {
+                if entry.quotas.is_some() && !self.has_channels {
                     if !self.has_open_nat
                         && NAT_TEST_RANKS.contains(&self.added_neighbor_count)
                         && let Some(peer) = self.get_peer_mut(slot)
@@ -262,8 +271,21 @@ impl PeerTable {
     }
 
     pub fn remove_peer(&mut self, peer_id: PeerId) -> Option<PeerChange> {
-        let slot = (self.list_slots()).find(|slot| self.get_peer_id(*slot) == Some(peer_id))?;
-        self.clear_slot(slot)
+        self.clear_slot(self.find_slot(peer_id)?)
+    }
+
+    pub fn find_slot(&self, peer_id: PeerId) -> Option<Slot> {
+        (self.list_slots()).find(|slot| self.get_peer_id(*slot) == Some(peer_id))
+    }
+
+    pub fn handle_channel_opened(&mut self, now: Time, peer_id: PeerId) {
+        if let Some(peer) = self
+            .find_slot(peer_id)
+            .and_then(|slot| self.get_peer_mut(slot))
+        {
+            peer.restart_hellos(now);
+            self.timers.set_deadline(Timer::Hello, now);
+        }
     }
 
     pub fn open_datagram(
@@ -291,8 +313,12 @@ impl PeerTable {
             .seal_message(origin, address, has_small_mtu, message, datagram)
     }
 
-    /// Marks every teammate as unreachable, because the viewer's public address has changed.
+    /// Marks every teammate as unreachable, because the viewer's public address has changed. A
+    /// data channel does not depend on the address that the splitter sees, which is a gateway's.
     pub fn reset_reachability(&mut self, now: Time) {
+        if self.has_channels {
+            return;
+        }
         for peer in self.peers.iter_mut().flatten() {
             peer.reset_reachability(now);
         }
@@ -455,7 +481,10 @@ impl PeerTable {
         let index = usize::from(slot.0);
         self.peers
             .resize_with(self.peers.len().max(index + 1), || None);
-        self.peers[index] = Some(Peer::new(now, entry));
+        self.peers[index] = Some(Peer::new(
+            now + CHANNEL_SETUP_TIMEOUT * self.has_channels.into(),
+            entry,
+        ));
         self.peer_count += 1;
         self.mesh_count += usize::from(!entry.is_bounded);
         PeerChange::Added(slot, entry.peer_id)

@@ -43,14 +43,13 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
-    pub(super) fn new(now: Time, entry: RosterEntry) -> Self {
+    pub(super) fn new(first_hello_at: Time, entry: RosterEntry) -> Self {
         Self {
             entry,
             address: entry.address,
             link: None,
             last_received_at: None,
-
-            next_hello_at: now,
+            next_hello_at: first_hello_at,
             hello_attempt: 1,
             accepts_bursts: true,
             has_challenged_address: false,

@@ -25,6 +25,7 @@ pub(crate) enum SessionEvent {
     Roster(RosterUpdate),
     /// The splitter has expelled these proven forgers.
     Expelled(Vec<PeerId>),
+    Signalling(proofcast_proto::Slot, Bytes),
     /// A splitter admitted the viewer or resumed its session.
     Admitted,
     /// A splitter has said what it knows against the cache's stream, or none is reachable.

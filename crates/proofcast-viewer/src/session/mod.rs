@@ -26,7 +26,7 @@ use proofcast_proto::{
     Revocation, Segment, StreamId, Time, VerifiedManifest, millis,
 };
 
-use crate::api::{ViewerConfig, ViewerEvent, ViewerState};
+use crate::api::{PeerTransport, ViewerConfig, ViewerEvent, ViewerState};
 use crate::egress::Train;
 use crate::epoch_table::EpochTable;
 use crate::messages::{PingUrgency, Recipient, StreamUpdate, Submission};
@@ -55,6 +55,7 @@ pub(crate) struct SplitterSession {
     ticket: Option<String>,
     ticket_renewal: TicketRenewal,
     max_peer_count: Option<u16>,
+    uses_udp: bool,
     connector: Connector,
     media_connections: MediaConnections,
     /// As of the last pong.
@@ -89,6 +90,7 @@ impl SplitterSession {
             max_peer_count: config
                 .max_peer_count
                 .and_then(|count| count.try_into().ok()),
+            uses_udp: config.peer_transport != PeerTransport::None,
             media_connections: MediaConnections::default(),
             is_fallback_refused: false,
             paths: None,
@@ -300,7 +302,7 @@ impl SplitterSession {
         let lacks_standby = paths.is_stalled_without_standby(now);
         if is_healthy && !lacks_standby {
             self.connector.cancel_optional_search();
-            if paths.is_tunneled() {
+            if paths.is_tunneled() && self.uses_udp {
                 self.connector.handle_udp_blocked(now);
             }
         } else {
@@ -329,6 +331,12 @@ impl SplitterSession {
         }
     }
 
+    pub fn ping_all_splitters(&mut self) {
+        self.paths
+            .iter_mut()
+            .for_each(SplitterPaths::ping_all_paths);
+    }
+
     pub fn record_manifest(&mut self, now: Time) {
         if let Some(paths) = &mut self.paths {
             paths.record_manifest(now);
@@ -352,6 +360,13 @@ impl SplitterSession {
         if self.channel.poll_roster_state_timer(now) {
             self.channel
                 .send_message(now, &MemberMessage::RosterState(create_state()));
+        }
+    }
+
+    /// Drops `message` if the control stream is full.
+    pub fn send_member_message(&mut self, now: Time, message: &MemberMessage) {
+        if self.channel.has_capacity() {
+            self.channel.send_message(now, message);
         }
     }
 
@@ -531,9 +546,11 @@ impl SplitterSession {
         let Some(address) = self.connector.complete_join(connection) else {
             return;
         };
-        self.paths
-            .get_or_insert_with(|| SplitterPaths::new(now, welcome))
-            .handle_welcome(now, address, welcome);
+        let paths = (self.paths).get_or_insert_with(|| SplitterPaths::new(now, welcome));
+        if !self.uses_udp {
+            paths.start_tunnel(now);
+        }
+        paths.handle_welcome(now, address, welcome);
         self.ticket_renewal.handle_admission();
         if !self.is_cache_check_finished && !accepted.continues_stream() {
             let event = self.follower.reject_cached_stream();
@@ -597,6 +614,9 @@ impl SplitterSession {
             }),
             Notice::Revocation(revocation) => _ = self.handle_revocation(now, revocation, random),
             Notice::BlockKeys(keys) => self.push_event(SessionEvent::BlockKeys(keys)),
+            Notice::Signalling(slot, payload) => {
+                self.push_event(SessionEvent::Signalling(slot, payload))
+            }
         }
     }
 

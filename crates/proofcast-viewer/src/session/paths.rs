@@ -242,6 +242,15 @@ impl SplitterPaths {
         }
     }
 
+    pub fn start_tunnel(&mut self, now: Time) {
+        self.timers.set_deadline(Timer::TunnelPing, now);
+        self.last_received_at = now;
+    }
+
+    pub fn ping_all_paths(&mut self) {
+        (self.paths.iter_mut()).for_each(|path| path.advance_ping(Duration::ZERO));
+    }
+
     pub fn is_tunneled(&self) -> bool {
         self.timers.get_deadline(Timer::TunnelPing).is_some()
     }
@@ -360,8 +369,7 @@ impl SplitterPaths {
         self.report.playback_report = report.playback_report;
         self.advance_pings(now);
         if self.timers.poll_expired(Timer::UdpTimeout, now) {
-            self.timers.set_deadline(Timer::TunnelPing, now);
-            self.last_received_at = now;
+            self.start_tunnel(now);
         }
         let mut pings = Vec::new();
         if self

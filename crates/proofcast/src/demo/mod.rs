@@ -1,5 +1,6 @@
 //! `proofcast demo`: a local broadcast with attackers and a failover, checked against the promises.
 
+mod browsers;
 mod checks;
 mod tasks;
 
@@ -12,6 +13,7 @@ use proofcast_node::input::{InputUrl, open_input};
 use proofcast_proto::PACKET_SIZE;
 use tokio::sync::oneshot;
 
+use self::browsers::BrowserDemo;
 use self::tasks::{forward_input, spawn_task};
 use crate::runtime::listen_for_shutdown;
 
@@ -48,6 +50,7 @@ pub struct Arguments {
 struct Demo {
     attackers: Vec<(&'static str, LocalAttacker)>,
     cache_only_viewer: Option<LocalViewer>,
+    browsers: Option<BrowserDemo>,
     broadcast: LocalBroadcast,
     /// The false accusations that the killed splitter had rejected.
     earlier_accusation_count: u64,
@@ -73,6 +76,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
     let mut demo = Demo {
         attackers: Vec::new(),
         cache_only_viewer: None,
+        browsers: None,
         broadcast,
         earlier_accusation_count: 0,
         stop_reasons,
@@ -151,9 +155,11 @@ impl Demo {
             splitters[0].admin_address
         );
         println!(
-            "  Standby dashboard: http://{}/\n",
+            "  Standby dashboard: http://{}/",
             splitters[1].admin_address
         );
+        self.browsers = BrowserDemo::start(self.broadcast.feed.clone())?;
+        println!();
         Ok(())
     }
 
@@ -233,6 +239,9 @@ impl Demo {
         let old_epoch = status.epoch;
         self.earlier_accusation_count = status.group.counters.rejected_report_count;
         self.print_event("CRASH     killing the active splitter");
+        self.browsers
+            .iter_mut()
+            .for_each(BrowserDemo::kill_active_splitter);
         self.broadcast.splitters[0].process = None;
         let killed_at = Instant::now();
         let standby = &self.broadcast.splitters[1];

@@ -9,7 +9,7 @@ use axum::Router;
 use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::response::IntoResponse;
 use proofcast_node::http_server::serve_public_http;
-use proofcast_node::origin::create_block_response;
+use proofcast_node::origin::{add_cors_headers, create_block_response};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 
@@ -58,11 +58,11 @@ impl LocalCache {
         let router = Router::new().fallback(|uri: Uri, headers: HeaderMap| async move {
             let is_block = uri.path().ends_with(BLOCK_SUFFIX);
             let result = tokio::task::spawn_blocking(move || get_body(uri.path())).await;
-            match result.ok().flatten() {
+            add_cors_headers(match result.ok().flatten() {
                 Some(body) if is_block => create_block_response(body.into(), &headers),
                 Some(body) => body.into_response(),
                 None => StatusCode::NOT_FOUND.into_response(),
-            }
+            })
         });
         runtime.spawn(serve_public_http(listener, router));
         Ok(Self { _runtime: runtime })

@@ -173,3 +173,28 @@ fn demo_leaves_no_child_after_any_signal() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn viewer_without_peers_plays_and_is_counted_but_in_no_roster() -> Result<()> {
+    let mut harness = Harness::start(2)?;
+    harness.start_viewer("--no-peers")?;
+    harness.assert_identical_output(2)?;
+    assert_eq!(
+        harness.splitters[0].get_status()?.viewer_count,
+        TEAM_SIZE + 1
+    );
+    harness.splitters[0].process = None;
+    harness.assert_takeover(1)?;
+    harness.assert_identical_output(2)?;
+    for viewer in &harness.viewers[..TEAM_SIZE] {
+        assert_eq!(viewer.get_status()?.team_size, TEAM_SIZE);
+    }
+    assert_eq!(
+        harness.viewers[TEAM_SIZE]
+            .get_status()?
+            .counters
+            .peer_byte_count,
+        0
+    );
+    Ok(())
+}

@@ -57,6 +57,7 @@ pub async fn run_host(
             })
             .collect(),
         config,
+        gateway_networks: Vec::new(),
         spool: files.open_spool(&plan, index),
         store: Box::new(FaultyStore {
             store: files.open_store(&plan)?,

@@ -1,0 +1,236 @@
+//! One browser's WebSocket, and the UDP socket and TLS connections that stand in for it.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::ws::{Message, WebSocket};
+use bytes::Bytes;
+use proofcast_proto::ConnectionId;
+use proofcast_proto::rate_limit::TokenBucket;
+use proofcast_proto::wire::{
+    BrowserMessage, GatewayMessage, Introduction, MAX_DATAGRAM_SIZE, MAX_SPLITTER_MESSAGE_SIZE,
+    decode_message, encode_message,
+};
+use tokio::net::UdpSocket;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::Gateway;
+use crate::connection::{Connection, InboundMessage, LINGER_TIMEOUT, MessageSender};
+use crate::network::SystemNetwork;
+use crate::tls::export_challenge;
+
+/// A splitter answers a member's pings and a waiting viewer's joins several times in this time.
+const SPLITTER_SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Media that has waited this long for the browser is past its deadline.
+const SEND_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Twice what a splitter accepts from a member. A browser that exceeds it is disconnected.
+const MESSAGES_PER_SECOND: f64 = 200.0;
+const MESSAGE_BURST: f64 = 1_000.0;
+
+/// The media connections of a viewer without peers, and a join at each splitter of a group.
+const MAX_CONNECTION_COUNT: usize = 32;
+
+/// Two joins of the largest size.
+const MAX_QUEUED_SIZE: usize = 32 * 1024;
+
+/// The datagrams of a block share one WebSocket message.
+const MAX_BATCH_COUNT: usize = 64;
+
+pub struct BrowserRelay {
+    gateway: Arc<Gateway>,
+    address: SocketAddr,
+    socket: UdpSocket,
+    splitters: Vec<SocketAddr>,
+    message_budget: TokenBucket,
+    connections: HashMap<ConnectionId, MessageSender>,
+    connection_tasks: JoinSet<()>,
+    /// Bounded by each connection's inbound bound.
+    updates: mpsc::UnboundedReceiver<(ConnectionId, Update)>,
+    update_sender: mpsc::UnboundedSender<(ConnectionId, Update)>,
+    splitter_heard_at: Instant,
+    outbox: Vec<GatewayMessage>,
+}
+
+enum Update {
+    Opened([u8; 32]),
+    Message(InboundMessage),
+    Closed,
+}
+
+impl BrowserRelay {
+    pub(super) async fn new(gateway: Arc<Gateway>, address: SocketAddr) -> io::Result<Self> {
+        let splitters = gateway.list_splitters();
+        let any_address: IpAddr = match splitters.first() {
+            Some(SocketAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
+            Some(SocketAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            None => return Err(io::Error::other("no splitter name in the link resolves")),
+        };
+        let socket = UdpSocket::bind((any_address, 0)).await?;
+        if !gateway.browsers.try_insert(address.ip()) {
+            return Err(io::Error::other("the gateway is at capacity"));
+        }
+        let (update_sender, updates) = mpsc::unbounded_channel();
+        Ok(Self {
+            gateway,
+            address,
+            socket,
+            outbox: vec![GatewayMessage::Splitters(splitters.clone())],
+            splitters,
+            message_budget: TokenBucket::new(MESSAGES_PER_SECOND, MESSAGE_BURST),
+            connections: HashMap::new(),
+            connection_tasks: JoinSet::new(),
+            updates,
+            update_sender,
+            splitter_heard_at: Instant::now(),
+        })
+    }
+
+    pub async fn run(mut self, mut browser: WebSocket) {
+        while self.exchange_messages(&mut browser).await.is_some() {}
+        // The connections deliver what is queued, such as the viewer's leave.
+        self.connections.clear();
+        let flush = async { while self.connection_tasks.join_next().await.is_some() {} };
+        let _ = timeout(LINGER_TIMEOUT, flush).await;
+    }
+
+    /// Sends the outbox and handles the next input. Returns `None` when the relay is to end.
+    async fn exchange_messages(&mut self, browser: &mut WebSocket) -> Option<()> {
+        if !self.outbox.is_empty() {
+            let batch = Message::Binary(encode_message(&std::mem::take(&mut self.outbox)));
+            timeout(SEND_TIMEOUT, browser.send(batch))
+                .await
+                .ok()?
+                .ok()?;
+        }
+        tokio::select! {
+            message = browser.recv() => self.handle_batch(message?.ok()?).await?,
+            result = self.socket.readable() => {
+                result.ok()?;
+                self.receive_datagrams();
+            }
+            Some((id, update)) = self.updates.recv() => {
+                self.handle_update(id, update);
+                while let Ok((id, update)) = self.updates.try_recv() {
+                    self.handle_update(id, update);
+                }
+            }
+            () = sleep_until(self.splitter_heard_at + SPLITTER_SILENCE_TIMEOUT) => return None,
+        }
+        Some(())
+    }
+
+    async fn handle_batch(&mut self, batch: Message) -> Option<()> {
+        let messages: Vec<BrowserMessage> = match batch {
+            Message::Binary(bytes) => decode_message(&bytes).ok()?,
+            Message::Ping(_) | Message::Pong(_) => Vec::new(),
+            Message::Text(_) | Message::Close(_) => return None,
+        };
+        let cost = messages.len().max(1) as f64;
+        (self.message_budget.try_take(self.gateway.clock.now(), cost)).then_some(())?;
+        for message in messages {
+            match message {
+                BrowserMessage::Datagram(address, bytes) => {
+                    if bytes.len() <= MAX_DATAGRAM_SIZE && self.is_splitter(address) {
+                        // An error is a lost datagram.
+                        let _ = self.socket.send_to(&bytes, address).await;
+                    }
+                }
+                BrowserMessage::Connect(id, address) => self.open_connection(id, address),
+                BrowserMessage::Identify(id, proof) => {
+                    let address = self.address;
+                    self.send_control(id, encode_message(&Introduction { address, proof }))
+                }
+                BrowserMessage::Control(id, message) => self.send_control(id, message),
+                BrowserMessage::Disconnect(id) => drop(self.connections.remove(&id)),
+                BrowserMessage::Probe => self.outbox.push(GatewayMessage::ProbeReply),
+            }
+        }
+        Some(())
+    }
+
+    fn is_splitter(&mut self, address: SocketAddr) -> bool {
+        if !self.splitters.contains(&address) {
+            self.splitters = self.gateway.list_splitters();
+        }
+        self.splitters.contains(&address)
+    }
+
+    fn receive_datagrams(&mut self) {
+        let mut buffer = [0; MAX_DATAGRAM_SIZE];
+        for _ in 0..MAX_BATCH_COUNT {
+            let Ok((size, source)) = self.socket.try_recv_from(&mut buffer) else {
+                return;
+            };
+            if self.splitters.contains(&source) {
+                self.splitter_heard_at = Instant::now();
+                self.outbox.push(GatewayMessage::Datagram(
+                    source,
+                    Bytes::copy_from_slice(&buffer[..size]),
+                ));
+            }
+        }
+    }
+
+    fn send_control(&mut self, id: ConnectionId, message: Bytes) {
+        if (self.connections.get(&id)).is_some_and(|sender| !sender.try_send(message)) {
+            self.handle_update(id, Update::Closed);
+        }
+    }
+
+    fn open_connection(&mut self, id: ConnectionId, address: SocketAddr) {
+        while self.connection_tasks.try_join_next().is_some() {}
+        if self.connection_tasks.len() >= MAX_CONNECTION_COUNT
+            || !self.is_splitter(address)
+            || !(self.gateway.browsers).try_handshake(self.gateway.clock.now(), self.address.ip())
+        {
+            return self.outbox.push(GatewayMessage::Closed(id));
+        }
+        let (sender, mut connection) = Connection::new(MAX_QUEUED_SIZE);
+        self.connections.insert(id, sender);
+        let (tls, updates) = (self.gateway.tls.clone(), self.update_sender.clone());
+        self.connection_tasks.spawn(async move {
+            let send_update = |update| drop(updates.send((id, update)));
+            let result = tokio::select! {
+                result = tls.connect(&SystemNetwork, address) => result,
+                () = connection.wait_closed() => return,
+            };
+            if let Ok((stream, _)) = result {
+                send_update(Update::Opened(export_challenge(stream.get_ref().1)));
+                let handle_message = |message| send_update(Update::Message(message));
+                (connection.exchange_messages(stream, MAX_SPLITTER_MESSAGE_SIZE, handle_message))
+                    .await;
+            }
+            send_update(Update::Closed);
+        });
+    }
+
+    fn handle_update(&mut self, id: ConnectionId, update: Update) {
+        if !self.connections.contains_key(&id) {
+            return;
+        }
+        self.outbox.push(match update {
+            Update::Opened(challenge) => GatewayMessage::Challenge(id, challenge),
+            Update::Message(message) => {
+                self.splitter_heard_at = Instant::now();
+                GatewayMessage::Control(id, message.bytes.into())
+            }
+            Update::Closed => {
+                self.connections.remove(&id);
+                GatewayMessage::Closed(id)
+            }
+        });
+    }
+}
+
+impl Drop for BrowserRelay {
+    fn drop(&mut self) {
+        self.gateway.browsers.remove_browser(self.address.ip());
+    }
+}

@@ -1,0 +1,335 @@
+//! Drives the viewer state machine in a browser's worker: over a gateway's WebSocket to the
+//! splitters, over data channels to its neighbors, and over `fetch` to the HTTP cache.
+
+mod channel_table;
+mod gateway_link;
+mod host;
+#[cfg(feature = "hostile")]
+mod hostile;
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use proofcast_media::{ReplayBuffer, StartGate};
+use proofcast_proto::wire::{
+    BrowserMessage, GatewayMessage, IdentityProof, MAX_TICKET_SIZE, Refusal, decode_message,
+};
+use proofcast_proto::{SecretKey, StreamLink, Time};
+use proofcast_viewer::{
+    ControlEvent, FetchId, PeerTransport, Viewer, ViewerConfig, ViewerEvent, ViewerProtocol,
+    get_channel_address,
+};
+use wasm_bindgen::prelude::*;
+use web_time::{Instant, SystemTime};
+
+use self::channel_table::ChannelTable;
+use self::gateway_link::GatewayLink;
+use self::host::Host;
+
+/// It delivers as well as 32 at half of the idle cost, and a browser can open this many at once.
+const MAX_PEER_COUNT: usize = 16;
+
+/// Holds a 10 s GOP at 3 Mb/s.
+const REPLAY_CAPACITY: usize = 4 * 1024 * 1024;
+
+/// One viewer. Call [`Self::advance_protocol`] when the delay that it returned has passed.
+#[wasm_bindgen]
+pub struct Client {
+    host: Host,
+    link: StreamLink,
+    config: ViewerConfig,
+    started_at: Instant,
+    viewer: Viewer,
+    gateway: GatewayLink,
+    channels: ChannelTable,
+    media: ReplayBuffer,
+    output: Option<StartGate>,
+    /// The last answer to a join, unless that was a welcome.
+    refusal: Option<Refusal>,
+}
+
+#[wasm_bindgen]
+impl Client {
+    /// `seed` is 64 random bytes. Without `uses_peers` the viewer opens no data channel.
+    #[wasm_bindgen(constructor)]
+    pub fn new(
+        host: Host,
+        link: &str,
+        seed: &[u8],
+        uses_peers: bool,
+        max_upload_kbps: Option<u32>,
+        ticket: Option<String>,
+    ) -> Result<Self, JsError> {
+        let link: StreamLink = link.parse()?;
+        if link.gateway_urls.is_empty() {
+            return Err(JsError::new(
+                "the link names no gateway, so its stream is not for browsers",
+            ));
+        }
+        let ([identity_seed, seed], []) = seed.as_chunks() else {
+            return Err(JsError::new("seed must have 64 bytes"));
+        };
+        let mut config = ViewerConfig::new(
+            link.stream,
+            Vec::new(),
+            SecretKey::from_bytes(identity_seed),
+        );
+        config.peer_transport = match uses_peers {
+            true => PeerTransport::DataChannels,
+            false => PeerTransport::None,
+        };
+        config.max_peer_count = Some(MAX_PEER_COUNT);
+        config.max_upload_kbps = max_upload_kbps;
+        config.has_cache = link.cdn_url.is_some();
+        config.ticket = ticket.map(check_ticket).transpose()?;
+        let mut viewer = Viewer::new(Time::ZERO, config.clone(), *seed);
+        viewer.enable_ticket_renewal();
+        Ok(Self {
+            host,
+            link,
+            config,
+            started_at: Instant::now(),
+            viewer,
+            gateway: GatewayLink::default(),
+            channels: ChannelTable::default(),
+            media: ReplayBuffer::new(REPLAY_CAPACITY),
+            output: None,
+            refusal: None,
+        })
+    }
+
+    #[wasm_bindgen(js_name = listGatewayUrls)]
+    pub fn list_gateway_urls(&self) -> Vec<String> {
+        self.link.gateway_urls.clone()
+    }
+
+    #[wasm_bindgen(js_name = listStunServers)]
+    pub fn list_stun_servers(&self) -> Vec<String> {
+        self.link.stun_servers.clone()
+    }
+
+    #[wasm_bindgen(js_name = setTicket)]
+    pub fn set_ticket(&mut self, ticket: String) -> Result<(), JsError> {
+        self.viewer.set_ticket(check_ticket(ticket)?);
+        Ok(())
+    }
+
+    /// Returns whether to open a WebSocket, because there is none or its gateway does not answer.
+    #[wasm_bindgen(js_name = needsGateway)]
+    pub fn needs_gateway(&self) -> bool {
+        !self.viewer.is_stopped() && (!self.gateway.is_open() || self.gateway.is_silent(self.now()))
+    }
+
+    /// The WebSocket has closed, or if `is_open`, a new one has replaced it.
+    #[wasm_bindgen(js_name = resetGateway)]
+    pub fn reset_gateway(&mut self, is_open: bool) {
+        for id in self.gateway.reset_socket(is_open) {
+            self.viewer
+                .handle_control(self.now(), id, ControlEvent::Closed);
+        }
+        self.viewer.handle_address_change();
+    }
+
+    #[wasm_bindgen(js_name = handleGatewayMessage)]
+    pub fn handle_gateway_message(&mut self, bytes: &[u8]) {
+        let now = self.now();
+        self.gateway.record_reply();
+        for message in decode_message::<Vec<GatewayMessage>>(bytes).unwrap_or_default() {
+            match message {
+                GatewayMessage::Splitters(addresses) => {
+                    self.viewer.handle_link_resolved(now, addresses)
+                }
+                GatewayMessage::Datagram(source, datagram) => {
+                    _ = self.viewer.handle_datagram(now, source, &datagram)
+                }
+                GatewayMessage::Challenge(id, challenge) if self.gateway.has_connection(id) => {
+                    let proof =
+                        IdentityProof::sign(self.config.stream, &self.config.identity, &challenge);
+                    self.gateway
+                        .push_message(BrowserMessage::Identify(id, proof));
+                    self.viewer.handle_control(now, id, ControlEvent::Opened);
+                }
+                GatewayMessage::Control(id, message) if self.gateway.has_connection(id) => self
+                    .viewer
+                    .handle_control(now, id, ControlEvent::Message(&message)),
+                GatewayMessage::Closed(id) if self.gateway.has_connection(id) => {
+                    self.gateway.remove_connection(id);
+                    self.viewer.handle_control(now, id, ControlEvent::Closed);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    #[wasm_bindgen(js_name = handleChannelOpened)]
+    pub fn handle_channel_opened(&mut self, channel_id: u32) {
+        if let Some(peer_id) = self.channels.find_peer(channel_id) {
+            self.viewer.handle_channel_opened(self.now(), peer_id);
+        }
+    }
+
+    #[wasm_bindgen(js_name = handleChannelMessage)]
+    pub fn handle_channel_message(&mut self, channel_id: u32, bytes: &[u8]) {
+        if let Some(peer_id) = self.channels.find_peer(channel_id) {
+            let (now, source) = (self.now(), get_channel_address(peer_id));
+            for datagram in decode_message::<Vec<Bytes>>(bytes).unwrap_or_default() {
+                self.viewer.handle_datagram(now, source, &datagram);
+            }
+        }
+    }
+
+    #[wasm_bindgen(js_name = sendSignalling)]
+    pub fn send_signalling(&mut self, channel_id: u32, text: String) {
+        if let Some(peer_id) = self.channels.find_peer(channel_id) {
+            self.viewer
+                .send_signalling(self.now(), peer_id, text.into());
+        }
+    }
+
+    /// `body` is absent after any failure.
+    #[wasm_bindgen(js_name = handleFetch)]
+    pub fn handle_fetch(&mut self, request_id: u64, body: Option<Vec<u8>>) {
+        let unix_time_s = SystemTime::UNIX_EPOCH
+            .elapsed()
+            .unwrap_or_default()
+            .as_secs();
+        (self.viewer).handle_fetch(
+            self.now(),
+            FetchId(request_id),
+            body.map(Bytes::from),
+            unix_time_s,
+        );
+    }
+
+    /// Plays from the latest start point on, or stops playing.
+    #[wasm_bindgen(js_name = resetOutput)]
+    pub fn reset_output(&mut self, is_open: bool) {
+        self.output = is_open.then(|| self.media.create_gate());
+    }
+
+    pub fn leave(&mut self) {
+        self.viewer.leave(self.now());
+        self.advance_protocol();
+    }
+
+    /// Runs the timers and carries out the outputs. Returns the milliseconds until the next call,
+    /// or nothing once the viewer has stopped.
+    #[wasm_bindgen(js_name = advanceProtocol)]
+    pub fn advance_protocol(&mut self) -> Option<f64> {
+        let (now, mut datagram) = (self.now(), Vec::new());
+        self.viewer.handle_timeout(now);
+        while let Some(address) = self.poll_transmit(now, &mut datagram) {
+            let datagram = Bytes::copy_from_slice(&datagram);
+            match address.port() {
+                0 => self.channels.push_datagram(address, datagram),
+                _ => self
+                    .gateway
+                    .push_message(BrowserMessage::Datagram(address, datagram)),
+            }
+        }
+        self.channels.send_datagrams(&self.host);
+        while let Some(event) = self.viewer.poll_event() {
+            self.handle_event(now, event);
+        }
+        if let Some(message) = self.gateway.poll_transmit(now) {
+            self.host.send_to_gateway(&message);
+        }
+        if let Some(packets) =
+            (self.output.as_mut()).and_then(|gate| self.media.read(gate, usize::MAX))
+        {
+            self.host.play_packets(&packets);
+        }
+        Some((self.viewer.poll_timeout()? - self.now()).as_secs_f64() * 1e3)
+    }
+
+    /// Returns the JSON of a [`proofcast_viewer::ViewerStatus`].
+    #[wasm_bindgen(js_name = getStatus)]
+    pub fn get_status(&self) -> Result<String, JsError> {
+        let mut status = self.viewer.get_status();
+        let connection_error = self.needs_gateway().then_some("no gateway answers");
+        status.problem = status.describe_problem(connection_error, self.refusal);
+        Ok(serde_json::to_string(&status)?)
+    }
+}
+
+impl Client {
+    fn now(&self) -> Time {
+        Time::ZERO + self.started_at.elapsed()
+    }
+
+    fn poll_transmit(&mut self, now: Time, datagram: &mut Vec<u8>) -> Option<SocketAddr> {
+        #[cfg(feature = "hostile")]
+        return hostile::poll_transmit(&mut self.viewer, &self.config, now, datagram);
+        #[cfg(not(feature = "hostile"))]
+        self.viewer.poll_transmit(now, datagram)
+    }
+
+    fn handle_event(&mut self, now: Time, event: ViewerEvent) {
+        match event {
+            ViewerEvent::Connect {
+                connection,
+                address,
+            } if self.gateway.is_open() => self.gateway.open_connection(connection, address),
+            ViewerEvent::Connect { connection, .. } => {
+                self.viewer
+                    .handle_control(now, connection, ControlEvent::Closed)
+            }
+            ViewerEvent::SendControl {
+                connection,
+                message,
+            } => self
+                .gateway
+                .push_message(BrowserMessage::Control(connection, message)),
+            ViewerEvent::Disconnect { connection } => {
+                self.gateway.remove_connection(connection);
+                self.gateway
+                    .push_message(BrowserMessage::Disconnect(connection));
+            }
+            ViewerEvent::Fetch {
+                request,
+                path,
+                range,
+            } => {
+                if let Some(base_url) = &self.link.cdn_url {
+                    let range =
+                        range.map(|range| format!("bytes={}-{}", range.start, range.end - 1));
+                    self.host
+                        .start_fetch(request.0, &format!("{base_url}/{path}"), range);
+                }
+            }
+            ViewerEvent::PeerAdded { peer_id }
+                if self.config.peer_transport == PeerTransport::DataChannels =>
+            {
+                let is_offerer = self.config.identity.public_key() < peer_id;
+                self.host
+                    .open_channel(self.channels.insert_channel(peer_id), is_offerer);
+            }
+            ViewerEvent::PeerRemoved { peer_id } => {
+                if let Some(id) = self.channels.remove_channel(peer_id) {
+                    self.host.close_channel(id);
+                }
+            }
+            ViewerEvent::Signalling { peer_id, payload } => {
+                if let Some(id) = self.channels.find_id(peer_id) {
+                    self.host
+                        .handle_signalling(id, &String::from_utf8_lossy(&payload));
+                }
+            }
+            ViewerEvent::Play { bytes, .. } => self.media.push(bytes, Instant::now()),
+            ViewerEvent::StartupHeader(header) => self.media.apply_startup_header(&header),
+            ViewerEvent::Joined { .. } => self.refusal = None,
+            ViewerEvent::Refused(refusal) => self.refusal = Some(refusal),
+            _ => {}
+        }
+    }
+}
+
+fn check_ticket(ticket: String) -> Result<String, JsError> {
+    match ticket.trim() {
+        ticket if ticket.len() <= MAX_TICKET_SIZE => Ok(ticket.to_owned()),
+        ticket => Err(JsError::new(&format!(
+            "the ticket has {} bytes, expected at most {MAX_TICKET_SIZE}",
+            ticket.len()
+        ))),
+    }
+}

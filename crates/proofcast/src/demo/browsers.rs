@@ -1,0 +1,69 @@
+//! The demo's stream for browsers: two more splitters on the same feed, and a gateway with the page.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Result;
+use proofcast_local::{Feed, LocalBroadcast, Process, allocate_address};
+
+pub struct BrowserDemo {
+    _gateway: Process,
+    broadcast: LocalBroadcast,
+}
+
+impl BrowserDemo {
+    /// Prints the page's URL. Without a built package it prints how to build one, and returns `None`.
+    pub fn start(feed: Arc<Feed>) -> Result<Option<Self>> {
+        let program = std::env::current_exe()?;
+        // The package is in Cargo's target directory, or beside the program in a release archive.
+        let mut directories = program
+            .ancestors()
+            .skip(1)
+            .take(2)
+            .map(|directory| directory.join("web"));
+        let Some(directory) =
+            directories.find(|directory| directory.join("proofcast.wasm").exists())
+        else {
+            println!(
+                "  In a browser:      run scripts/build-web.sh first, to add a page that relays by itself"
+            );
+            return Ok(None);
+        };
+        let mut broadcast = LocalBroadcast::new(program, 2)?;
+        broadcast.feed = feed;
+        let address = allocate_address()?;
+        let config_path = broadcast.get_path("splitter.toml");
+        let config = std::fs::read_to_string(&config_path)?;
+        let table = format!(
+            "[browsers]\ngateway_urls = ['ws://{address}/gateway']\ngateway_networks = ['127.0.0.0/8']\n"
+        );
+        std::fs::write(config_path, config + &table)?;
+        let link = broadcast.run_command("link --config splitter.toml")?;
+        broadcast.start_splitter(0)?;
+        broadcast.start_splitter(1)?;
+        // The directory's path may contain white space, at which commands are split.
+        copy_files(&directory, &broadcast.get_path("web"))?;
+        let gateway =
+            broadcast.spawn_command(&format!("gateway {link} --listen {address} --page web"))?;
+        println!(
+            "  In a browser:      http://{address}/ (each tab is a viewer; from 8 on, they relay)"
+        );
+        Ok(Some(Self {
+            _gateway: gateway,
+            broadcast,
+        }))
+    }
+
+    pub fn kill_active_splitter(&mut self) {
+        self.broadcast.splitters[0].process = None;
+    }
+}
+
+fn copy_files(source_directory: &Path, output_directory: &Path) -> std::io::Result<()> {
+    std::fs::create_dir(output_directory)?;
+    for entry in std::fs::read_dir(source_directory)? {
+        let entry = entry?;
+        std::fs::copy(entry.path(), output_directory.join(entry.file_name()))?;
+    }
+    Ok(())
+}

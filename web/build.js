@@ -1,0 +1,52 @@
+// Bundles the package into the directory that the first argument names. scripts/build-web.sh runs it.
+
+import { copyFile, cp, readFile, rm, writeFile } from "node:fs/promises";
+
+import { build } from "esbuild";
+
+const PAGE_DIRECTORY = "../crates/proofcast-node/assets/player";
+const VENDOR_DIRECTORY = "../crates/proofcast-node/vendor/mpegts.js";
+const outputDirectory = process.argv[2];
+
+function bundleEntry(entry, fileName, options = {}) {
+  return build({
+    entryPoints: [`src/${entry}.ts`],
+    outfile: `${outputDirectory}/${fileName}`,
+    inject: entry === "worker" ? [] : ["src/mpegts-global.js"],
+    // The vendored file is CommonJS, although the package.json above it says otherwise.
+    alias: { "mpegts.js": "./generated/mpegts.cjs" },
+    bundle: true,
+    minify: true,
+    format: "esm",
+    target: "es2022",
+    ...options,
+  });
+}
+
+async function convertFile(sourcePath, fileName, convertText) {
+  await writeFile(`${outputDirectory}/${fileName}`, convertText(await readFile(sourcePath, "utf8")));
+}
+
+await rm(outputDirectory, { recursive: true, force: true });
+await cp("package", outputDirectory, { recursive: true });
+await copyFile(`${VENDOR_DIRECTORY}/mpegts.js`, "generated/mpegts.cjs");
+const [, version] = /^version = "(.*)"/m.exec(await readFile("../Cargo.toml", "utf8"));
+await Promise.all([
+  bundleEntry("index", "proofcast.mjs"),
+  bundleEntry("index", "proofcast.js", {
+    format: "iife",
+    globalName: "Proofcast",
+    banner: { js: "var proofcastScriptUrl = document.currentScript.src;" },
+    define: { "import.meta.url": "proofcastScriptUrl" },
+  }),
+  // The generated code would fetch its wasm from this URL, but the page passes it compiled.
+  bundleEntry("worker", "proofcast-worker.js", { define: { "import.meta.url": "undefined" } }),
+  bundleEntry("page", "main.js"),
+  copyFile("generated/client_bg.wasm", `${outputDirectory}/proofcast.wasm`),
+  copyFile(`${PAGE_DIRECTORY}/player.css`, `${outputDirectory}/player.css`),
+  copyFile(`${VENDOR_DIRECTORY}/mpegts.js.LICENSE.txt`, `${outputDirectory}/mpegts.js.LICENSE.txt`),
+  copyFile("../LICENSE", `${outputDirectory}/LICENSE`),
+  copyFile("../docs/browser.md", `${outputDirectory}/README.md`),
+  convertFile(`${PAGE_DIRECTORY}/index.html`, "index.html", (text) => text.replace(/.*mpegts\.js.*\n/, "")),
+  convertFile("package/package.json", "package.json", (text) => JSON.stringify({ ...JSON.parse(text), version }, null, 2)),
+]);

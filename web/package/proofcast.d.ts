@@ -1,0 +1,68 @@
+export as namespace Proofcast;
+
+export interface AttachOptions {
+  /** The output of `proofcast link` for a stream with `[browsers]`. */
+  link: string;
+  /** The JSON Web Token from the broadcaster's login, if the stream needs one. */
+  ticket?: string;
+  /** Caps the upload, in kilobits per second. With 0 the viewer only receives from its neighbors. */
+  maxUploadKbps?: number;
+  /** With `false` the viewer uploads nothing and shows its address to no other viewer. The default is `true`. */
+  usePeers?: boolean;
+}
+
+/** The fields of `/api/status` in `proofcast watch`. These are the most useful ones. */
+export interface ViewerStatus {
+  peer_id: string;
+  state: "connecting" | "watching" | "waiting" | "reconnecting" | "stopped" | "ended";
+  /** Why nothing plays, as text for the user. */
+  problem: string | null;
+  path: "neighbors" | "cache" | "direct" | "tls";
+  epoch: number | null;
+  reachable_peer_count: number;
+  error_free_second_count: number;
+  errored_second_count: number;
+  verified_chunk_count: number;
+  skipped_chunk_count: number;
+  forged_chunk_count: number;
+  expelled_peer_count: number;
+  peer_byte_count: number;
+  cache_byte_count: number;
+  splitter_byte_count: number;
+  uploaded_byte_count: number;
+}
+
+export interface Playback {
+  condition: "playing" | "paused" | "waiting" | "reconnecting" | "unplayable" | "ended";
+  /** How far the picture is behind the newest media. */
+  delaySeconds: number;
+  codecs: string[];
+  unsupportedCodecs: string[];
+}
+
+export interface PlayerEvents {
+  /** Twice a second. */
+  status: CustomEvent<ViewerStatus>;
+  /** Several times a second. */
+  playback: CustomEvent<Playback>;
+}
+
+export interface Player extends EventTarget {
+  /** Whether the viewer relays. It is `false` where the browser lacks WebRTC in workers. */
+  readonly usesPeers: boolean;
+  readonly status: ViewerStatus;
+  /** Replaces the ticket for every later join. */
+  setTicket(ticket: string): void;
+  returnToLive(): void;
+  /** Leaves the broadcast, closes every connection and releases the video element. */
+  destroy(): void;
+  addEventListener<Type extends keyof PlayerEvents>(
+    type: Type,
+    listener: (event: PlayerEvents[Type]) => void,
+    options?: boolean | AddEventListenerOptions,
+  ): void;
+  addEventListener(...parameters: Parameters<EventTarget["addEventListener"]>): void;
+}
+
+/** Starts a viewer. It rejects invalid options, and retries through any later outage. */
+export function attach(video: HTMLVideoElement, options: AttachOptions): Promise<Player>;

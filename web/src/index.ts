@@ -1,0 +1,128 @@
+// The package's interface, which package/proofcast.d.ts declares and documents.
+
+import { LivePlayer } from "../../crates/proofcast-node/assets/player/player.js";
+import type { AttachOptions, Playback, Player, ViewerStatus } from "../package/proofcast.js";
+import type { PageMessage, WorkerMessage } from "./messages.js";
+import { PeerConnection, supportsPeers } from "./peer-connection.js";
+
+const MAX_UPLOAD_KBPS = 1e9;
+
+export async function attach(video: HTMLVideoElement, options: AttachOptions): Promise<Player> {
+  const { link, ticket, maxUploadKbps, usePeers = true } = options;
+  if (!(video instanceof HTMLVideoElement)) throw new TypeError("video must be a video element");
+  if (typeof link !== "string") throw new TypeError("link must be a string");
+  if (typeof (ticket ?? "") !== "string") throw new TypeError("ticket must be a string");
+  if (typeof usePeers !== "boolean") throw new TypeError("usePeers must be true or false");
+  if (maxUploadKbps !== undefined && !(maxUploadKbps >= 0 && maxUploadKbps <= MAX_UPLOAD_KBPS)) {
+    throw new RangeError(`maxUploadKbps is ${maxUploadKbps}, expected 0 to ${MAX_UPLOAD_KBPS}`);
+  }
+  const worker = new Worker(new URL("./proofcast-worker.js", import.meta.url), { type: "module" });
+  try {
+    const firstStatus = new Promise<ViewerStatus>((resolve, reject) => {
+      worker.onerror = () => reject(new Error("cannot load proofcast-worker.js from this page's origin"));
+      worker.onmessage = ({ data }: MessageEvent<WorkerMessage>) => {
+        if (data.kind === "status") resolve(data.status);
+        if (data.kind === "failure") reject(new Error(data.message));
+      };
+    });
+    const compilation = WebAssembly.compileStreaming(fetch(new URL("./proofcast.wasm", import.meta.url)));
+    const usesPeers = usePeers && supportsPeers();
+    const startWorker = (module: WebAssembly.Module) => {
+      const message: PageMessage = { kind: "start", module, options: { link, ticket, maxUploadKbps, usePeers: usesPeers } };
+      worker.postMessage(message);
+    };
+    const [status] = await Promise.all([firstStatus, compilation.then(startWorker)]);
+    return new BrowserPlayer(video, worker, status, usesPeers);
+  } catch (error) {
+    worker.terminate();
+    throw error;
+  }
+}
+
+class BrowserPlayer extends EventTarget implements Player {
+  readonly usesPeers: boolean;
+  status: ViewerStatus;
+  #worker: Worker;
+  #player: LivePlayer;
+  #connections = new Map<number, PeerConnection>();
+  #output: ReadableStreamDefaultController<Uint8Array> | null = null;
+  #outputId = 0;
+
+  constructor(video: HTMLVideoElement, worker: Worker, status: ViewerStatus, usesPeers: boolean) {
+    super();
+    this.usesPeers = usesPeers;
+    this.status = status;
+    this.#worker = worker;
+    worker.onmessage = ({ data }: MessageEvent<WorkerMessage>) => this.#handleMessage(data);
+    this.#player = new LivePlayer(video, (signal: AbortSignal) => Promise.resolve(this.#openOutput(signal)));
+    this.#player.startPlayback((detail: Playback) => this.dispatchEvent(new CustomEvent("playback", { detail })));
+  }
+
+  setTicket(ticket: string): void {
+    this.#postToWorker({ kind: "ticket", ticket });
+  }
+
+  returnToLive(): void {
+    this.#player.returnToLive();
+  }
+
+  destroy(): void {
+    this.#worker.onmessage = null;
+    this.#postToWorker({ kind: "leave" });
+    this.#player.destroy();
+    for (const connection of this.#connections.values()) connection.close();
+    this.#connections.clear();
+  }
+
+  #postToWorker(message: PageMessage, transfer: Transferable[] = []): void {
+    this.#worker.postMessage(message, transfer);
+  }
+
+  #openOutput(signal: AbortSignal): ReadableStream<Uint8Array> {
+    const outputId = ++this.#outputId;
+    this.#postToWorker({ kind: "output", outputId });
+    signal.addEventListener("abort", () => {
+      if (outputId !== this.#outputId) return;
+      this.#output?.error(signal.reason);
+      this.#output = null;
+      this.#postToWorker({ kind: "output", outputId: null });
+    });
+    return new ReadableStream({ start: (controller) => (this.#output = controller as ReadableStreamDefaultController) });
+  }
+
+  #handleMessage(message: WorkerMessage): void {
+    switch (message.kind) {
+      case "status":
+        return this.#handleStatus(message.status);
+      case "packets":
+        if (message.outputId === this.#outputId) this.#output?.enqueue(message.packets);
+        return;
+      case "open-channel":
+        return this.#openChannel(message.channelId, message.isOfferer, message.stunServers);
+      case "close-channel":
+        this.#connections.get(message.channelId)?.close();
+        this.#connections.delete(message.channelId);
+        return;
+      case "signalling":
+        return this.#connections.get(message.channelId)?.handleSignalling(message.text);
+    }
+  }
+
+  #handleStatus(status: ViewerStatus): void {
+    this.status = status;
+    if (status.state === "ended") {
+      this.#output?.close();
+      this.#output = null;
+    }
+    this.#player.setMatchEnded(status.state === "ended");
+    this.dispatchEvent(new CustomEvent("status", { detail: status }));
+  }
+
+  #openChannel(channelId: number, isOfferer: boolean, stunServers: string[]): void {
+    const iceServers = stunServers.map((server) => ({ urls: `stun:${server}` }));
+    const sendSignalling = (text: string) => this.#postToWorker({ kind: "signalling", channelId, text });
+    const connection = new PeerConnection({ iceServers }, isOfferer, sendSignalling);
+    this.#connections.set(channelId, connection);
+    this.#postToWorker({ kind: "channel", channelId, channel: connection.channel }, [connection.channel]);
+  }
+}

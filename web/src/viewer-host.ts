@@ -1,0 +1,109 @@
+// Runs one wasm viewer in the worker, and does its I/O. The methods that it calls are declared in
+// crates/proofcast-web/src/host.rs, and must not call it back.
+
+import { Client } from "../generated/client.js";
+import type { AttachOptions, ViewerStatus } from "../package/proofcast.js";
+import { GatewaySocket } from "./gateway-socket.js";
+import type { WorkerMessage } from "./messages.js";
+
+const FETCH_TIMEOUT_MS = 5000;
+// About 150 ms at the highest quota of a neighbor. Beyond it, sending more only adds delay.
+const MAX_BUFFERED_SIZE = 64 * 1024;
+
+export class ViewerHost {
+  readonly client: Client;
+  #postMessage: (message: WorkerMessage, transfer?: Transferable[]) => void;
+  #gateway: GatewaySocket;
+  #stunServers: string[];
+  /** `null` until the page has sent the channel. */
+  #channels = new Map<number, RTCDataChannel | null>();
+  #outputId: number | null = null;
+  #timer: ReturnType<typeof setTimeout> | undefined;
+
+  constructor(options: AttachOptions, postMessage: (message: WorkerMessage, transfer?: Transferable[]) => void) {
+    const seed = crypto.getRandomValues(new Uint8Array(64));
+    this.client = new Client(this, options.link, seed, options.usePeers ?? true, options.maxUploadKbps, options.ticket);
+    this.#postMessage = postMessage;
+    this.#stunServers = this.client.listStunServers();
+    this.#gateway = new GatewaySocket(this.client, () => this.#advanceProtocol());
+    this.#advanceProtocol();
+  }
+
+  getStatus(): ViewerStatus {
+    return JSON.parse(this.client.getStatus()) as ViewerStatus;
+  }
+
+  setOutput(outputId: number | null): void {
+    this.#outputId = outputId;
+    this.client.resetOutput(outputId !== null);
+  }
+
+  /** Received datagrams are answered on the next timer, so that the replies share messages. */
+  attachChannel(channelId: number, channel: RTCDataChannel): void {
+    if (!this.#channels.has(channelId)) return;
+    this.#channels.set(channelId, channel);
+    channel.binaryType = "arraybuffer";
+    channel.onopen = () => this.client.handleChannelOpened(channelId);
+    channel.onmessage = ({ data }: MessageEvent<unknown>) => {
+      if (data instanceof ArrayBuffer) this.client.handleChannelMessage(channelId, new Uint8Array(data));
+    };
+  }
+
+  sendToGateway(bytes: Uint8Array<ArrayBuffer>): void {
+    this.#gateway.sendMessage(bytes);
+  }
+
+  openChannel(channelId: number, isOfferer: boolean): void {
+    this.#channels.set(channelId, null);
+    this.#postMessage({ kind: "open-channel", channelId, isOfferer, stunServers: this.#stunServers });
+  }
+
+  closeChannel(channelId: number): void {
+    this.#channels.delete(channelId);
+    this.#postMessage({ kind: "close-channel", channelId });
+  }
+
+  sendOnChannel(channelId: number, bytes: Uint8Array<ArrayBuffer>): void {
+    const channel = this.#channels.get(channelId);
+    if (channel?.readyState !== "open" || channel.bufferedAmount > MAX_BUFFERED_SIZE) return;
+    try {
+      channel.send(bytes);
+    } catch {
+      // The channel has closed since the check. An exception would leave the client borrowed.
+    }
+  }
+
+  handleSignalling(channelId: number, text: string): void {
+    this.#postMessage({ kind: "signalling", channelId, text });
+  }
+
+  startFetch(requestId: bigint, url: string, range: string | undefined): void {
+    const fetchBody = async () => {
+      const headers: HeadersInit = range ? { range } : {};
+      const signal = AbortSignal.timeout(FETCH_TIMEOUT_MS);
+      // A browser makes concurrent requests for one cacheable URL wait for each other.
+      const response = await fetch(url, { headers, signal, credentials: "omit", redirect: "error", cache: "no-store" });
+      return response.ok ? new Uint8Array(await response.arrayBuffer()) : undefined;
+    };
+    void fetchBody()
+      .catch(() => undefined)
+      .then((body) => this.client.handleFetch(requestId, body));
+  }
+
+  playPackets(bytes: Uint8Array): void {
+    const packets = bytes.slice();
+    this.#postMessage({ kind: "packets", outputId: this.#outputId, packets }, [packets.buffer]);
+  }
+
+  #advanceProtocol(): void {
+    clearTimeout(this.#timer);
+    const delayMs = this.client.advanceProtocol();
+    if (delayMs === undefined) {
+      this.#gateway.close();
+      for (const channelId of this.#channels.keys()) this.closeChannel(channelId);
+    } else {
+      this.#timer = setTimeout(() => this.#advanceProtocol(), Math.ceil(delayMs));
+      this.#gateway.maintainSocket();
+    }
+  }
+}

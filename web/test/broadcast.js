@@ -1,0 +1,135 @@
+// A stream for browsers on loopback: an encoder, two splitters, two gateways and the broadcaster's site.
+
+import { execFileSync, spawn } from "node:child_process";
+import { createSocket } from "node:dgram";
+import { EventEmitter, once } from "node:events";
+import { appendFileSync, mkdtempSync, openSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { readFile } from "node:fs/promises";
+import { createServer } from "node:http";
+import { tmpdir } from "node:os";
+import { extname, join, resolve } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+
+export const TARGET_DIRECTORY = resolve(import.meta.dirname, "../..", process.env.CARGO_TARGET_DIR ?? "target");
+const PROGRAM = process.env.PROOFCAST_BINARY ?? join(TARGET_DIRECTORY, "debug/proofcast");
+const DATAGRAM_SIZE = 1316;
+const CONTENT_TYPES = { ".html": "text/html", ".js": "text/javascript", ".mjs": "text/javascript", ".wasm": "application/wasm" };
+
+export async function waitUntil(description, isSatisfied, timeoutMs = 60_000) {
+  const deadlineMs = performance.now() + timeoutMs;
+  while (!(await isSatisfied())) {
+    if (performance.now() > deadlineMs) throw new Error(`timed out waiting until ${description}`);
+    await sleep(200);
+  }
+}
+
+async function allocateAddresses(count) {
+  const servers = Array.from({ length: count }, () => createServer().listen(0, "127.0.0.1"));
+  await Promise.all(servers.map((server) => once(server, "listening")));
+  const addresses = servers.map((server) => `127.0.0.1:${server.address().port}`);
+  await Promise.all(servers.map((server) => once(server.close(), "close")));
+  return addresses;
+}
+
+/** Emits `packets` with each piece of the feed, and `request` with each URL that the site is asked for. */
+export class Broadcast extends EventEmitter {
+  directory = mkdtempSync(join(tmpdir(), "proofcast-web-"));
+  /** The directories that the site serves, by the first segment of the path. */
+  siteDirectories = { web: join(TARGET_DIRECTORY, "web"), hostile: join(TARGET_DIRECTORY, "web-hostile") };
+  #processes = [];
+  #socket = createSocket("udp4");
+  #site = createServer((request, response) => this.#serveFile(request, response));
+
+  /** `clipPath` is looped. With `hasCache`, the first splitter's origin is the stream's HTTP cache. */
+  async start(clipPath, { hasCache = false } = {}) {
+    const [origin, ...addresses] = await allocateAddresses(9);
+    this.splitters = [0, 1].map(() => ({ listen: addresses.pop(), admin: addresses.pop(), input: addresses.pop() }));
+    this.gateways = addresses.map((address) => ({ address }));
+    const cacheArguments = hasCache ? ["--cdn-url", `http://${origin}`] : [];
+    this.runCommand("init", ".", ...this.splitters.flatMap(({ listen }) => ["--splitter", listen]), ...cacheArguments);
+    const urls = JSON.stringify(addresses.map((address) => `ws://${address}/gateway`));
+    const table = `[browsers]\ngateway_urls = ${urls}\ngateway_networks = ["127.0.0.0/8"]\n`;
+    appendFileSync(join(this.directory, "splitter.toml"), table);
+    this.link = this.runCommand("link", "--config", "splitter.toml").trim();
+    writeFileSync(join(this.directory, "stream.link"), this.link);
+
+    this.#startFeed(clipPath);
+    for (const [index, splitter] of this.splitters.entries()) {
+      const { listen, admin, input } = splitter;
+      const options = ["--listen", listen, "--admin", admin, "--input", `udp://${input}`];
+      if (index === 0) options.push("--origin", origin);
+      splitter.process = this.spawnCommand(`splitter${index}`, "splitter", "--config", "splitter.toml", ...options);
+      await waitUntilHealthy(admin);
+    }
+    await this.startGateway(0);
+    await this.startGateway(1);
+    await once(this.#site.listen(0, "127.0.0.1"), "listening");
+    this.siteUrl = `http://127.0.0.1:${this.#site.address().port}`;
+  }
+
+  async startGateway(index) {
+    const gateway = this.gateways[index];
+    const options = ["--listen", gateway.address, "--page", this.siteDirectories.web];
+    gateway.process = this.spawnCommand(`gateway${index}`, "gateway", "stream.link", ...options);
+    await waitUntilHealthy(gateway.address);
+  }
+
+  async getSplitterStatus(index) {
+    return (await fetch(`http://${this.splitters[index].admin}/api/status`)).json();
+  }
+
+  runCommand(...parameters) {
+    return execFileSync(PROGRAM, parameters, { cwd: this.directory, encoding: "utf8", stdio: "pipe" });
+  }
+
+  spawnCommand(name, ...parameters) {
+    const log = openSync(join(this.directory, `${name}.log`), "a");
+    return this.spawnProgram(PROGRAM, [...parameters, "--exit-on-stdin-close"], ["pipe", log, log]);
+  }
+
+  spawnProgram(program, parameters, stdio) {
+    this.#processes.push(spawn(program, parameters, { cwd: this.directory, stdio }));
+    return this.#processes.at(-1);
+  }
+
+  readLog(name) {
+    return readFileSync(join(this.directory, `${name}.log`), "utf8");
+  }
+
+  stop() {
+    this.removeAllListeners();
+    for (const child of this.#processes) child.kill("SIGKILL");
+    this.#socket.close();
+    this.#site.close().closeAllConnections();
+    rmSync(this.directory, { recursive: true, force: true, maxRetries: 5 });
+  }
+
+  #startFeed(clipPath) {
+    const parameters = ["-v", "error", "-re", "-stream_loop", "-1", "-i", clipPath, "-c", "copy", "-f", "mpegts", "-"];
+    const encoder = this.spawnProgram("ffmpeg", parameters, ["ignore", "pipe", "inherit"]);
+    encoder.stdout.on("data", (bytes) => this.emit("packets", bytes));
+    this.on("packets", (bytes) => {
+      for (let offset = 0; offset < bytes.length; offset += DATAGRAM_SIZE) {
+        const datagram = bytes.subarray(offset, offset + DATAGRAM_SIZE);
+        for (const { input } of this.splitters) this.#socket.send(datagram, Number(input.split(":")[1]), "127.0.0.1");
+      }
+    });
+  }
+
+  async #serveFile(request, response) {
+    const url = new URL(request.url, this.siteUrl);
+    this.emit("request", url);
+    const [, name, ...segments] = url.pathname.split("/");
+    if (name === "") {
+      return response.setHeader("content-type", "text/html").end("<!doctype html><video muted width=320></video>");
+    }
+    const body = await readFile(join(this.siteDirectories[name] ?? "/nonexistent", ...segments)).catch(() => null);
+    const contentType = CONTENT_TYPES[extname(segments.at(-1) ?? "")] ?? "application/octet-stream";
+    response.writeHead(body ? 200 : 404, { "content-type": contentType }).end(body);
+  }
+}
+
+function waitUntilHealthy(address) {
+  const isHealthy = () => fetch(`http://${address}/healthz`).then(({ ok }) => ok, () => false);
+  return waitUntil(`${address} is healthy`, isHealthy);
+}
