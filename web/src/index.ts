@@ -6,14 +6,16 @@ import type { PageMessage, WorkerMessage } from "./messages.js";
 import { PeerConnection, supportsPeers } from "./peer-connection.js";
 
 const MAX_UPLOAD_KBPS = 1e9;
+// The limit of the protocol.
+const MAX_TICKET_SIZE = 8192;
 
 export async function attach(video: HTMLVideoElement, options: AttachOptions): Promise<Player> {
   const { link, ticket, maxUploadKbps, usePeers = true } = options;
   if (!(video instanceof HTMLVideoElement)) throw new TypeError("video must be a video element");
   if (typeof link !== "string") throw new TypeError("link must be a string");
-  if (typeof (ticket ?? "") !== "string") throw new TypeError("ticket must be a string");
+  checkTicket(ticket ?? "");
   if (typeof usePeers !== "boolean") throw new TypeError("usePeers must be true or false");
-  if (maxUploadKbps !== undefined && !(maxUploadKbps >= 0 && maxUploadKbps <= MAX_UPLOAD_KBPS)) {
+  if (maxUploadKbps !== undefined && !(typeof maxUploadKbps === "number" && maxUploadKbps >= 0 && maxUploadKbps <= MAX_UPLOAD_KBPS)) {
     throw new RangeError(`maxUploadKbps is ${maxUploadKbps}, expected 0 to ${MAX_UPLOAD_KBPS}`);
   }
   const worker = new Worker(new URL("./proofcast-worker.js", import.meta.url), { type: "module" });
@@ -28,7 +30,7 @@ export async function attach(video: HTMLVideoElement, options: AttachOptions): P
     const compilation = WebAssembly.compileStreaming(fetch(new URL("./proofcast.wasm", import.meta.url)));
     const usesPeers = usePeers && supportsPeers();
     const startWorker = (module: WebAssembly.Module) => {
-      const message: PageMessage = { kind: "start", module, options: { link, ticket, maxUploadKbps, usePeers: usesPeers } };
+      const message: PageMessage = { kind: "start", module, options: { link, ticket: ticket?.trim(), maxUploadKbps, usePeers: usesPeers } };
       worker.postMessage(message);
     };
     const [status] = await Promise.all([firstStatus, compilation.then(startWorker)]);
@@ -37,6 +39,12 @@ export async function attach(video: HTMLVideoElement, options: AttachOptions): P
     worker.terminate();
     throw error;
   }
+}
+
+function checkTicket(ticket: unknown): void {
+  if (typeof ticket !== "string") throw new TypeError("ticket must be a string");
+  const { size } = new Blob([ticket]);
+  if (size > MAX_TICKET_SIZE) throw new RangeError(`the ticket has ${size} bytes, expected at most ${MAX_TICKET_SIZE}`);
 }
 
 class BrowserPlayer extends EventTarget implements Player {
@@ -59,7 +67,8 @@ class BrowserPlayer extends EventTarget implements Player {
   }
 
   setTicket(ticket: string): void {
-    this.#postToWorker({ kind: "ticket", ticket });
+    checkTicket(ticket);
+    this.#postToWorker({ kind: "ticket", ticket: ticket.trim() });
   }
 
   returnToLive(): void {

@@ -22,7 +22,6 @@ async function startPlayer(): Promise<void> {
   const ticket = new URLSearchParams(location.hash.slice(1)).get("ticket") ?? undefined;
   player = await attach(video, { link, ticket, usePeers: checkbox.checked });
   checkbox.checked = player.usesPeers;
-  checkbox.disabled = false;
   player.addEventListener("status", ({ detail }) => {
     overlay.problem = detail.problem;
     statusPanel.showStatus(detail);
@@ -34,7 +33,9 @@ async function startPlayer(): Promise<void> {
 }
 
 function restartPlayer(): void {
-  startPlayer().catch((error: Error) => setText("notice", `Nothing is playing: ${error.message}.`));
+  void startPlayer()
+    .catch((error: Error) => setText("notice", `Nothing is playing: ${error.message}.`))
+    .finally(() => (checkbox.disabled = false));
 }
 
 (document.getElementById("sharing") as HTMLElement).hidden = false;

@@ -9,6 +9,8 @@ import type { WorkerMessage } from "./messages.js";
 const FETCH_TIMEOUT_MS = 5000;
 // About 150 ms at the highest quota of a neighbor. Beyond it, sending more only adds delay.
 const MAX_BUFFERED_SIZE = 64 * 1024;
+// Eight datagrams of the largest size.
+const MAX_MESSAGE_SIZE = 12_000;
 
 export class ViewerHost {
   readonly client: Client;
@@ -45,7 +47,10 @@ export class ViewerHost {
     channel.binaryType = "arraybuffer";
     channel.onopen = () => this.client.handleChannelOpened(channelId);
     channel.onmessage = ({ data }: MessageEvent<unknown>) => {
-      if (data instanceof ArrayBuffer) this.client.handleChannelMessage(channelId, new Uint8Array(data));
+      const hasValidForm = data instanceof ArrayBuffer && data.byteLength <= MAX_MESSAGE_SIZE;
+      if (hasValidForm && this.client.handleChannelMessage(channelId, new Uint8Array(data))) return;
+      channel.onmessage = null;
+      this.closeChannel(channelId);
     };
   }
 
@@ -83,7 +88,7 @@ export class ViewerHost {
       const signal = AbortSignal.timeout(FETCH_TIMEOUT_MS);
       // A browser makes concurrent requests for one cacheable URL wait for each other.
       const response = await fetch(url, { headers, signal, credentials: "omit", redirect: "error", cache: "no-store" });
-      return response.ok ? new Uint8Array(await response.arrayBuffer()) : undefined;
+      return response.ok ? await readBody(response, Client.getMaxBodySize()) : undefined;
     };
     void fetchBody()
       .catch(() => undefined)
@@ -106,4 +111,16 @@ export class ViewerHost {
       this.#gateway.maintainSocket();
     }
   }
+}
+
+/** Rejects as soon as the decompressed body exceeds `maxSize`, because the cache is not trusted. */
+async function readBody(response: Response, maxSize: number): Promise<Uint8Array> {
+  let size = 0;
+  const limiter = new TransformStream<Uint8Array, Uint8Array>({
+    transform(bytes, controller) {
+      if ((size += bytes.length) > maxSize) throw new RangeError(`the body exceeds ${maxSize} bytes`);
+      controller.enqueue(bytes);
+    },
+  });
+  return new Uint8Array(await new Response(response.body?.pipeThrough(limiter)).arrayBuffer());
 }

@@ -13,6 +13,7 @@ const CLOSE_DELAY_MS = 1000;
 
 let options: AttachOptions;
 let host: ViewerHost | undefined;
+let timer: ReturnType<typeof setTimeout> | undefined;
 
 function postToPage(message: WorkerMessage, transfer: Transferable[] = []): void {
   self.postMessage(message, { transfer });
@@ -23,8 +24,8 @@ function startViewer(): void {
   const postStatus = () => {
     const status = viewer.getStatus();
     postToPage({ kind: "status", status });
-    if (status.state === "ended") setTimeout(startViewer, NEXT_MATCH_DELAY_MS);
-    else if (status.state !== "stopped") setTimeout(postStatus, STATUS_INTERVAL_MS);
+    if (status.state === "ended") timer = setTimeout(startViewer, NEXT_MATCH_DELAY_MS);
+    else if (status.state !== "stopped") timer = setTimeout(postStatus, STATUS_INTERVAL_MS);
   };
   postStatus();
 }
@@ -46,6 +47,7 @@ function handleMessage(message: PageMessage): void {
     case "output":
       return host?.setOutput(message.outputId);
     case "leave":
+      clearTimeout(timer);
       setTimeout(() => self.close(), CLOSE_DELAY_MS);
       return host?.client.leave();
   }

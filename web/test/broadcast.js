@@ -23,7 +23,7 @@ export async function waitUntil(description, isSatisfied, timeoutMs = 60_000) {
   }
 }
 
-async function allocateAddresses(count) {
+export async function allocateAddresses(count) {
   const servers = Array.from({ length: count }, () => createServer().listen(0, "127.0.0.1"));
   await Promise.all(servers.map((server) => once(server, "listening")));
   const addresses = servers.map((server) => `127.0.0.1:${server.address().port}`);
@@ -129,7 +129,7 @@ export class Broadcast extends EventEmitter {
   }
 }
 
-function waitUntilHealthy(address) {
+export function waitUntilHealthy(address) {
   const isHealthy = () => fetch(`http://${address}/healthz`).then(({ ok }) => ok, () => false);
   return waitUntil(`${address} is healthy`, isHealthy);
 }

@@ -5,7 +5,7 @@ import { execFileSync } from "node:child_process";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 
-import { Broadcast, waitUntil } from "./broadcast.js";
+import { Broadcast, allocateAddresses, waitUntil, waitUntilHealthy } from "./broadcast.js";
 import { getStatus, launchBrowser, openHiddenTab, openTab } from "./tab.js";
 
 // The smallest team in which viewers relay.
@@ -170,6 +170,17 @@ describe("one tab", () => {
     ]) {
       await assert.rejects(openTab(browser, broadcast, options), expected);
     }
+  });
+
+  test("moves on from a gateway that reaches no splitter", async () => {
+    const [address] = await allocateAddresses(1);
+    broadcast.spawnCommand("isolated", "gateway", broadcast.link.replace(/\/\/[^/]+/, "//127.0.0.1:1"), "--listen", address);
+    await waitUntilHealthy(address);
+    // A tab starts at a random gateway, so most of the list is the isolated one.
+    const link = broadcast.link.replace(/#gateways=([^,]+).*/, `#gateways=${`ws://${address}/gateway,`.repeat(4)}$1`);
+    const page = await openTab(browser, broadcast, { link });
+    await waitUntil("frames are decoded", async () => (await getStatus(page)).frameCount > 10);
+    await page.close();
   });
 
   test("refuses `proofcast watch`, which could reach no tab", () => {

@@ -3,14 +3,19 @@
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use proofcast_proto::PeerId;
-use proofcast_proto::wire::encode_message;
+use proofcast_proto::rate_limit::TokenBucket;
+use proofcast_proto::wire::{decode_message, encode_message};
+use proofcast_proto::{PeerId, Time};
 use proofcast_viewer::get_channel_address;
 
 use crate::host::Host;
 
 /// A stripe with its manifest. A browser's cost is mostly per message, but a lost packet delays all of it.
 const MAX_BATCH_COUNT: usize = 8;
+
+/// Twice the chunks of the fastest stream. The burst covers a pause of the tab.
+const DATAGRAMS_PER_SECOND: f64 = 4_000.0;
+const DATAGRAM_BURST: f64 = 20_000.0;
 
 #[derive(Default)]
 pub struct ChannelTable {
@@ -22,6 +27,7 @@ struct Channel {
     id: u32,
     peer_id: PeerId,
     datagrams: Vec<Bytes>,
+    receive_budget: TokenBucket,
 }
 
 impl ChannelTable {
@@ -32,6 +38,7 @@ impl ChannelTable {
             id: self.last_id,
             peer_id,
             datagrams: Vec::new(),
+            receive_budget: TokenBucket::new(DATAGRAMS_PER_SECOND, DATAGRAM_BURST),
         });
         self.last_id
     }
@@ -60,6 +67,22 @@ impl ChannelTable {
                 .find(|channel| channel.id == id)?
                 .peer_id,
         )
+    }
+
+    /// Returns the channel's address and the datagrams in `bytes`, unless they exceed its limits.
+    pub fn decode_batch(
+        &mut self,
+        now: Time,
+        id: u32,
+        bytes: &[u8],
+    ) -> Option<(SocketAddr, Vec<Bytes>)> {
+        let channel = self.channels.iter_mut().find(|channel| channel.id == id)?;
+        // The encoding starts with the count, which is one byte within the limit.
+        let count = usize::from(*bytes.first()?);
+        let is_allowed = (1..=MAX_BATCH_COUNT).contains(&count)
+            && channel.receive_budget.try_take(now, count as f64);
+        let datagrams = is_allowed.then(|| decode_message(bytes).ok())??;
+        Some((get_channel_address(channel.peer_id), datagrams))
     }
 
     /// Drops the datagram unless `address` is that of a channel.

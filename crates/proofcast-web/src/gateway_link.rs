@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use proofcast_proto::wire::{BrowserMessage, encode_message};
+use proofcast_proto::wire::{BrowserMessage, GatewayMessage, encode_message};
 use proofcast_proto::{ConnectionId, Time, millis};
 
 /// A splitter answers most messages, so the gateway is probed only after this long without a reply.
@@ -12,6 +12,9 @@ const PROBE_DELAY: Duration = millis(250);
 
 /// Without a reply to the probe for this long, the viewer also tries the next gateway.
 const PROBE_TIMEOUT: Duration = millis(400);
+
+/// A gateway that passes on nothing for this long may be cut off from the splitters. It exceeds a takeover.
+const SPLITTER_TIMEOUT: Duration = millis(3_000);
 
 #[derive(Default)]
 pub struct GatewayLink {
@@ -21,6 +24,9 @@ pub struct GatewayLink {
     /// When the first message was sent that nothing has followed from the gateway.
     awaited_since: Option<Time>,
     probed_at: Option<Time>,
+    /// When the first message was sent that nothing has followed from a splitter.
+    splitter_awaited_since: Option<Time>,
+    is_refused: bool,
 }
 
 impl GatewayLink {
@@ -28,9 +34,19 @@ impl GatewayLink {
         self.is_open
     }
 
-    pub fn is_silent(&self, now: Time) -> bool {
-        self.probed_at
-            .is_some_and(|time| now - time >= PROBE_TIMEOUT)
+    /// Returns whether another gateway may serve the viewer better.
+    pub fn is_unusable(&self, now: Time) -> bool {
+        let has_expired =
+            |since: Option<Time>, timeout| since.is_some_and(|time| now - time >= timeout);
+        !self.is_open
+            || self.is_refused
+            || has_expired(self.probed_at, PROBE_TIMEOUT)
+            || has_expired(self.splitter_awaited_since, SPLITTER_TIMEOUT)
+    }
+
+    /// Notes that the splitters do not accept this gateway.
+    pub fn record_refusal(&mut self) {
+        self.is_refused = true;
     }
 
     /// Starts over on another WebSocket or on none, and returns the connections that are lost.
@@ -45,8 +61,14 @@ impl GatewayLink {
         .connections
     }
 
-    pub fn record_reply(&mut self) {
+    pub fn record_reply(&mut self, message: &GatewayMessage) {
         (self.awaited_since, self.probed_at) = (None, None);
+        if matches!(
+            message,
+            GatewayMessage::Datagram(..) | GatewayMessage::Control(..)
+        ) {
+            self.splitter_awaited_since = None;
+        }
     }
 
     pub fn open_connection(&mut self, id: ConnectionId, address: SocketAddr) {
@@ -80,6 +102,16 @@ impl GatewayLink {
             return None;
         }
         self.awaited_since.get_or_insert(now);
+        if (self.outbox.iter()).any(|message| {
+            matches!(
+                message,
+                BrowserMessage::Datagram(..)
+                    | BrowserMessage::Connect(..)
+                    | BrowserMessage::Control(..)
+            )
+        }) {
+            self.splitter_awaited_since.get_or_insert(now);
+        }
         Some(encode_message(&std::mem::take(&mut self.outbox)))
     }
 }

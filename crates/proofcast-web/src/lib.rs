@@ -12,12 +12,11 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use proofcast_media::{ReplayBuffer, StartGate};
 use proofcast_proto::wire::{
-    BrowserMessage, GatewayMessage, IdentityProof, MAX_TICKET_SIZE, Refusal, decode_message,
+    BrowserMessage, GatewayMessage, IdentityProof, Refusal, decode_message,
 };
 use proofcast_proto::{SecretKey, StreamLink, Time};
 use proofcast_viewer::{
     ControlEvent, FetchId, PeerTransport, Viewer, ViewerConfig, ViewerEvent, ViewerProtocol,
-    get_channel_address,
 };
 use wasm_bindgen::prelude::*;
 use web_time::{Instant, SystemTime};
@@ -81,7 +80,7 @@ impl Client {
         config.max_peer_count = Some(MAX_PEER_COUNT);
         config.max_upload_kbps = max_upload_kbps;
         config.has_cache = link.cdn_url.is_some();
-        config.ticket = ticket.map(check_ticket).transpose()?;
+        config.ticket = ticket;
         let mut viewer = Viewer::new(Time::ZERO, config.clone(), *seed);
         viewer.enable_ticket_renewal();
         Ok(Self {
@@ -98,6 +97,12 @@ impl Client {
         })
     }
 
+    /// The largest valid response of a cache.
+    #[wasm_bindgen(js_name = getMaxBodySize)]
+    pub fn get_max_body_size() -> usize {
+        proofcast_proto::cache::MAX_BODY_SIZE
+    }
+
     #[wasm_bindgen(js_name = listGatewayUrls)]
     pub fn list_gateway_urls(&self) -> Vec<String> {
         self.link.gateway_urls.clone()
@@ -109,15 +114,14 @@ impl Client {
     }
 
     #[wasm_bindgen(js_name = setTicket)]
-    pub fn set_ticket(&mut self, ticket: String) -> Result<(), JsError> {
-        self.viewer.set_ticket(check_ticket(ticket)?);
-        Ok(())
+    pub fn set_ticket(&mut self, ticket: String) {
+        self.viewer.set_ticket(ticket);
     }
 
-    /// Returns whether to open a WebSocket, because there is none or its gateway does not answer.
+    /// Returns whether to open a WebSocket, because there is none or its gateway is unusable.
     #[wasm_bindgen(js_name = needsGateway)]
     pub fn needs_gateway(&self) -> bool {
-        !self.viewer.is_stopped() && (!self.gateway.is_open() || self.gateway.is_silent(self.now()))
+        !self.viewer.is_stopped() && self.gateway.is_unusable(self.now())
     }
 
     /// The WebSocket has closed, or if `is_open`, a new one has replaced it.
@@ -133,8 +137,8 @@ impl Client {
     #[wasm_bindgen(js_name = handleGatewayMessage)]
     pub fn handle_gateway_message(&mut self, bytes: &[u8]) {
         let now = self.now();
-        self.gateway.record_reply();
         for message in decode_message::<Vec<GatewayMessage>>(bytes).unwrap_or_default() {
+            self.gateway.record_reply(&message);
             match message {
                 GatewayMessage::Splitters(addresses) => {
                     self.viewer.handle_link_resolved(now, addresses)
@@ -168,14 +172,17 @@ impl Client {
         }
     }
 
+    /// Returns false if the neighbor has broken the channel's limits. The caller then closes it.
     #[wasm_bindgen(js_name = handleChannelMessage)]
-    pub fn handle_channel_message(&mut self, channel_id: u32, bytes: &[u8]) {
-        if let Some(peer_id) = self.channels.find_peer(channel_id) {
-            let (now, source) = (self.now(), get_channel_address(peer_id));
-            for datagram in decode_message::<Vec<Bytes>>(bytes).unwrap_or_default() {
-                self.viewer.handle_datagram(now, source, &datagram);
-            }
+    pub fn handle_channel_message(&mut self, channel_id: u32, bytes: &[u8]) -> bool {
+        let now = self.now();
+        let Some((source, datagrams)) = self.channels.decode_batch(now, channel_id, bytes) else {
+            return false;
+        };
+        for datagram in datagrams {
+            self.viewer.handle_datagram(now, source, &datagram);
         }
+        true
     }
 
     #[wasm_bindgen(js_name = sendSignalling)]
@@ -246,7 +253,9 @@ impl Client {
     #[wasm_bindgen(js_name = getStatus)]
     pub fn get_status(&self) -> Result<String, JsError> {
         let mut status = self.viewer.get_status();
-        let connection_error = self.needs_gateway().then_some("no gateway answers");
+        let connection_error = (self.needs_gateway()
+            && self.refusal != Some(Refusal::UnknownGateway))
+        .then_some("no gateway reaches a splitter");
         status.problem = status.describe_problem(connection_error, self.refusal);
         Ok(serde_json::to_string(&status)?)
     }
@@ -318,18 +327,13 @@ impl Client {
             ViewerEvent::Play { bytes, .. } => self.media.push(bytes, Instant::now()),
             ViewerEvent::StartupHeader(header) => self.media.apply_startup_header(&header),
             ViewerEvent::Joined { .. } => self.refusal = None,
-            ViewerEvent::Refused(refusal) => self.refusal = Some(refusal),
+            ViewerEvent::Refused(refusal) => {
+                self.refusal = Some(refusal);
+                if refusal == Refusal::UnknownGateway {
+                    self.gateway.record_refusal();
+                }
+            }
             _ => {}
         }
-    }
-}
-
-fn check_ticket(ticket: String) -> Result<String, JsError> {
-    match ticket.trim() {
-        ticket if ticket.len() <= MAX_TICKET_SIZE => Ok(ticket.to_owned()),
-        ticket => Err(JsError::new(&format!(
-            "the ticket has {} bytes, expected at most {MAX_TICKET_SIZE}",
-            ticket.len()
-        ))),
     }
 }

@@ -53,8 +53,9 @@ export class LivePlayer {
 
   /** Closes the stream and releases the video element. */
   destroy() {
-    if (!this.#abortController.signal.aborted) this.#session?.destroy();
     this.#abortController.abort();
+    this.#session?.destroy();
+    this.#session = null;
   }
 
   setMatchEnded(hasMatchEnded) {
@@ -64,6 +65,7 @@ export class LivePlayer {
   }
 
   returnToLive() {
+    if (!this.#session) return;
     if (this.#session.isSuspended) {
       this.#restartSession();
     } else {

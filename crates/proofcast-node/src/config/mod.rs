@@ -242,6 +242,11 @@ impl ConfigFile {
                         .into(),
                 );
             }
+            // A gateway reaches only the splitters in its link.
+            StreamLink::new(
+                self.stream,
+                self.groups.values().flatten().cloned().collect(),
+            )?;
             self.create_link()?;
         }
         self.store.validate()?;

@@ -111,6 +111,7 @@ impl Refusal {
                 | Self::NotActive
                 | Self::NoMatch
                 | Self::FallbackExhausted
+                | Self::UnknownGateway
         )
     }
 }
