@@ -221,7 +221,8 @@ impl BlockBuffer {
             .unwrap_or(8 * STRIPE_SIZE)
     }
 
-    /// Returns the manifests and data chunks of one second of the stream.
+    /// Returns the manifests and data chunks of one second of the stream. A backlog, as after a takeover,
+    /// is sealed faster than it was produced, so the longer of the two intervals counts.
     pub fn estimate_content_rate(&self) -> f64 {
         let (block_count, content_count) = (self.list_recent_manifests())
             .fold((0, 0), |(blocks, contents), manifest| {
@@ -231,11 +232,18 @@ impl BlockBuffer {
         let mean_count = content_count
             .checked_div(block_count)
             .unwrap_or(self.estimate_data_count());
-        mean_count as f64
-            / self
-                .estimate_block_interval()
-                .clamp(millis(1), default_interval)
-                .as_secs_f64()
+        let mut recent = (self.blocks.values().rev().enumerate())
+            .filter(|(_, block)| block.manifest.is_some())
+            .take(RATE_SAMPLE_COUNT);
+        let interval = match (recent.next(), recent.last()) {
+            (Some((newest_index, newest)), Some((oldest_index, oldest))) => {
+                let production_duration = newest.get_produced_at() - oldest.get_produced_at();
+                production_duration.max(newest.sealed_at - oldest.sealed_at)
+                    / (oldest_index - newest_index) as u32
+            }
+            _ => default_interval,
+        };
+        mean_count as f64 / interval.clamp(millis(1), default_interval).as_secs_f64()
     }
 
     /// Yields those of the newest epoch, newest first.

@@ -79,3 +79,18 @@ fn receipts_list_bursts_and_not_repaired_chunks() {
     };
     assert_eq!(blocks.list_receipts(|time| time == Time::ZERO), [expected]);
 }
+
+#[test]
+fn backlog_that_is_sealed_quickly_does_not_raise_the_content_rate() {
+    let rates = [170, 50].map(|seal_interval_ms: u32| {
+        let mut fixture = Fixture::new(0);
+        for sequence in 0..5 {
+            let sealed_at_ms = 1_000 + sequence * seal_interval_ms;
+            let mut header = create_block(sequence, sealed_at_ms.into()).header;
+            header.age_ms = (sealed_at_ms - sequence * 170) as _;
+            fixture.store_block(&seal_block(header, vec![0; BLOCK_SIZE]), 0);
+        }
+        fixture.blocks.estimate_content_rate()
+    });
+    assert_eq!(rates[0], rates[1]);
+}

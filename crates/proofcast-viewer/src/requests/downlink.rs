@@ -94,6 +94,11 @@ impl DownlinkEstimator {
         !self.get_queue_delay(now).is_zero()
     }
 
+    /// Returns whether the downlink has a queue, or has recently proven too narrow for bursts.
+    pub fn is_narrow(&self, now: Time) -> bool {
+        self.is_congested(now) || !self.accepts_bursts(now)
+    }
+
     /// Returns how many contents the downlink carries in `duration`, beside those that come unasked.
     /// Where it carries more, requests for that many raise the peak rate, and so the next result.
     pub fn count_capacity(&self, duration: Duration, stream_rate: f64) -> usize {
@@ -104,9 +109,9 @@ impl DownlinkEstimator {
     /// Returns how many contents to request for each one that the downlink is to carry. A link that has
     /// proven narrow gets no more, because all of them may arrive.
     pub fn get_request_factor(&self, now: Time) -> f64 {
-        match self.accepts_bursts(now) && !self.is_congested(now) {
-            true => 1.0 / self.request_yield.max(MIN_YIELD),
-            false => 1.0,
+        match self.is_narrow(now) {
+            true => 1.0,
+            false => 1.0 / self.request_yield.max(MIN_YIELD),
         }
     }
 

@@ -280,7 +280,7 @@ impl RequestScheduler {
         let is_congested = self.downlink.is_congested(now);
         // A narrow downlink would take many seconds to catch up on what it missed while joining, with
         // every block close to its deadline.
-        let is_narrow = is_congested || !self.downlink.accepts_bursts(now);
+        let is_narrow = self.downlink.is_narrow(now);
         let demands = view.list_demands(
             self.started_at + view.stream.delivery.play_deadline() * u32::from(is_narrow),
             self.downlink.get_queue_delay(now),
@@ -359,14 +359,18 @@ impl RequestScheduler {
     }
 
     /// Returns how many more chunks the downlink can take. A request occupies the window only for as
-    /// long as a prompt reply would, so a slow or silent source does not idle the link.
+    /// long as a prompt reply would, so a slow or silent source does not idle the link. On a narrow
+    /// downlink a late reply is probably queued, so its request occupies the window until it expires.
     fn compute_window(&self, view: &RequestView, demands: &[Demand], stream_rate: f64) -> usize {
         let (now, duration) = (
             view.stream.now,
             view.get_round_trip() + SOURCE_DELAY + TARGET_QUEUE_DELAY,
         );
         let queue_delay = self.downlink.get_queue_delay(now);
-        let sent_after = now - duration - queue_delay;
+        let sent_after = match self.downlink.is_narrow(now) {
+            true => Time::MIN,
+            false => now - duration,
+        };
         let count_in_flight = |demand: &Demand| -> usize {
             let requests = self
                 .requests

@@ -271,3 +271,22 @@ fn redundant_request_never_goes_to_the_source_of_the_first() {
     );
     assert!(requests.iter().any(|(source, _)| source.is_neighbor()));
 }
+
+#[test]
+fn open_request_occupies_the_window_of_a_narrow_downlink_until_it_expires() {
+    let mut harness = Harness::new(DeliveryMode::Mesh, 20, DATA_COUNT);
+    // Two samples of a queue prove the downlink narrow. Both have expired at the first poll.
+    for age_ms in [400, 300] {
+        let (now, blocks) = (get_time(SEALED_AT_MS - age_ms), &harness.fixture.blocks);
+        (harness.scheduler).record_queue_delay(now, millis(100), blocks);
+    }
+    assert!(!harness.poll_requests(260).is_empty());
+    let sealed = create_block(1, SEALED_AT_MS + 170);
+    harness.fixture.store_block(&sealed, 0);
+    // A prompt reply takes 170 ms, and the timeout is 228 ms.
+    let chunk_counts = (harness.poll_all_requests(440).into_iter()).map(|request| match request {
+        OutgoingRequest::Signal(_, signal) => signal.requested.chunk_count(),
+        OutgoingRequest::Fetch(_) => 0,
+    });
+    assert!(chunk_counts.sum::<usize>() < DATA_COUNT);
+}
