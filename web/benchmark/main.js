@@ -133,7 +133,7 @@ try {
   console.log(JSON.stringify({ proofcast, p2pMediaLoader }, null, 2));
 } finally {
   await Promise.all([honest, hostile, alternative].flatMap(({ browsers }) => browsers.map((browser) => browser.close())));
-  broadcast.stop();
+  await broadcast.stop();
 }
 // The tracker keeps its timers.
 process.exit();

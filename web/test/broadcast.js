@@ -3,8 +3,8 @@
 import { execFileSync, spawn } from "node:child_process";
 import { createSocket } from "node:dgram";
 import { EventEmitter, once } from "node:events";
-import { appendFileSync, mkdtempSync, openSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { readFile } from "node:fs/promises";
+import { appendFileSync, mkdtempSync, openSync, writeFileSync } from "node:fs";
+import { readFile, rm } from "node:fs/promises";
 import { createServer } from "node:http";
 import { tmpdir } from "node:os";
 import { extname, join, resolve } from "node:path";
@@ -92,16 +92,13 @@ export class Broadcast extends EventEmitter {
     return this.#processes.at(-1);
   }
 
-  readLog(name) {
-    return readFileSync(join(this.directory, `${name}.log`), "utf8");
-  }
-
-  stop() {
+  async stop() {
     this.removeAllListeners();
     for (const child of this.#processes) child.kill("SIGKILL");
     this.#socket.close();
     this.#site.close().closeAllConnections();
-    rmSync(this.directory, { recursive: true, force: true, maxRetries: 5 });
+    // A killed browser's children still write to its profile for a moment.
+    await waitUntil("the directory is removed", () => rm(this.directory, { recursive: true }).then(() => true, () => false));
   }
 
   #startFeed(clipPath) {

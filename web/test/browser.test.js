@@ -60,7 +60,7 @@ describe("a team of tabs", () => {
 
   after(async () => {
     await browser?.close();
-    broadcast.stop();
+    await broadcast.stop();
   });
 
   test("plays decoded video that came from other tabs", async () => {
@@ -128,7 +128,7 @@ describe("one tab", () => {
 
   after(async () => {
     await browser?.close();
-    broadcast.stop();
+    await broadcast.stop();
   });
 
   test("plays over HTTP alone once its user turns relaying off, and is still counted", async () => {

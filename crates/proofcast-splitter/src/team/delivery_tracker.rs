@@ -234,6 +234,14 @@ mod tests {
     }
 
     #[test]
+    fn reporters_count_as_cut_off_only_while_a_quorum_has_the_block() {
+        for (complete_count, expected) in [(4, 6), (1, 0)] {
+            let (_, evaluation) = evaluate_receipts(&[(complete_count, ALL_CHUNKS), (6, 0b1111)]);
+            assert_eq!(evaluation.slices[0].cut_off_reporters.len(), expected);
+        }
+    }
+
+    #[test]
     fn two_reporters_decide_nothing() {
         assert_eq!(evaluate_receipts(&[(2, 1)]).1.relays, []);
     }

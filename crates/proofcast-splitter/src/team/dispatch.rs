@@ -65,6 +65,8 @@ pub struct SliceOutcome {
     pub turns: Vec<(Assignment, TurnOutcome)>,
     /// The contents that the slice needs again.
     pub missing_contents: ContentSet,
+    /// The reporters that cannot decode a block that a quorum of the others can, with what each holds.
+    pub cut_off_reporters: Vec<(Slot, ContentSet)>,
 }
 
 #[derive(Clone, Copy)]
@@ -173,8 +175,9 @@ impl Dispatch {
             }));
             let holdings = (reporters.iter())
                 .filter(|reporter| reporter.receipt.is_incomplete)
-                .map(|reporter| reporter.receipt.held);
-            let holdings = Vec::from_iter(holdings);
+                .map(|reporter| (reporter.slot, reporter.receipt.held));
+            let incomplete_reporters = Vec::from_iter(holdings);
+            let holdings = Vec::from_iter(incomplete_reporters.iter().map(|(_, held)| *held));
             // In a mesh, what a majority holds is one request away for the others.
             let divisor = if state.slice.scope == Scope::Mesh {
                 2
@@ -183,6 +186,12 @@ impl Dispatch {
             };
             let is_incomplete =
                 holdings.len() >= MIN_REPORTER_COUNT && holdings.len() * divisor > reporters.len();
+            let is_split = (reporters.len() - holdings.len()) * QUORUM_DIVISOR >= reporters.len();
+            let cut_off_reporters = if is_split {
+                incomplete_reporters
+            } else {
+                Vec::new()
+            };
             needs_round |= is_incomplete;
             state.incomplete_round_count += u32::from(is_incomplete);
             state
@@ -197,6 +206,7 @@ impl Dispatch {
                 slice: state.slice,
                 turns: state.evaluate_turns(&mut reporters, covered_until, graph),
                 missing_contents,
+                cut_off_reporters,
             }
         });
         let outcomes = outcomes.collect();

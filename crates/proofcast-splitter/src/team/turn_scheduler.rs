@@ -158,7 +158,7 @@ impl TurnScheduler {
         );
         self.tracker.add_dispatch(dispatch);
         if scope == Scope::Neighbors {
-            return self.assign_stripes(context, block, contents);
+            return self.assign_stripes(context, block, contents, &[]);
         }
         self.assign_bursts(context, block, contents, slices.clone());
         for content in block.chunks[sent_count..]
@@ -182,6 +182,7 @@ impl TurnScheduler {
         let SliceOutcome {
             slice,
             missing_contents,
+            cut_off_reporters,
             ..
         } = outcome;
         // More turns would only lengthen the queue that has made these late.
@@ -193,7 +194,7 @@ impl TurnScheduler {
             .outputs
             .push_back(TeamOutput::Redispatched { chunk_count });
         if slice.scope == Scope::Neighbors {
-            return self.assign_stripes(context, block, missing_contents);
+            return self.assign_stripes(context, block, missing_contents, &cut_off_reporters);
         }
         // The relays that have delivered since the seal are not part of whatever failed.
         self.planner.prefer_relays(chunk_count / 2, |slot| {
@@ -235,11 +236,14 @@ impl TurnScheduler {
     }
 
     /// Gives each stripe that intersects `contents` to the next relays. An empty block has one stripe.
+    ///
+    /// A stripe that one of `cut_off_reporters` lacks goes to that one instead, because no relay reaches it.
     fn assign_stripes(
         &mut self,
         context: &mut TurnContext,
         block: &SealedBlock,
         contents: ContentSet,
+        cut_off_reporters: &[(Slot, ContentSet)],
     ) {
         let &BlockPlan {
             copy_count,
@@ -276,11 +280,38 @@ impl TurnScheduler {
                     index,
                     count,
                 };
-                if let Some(slot) = self.planner.take_turn() {
+                // Further copies would only take the uplink from the fallback of those who are cut off.
+                let slot =
+                    match self.select_reporter(context, cut_off_reporters, stripe, stripe_number) {
+                        Some(slot) => (copy_index == 0).then_some(slot),
+                        None => self.planner.take_turn(),
+                    };
+                if let Some(slot) = slot {
                     self.send_turn(context, slot, stripe, slice);
                 }
             }
         }
+    }
+
+    /// Returns in rotation one of the `reporters` that lack `stripe` and claim the uplink for a stream.
+    fn select_reporter(
+        &self,
+        context: &TurnContext,
+        reporters: &[(Slot, ContentSet)],
+        stripe: &[Content],
+        rotation: usize,
+    ) -> Option<Slot> {
+        let last_chunk = ContentSet::from_index(Some(stripe.last()?.number().index()));
+        let can_relay = |member: &Member| {
+            member.state().uplink_kbps >= Some(self.load.stream_kbps as u32)
+                && member
+                    .create_roster_entry()
+                    .is_some_and(|entry| !entry.is_receive_only)
+        };
+        let candidates = Vec::from_iter(reporters.iter().filter(|(slot, held)| {
+            !held.intersects(last_chunk) && context.members.get(*slot).is_some_and(can_relay)
+        }));
+        Some(candidates[rotation.checked_rem(candidates.len())?].0)
     }
 
     /// `contents` is one content or one stripe.
