@@ -33,3 +33,17 @@ is checked by a pattern. It travels on the control stream, so the splitter can r
 ## Detecting a dead gateway
 A keepalive every 200 ms would be a million messages a second for 200,000 tabs. Instead a tab probes only when something that it sent has had no reply for 250 ms.
 A tab whose media stalls pings the splitter anyway, so the probe comes exactly when it matters. The old socket stays in use until the next one has opened.
+
+## Measuring
+docs/performance.md has the figures. A first run had 50 and 40 tabs with a 1280x720 viewport, 640x360 video and a browser for every two tabs. Software compositing filled all 32 cores,
+and it never finished. The second used 320x180. By thread, over both systems: the network and IPC threads 6.0 cores, WebRTC 4.3, media 4.2, and our workers 3.3, or 0.08 a tab.
+So most of our excess over p2p-media-loader is Chromium's cost per packet, and we also upload 1.45 streams a tab under attack. Fewer announcements and requests per block would be the thing to try.
+
+Playwright keeps its pages focused and visible, also with `noDefaults` or a minimized window. The test of a hidden tab therefore starts a plain Chromium, whose page opens another tab in front of itself.
+
+Turns over a WebSocket on a lossy link were not measured, so whether WebTransport is needed is still open. Neither were real NATs, nor the uplink estimate, which SCTP's own congestion control may inflate.
+
+## What an independent reading found
+- A cache's response had no size limit, and `fetch` decompresses, so a small reply could have exhausted the tab's memory.
+- One message from a neighbor could hold 260,000 empty datagrams. A channel that exceeds its limits is now closed.
+- A gateway that answered probes but reached no splitter held its tabs for 30 s, and one that the splitters refused stopped them for good. A tab now leaves both.

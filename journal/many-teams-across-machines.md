@@ -6,7 +6,7 @@ Do 10,000 relaying viewers hold together on one splitter process across a networ
 20% attackers, churn, three etcd members, a cache, a server partition and a power loss? Does each team keep the promises by itself, and at what offload?
 
 
-**The question is still open.** Only a sizing run with 3,000 members has been made, and its machines lacked the CPU.
+**The question is still open.** The sizing run lacked CPU on the audience's machines, and the full run lacked network capacity at the servers.
 
 ## What the lab lacked
 - `lab swarm` ignored `max_peer_count` without saying so: a bounded scenario ran as a mesh.
@@ -49,5 +49,28 @@ In steady state the active splitter took 0.7 to 0.9 core and at most 76 MiB. Its
 ## What failed
 A first sizing run had no splitter: a `udp://0.0.0.0` input needs `?allow=`, which a trial on loopback does not show.
 
+## Full run
+Twenty teams (8 mesh, 8 bounded, 4 mixed with the cache) on 6 × 8 cores each, three 8-core servers with `uplink_kbps = 500000`, and the same faults. One run of commit 651d0f4.
+The audience had CPU to spare this time: timer lag was 2 to 5 ms at p99. Every team had 0 error-free seconds.
+
+We had sized the audience and not the servers. Their tunnel process is single-threaded, and was at 0.96 core from the first second on the active server and from the tenth on the standbys,
+at 40,000 to 67,000 packets a second. The active server sent 344 Mb/s during the joins and 143 to 181 later. The splitter itself took about 2 cores and 210 MiB, and dropped nothing at its sockets.
+
+| Observation | Figure |
+|---|---|
+| Feed that reached the first splitter | 14.1 of about 33 MB |
+| Members, of 10,000 | 4,200 after 14 s, at most 6,400 |
+| Takeovers | About ten, the first at 59 s |
+| Slowest expulsion by team | 15 to 100 s; one was missed |
+| Wrongful expulsions, banned admissions, lost bans, reused numbers | 0 |
+| Played chunks with a packet that is not a later packet of the source | 1,270 to 10,949 a team |
+
+The last row is the checker's measure of promise 1. It also counts genuine packets that are played again or out of order. The feeds were seconds apart and each had lost different packets, so a successor
+probably could not align its feed, and continued at an earlier point. We did not keep the histories, so that is a guess.
+
+Two faults of the product remain, whatever the tunnel did:
+- The splitter paces to its configured uplink, and does not notice a narrower path. Its own traffic then starves its feed and its heartbeats.
+- Nothing stops a successor with an unalignable, lagging feed from repeating media, if the guess holds.
+
 ## Next
-Twenty teams (8 mesh, 8 bounded, 4 mixed) on 6 × 8 cores each, once with the cache for all and once for the mixed teams only.
+Reproduce the second in `sim`, with heavy feed loss and skew during takeovers. Then repeat the run with four groups of five teams, since one tunnel carried six teams at 110 Mb/s.
