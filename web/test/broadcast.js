@@ -13,13 +13,15 @@ import { setTimeout as sleep } from "node:timers/promises";
 export const TARGET_DIRECTORY = resolve(import.meta.dirname, "../..", process.env.CARGO_TARGET_DIR ?? "target");
 const PROGRAM = process.env.PROOFCAST_BINARY ?? join(TARGET_DIRECTORY, "debug/proofcast");
 const DATAGRAM_SIZE = 1316;
+// Reading the status of every tab is expensive, and the tabs need the CPU.
+const POLL_INTERVAL_MS = 1000;
 const CONTENT_TYPES = { ".html": "text/html", ".js": "text/javascript", ".mjs": "text/javascript", ".wasm": "application/wasm" };
 
 export async function waitUntil(description, isSatisfied, timeoutMs = 60_000) {
   const deadlineMs = performance.now() + timeoutMs;
   while (!(await isSatisfied())) {
     if (performance.now() > deadlineMs) throw new Error(`timed out waiting until ${description}`);
-    await sleep(200);
+    await sleep(POLL_INTERVAL_MS);
   }
 }
 

@@ -53,7 +53,11 @@ describe("a team of tabs", () => {
   before(async () => {
     await startBroadcast(broadcast);
     browser = await launchBrowser();
-    while (tabs.length < TAB_COUNT) tabs.push(await openTab(browser, broadcast));
+    while (tabs.length < TAB_COUNT) {
+      tabs.push(await openTab(browser, broadcast));
+      // The frames are still decoded. Compositing them without a GPU would take a fifth of a core.
+      await tabs.at(-1).addStyleTag({ content: "video { display: none }" });
+    }
     const isRelaying = (status) => status.path === "neighbors" && status.reachable_peer_count === TAB_COUNT - 1;
     await waitUntil("every tab reaches the others", async () => (await Promise.all(tabs.map(getStatus))).every(isRelaying));
   });
@@ -107,6 +111,8 @@ describe("a team of tabs", () => {
   test("keeps relaying in a hidden tab", async () => {
     const getHiddenStatus = openHiddenTab(broadcast);
     await waitUntil("the hidden tab relays", () => getHiddenStatus().isHidden && getHiddenStatus().relay_turn_count > 0);
+    // The start of a second browser takes all cores of a small machine, and must not be measured.
+    await measureGrowth(tabs, 4);
     const earlier = getHiddenStatus();
     const visible = await measureGrowth(tabs, 15);
     const getGrowth = (name) => getHiddenStatus()[name] - earlier[name];
