@@ -19,3 +19,5 @@ The worst class's share of chunks on time, on seeds 1 to 5 and the file's own.
 
 A second copy costs more in uplink than it gains. The condition keeps two relays for a block that nearly everyone lacks, where the reporter could be a withholder.
 Liars can attract such a turn only when more than a third of the reporters lack the block, which a fifth cannot fake.
+
+At full size, `split_team` now keeps promise 4 on seeds 1 to 3, with 99.9%, 100% and 94.6% error-free seconds, and `isolated_minority_full_team` keeps it on seed 1.

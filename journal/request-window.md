@@ -42,7 +42,7 @@ Means of seeds 1 and 2, which are too few to show small differences:
 
 ## Decision
 
-A and B are the best overall: B on every downlink lets silent sources hold the window in a partition. They have no full-size `sim` runs, and `flushed_stall` needs more seeds.
+A and B are the best overall: B on every downlink lets silent sources hold the window in a partition. At full size, `flushed_stall` then keeps promise 4 on seeds 1 and 2, and misses it by 0.015 points on seed 3.
 
 ## Real sockets
 

@@ -44,3 +44,7 @@ These are `sim` runs of cd9bed6 against 1a3da60:
 | `split_team`, overall | 98.6% and 87% | 90.6% (mean of 2 seeds) |
 
 A wrong guess cost most of that sweep: a 120 s run of 500 viewers was budgeted at 200 core-seconds. It took 500 to over 600, and 19 of 164 runs finished.
+
+## The sweep with egress shares
+`match_night` for 40 s, one run each, had 79%, 4% and 0 error-free seconds at 16, 12 and 8 Mb/s. It now has 100% at all three. That holds only where the splitter knows its uplink:
+many-teams-across-machines.md has a run in which it did not.

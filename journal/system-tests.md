@@ -53,3 +53,7 @@ tests passed at a load average of 21 to 27. That is one run, so their failure ra
 The test paused the viewers while the forger joined, and later failed in its set-up: no viewer rejected a forgery. The first guess,
 that the forger had no chunks yet, did not fix it. The likely cause is that a waking viewer reads the forgeries before the roster
 entry that authenticates them. The forger now joins during a feed stall and is itself paused. The assertions are unchanged.
+
+## One unexplained failure
+`ban_survives_a_crash_before_the_report_is_read` failed once: after the encoder's SIGCONT, the splitter's status showed no feed for 30 s, while its shards still answered pings.
+Either ffmpeg did not resume or the coordinator hung, and the logs cannot tell which. 96 further runs, 12 at a time on 32 cores, passed.
