@@ -35,3 +35,8 @@ now keep 1,024 anchors, so the timeline survives. The fingerprints remain for mo
 Real runs with an encoder that writes every 20 ms let 16 lost datagrams through twice more. Once, a single late write had made a
 60 ms silence look usual; a silence must now recur three times. Once, the loss took the ends of two writes and only one whole write,
 and its 41.6 ms were under the threshold of 12 chunks (42.1 ms). The threshold is now 8 chunks.
+
+## Open: a loss on each feed, and then a takeover
+`fault_run.py --viewers 12 --duration 300 --seed 1`, on a development build, failed its two checks on missed packets. All five promises held. The active feed lost 32 datagrams at 31.9 s,
+the standby's lost 16 at 32.9 s, and the active splitter got SIGSTOP at 34.0 s. Eleven viewers each missed exactly the standby's 112 packets. Earlier builds passed this seed.
+Two guesses, neither checked: the active splitter still followed the standby's feed and sealed its gap, or it was still more than 1 s behind after the first repair, and was stopped with the only copy.

@@ -14,7 +14,7 @@ Rosters and proofs could travel on either path, so both ends had rules for which
 `cargo run --release -p proofcast-lab --features variants --example control_transport` runs both without sockets, for 2,000 members and 20 messages of 56 bytes each.
 The QUIC server authenticates no client and allows one stream, which favors it.
 
-QUIC_TABLE
+It has not been run yet, so the choice rests on the takeover alone, and QUIC's memory and CPU per member are unmeasured.
 
 ## What changed
 - A viewer with UDP closes its connection once a pong shows that its address is proven and its stream is open.
