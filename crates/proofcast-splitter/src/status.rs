@@ -37,6 +37,9 @@ pub struct SplitterStatus {
     pub stale_groups: Vec<StaleGroup>,
     /// Whether this group's own record advances in the store. If not, `stale_groups` may be alive.
     pub is_directory_current: bool,
+    /// Whether this active splitter hears no viewer, while viewers tell other groups that it has failed them.
+    #[serde(default)]
+    pub is_unreachable: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -149,8 +149,10 @@ async fn get_metrics(
 
 async fn get_health(State(status): StatusState) -> (StatusCode, &'static str) {
     let is_stopped = status.has_changed().is_err();
+    let is_unreachable = status.borrow().is_unreachable;
     let reason = match status.borrow().readiness {
         _ if is_stopped => "the splitter has stopped\n",
+        Readiness::Ready if is_unreachable => "viewers cannot reach the splitter\n",
         Readiness::Ready => return (StatusCode::OK, "ok\n"),
         Readiness::LoadingBans => "the splitter is loading the bans from the store\n",
         Readiness::Starting => "the splitter is waiting for its role\n",

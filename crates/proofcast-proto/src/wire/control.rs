@@ -31,6 +31,10 @@ pub const MAX_NEIGHBOR_COUNT: usize = 32;
 /// At a round trip of 110 ms and 1.5% loss, one TCP connection carries about 1 Mb/s.
 pub const MAX_MEDIA_CONNECTION_COUNT: usize = 12;
 
+/// The most addresses that may follow a join: those of splitters that have failed to admit the viewer.
+/// It covers four groups of the largest size.
+pub const MAX_FAILED_ADDRESS_COUNT: usize = 64;
+
 /// Fits a welcome with the largest startup header.
 pub const MAX_SPLITTER_MESSAGE_SIZE: usize = 128 * 1024;
 

@@ -12,10 +12,10 @@ mod turn_key;
 mod waiting_pass;
 
 pub use control::{
-    EdgeQuotas, EpochStart, Join, LANDMARK_INTERVAL, Landmark, MAX_LANDMARK_COUNT,
-    MAX_MEDIA_CONNECTION_COUNT, MAX_NEIGHBOR_COUNT, MAX_SPLITTER_MESSAGE_SIZE, MAX_TICKET_SIZE,
-    MAX_VIEWER_MESSAGE_SIZE, MemberMessage, Notice, PlayedPosition, Resume, RosterEntry,
-    RosterState, RosterUpdate, SplitterMessage, ViewerMessage, Welcome,
+    EdgeQuotas, EpochStart, Join, LANDMARK_INTERVAL, Landmark, MAX_FAILED_ADDRESS_COUNT,
+    MAX_LANDMARK_COUNT, MAX_MEDIA_CONNECTION_COUNT, MAX_NEIGHBOR_COUNT, MAX_SPLITTER_MESSAGE_SIZE,
+    MAX_TICKET_SIZE, MAX_VIEWER_MESSAGE_SIZE, MemberMessage, Notice, PlayedPosition, Resume,
+    RosterEntry, RosterState, RosterUpdate, SplitterMessage, ViewerMessage, Welcome,
 };
 pub use datagram::CHUNK_WIRE_SIZE;
 pub use datagram::{
@@ -107,4 +107,14 @@ pub fn encode_message(message: &impl Serialize) -> Bytes {
 /// Decodes a control message. Trailing bytes are padding.
 pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
     postcard::from_bytes(bytes).map_err(|_| Malformed("invalid message encoding"))
+}
+
+/// Decodes a control message and the extension that follows it, as [`encode_message`] writes a pair.
+/// An absent or malformed extension has its default value.
+pub fn decode_extended_message<T: DeserializeOwned, Extension: DeserializeOwned + Default>(
+    bytes: &[u8],
+) -> Result<(T, Extension), Malformed> {
+    let (message, rest) =
+        postcard::take_from_bytes(bytes).map_err(|_| Malformed("invalid message encoding"))?;
+    Ok((message, decode_message(rest).unwrap_or_default()))
 }

@@ -15,6 +15,7 @@ use super::directory::Directory;
 use super::join_limiter::JoinLimiter;
 use super::member_table::{MemberTable, RelaySource};
 use super::placement::compute_placement_hash;
+use super::shard_lags::ShardLags;
 use super::source_address::{SourceAddress, get_address_prefix};
 use crate::config::{SplitterConfig, TicketVerifier};
 use crate::durable::BanSet;
@@ -46,6 +47,8 @@ pub struct JoinRequest {
     pub connection: Connection,
     pub join: Join,
     pub waiting_pass: Option<Box<WaitingPass>>,
+    /// The splitters that have failed to admit the viewer, by its own account.
+    pub failed_addresses: Vec<SocketAddr>,
     /// The result of the checks that a deferred join need not repeat.
     pub applicant: Option<Applicant>,
 }
@@ -71,8 +74,9 @@ pub struct JoinConditions<'a> {
     pub service: Service,
     pub match_state: MatchState,
     pub late_report_match: Option<MatchNumber>,
-    /// False while the group is full or draining.
+    /// False while the group is full, or sends its viewers to the others.
     pub has_vacancy: bool,
+    pub shard_lags: &'a ShardLags,
     pub bans: &'a BanSet,
     pub ban_debts: &'a BanDebts,
     pub revocations: &'a RevocationList,
@@ -142,10 +146,21 @@ impl AdmissionController {
             Refusal::NotActive,
         )?;
         if let Some(resume) = &join.resume {
-            if members
-                .find_record(peer_id)
-                .is_some_and(|record| record.session == resume.session)
+            let location = (members.find_record(peer_id))
+                .filter(|record| record.session == resume.session)
+                .and_then(|record| members.get_location(record.session));
+            // A member of a stalled shard gets a session in another team, if it can be admitted anew.
+            if let Some(location) = location
+                && !(conditions.shard_lags.is_stalled(location.team_index)
+                    && service == Service::Everyone
+                    && self
+                        .check_credentials(request, conditions.unix_time_s)
+                        .is_ok())
             {
+                check_condition(
+                    !conditions.shard_lags.is_overloaded(location.team_index),
+                    Refusal::Overloaded,
+                )?;
                 let placement_hash = compute_placement_hash(&self.placement_secret, peer_id, None);
                 check_condition(
                     self.get_rejoin_budget(placement_hash).try_take(now, 1.0),
@@ -175,8 +190,12 @@ impl AdmissionController {
                     ..
                 } = conditions;
                 if !(applicant.is_monitor && has_vacancy)
-                    && let Some(addresses) =
-                        directory.select_other_group(now, applicant.placement_hash, has_vacancy)
+                    && let Some(addresses) = directory.select_other_group(
+                        now,
+                        applicant.placement_hash,
+                        has_vacancy,
+                        &request.failed_addresses,
+                    )
                 {
                     return Ok(Decision::Redirect(addresses));
                 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use proofcast_proto::wire::{decode_message, encode_message};
+use proofcast_proto::wire::{decode_extended_message, decode_message, encode_message};
 use proofcast_proto::{Time, millis};
 
 use super::monitor_balance::Coverage;
@@ -24,20 +24,40 @@ const GROUP_TIMEOUT: Duration = millis(3_500);
 /// the 3 s for which they wait for a takeover, so none is redirected to the group that it has lost.
 const REDIRECT_TIMEOUT: Duration = millis(2_500);
 
+/// A group that has sealed no media for this long has no stream. Shorter gaps occur in a takeover.
+const MAX_STREAM_IDLE_MS: u64 = 1_000;
+
+/// A group sends its viewers away once it has lacked a stream for this long while another had one.
+/// It exceeds the age of a record plus the recommended skew between two feeds.
+const MISSING_STREAM_TIMEOUT: Duration = millis(3_500);
+
+/// A viewer's report that this group has failed it counts for this long, unless a viewer is heard.
+const FAILURE_REPORT_LIFETIME: Duration = millis(120_000);
+
+/// By group name: the joins, since the process started, that said that this group had failed the viewer.
+pub type FailureCounts = BTreeMap<String, u64>;
+
 pub struct Directory {
     own_name: String,
     placement_secret: [u8; 32],
     groups: BTreeMap<String, Entry>,
     /// This group's record as the store returns it.
     own_entry: Option<Entry>,
-    /// Whether this group sends its viewers to the others.
-    is_draining: bool,
+    /// Whether the operator has drained this group. `None` until a command, the leader or the store says.
+    is_draining: Option<bool>,
+    has_stream: bool,
+    /// Since when this group has had no stream, while one that can take viewers has.
+    stream_missing_since: Option<Time>,
+    /// When another group last passed on a viewer's report that this group had failed it.
+    failure_reported_at: Option<Time>,
     /// Changes with the set of [`Self::list_fallback_addresses`].
     address_version: AddressVersion,
 }
 
 struct Entry {
     record: GroupRecord,
+    /// The extension of `record`.
+    failure_counts: FailureCounts,
     /// When the record was seen to change. The store also keeps those of earlier broadcasts.
     changed_at: Option<Time>,
 }
@@ -48,7 +68,7 @@ struct GroupRecord {
     published_at: Time,
     /// The active splitter's addresses first.
     addresses: Vec<SocketAddr>,
-    /// Unlike the counts in `status`, it leaves out crashed members.
+    /// Whether the group would admit a new viewer. Unlike the counts in `status`, it leaves out crashed members.
     has_vacancy: bool,
     status: GroupStatus,
 }
@@ -63,13 +83,15 @@ pub fn encode_record(
     addresses: Vec<SocketAddr>,
     has_vacancy: bool,
     status: GroupStatus,
+    failure_counts: &FailureCounts,
 ) -> Bytes {
-    encode_message(&GroupRecord {
+    let record = GroupRecord {
         published_at: now,
         addresses,
         has_vacancy,
         status,
-    })
+    };
+    encode_message(&(record, failure_counts))
 }
 
 impl Directory {
@@ -79,13 +101,40 @@ impl Directory {
             placement_secret: config.placement_secret,
             groups: BTreeMap::new(),
             own_entry: None,
-            is_draining: false,
+            is_draining: None,
+            has_stream: false,
+            stream_missing_since: None,
+            failure_reported_at: None,
             address_version: AddressVersion::default(),
         }
     }
 
     pub fn is_draining(&self) -> bool {
-        self.is_draining
+        self.is_draining == Some(true)
+    }
+
+    /// Returns whether this group sends its viewers to the others: it is drained, or lacks their stream.
+    pub fn is_evacuating(&self, now: Time) -> bool {
+        self.is_draining()
+            || (self.stream_missing_since).is_some_and(|time| now - time >= MISSING_STREAM_TIMEOUT)
+    }
+
+    /// Returns whether viewers have told other groups that this one failed them, after it last heard
+    /// a viewer at `viewer_heard_at`. A viewer reports that no sooner than [`REDIRECT_TIMEOUT`] later.
+    pub fn is_unreachable(&self, now: Time, viewer_heard_at: Option<Time>) -> bool {
+        self.failure_reported_at.is_some_and(|reported_at| {
+            now - reported_at < FAILURE_REPORT_LIFETIME
+                && viewer_heard_at < Some(reported_at - REDIRECT_TIMEOUT)
+        })
+    }
+
+    /// Adds 1 in `counts` for each other group that has one of `failed_addresses`.
+    pub fn count_failures(&self, failed_addresses: &[SocketAddr], counts: &mut FailureCounts) {
+        for (name, entry) in &self.groups {
+            if entry.record.has_any_address(failed_addresses) {
+                *counts.entry(name.clone()).or_default() += 1;
+            }
+        }
     }
 
     pub fn address_version(&self) -> AddressVersion {
@@ -135,15 +184,18 @@ impl Directory {
     }
 
     /// Returns the addresses of the group that rendezvous hashing selects, unless it is this one.
-    /// `has_vacancy` says whether this group takes part.
+    /// `has_vacancy` says whether this group takes part. No group with one of `failed_addresses` does,
+    /// because only the viewer knows whether it reaches a group.
     pub fn select_other_group(
         &self,
         now: Time,
         placement_hash: u64,
         has_vacancy: bool,
+        failed_addresses: &[SocketAddr],
     ) -> Option<Vec<SocketAddr>> {
         let compute_rank = |name| compute_group_rank(&self.placement_secret, placement_hash, name);
         let (rank, record) = (self.list_redirect_targets(now))
+            .filter(|record| !record.has_any_address(failed_addresses))
             .map(|record| (compute_rank(&record.status.name), record))
             .max_by_key(|(rank, _)| *rank)?;
         (!has_vacancy || rank > compute_rank(&self.own_name)).then(|| record.addresses.clone())
@@ -168,31 +220,57 @@ impl Directory {
     }
 
     pub fn set_draining(&mut self, is_draining: bool) {
-        self.is_draining = is_draining;
+        self.is_draining = Some(is_draining);
+    }
+
+    /// Runs once per tick. `stream_idle_ms` is the time since this process last sealed media, if it ever has.
+    pub fn compare_streams(&mut self, now: Time, is_active: bool, stream_idle_ms: Option<u64>) {
+        self.has_stream = is_streaming(stream_idle_ms);
+        let is_missing = is_active
+            && !self.has_stream
+            && self.list_redirect_targets(now).any(GroupRecord::has_stream);
+        self.stream_missing_since = is_missing.then(|| self.stream_missing_since.unwrap_or(now));
     }
 
     /// Takes a result of [`encode_record`] from the store. One of another version is ignored.
     pub fn handle_record(&mut self, now: Time, record: &[u8]) {
-        match decode_message::<GroupRecord>(record) {
-            Ok(record) if record.status.name == self.own_name => {
-                self.own_entry = Some(Entry::new(now, record, self.own_entry.as_ref()));
+        match decode_extended_message::<GroupRecord, _>(record) {
+            Ok((record, counts)) if record.status.name == self.own_name => {
+                // A drain outlasts a restart of the whole group.
+                self.is_draining.get_or_insert(record.status.is_draining);
+                self.own_entry = Some(Entry::new(now, record, counts, self.own_entry.as_ref()));
             }
-            Ok(record) => self.insert_record(now, record),
+            Ok((record, counts)) => self.insert_record(now, record, counts),
             Err(_) => {}
         }
     }
 
+    /// A group without a stream takes viewers only while no group has one, as before a kickoff.
+    /// A drained group takes them only while it alone has the stream.
     fn list_redirect_targets(&self, now: Time) -> impl Iterator<Item = &GroupRecord> {
-        (self.groups.values())
-            .filter(move |entry| {
-                entry.record.has_vacancy && entry.changed_at > Some(now - REDIRECT_TIMEOUT)
-            })
-            .map(|entry| &entry.record)
+        let records = (self.groups.values())
+            .filter(move |entry| entry.changed_at > Some(now - REDIRECT_TIMEOUT))
+            .map(|entry| &entry.record);
+        let is_serving = |record: &GroupRecord| record.has_vacancy && record.has_stream();
+        let is_target: fn(&GroupRecord) -> bool =
+            if self.has_stream || records.clone().any(is_serving) {
+                is_serving
+            } else if records.clone().any(GroupRecord::could_serve_while_drained) {
+                GroupRecord::could_serve_while_drained
+            } else {
+                |record| record.has_vacancy
+            };
+        records.filter(move |record| is_target(record))
     }
 
-    fn insert_record(&mut self, now: Time, record: GroupRecord) {
+    fn insert_record(&mut self, now: Time, record: GroupRecord, counts: FailureCounts) {
         let previous = self.groups.get(&record.status.name);
-        let entry = Entry::new(now, record, previous);
+        if previous.is_some_and(|previous| {
+            counts.get(&self.own_name) > previous.failure_counts.get(&self.own_name)
+        }) {
+            self.failure_reported_at = Some(now);
+        }
+        let entry = Entry::new(now, record, counts, previous);
         let previous_addresses = previous
             .into_iter()
             .flat_map(Entry::list_confirmed_addresses);
@@ -203,14 +281,38 @@ impl Directory {
     }
 }
 
+impl GroupRecord {
+    fn has_stream(&self) -> bool {
+        is_streaming(self.status.stream_idle_ms)
+    }
+
+    fn could_serve_while_drained(&self) -> bool {
+        let status = &self.status;
+        status.is_draining && self.has_stream() && status.viewer_count < status.viewer_capacity
+    }
+
+    fn has_any_address(&self, addresses: &[SocketAddr]) -> bool {
+        (self.addresses.iter()).any(|address| addresses.contains(address))
+    }
+}
+
 impl Entry {
-    fn new(now: Time, record: GroupRecord, previous: Option<&Self>) -> Self {
+    fn new(
+        now: Time,
+        record: GroupRecord,
+        failure_counts: FailureCounts,
+        previous: Option<&Self>,
+    ) -> Self {
         let changed_at = previous.and_then(|previous| {
             (previous.record.published_at != record.published_at)
                 .then_some(now)
                 .or(previous.changed_at)
         });
-        Self { record, changed_at }
+        Self {
+            record,
+            failure_counts,
+            changed_at,
+        }
     }
 
     /// Yields nothing for a record that may be left over from an earlier broadcast.
@@ -222,4 +324,8 @@ impl Entry {
         self.changed_at
             .is_some_and(|time| now - time < GROUP_TIMEOUT)
     }
+}
+
+fn is_streaming(stream_idle_ms: Option<u64>) -> bool {
+    stream_idle_ms.is_some_and(|idle_ms| idle_ms <= MAX_STREAM_IDLE_MS)
 }

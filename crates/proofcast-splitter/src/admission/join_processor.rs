@@ -1,27 +1,27 @@
 //! Takes each join from its connection to an admission, a deferral, a redirect or a refusal.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use proofcast_proto::wire::{
-    Join, PlayedPosition, Refusal, Resume, SplitterMessage, ViewerMessage, decode_message,
+    Join, MAX_FAILED_ADDRESS_COUNT, PlayedPosition, Refusal, Resume, SplitterMessage,
+    ViewerMessage, decode_extended_message,
 };
-use proofcast_proto::{PROTOCOL_VERSION, SessionId, Time, millis};
+use proofcast_proto::{PROTOCOL_VERSION, SessionId, Time};
 
 use super::connection_table::Connection;
 use super::controller::{
     AdmissionController, Applicant, Decision, JoinConditions, JoinRequest, Service,
 };
 use super::deferred_joins::{DeferredJoins, select_checked_teams};
+use super::directory::FailureCounts;
 use super::membership::Membership;
+use super::shard_lags::MAX_QUEUE_DELAY;
 use crate::config::SplitterConfig;
 use crate::event::SplitterEvent;
 use crate::message::ShardInput;
 use crate::outbox::Outbox;
-
-/// A join that has waited longer for the coordinator, or would for a shard, is refused, so that a surge cannot delay the
-/// members' messages or fill the teams with viewers that have timed out.
-const MAX_QUEUE_DELAY: Duration = millis(300);
 
 pub struct JoinProcessor {
     controller: AdmissionController,
@@ -29,6 +29,7 @@ pub struct JoinProcessor {
     admission_count: u64,
     /// By [`Refusal::get_label`].
     refusal_counts: BTreeMap<String, u64>,
+    failure_counts: FailureCounts,
 }
 
 /// The result of a join on which the coordinator has to act.
@@ -53,6 +54,7 @@ impl JoinProcessor {
             deferred_joins: DeferredJoins::default(),
             admission_count: 0,
             refusal_counts: BTreeMap::new(),
+            failure_counts: FailureCounts::new(),
         }
     }
 
@@ -62,6 +64,10 @@ impl JoinProcessor {
 
     pub fn refusal_counts(&self) -> &BTreeMap<String, u64> {
         &self.refusal_counts
+    }
+
+    pub fn failure_counts(&self) -> &FailureCounts {
+        &self.failure_counts
     }
 
     pub fn handle_opened(
@@ -89,13 +95,15 @@ impl JoinProcessor {
         outbox: &mut Outbox,
     ) -> Option<JoinOutcome> {
         let now = conditions.now;
-        let decoded = match decode_message(bytes) {
-            Ok(ViewerMessage::Tunnel(datagram)) => {
+        let decoded = match decode_extended_message::<_, Vec<SocketAddr>>(bytes) {
+            Ok((ViewerMessage::Tunnel(datagram), _)) => {
                 membership.handle_media_request(now, connection, datagram, outbox);
                 return None;
             }
-            Ok(ViewerMessage::Join(join)) => Some((join, None)),
-            Ok(ViewerMessage::JoinAfterWait(join, pass)) => Some((join, Some(pass))),
+            Ok((ViewerMessage::Join(join), addresses)) => Some((join, None, addresses)),
+            Ok((ViewerMessage::JoinAfterWait(join, pass), addresses)) => {
+                Some((join, Some(pass), addresses))
+            }
             _ => None,
         };
         match decoded {
@@ -103,13 +111,16 @@ impl JoinProcessor {
                 let refusal = Refusal::IncompatibleVersion(PROTOCOL_VERSION);
                 self.reject_join(connection, refusal.into(), membership, outbox);
             }
-            Some((join, waiting_pass))
+            Some((join, waiting_pass, mut failed_addresses))
                 if !self.deferred_joins.contains_connection(connection.id) =>
             {
+                failed_addresses.truncate(MAX_FAILED_ADDRESS_COUNT);
+                (conditions.directory).count_failures(&failed_addresses, &mut self.failure_counts);
                 let request = JoinRequest {
                     connection,
                     join,
                     waiting_pass,
+                    failed_addresses,
                     applicant: None,
                 };
                 return self.answer_join(

@@ -19,6 +19,8 @@ use super::directory::Directory;
 use super::member_table::MemberTable;
 use super::monitor_balance::{Coverage, plan_monitor_moves};
 use super::placement::{Assignment, Placement};
+use super::redirect_limiter::RedirectLimiter;
+use super::shard_lags::ShardLags;
 use crate::config::{MAX_TEAM_COUNT, SplitterConfig};
 use crate::event::SplitterEvent;
 use crate::group_addresses::{AddressVersion, GroupAddresses};
@@ -35,8 +37,8 @@ const MAX_SESSIONS_PER_ACCOUNT: usize = 4;
 /// Each move costs a whole roster. Beyond this count the visits slow down.
 const MAX_MOVES_PER_TICK: usize = 200;
 
-/// A draining team loses this share of its members on each round of visits, so those that stay
-/// still have relays. The other groups see at most 2,000 joins a second.
+/// A draining team loses this share of its members on each round of visits, so the other groups'
+/// teams grow gradually. Those groups see at most 2,000 joins a second.
 const DRAIN_PROBABILITY: f64 = 0.1;
 const MAX_REDIRECTS_PER_TICK: usize = 20;
 
@@ -48,6 +50,7 @@ pub struct Membership {
     connections: ConnectionTable,
     notices: NoticeTable,
     placement: Placement,
+    redirects: RedirectLimiter,
     random: StdRng,
 }
 
@@ -70,6 +73,7 @@ impl Membership {
             connections: ConnectionTable::default(),
             notices: NoticeTable::default(),
             placement: Placement::new(config),
+            redirects: RedirectLimiter::default(),
             random: StdRng::from_seed(seed),
         }
     }
@@ -106,7 +110,17 @@ impl Membership {
             max_peer_count,
         } = applicant;
         if let Some(previous) = self.members.find_record(peer_id) {
-            self.remove_member(now, previous.session, Some(Refusal::Replaced), outbox);
+            // A member that leaves a stalled shard replaces itself.
+            let is_stalled =
+                (self.members.get_location(previous.session)).is_some_and(|location| {
+                    self.placement.shard_lags().is_stalled(location.team_index)
+                });
+            self.remove_member(
+                now,
+                previous.session,
+                (!is_stalled).then_some(Refusal::Replaced),
+                outbox,
+            );
         }
         if self.members.list_account_sessions(account).len() >= MAX_SESSIONS_PER_ACCOUNT {
             return Err(Refusal::RateLimited);
@@ -147,6 +161,13 @@ impl Membership {
             &self.notices,
             &mut self.random,
         );
+        if self
+            .placement
+            .shard_lags()
+            .is_overloaded(assignment.team_index)
+        {
+            return Err(Refusal::Overloaded);
+        }
         let team_index = self.vacate_slot(now, assignment, outbox);
         self.insert_member(now, self.find_free_location(team_index), record, outbox);
         outbox.push_event(SplitterEvent::Admitted {
@@ -258,6 +279,10 @@ impl Membership {
         self.placement.set_absent_counts(absent_counts);
     }
 
+    pub fn set_shard_lags(&mut self, shard_lags: ShardLags) {
+        self.placement.set_shard_lags(shard_lags);
+    }
+
     /// Opens or closes a team to suit `viewer_count`.
     pub fn resize_teams(&mut self, viewer_count: usize, outbox: &mut Outbox) {
         self.set_open_team_count(
@@ -315,7 +340,7 @@ impl Membership {
     /// Visits a few members of each team: timeouts, the end of a match, addresses, moves and draining.
     pub fn maintain_teams(&mut self, now: Time, input: MaintenanceInput, outbox: &mut Outbox) {
         self.resize_teams(self.members.member_count(), outbox);
-        let is_draining = input.directory.is_draining() && !input.match_state.has_ended;
+        let is_draining = input.directory.is_evacuating(now) && !input.match_state.has_ended;
         let mut move_count = self.compact_ordinals(now, outbox);
         let mut redirect_count = 0;
         for round in 0..VISITS_PER_TEAM_AND_TICK {
@@ -339,14 +364,15 @@ impl Membership {
                 if is_draining
                     && !has_moved
                     && redirect_count < MAX_REDIRECTS_PER_TICK
-                    && !notices.is_redirected
                     && self.random.random_bool(DRAIN_PROBABILITY)
                     && let Some(addresses) =
                         input
                             .directory
-                            .select_other_group(now, record.placement_hash, false)
+                            .select_other_group(now, record.placement_hash, false, &[])
+                    && self
+                        .redirects
+                        .try_redirect(now, team_index, record.session, &self.members)
                 {
-                    notices.is_redirected = true;
                     outbox.send_notice(record.session, Notice::Redirect(addresses));
                     redirect_count += 1;
                 }

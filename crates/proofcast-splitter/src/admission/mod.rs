@@ -14,6 +14,8 @@ mod monitor_balance;
 mod notice_table;
 mod placement;
 mod prefix_table;
+mod redirect_limiter;
+mod shard_lags;
 mod source_address;
 #[cfg(test)]
 mod tests;
@@ -39,6 +41,7 @@ pub use self::join_processor::{AcceptedJoin, JoinOutcome};
 pub use self::member_table::MemberTable;
 use self::membership::{MaintenanceInput, Membership};
 pub use self::placement::compute_team_index;
+pub use self::shard_lags::ShardLags;
 pub use self::source_address::{SourceAddress, get_address_prefix};
 use crate::config::SplitterConfig;
 use crate::durable::{RecordInput, RecordOutput, RecordSet, TrustPolicy};
@@ -67,6 +70,9 @@ pub struct Admission {
     matches: MatchTracker,
     timers: TimerTable<Timer>,
     is_active: bool,
+    shard_lags: ShardLags,
+    /// When a viewer last opened a connection.
+    viewer_connected_at: Option<Time>,
 }
 
 /// Everything but viewers' connections and the tick.
@@ -91,6 +97,9 @@ pub enum AdmissionInput {
     MemberResumed(SessionId),
     Report(SessionId, Report),
     AbsentCounts(Vec<usize>),
+    ShardLags(ShardLags),
+    /// The time in milliseconds since this process last sealed media, if it ever has.
+    StreamIdleTime(Option<u64>),
     /// From the active splitter to a standby.
     OpenTeamCount(usize),
     TeamCount(usize),
@@ -120,6 +129,8 @@ impl Admission {
             matches: MatchTracker::new(config.delivery.parameters().play_deadline()),
             timers,
             is_active: false,
+            shard_lags: ShardLags::default(),
+            viewer_connected_at: None,
         }
     }
 
@@ -149,6 +160,12 @@ impl Admission {
 
     pub fn match_state(&self) -> MatchState {
         self.matches.state()
+    }
+
+    /// Returns whether viewers fail to reach this active splitter, which last got a ping at `member_heard_at`.
+    pub fn is_unreachable(&self, now: Time, member_heard_at: Option<Time>) -> bool {
+        let viewer_heard_at = member_heard_at.max(self.viewer_connected_at);
+        self.is_active && self.directory.is_unreachable(now, viewer_heard_at)
     }
 
     /// Returns the counters of admission. The others are zero.
@@ -217,6 +234,13 @@ impl Admission {
                 }
             }
             AdmissionInput::AbsentCounts(counts) => membership.set_absent_counts(counts),
+            AdmissionInput::ShardLags(lags) => {
+                membership.set_shard_lags(lags.clone());
+                self.shard_lags = lags;
+            }
+            AdmissionInput::StreamIdleTime(idle_ms) => {
+                self.directory.compare_streams(now, self.is_active, idle_ms)
+            }
             AdmissionInput::OpenTeamCount(count) => membership.set_open_team_count(count, outbox),
             AdmissionInput::TeamCount(count) => {
                 for team_index in count..membership.members().teams().len() {
@@ -254,6 +278,7 @@ impl Admission {
                 peer_id,
                 queue_delay,
             } => {
+                self.viewer_connected_at = Some(now);
                 let connection = Connection {
                     id,
                     address,
@@ -375,11 +400,14 @@ impl Admission {
 
     pub fn publish_group(&self, now: Time, status: GroupStatus, outbox: &mut Outbox) {
         let name = status.name.clone();
+        let is_expired = (self.trust().get_certificate_remaining_s()).is_some_and(i64::is_negative);
+        let can_admit = !is_expired && !self.records.is_stale(now);
         let record = directory::encode_record(
             now,
             self.addresses.list_addresses(),
-            self.has_vacancy(),
+            can_admit && self.has_vacancy(now),
             status,
+            self.joins.failure_counts(),
         );
         outbox.push_event(SplitterEvent::PublishGroup { name, record });
     }
@@ -401,7 +429,8 @@ impl Admission {
             service,
             match_state: self.matches.state(),
             late_report_match: self.matches.get_late_report_match(now),
-            has_vacancy: self.has_vacancy(),
+            has_vacancy: self.has_vacancy(now),
+            shard_lags: &self.shard_lags,
             bans: self.records.bans(),
             ban_debts: self.enforcer.debts(),
             revocations: self.records.trust().revocations(),
@@ -478,7 +507,8 @@ impl Admission {
         }
     }
 
-    fn has_vacancy(&self) -> bool {
-        !self.directory.is_draining() && self.membership.placement().has_vacancy(self.members())
+    fn has_vacancy(&self, now: Time) -> bool {
+        !self.directory.is_evacuating(now)
+            && self.membership.placement().has_vacancy(self.members())
     }
 }

@@ -20,7 +20,6 @@ pub struct SentNotices {
     address: SocketAddr,
     standby_version: Option<AddressVersion>,
     directory_version: AddressVersion,
-    pub is_redirected: bool,
 }
 
 impl NoticeTable {
@@ -43,7 +42,6 @@ impl NoticeTable {
             address,
             standby_version,
             directory_version: AddressVersion::default(),
-            is_redirected: false,
         };
         self.0.insert(session, notices);
     }

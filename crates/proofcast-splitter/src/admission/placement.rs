@@ -14,6 +14,7 @@ use rand::Rng;
 
 use super::member_table::MemberTable;
 use super::notice_table::NoticeTable;
+use super::shard_lags::ShardLags;
 use crate::config::{Limits, MAX_TEAM_COUNT, SplitterConfig};
 use crate::record::{MemberRecord, PrefixOrdinal};
 use crate::team::SETTLING_TIME;
@@ -52,6 +53,7 @@ pub struct Placement {
     open_team_count: usize,
     /// By team index, as the shard last reported them.
     absent_counts: Vec<usize>,
+    shard_lags: ShardLags,
     /// By team index: when each member that is still settling was moved there.
     move_times: HashMap<usize, VecDeque<Time>>,
 }
@@ -108,6 +110,7 @@ impl Placement {
             limits: config.limits.clone(),
             open_team_count: 0,
             absent_counts: Vec::new(),
+            shard_lags: ShardLags::default(),
             move_times: HashMap::new(),
         }
     }
@@ -122,6 +125,14 @@ impl Placement {
 
     pub fn set_absent_counts(&mut self, absent_counts: Vec<usize>) {
         self.absent_counts = absent_counts;
+    }
+
+    pub fn shard_lags(&self) -> &ShardLags {
+        &self.shard_lags
+    }
+
+    pub fn set_shard_lags(&mut self, shard_lags: ShardLags) {
+        self.shard_lags = shard_lags;
     }
 
     /// Returns the count of open teams that suits `viewer_count`, at most one from the current count.
@@ -221,6 +232,9 @@ impl Placement {
         if self.has_team_vacancy(members, team_index) {
             return Assignment::to_vacancy(team_index);
         }
+        if self.shard_lags.is_stalled(team_index) {
+            return Assignment::to_vacancy(vacant_index);
+        }
         plan_displacement(
             members,
             record.session,
@@ -296,7 +310,7 @@ impl Placement {
                 .map(Assignment::to_vacancy);
         }
         let hashed_index = select_bucket(team_hash, self.open_team_count);
-        if hashed_index == team_index {
+        if hashed_index == team_index || self.shard_lags.is_overloaded(hashed_index) {
             return None;
         }
         if self.has_team_vacancy(members, hashed_index) {
@@ -318,6 +332,7 @@ impl Placement {
         let capacity = self.limits.team_capacity as usize;
         let absent_count = self.absent_counts.get(team_index).copied().unwrap_or(0);
         members.teams()[team_index].member_count() < capacity + absent_count.min(capacity / 4 + 2)
+            && !self.shard_lags.is_stalled(team_index)
     }
 }
 

@@ -25,7 +25,7 @@ use self::media_source::MediaSource;
 use self::publisher::Publisher;
 use self::seal_statistics::SealStatistics;
 use self::view::{CoordinatorView, create_local_state};
-use crate::admission::{Admission, AdmissionInput, JoinOutcome};
+use crate::admission::{Admission, AdmissionInput, JoinOutcome, ShardLags};
 use crate::block_archive::BlockArchive;
 use crate::cluster::Cluster;
 use crate::config::SplitterConfig;
@@ -177,7 +177,9 @@ impl Coordinator {
     pub fn handle_connection(&mut self, now: Time, id: ConnectionId, mut event: ConnectionEvent) {
         self.detect_pause(now);
         if let ConnectionEvent::Opened { queue_delay, .. } = &mut event {
-            *queue_delay = self.shards.lag().max(*queue_delay);
+            // The join's shard is not known yet.
+            let min_lag = self.shards.lags().iter().min().copied();
+            *queue_delay = min_lag.unwrap_or_default().max(*queue_delay);
             self.outbox.charge_uplink(HANDSHAKE_SIZE);
         }
         let service = self.create_view(now).get_service();
@@ -386,6 +388,12 @@ impl Coordinator {
     }
 
     fn maintain_audience(&mut self, now: Time) {
+        for input in [
+            AdmissionInput::ShardLags(ShardLags(self.shards.lags().to_vec())),
+            AdmissionInput::StreamIdleTime(self.statistics.stream_meter().get_idle_ms(now)),
+        ] {
+            self.update_admission(now, input);
+        }
         let (service, active) = (
             self.create_view(now).get_service(),
             self.cluster.role().as_active(),

@@ -17,7 +17,7 @@ pub struct ShardReports {
     demands: Vec<Vec<ParityDemand>>,
     /// Of all shards, as of the last tick.
     merged_status: ShardStatus,
-    lag: Duration,
+    lags: Vec<Duration>,
     /// While a block is due: the count of plans that it waits for, and until when.
     planning: Option<(usize, Time)>,
 }
@@ -29,7 +29,7 @@ impl ShardReports {
             status_received_at: vec![now; shard_count],
             demands: vec![Vec::new(); shard_count],
             merged_status: ShardStatus::default(),
-            lag: Duration::ZERO,
+            lags: Vec::new(),
             planning: None,
         }
     }
@@ -38,9 +38,9 @@ impl ShardReports {
         &self.merged_status
     }
 
-    /// At the last tick, the longest time for which a shard with teams had not reported.
-    pub fn lag(&self) -> Duration {
-        self.lag
+    /// At the last tick, the time for which each shard with teams had not reported.
+    pub fn lags(&self) -> &[Duration] {
+        &self.lags
     }
 
     pub fn plan_deadline(&self) -> Option<Time> {
@@ -63,8 +63,8 @@ impl ShardReports {
             }
         }
         self.demands[used_count..].iter_mut().for_each(Vec::clear);
-        self.lag =
-            (self.status_received_at.iter().min()).map_or(Duration::ZERO, |time| now - *time);
+        let times = &self.status_received_at[..used_count];
+        self.lags = times.iter().map(|time| now - *time).collect();
     }
 
     pub fn start_planning(&mut self, now: Time, used_count: usize) {

@@ -199,12 +199,13 @@ impl CoordinatorView<'_> {
                 monitor_count: team.monitor_count(),
                 ..summary.status.clone()
             });
+        let is_unreachable = (self.admission).is_unreachable(self.now, self.shard.member_heard_at);
         SplitterStatus {
             role: state.role,
             readiness: state.readiness,
             is_catching_up: self.admission.records().is_catching_up(self.now),
             splitter_index: self.config.server_index,
-            is_ready: state.readiness == Readiness::Ready,
+            is_ready: state.readiness == Readiness::Ready && !is_unreachable,
             epoch: self
                 .cluster
                 .role()
@@ -220,6 +221,7 @@ impl CoordinatorView<'_> {
             other_groups: directory.list_live_groups(self.now).cloned().collect(),
             stale_groups: directory.list_stale_groups(self.now).collect(),
             is_directory_current: directory.is_current(self.now),
+            is_unreachable,
         }
     }
 

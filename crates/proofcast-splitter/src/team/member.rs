@@ -16,6 +16,9 @@ use crate::record::{MemberRecord, MemberState, RelayState};
 /// A member relays this long after it enters a team, when its teammates know it.
 pub const SETTLING_TIME: Duration = millis(800);
 
+/// A redirected member gets no turns for this long. It exceeds the 3 s for which it tries the other group.
+pub const MOVE_TIMEOUT: Duration = millis(4_000);
+
 /// A burst may take this much longer than its member's measured uplink predicts.
 pub const BURST_ALLOWANCE: Duration = millis(120);
 
@@ -48,7 +51,7 @@ pub struct Member {
     round_trip: Duration,
     liveness: Liveness,
     score: RelayScore,
-    is_redirected: bool,
+    redirected_at: Option<Time>,
 
     is_sampled: bool,
     sample_expires_at: Time,
@@ -99,7 +102,7 @@ impl Member {
             round_trip: Duration::ZERO,
             liveness: Liveness::new(now),
             score: RelayScore::new(now),
-            is_redirected: false,
+            redirected_at: None,
 
             is_sampled: false,
             sample_expires_at: now,
@@ -203,7 +206,7 @@ impl Member {
                 && self.claims.mesh_role != MeshRole::Partial,
             accepts_bursts: self.accepts_bursts(),
             neighbor_count,
-            is_redirected: self.is_redirected,
+            is_redirected: (self.redirected_at).is_some_and(|time| now - time < MOVE_TIMEOUT),
             is_in_grace_period: self.is_in_grace_period(now),
             awaits_probe: self.score.awaits_probe(now),
             is_probe_due: self.score.awaits_probe(now)
@@ -272,12 +275,12 @@ impl Member {
     pub fn record_presence(&mut self, now: Time, presence: Presence) {
         match presence {
             Presence::Connected => {
-                self.is_redirected = false;
+                self.redirected_at = None;
                 self.liveness.record_contact(now);
             }
             Presence::Presumed => self.liveness.record_contact(now),
             Presence::Silent => self.liveness.mark_silent(now),
-            Presence::Redirected => self.is_redirected = true,
+            Presence::Redirected => self.redirected_at = Some(now),
             Presence::PingRequested => self.liveness.record_ping_request(now),
         }
     }

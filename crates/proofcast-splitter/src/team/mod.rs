@@ -33,7 +33,7 @@ pub use self::block_plan::{ParityDemand, TeamLoad};
 use self::deficit_monitor::DeficitMonitor;
 use self::delivery_tracker::Evaluation;
 pub use self::liveness::{LIVENESS_CHECK_DURATION, compute_ping_interval};
-pub use self::member::{Member, Presence, SETTLING_TIME};
+pub use self::member::{MOVE_TIMEOUT, Member, Presence, SETTLING_TIME};
 use self::neighbor_graph::NeighborGraph;
 pub use self::output::{PingReply, TeamOutput, TeamSummary};
 pub use self::relay_score::RelayScore;

@@ -4,6 +4,7 @@ mod ban_replication;
 mod block_keys;
 mod feed_faults;
 mod forgery;
+mod group_selection;
 mod known_faults;
 mod manipulation;
 mod matches;

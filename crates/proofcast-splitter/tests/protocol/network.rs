@@ -43,6 +43,8 @@ pub struct Network {
     pub drops_connection_attempts: bool,
     pub drops_server_messages: bool,
     pub drops_commits: bool,
+    /// The splitter that exchanges no datagram and accepts no connection.
+    pub unreachable_index: Option<usize>,
     /// Changes the config of each new viewer, by its index.
     pub configure_viewer: fn(usize, &mut ViewerConfig),
     /// The viewer, its number for the connection and the splitter, by the splitter's number.
@@ -157,6 +159,7 @@ impl Network {
             drops_connection_attempts: false,
             drops_server_messages: false,
             drops_commits: false,
+            unreachable_index: None,
             configure_viewer: |_, _| {},
             connections: Vec::new(),
             source: Vec::new(),
@@ -422,7 +425,9 @@ impl Network {
             bytes: bytes.to_vec(),
             message,
         };
-        if !(self.is_dropped)(&datagram) {
+        let is_unreachable = (self.unreachable_index.map(get_splitter_address))
+            .is_some_and(|address| [source, destination].contains(&address));
+        if !is_unreachable && !(self.is_dropped)(&datagram) {
             self.deliver_datagram(source, destination, bytes);
         }
         self.datagrams.push(datagram);
@@ -516,7 +521,10 @@ impl Network {
     }
 
     fn open_connection(&mut self, index: usize, connection: ConnectionId, splitter_index: usize) {
-        if (self.active_index..2).contains(&splitter_index) && !self.drops_connection_attempts {
+        if (self.active_index..2).contains(&splitter_index)
+            && !self.drops_connection_attempts
+            && self.unreachable_index != Some(splitter_index)
+        {
             let id = ConnectionId(self.connections.len() as u64);
             self.connections.push((index, connection, splitter_index));
             self.splitters[splitter_index].handle_connection(

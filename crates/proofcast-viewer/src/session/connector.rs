@@ -1,6 +1,6 @@
 //! Finds a splitter that admits the viewer. The old connection stays up until a new one is welcomed.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -9,6 +9,7 @@ use rand::rngs::StdRng;
 
 use super::paths::MAX_TAKEOVER_DELAY;
 use crate::api::ViewerEvent;
+use proofcast_proto::wire::{MAX_FAILED_ADDRESS_COUNT, Refusal};
 use proofcast_proto::{ConnectionId, Time, millis};
 
 /// A host without power answers nothing, so the next address is tried in parallel after this long.
@@ -34,6 +35,14 @@ const MAX_RETRY_DELAY: Duration = millis(5_000);
 /// Splitters with different views of the directory could redirect in a circle.
 const MAX_REDIRECTS_PER_ROUND: u32 = 4;
 
+/// A splitter has failed the viewer if the search still runs this long after a redirect to it.
+/// It exceeds a takeover and the pause in admissions that follows one.
+const REDIRECT_TIMEOUT: Duration = millis(2_000);
+
+/// Closing a connection does not recall its join. A splitter may still admit it for this long: three
+/// times the 5 s for which it waits for a join, to allow for a gateway and for the notice of the result.
+const MAX_JOIN_LIFETIME: Duration = millis(15_000);
+
 pub(super) struct Connector {
     link_addresses: Vec<SocketAddr>,
     other_group_addresses: Vec<SocketAddr>,
@@ -42,9 +51,8 @@ pub(super) struct Connector {
     /// Whether UDP has failed over IPv4 and over IPv6, in that order.
     is_udp_blocked: [bool; 2],
     current: Option<Connection>,
-    /// When the last welcomed join was sent, if the viewer sent another while it was unanswered. If
-    /// both reached the same splitter, the other one may replace the session.
-    concurrent_join_at: Option<Time>,
+    /// When each join without an answer was sent. Any of them may yet replace the session.
+    unanswered_joins: BTreeMap<ConnectionId, Time>,
     search: Option<Search>,
     next_id: ConnectionId,
     events: VecDeque<ViewerEvent>,
@@ -54,8 +62,6 @@ pub(super) struct Connector {
 struct Connection {
     id: ConnectionId,
     address: SocketAddr,
-    /// Whether the viewer sent another join while this one was unanswered.
-    has_concurrent_join: bool,
     /// Whether a join awaits its answer.
     is_joining: bool,
     /// When the connection was started, or the join was sent.
@@ -66,7 +72,9 @@ struct Connection {
 struct Search {
     /// Tried first in each round.
     preferred_addresses: Vec<SocketAddr>,
-    /// Whether a round continues with the other groups' addresses and the link's.
+    /// Of the viewer's group, which the link need not list.
+    own_addresses: Vec<SocketAddr>,
+    /// Whether a round continues with the other groups' addresses, the link's and `own_addresses`.
     is_wide: bool,
     /// The addresses still to try in this round.
     queue: VecDeque<SocketAddr>,
@@ -75,6 +83,10 @@ struct Search {
     next_attempt_at: Time,
     retry_delay: Duration,
     redirect_count: u32,
+    /// Each round that a refusal has ended makes the later ones start one address further.
+    refused_round_count: usize,
+    /// From when each address counts as having failed the viewer.
+    failure_times: BTreeMap<SocketAddr, Time>,
     /// Whether the search ends if the current connection turns out to work.
     is_optional: bool,
     /// Whether all addresses are tried at once.
@@ -89,7 +101,7 @@ impl Connector {
             failed_addresses: BTreeSet::new(),
             is_udp_blocked: [false; 2],
             current: None,
-            concurrent_join_at: None,
+            unanswered_joins: BTreeMap::new(),
             search: None,
             next_id: ConnectionId(0),
             events: VecDeque::new(),
@@ -117,8 +129,15 @@ impl Connector {
 
     /// Returns whether another of the viewer's own joins may still end the current session.
     pub fn may_replace_itself(&self, now: Time) -> bool {
-        self.concurrent_join_at
-            .is_some_and(|sent_at| now - sent_at < ATTEMPT_TIMEOUT)
+        (self.unanswered_joins.values()).any(|sent_at| now - *sent_at < MAX_JOIN_LIFETIME)
+    }
+
+    /// Returns the splitters that should have admitted the viewer in this search, and have not.
+    pub fn list_failed_splitters(&self, now: Time) -> Vec<SocketAddr> {
+        (self.search.iter().flat_map(|search| &search.failure_times))
+            .filter_map(|(address, failed_at)| (now >= *failed_at).then_some(*address))
+            .take(MAX_FAILED_ADDRESS_COUNT)
+            .collect()
     }
 
     pub fn is_searching(&self) -> bool {
@@ -171,7 +190,13 @@ impl Connector {
     }
 
     /// Extends a running search to all groups once no takeover can be expected in the own one.
-    pub fn widen_search(&mut self, now: Time, manifest_received_at: Time) {
+    /// `own_addresses` are that group's, where a move that has failed ends.
+    pub fn widen_search(
+        &mut self,
+        now: Time,
+        manifest_received_at: Time,
+        own_addresses: impl Iterator<Item = SocketAddr>,
+    ) {
         if let Some(search) = &mut self.search
             && !search.is_wide
             && now - search.start_at.min(manifest_received_at) >= MAX_TAKEOVER_DELAY
@@ -179,6 +204,12 @@ impl Connector {
             search.is_wide = true;
             search.is_urgent = false;
             search.retry_delay = MIN_RETRY_DELAY;
+            search.own_addresses = own_addresses.collect();
+            let failures = search
+                .preferred_addresses
+                .iter()
+                .map(|address| (*address, now));
+            search.failure_times.extend(failures);
             let mut round = search.create_round(&self.other_group_addresses, &self.link_addresses);
             round.retain(|address| !search.preferred_addresses.contains(address));
             search.extend_round(now, round);
@@ -277,7 +308,6 @@ impl Connector {
                 search.attempts.push(Connection {
                     id: self.next_id,
                     address,
-                    has_concurrent_join: false,
                     is_joining: false,
                     started_at: now,
                 });
@@ -312,12 +342,8 @@ impl Connector {
             }),
             &mut self.events,
         );
-        if search.attempts.len() > 1 {
-            search
-                .attempts
-                .iter_mut()
-                .for_each(|attempt| attempt.has_concurrent_join = true);
-        }
+        (self.unanswered_joins).retain(|_, sent_at| now - *sent_at < MAX_JOIN_LIFETIME);
+        self.unanswered_joins.insert(id, now);
         true
     }
 
@@ -342,12 +368,16 @@ impl Connector {
     /// Ends the join on the connection `id`, which was refused or redirected to `addresses`.
     pub fn abandon_join(&mut self, now: Time, id: ConnectionId, addresses: &[SocketAddr]) {
         self.handle_closed(now, id);
+        self.unanswered_joins.remove(&id);
         self.events
             .push_back(ViewerEvent::Disconnect { connection: id });
         let Some(search) = &mut self.search else {
             return;
         };
 
+        for address in addresses {
+            (search.failure_times.entry(*address)).or_insert(now + REDIRECT_TIMEOUT);
+        }
         search.redirect_count += 1;
         if search.redirect_count <= MAX_REDIRECTS_PER_ROUND {
             search.queue.retain(|address| !addresses.contains(address));
@@ -358,10 +388,16 @@ impl Connector {
         }
     }
 
-    /// Skips the remaining addresses of this round, which would only redirect to the same splitter.
-    pub fn end_round(&mut self) {
+    /// Skips the remaining addresses of this round, which usually lead to the same `refusal`. The next
+    /// round starts at another, because a splitter that is cut off from the store speaks only for itself.
+    pub fn end_round(&mut self, refusal: Refusal) {
         if let Some(search) = &mut self.search {
             search.queue.clear();
+            search.refused_round_count += 1;
+            // Otherwise every viewer that has waited for a match would avoid its own group.
+            if refusal == Refusal::NoMatch {
+                search.failure_times.clear();
+            }
         }
     }
 
@@ -371,9 +407,7 @@ impl Connector {
         let connection = attempts.extract_if(.., |attempt| attempt.id == id).next()?;
         close_connections(attempts, &mut self.events);
         close_connections(self.current.replace(connection), &mut self.events);
-        self.concurrent_join_at = connection
-            .has_concurrent_join
-            .then_some(connection.started_at);
+        self.unanswered_joins.remove(&id);
         Some(connection.address)
     }
 }
@@ -385,16 +419,18 @@ impl Search {
         other_group_addresses: &[SocketAddr],
         link_addresses: &[SocketAddr],
     ) -> VecDeque<SocketAddr> {
-        let fallback_addresses =
-            (other_group_addresses.iter().chain(link_addresses)).filter(|_| self.is_wide);
+        let fallback_addresses = (other_group_addresses.iter())
+            .chain(link_addresses)
+            .chain(&self.own_addresses)
+            .filter(|_| self.is_wide);
         let mut seen_addresses = BTreeSet::new();
-        (self
-            .preferred_addresses
-            .iter()
+        let mut round: VecDeque<_> = (self.preferred_addresses.iter())
             .chain(fallback_addresses)
-            .copied())
-        .filter(|address| seen_addresses.insert(*address))
-        .collect()
+            .copied()
+            .filter(|address| seen_addresses.insert(*address))
+            .collect();
+        round.rotate_left(self.refused_round_count % round.len().max(1));
+        round
     }
 
     /// Appends `addresses` to the current round, which continues by `deadline`.
@@ -435,6 +471,35 @@ mod tests {
             connector.handle_udp_blocked(Time::ZERO);
         }
         assert!(!connector.is_searching());
+    }
+
+    #[test]
+    fn join_that_timed_out_or_lost_its_connection_may_still_replace_the_session() {
+        let abandon: [(fn(&mut Connector), bool); 3] = [
+            (|_| {}, true),
+            (
+                |connector| connector.handle_closed(Time::ZERO, ConnectionId(1)),
+                true,
+            ),
+            (
+                |connector| connector.abandon_join(Time::ZERO, ConnectionId(1), &[]),
+                false,
+            ),
+        ];
+        for (end_first_join, expected) in abandon {
+            let mut connector = Connector::new(Time::ZERO, vec![([192, 0, 2, 1], 1).into()]);
+            connector.handle_timeout(Time::ZERO, &mut create_random(1));
+            assert!(connector.handle_opened(Time::ZERO, ConnectionId(1)));
+            end_first_join(&mut connector);
+            let now = Time::ZERO + JOIN_TIMEOUT + MIN_RETRY_DELAY;
+            for time in [now - MIN_RETRY_DELAY, now] {
+                connector.handle_timeout(time, &mut create_random(1));
+            }
+            assert!(connector.handle_opened(now, ConnectionId(2)));
+            assert!(connector.complete_join(ConnectionId(2)).is_some());
+            assert_eq!(connector.may_replace_itself(now + JOIN_TIMEOUT), expected);
+            assert!(!connector.may_replace_itself(now + MAX_JOIN_LIFETIME));
+        }
     }
 
     #[test]

@@ -187,7 +187,10 @@ impl SplitterSession {
                 .paths()
                 .map(|paths| Box::new(paths.create_resume(resume, self.channel.stream_id()))),
         };
-        let message = encode_message(&self.ticket_renewal.create_join_message(join));
+        let message = encode_message(&(
+            self.ticket_renewal.create_join_message(join),
+            self.connector.list_failed_splitters(now),
+        ));
         self.notify_driver(ViewerEvent::SendControl {
             connection,
             message,
@@ -310,7 +313,7 @@ impl SplitterSession {
             self.connector.start_search(now, addresses, true);
         }
         self.connector
-            .widen_search(now, paths.manifest_received_at());
+            .widen_search(now, paths.manifest_received_at(), paths.list_addresses());
         let has_connection = self.connector.current_id().is_some();
         if lacks_standby || (paths.is_tunneled() && !(is_healthy && has_connection)) {
             self.connector.mark_search_urgent();
@@ -461,7 +464,7 @@ impl SplitterSession {
             SplitterMessage::Refusal(refusal) => {
                 self.connector.abandon_join(now, connection, &[]);
                 if refusal != Refusal::NotActive {
-                    self.connector.end_round();
+                    self.connector.end_round(refusal);
                     self.has_join_answer = true;
                     self.finish_cache_check();
                 }

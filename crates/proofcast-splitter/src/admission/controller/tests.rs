@@ -31,6 +31,7 @@ impl JoinRequest {
                 max_peer_count: None,
             },
             waiting_pass: None,
+            failed_addresses: Vec::new(),
             applicant: None,
         }
     }
@@ -66,6 +67,7 @@ fn decide_join(
         match_state: MatchState::default(),
         late_report_match: None,
         has_vacancy: true,
+        shard_lags: &ShardLags::default(),
         bans: &bans,
         ban_debts: &BanDebts::default(),
         revocations: &RevocationList::new(config.stream),

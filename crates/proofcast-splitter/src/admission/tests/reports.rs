@@ -39,7 +39,7 @@ fn proof_against_a_member_of_another_ticketed_group_bans_it_and_its_account() {
             name: "other".to_owned(),
             ..GroupStatus::default()
         };
-        let record = encode_record(published_at, Vec::new(), false, status);
+        let record = encode_record(published_at, Vec::new(), false, status, &Default::default());
         group.handle_input(AdmissionInput::GroupRecord(record));
     }
     send_proof(&mut group, reporter, 1);

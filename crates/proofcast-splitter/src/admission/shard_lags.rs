@@ -1,0 +1,32 @@
+//! Which teams can take a join, judged by how long their shards have not reported.
+
+use std::time::Duration;
+
+use proofcast_proto::millis;
+
+/// A join that has waited longer for the coordinator, or would for its shard, is refused, so that a surge cannot delay the
+/// members' messages or fill the teams with viewers that have timed out.
+pub const MAX_QUEUE_DELAY: Duration = millis(300);
+
+/// After the default play deadline, the members of a silent shard have nothing left to play.
+const STALL_TIMEOUT: Duration = millis(2_000);
+
+/// By shard index, for the shards that have teams.
+#[derive(Clone, Default)]
+pub struct ShardLags(pub Vec<Duration>);
+
+impl ShardLags {
+    /// Returns whether a join for the team is to be retried later.
+    pub fn is_overloaded(&self, team_index: usize) -> bool {
+        self.get_lag(team_index) > MAX_QUEUE_DELAY
+    }
+
+    /// Returns whether the team's viewers are to enter other teams.
+    pub fn is_stalled(&self, team_index: usize) -> bool {
+        self.get_lag(team_index) > STALL_TIMEOUT
+    }
+
+    fn get_lag(&self, team_index: usize) -> Duration {
+        (team_index.checked_rem(self.0.len())).map_or(Duration::ZERO, |index| self.0[index])
+    }
+}

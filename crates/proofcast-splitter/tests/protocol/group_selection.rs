@@ -1,0 +1,317 @@
+//! While any splitter in its link or directory can serve it, a viewer plays.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use proofcast_proto::MatchNumber;
+use proofcast_splitter::{
+    Command, DurableRecord, Limits, MatchState, SplitterConfig, SplitterEvent, SplitterStatus,
+    StoreEvent,
+};
+use proofcast_viewer::ViewerEvent;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::network::*;
+
+const STORE_POLL_INTERVAL_MS: u64 = 250;
+
+/// Every viewer plays this long after a fault of one group began.
+const RECOVERY_TIMEOUT_MS: u64 = 10_000;
+
+/// Two groups of one splitter each, and the directory of their store.
+struct Groups {
+    network: Network,
+    records: BTreeMap<String, Bytes>,
+    has_store: [bool; 2],
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Unreachable,
+    NoFeed,
+    NoStore,
+    Drain,
+    /// The other group is drained into this one.
+    InboundDrain,
+}
+
+impl Groups {
+    fn start(seed: u64, configure: impl Fn(usize, &mut SplitterConfig)) -> Self {
+        Self::start_on_store(seed, BTreeMap::new(), configure)
+    }
+
+    fn start_on_store(
+        seed: u64,
+        records: BTreeMap<String, Bytes>,
+        configure: impl Fn(usize, &mut SplitterConfig),
+    ) -> Self {
+        let mut network = Network::create_configured(1, seed, |config| {
+            let index = config.server_index;
+            config.group_name = index.to_string();
+            (config.servers, config.server_index) = (vec![vec![get_splitter_address(index)]], 0);
+            configure(index, config);
+        });
+        (network.feed_lags, network.drops_server_messages) = ([Some(0); 2], true);
+        let mut groups = Self {
+            network,
+            records,
+            has_store: [true; 2],
+        };
+        groups.run_for(3_000);
+        groups
+    }
+
+    fn run_for(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms / STORE_POLL_INTERVAL_MS {
+            let network = &mut self.network;
+            for index in (0..2).filter(|index| self.has_store[*index]) {
+                for record in self.records.values().cloned() {
+                    network.splitters[index]
+                        .handle_store(network.now, StoreEvent::GroupRecord(record));
+                }
+                let read_at = network.now;
+                network.splitters[index].handle_store(read_at, StoreEvent::BansLoaded { read_at });
+            }
+            network.run_for(STORE_POLL_INTERVAL_MS);
+            network.datagrams.clear();
+            for event in network.splitter_events.drain(..) {
+                if let SplitterEvent::PublishGroup { name, record } = event
+                    && self.has_store[name.parse::<usize>().unwrap()]
+                {
+                    self.records.insert(name, record);
+                }
+            }
+        }
+    }
+
+    fn get_status(&self, index: usize) -> SplitterStatus {
+        self.network.splitters[index].get_status(self.network.now)
+    }
+
+    fn count_members(&self) -> [usize; 2] {
+        [0, 1].map(|index| self.get_status(index).viewer_count)
+    }
+
+    fn send_command(&mut self, index: usize, command: Command) {
+        self.network.splitters[index].handle_command(self.network.now, command);
+    }
+
+    fn set_match(&mut self, index: usize, number: u32, has_ended: bool) {
+        let record = DurableRecord::Match(MatchState {
+            number: MatchNumber(number),
+            has_ended,
+        });
+        self.network.splitters[index]
+            .handle_store(self.network.now, StoreEvent::RecordStored(record));
+    }
+
+    fn set_fault(&mut self, index: usize, fault: Fault, is_present: bool) {
+        match fault {
+            Fault::Unreachable => self.network.unreachable_index = is_present.then_some(index),
+            Fault::NoFeed => self.network.feed_lags[index] = (!is_present).then_some(0),
+            Fault::NoStore => self.has_store[index] = !is_present,
+            Fault::Drain => self.send_command(index, Command::SetDraining(is_present)),
+            Fault::InboundDrain => self.set_fault(1 - index, Fault::Drain, is_present),
+        }
+    }
+
+    /// Puts `count` viewers in group 0.
+    fn fill_first_group(&mut self, count: usize) {
+        for is_draining in [true, false] {
+            self.set_fault(1, Fault::Drain, is_draining);
+            self.run_for(500);
+            self.network.add_viewers(count * usize::from(is_draining));
+            self.run_for(5_000);
+        }
+        assert_eq!(self.count_members(), [count, 0]);
+    }
+
+    /// Runs for a second, and returns the viewers that played nothing in it.
+    fn list_idle_viewers(&mut self) -> Vec<usize> {
+        (self.network.viewers.iter_mut()).for_each(|node| node.events.clear());
+        self.run_for(1_000);
+        let is_play = |event: &ViewerEvent| matches!(event, ViewerEvent::Play { .. });
+        (0..self.network.viewers.len())
+            .filter(|index| !self.network.viewers[*index].events.iter().any(is_play))
+            .collect()
+    }
+}
+
+#[test]
+fn every_viewer_plays_under_random_faults_of_one_group() {
+    use Fault::*;
+    // Without the store, a group cannot know that another has the feed that it lacks.
+    let combinations: [&[Fault]; 10] = [
+        &[Unreachable],
+        &[NoFeed],
+        &[NoStore],
+        &[Drain],
+        &[Unreachable, NoFeed],
+        &[Unreachable, NoStore],
+        &[Unreachable, InboundDrain],
+        &[NoFeed, Drain],
+        &[NoFeed, InboundDrain],
+        &[NoStore, InboundDrain],
+    ];
+    let seed_count = std::env::var("PROOFCAST_SEED_COUNT").map_or(6, |text| text.parse().unwrap());
+    for seed in 0..seed_count {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut groups = Groups::start(seed, |_, _| {});
+        for _ in 0..3 {
+            let (index, faults) = (
+                random.random_range(0..2),
+                *combinations.choose(&mut random).unwrap(),
+            );
+            for is_present in [true, false] {
+                for fault in faults.choose_multiple(&mut random, faults.len()) {
+                    groups.run_for(random.random_range(0..3_000));
+                    groups.set_fault(index, *fault, is_present);
+                    groups.network.add_viewers(random.random_range(0..4));
+                }
+                groups.run_for(RECOVERY_TIMEOUT_MS);
+                assert_eq!(
+                    groups.list_idle_viewers(),
+                    [0; 0],
+                    "seed {seed}, group {index}, {faults:?} present: {is_present}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn viewers_leave_an_unreachable_group_which_reports_itself_as_not_ready() {
+    for member_count in [0, 6] {
+        let mut groups = Groups::start(1, |_, _| {});
+        groups.network.add_viewers(member_count);
+        groups.run_for(3_000);
+        groups.set_fault(0, Fault::Unreachable, true);
+        groups.network.add_viewers(6);
+        groups.run_for(4_000);
+        assert_eq!(groups.list_idle_viewers(), [0; 0]);
+        groups.run_for(1_000);
+        assert_eq!(
+            [0, 1].map(|index| groups.get_status(index).is_ready),
+            [false, true]
+        );
+
+        groups.set_fault(0, Fault::Unreachable, false);
+        groups.network.add_viewers(1);
+        groups.run_for(500);
+        assert!(groups.get_status(0).is_ready);
+    }
+}
+
+#[test]
+fn refusal_of_a_group_without_the_store_hides_no_other_group() {
+    for is_full in [false, true] {
+        let mut groups = Groups::start(1, |index, config| {
+            config.limits.max_team_count = 1;
+            config.limits.team_capacity = if is_full && index == 0 { 2 } else { 20 };
+        });
+        groups.set_fault(0, Fault::NoStore, true);
+        if !is_full {
+            groups.set_match(0, 1, true);
+            groups.set_match(1, 2, false);
+        }
+        groups.run_for(4_000);
+        groups.network.add_viewers(8);
+        groups.run_for(2_000);
+        assert_eq!(groups.list_idle_viewers(), [0; 0]);
+    }
+}
+
+#[test]
+fn viewers_that_waited_for_a_match_enter_the_groups_that_their_hashes_select() {
+    let counts = [0, 20_000].map(|wait_ms| {
+        let mut groups = Groups::start(1, |_, _| {});
+        (0..2).for_each(|index| groups.set_match(index, 1, true));
+        groups.network.add_viewers(12);
+        groups.run_for(wait_ms);
+        (0..2).for_each(|index| groups.set_match(index, 2, false));
+        groups.run_for(5_000);
+        groups.count_members()
+    });
+    assert_eq!(counts[0], counts[1]);
+    assert_eq!(counts[0].iter().sum::<usize>(), 12);
+}
+
+#[test]
+fn no_viewer_is_redirected_to_a_group_that_is_catching_up() {
+    let mut groups = Groups::start(1, |index, config| {
+        if index == 1 {
+            config.servers.push(vec![get_splitter_address(2)]);
+        }
+    });
+    groups.network.add_viewers(8);
+    groups.run_for(250);
+    assert!(groups.get_status(1).is_catching_up);
+    assert_eq!(groups.count_members(), [8, 0]);
+}
+
+#[test]
+fn drain_outlasts_a_restart_of_the_group_until_an_undrain() {
+    let mut groups = Groups::start(1, |_, _| {});
+    for is_draining in [true, false] {
+        groups.set_fault(0, Fault::Drain, is_draining);
+        groups.run_for(500);
+        groups = Groups::start_on_store(2, groups.records, |_, _| {});
+        groups.network.add_viewers(8);
+        groups.run_for(500);
+        assert_eq!(groups.get_status(0).group.is_draining, is_draining);
+        assert_eq!(groups.count_members() == [0, 8], is_draining);
+    }
+}
+
+#[test]
+fn team_keeps_its_relays_while_a_drain_fails_and_its_members_after_an_undrain() {
+    for is_full in [false, true] {
+        let mut groups = Groups::start(1, |index, config| {
+            config.limits.max_team_count = 1;
+            config.limits.team_capacity = if is_full && index == 1 { 2 } else { 20 };
+        });
+        groups.fill_first_group(16);
+        groups.set_fault(1, Fault::Unreachable, !is_full);
+        groups.set_fault(0, Fault::Drain, true);
+        for _ in 0..20 {
+            groups.run_for(1_000);
+            let team = &groups.get_status(0).teams[0];
+            assert!(team.relay_count * 3 >= team.viewer_count * 2, "{team:?}");
+        }
+        groups.set_fault(0, Fault::Drain, false);
+        groups.run_for(6_000);
+        let counts = groups.count_members();
+        groups.set_fault(1, Fault::Unreachable, false);
+        groups.run_for(10_000);
+        assert_eq!(groups.count_members(), counts);
+        (0..16).for_each(|index| groups.network.assert_playback(index));
+    }
+}
+
+#[test]
+fn viewers_join_and_play_in_the_other_teams_while_a_shard_is_stalled() {
+    let limits = Limits {
+        min_team_count: 2,
+        ..Limits::default()
+    };
+    let mut groups = Groups::start(1, |_, config| config.limits = limits.clone());
+    groups.set_fault(1, Fault::Drain, true);
+    groups.run_for(500);
+    groups.network.add_viewers(10);
+    groups.run_for(3_000);
+    groups.set_fault(1, Fault::Unreachable, true);
+    groups.network.splitters[0].set_stalled_shard(groups.network.now, Some(1));
+    groups.run_for(500);
+    groups.network.add_viewers(6);
+    groups.run_for(250);
+    assert!(groups.count_members()[0] > 10);
+    groups.run_for(5_000);
+    assert_eq!(groups.list_idle_viewers(), [0; 0]);
+
+    groups.network.splitters[0].set_stalled_shard(groups.network.now, None);
+    groups.run_for(5_000);
+    assert_eq!(groups.list_idle_viewers(), [0; 0]);
+    assert!((groups.get_status(0).teams.iter()).all(|team| team.viewer_count > 0));
+}
