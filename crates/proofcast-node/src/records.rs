@@ -2,7 +2,7 @@
 
 use proofcast_proto::{AccountId, Epoch, MatchNumber, PublicKey, Revocation, Time};
 use proofcast_splitter::{Ban, BanKey, DurableRecord, MatchState, StoreEvent};
-use proofcast_store::{BanRecord, Record, Store, StoreError, SyncOutput};
+use proofcast_store::{ArchivedBan, BanRecord, Record, Store, StoreError, SyncOutput};
 
 /// The state machine takes about 1 ms for this many bans.
 const BAN_BATCH_SIZE: usize = 4_096;
@@ -44,6 +44,11 @@ pub fn list_event_batches(
     std::iter::once(state_records.map(StoreEvent::RecordStored).collect())
         .chain(bans)
         .chain([events])
+}
+
+/// Returns the event that puts the bans of the host's archive in force, whatever the store has.
+pub fn create_archive_event(bans: &[ArchivedBan]) -> StoreEvent {
+    StoreEvent::BansStored(bans.iter().map(|ban| convert_key(&ban.key)).collect())
 }
 
 /// Returns every record in `store` except the bans. The revocations are not verified.

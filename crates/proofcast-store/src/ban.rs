@@ -46,6 +46,13 @@ pub struct LogEntry {
     pub checksum: [u8; 8],
 }
 
+/// A ban that the host's archive holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ArchivedBan {
+    pub key: BanKey,
+    pub has_proof: bool,
+}
+
 /// A position in the ban log that also identifies the entries before it. The default is the start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct BanCursor {

@@ -46,6 +46,22 @@ pub fn open_store(
     })
 }
 
+/// As [`open_store`], but an absent SQLite file is an error instead of an empty store.
+pub fn open_existing_store(
+    config: &StoreConfig,
+    scope: impl Into<Scope>,
+) -> Result<Box<dyn Store>, StoreError> {
+    if let Location::Sqlite(path) = config.parse_url()?
+        && matches!(path.try_exists(), Ok(false))
+    {
+        return Err(StoreError::InvalidConfig(format!(
+            "{} does not exist; run this command on the splitters' machine, after their first start",
+            path.display()
+        )));
+    }
+    open_store(config, scope)
+}
+
 impl StoreConfig {
     pub fn new(url: impl Into<String>) -> Self {
         Self {

@@ -3,8 +3,11 @@
 //! [`Store`] is the blocking interface to one stream's state. `open_store` returns one for SQLite
 //! or etcd, and [`MemoryStore`] is a deterministic one with fault injection. A splitter does not
 //! call a store itself: it queues work in a [`Synchronizer`], which retries it and repairs a store
-//! that was restored from an older backup. A `Spool` keeps the records across a restart.
+//! that was restored from an older backup. A `Spool` keeps the records across a restart, and a
+//! `BanArchive` the committed bans.
 
+#[cfg(feature = "backends")]
+mod archive;
 mod ban;
 #[cfg(feature = "backends")]
 mod config;
@@ -14,15 +17,19 @@ mod etcd;
 mod memory;
 mod record;
 #[cfg(feature = "backends")]
+mod reserve;
+#[cfg(feature = "backends")]
 mod spool;
 #[cfg(feature = "backends")]
 mod sqlite;
 mod store;
 mod synchronizer;
 
-pub use ban::{BanCursor, BanKey, BanRecord, Id, LogEntry, MAX_PROOF_SIZE};
 #[cfg(feature = "backends")]
-pub use config::{StoreConfig, open_store};
+pub use archive::BanArchive;
+pub use ban::{ArchivedBan, BanCursor, BanKey, BanRecord, Id, LogEntry, MAX_PROOF_SIZE};
+#[cfg(feature = "backends")]
+pub use config::{StoreConfig, open_existing_store, open_store};
 pub use error::StoreError;
 #[cfg(feature = "fuzzing")]
 pub use etcd::segment;

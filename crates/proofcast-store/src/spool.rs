@@ -1,4 +1,4 @@
-//! Keeps records on the local disk: bans until the store has them, and state records for good.
+//! Keeps records on the local disk: bans until the store and the archive have them, and state records for good.
 //!
 //! Each batch of bans is one immutable file with a random name, so processes share a directory
 //! without a lock, and a torn write cannot damage an earlier batch. A file has one line per ban:
@@ -19,7 +19,8 @@ use sha2::{Digest, Sha256};
 use tempfile::NamedTempFile;
 
 use crate::record::StateSet;
-use crate::{BanRecord, Record, Scope};
+use crate::reserve::{RESERVE_EXTENSION, ReserveFile};
+use crate::{BanArchive, BanRecord, Id, Record, Scope};
 
 // Each holds a format version, so that a release neither reads nor removes another version's files.
 const BAN_EXTENSION: &str = "bans1";
@@ -40,9 +41,11 @@ const IS_PARDON: u8 = 2;
 ///
 /// Its bans are numbered from 0 in the order in which they are recovered or pushed. A driver gives
 /// them to [`crate::Synchronizer`] in the same order, and passes
-/// [`crate::SyncOutput::committed_ban_count`] to [`Self::release_bans`].
+/// [`crate::SyncOutput::committed_ban_count`] to [`Self::mark_committed`], and to
+/// [`Self::release_bans`] once the archive has the bans.
 #[derive(Debug)]
 pub struct Spool {
+    broadcaster_id: Id,
     directories: Vec<PathBuf>,
     /// The ID of a named stream after a dot. Streams share only their bans and revocations.
     stream_suffix: String,
@@ -57,6 +60,10 @@ pub struct Spool {
     /// The last bans that were pushed.
     unwritten_bans: Vec<BanRecord>,
     ban_count: u64,
+    committed_count: u64,
+    reserve: Option<ReserveFile>,
+    /// The count of the first `unwritten_bans` that are durable in a reserve file.
+    reserved_count: usize,
 }
 
 impl Spool {
@@ -74,6 +81,7 @@ impl Spool {
             format!(".{}", HEXLOWER.encode(&stream_id))
         };
         let mut spool = Self {
+            broadcaster_id,
             directories: Vec::from_iter(directories.iter().map(|path| path.join(&directory_name))),
             stream_suffix,
             recovered_records: Vec::new(),
@@ -84,7 +92,18 @@ impl Spool {
             files: VecDeque::new(),
             unwritten_bans: Vec::new(),
             ban_count: 0,
+            committed_count: 0,
+            reserve: None,
+            reserved_count: 0,
         };
+        // First, because a running process can move these bans to a file of their own.
+        for path in spool.list_files() {
+            if path.extension() == Some(RESERVE_EXTENSION.as_ref())
+                && let Some(content) = log_failure(&path, ReserveFile::read_lines(&path))
+            {
+                spool.unwritten_bans.extend(decode_lines(&path, &content));
+            }
+        }
         for path in spool.list_files() {
             if path.extension() == Some(BAN_EXTENSION.as_ref())
                 && let Some(content) = log_failure(&path, fs::read(&path))
@@ -100,10 +119,33 @@ impl Spool {
                 spool.quarantine_files.push(path);
             }
         }
+        spool.reserved_count = spool.unwritten_bans.len();
+        spool.ban_count += spool.reserved_count as u64;
+        (spool.recovered_records).extend(spool.unwritten_bans.iter().cloned().map(Record::Ban));
         let state_files = spool.list_state_files().into_iter();
         let state = StateSet::from_iter(state_files.map(|(record, _)| record));
         spool.recovered_records.extend_from_slice(state.records());
         spool
+    }
+
+    /// Returns the archive in this spool's directories.
+    pub fn open_archive(&self) -> BanArchive {
+        BanArchive::new(self.broadcaster_id, self.directories.clone())
+    }
+
+    /// Allocates the space for the bans that are written while the disk is full, unless it exists.
+    pub fn reserve_space(&mut self) -> io::Result<()> {
+        let are_recovered = |lines: &[u8]| {
+            let mut bans = lines.split(|byte| *byte == b'\n').filter_map(decode_line);
+            bans.all(|ban| self.unwritten_bans.contains(&ban))
+        };
+        let reserve = match self.reserve.take() {
+            // The next call replaces it, so that this one does not disturb a removal of the directory.
+            Some(reserve) if reserve.is_deleted() => return Err(ErrorKind::NotFound.into()),
+            Some(reserve) => reserve,
+            None => self.try_directories(|path| ReserveFile::claim_file(path, are_recovered))?,
+        };
+        self.reserve.insert(reserve).allocate_space()
     }
 
     /// Returns the records that [`Self::open`] recovered.
@@ -139,32 +181,90 @@ impl Spool {
 
     /// Makes the queued records durable. After an error they stay queued.
     pub fn write_records(&mut self) -> io::Result<()> {
-        if !self.unwritten_bans.is_empty() {
-            let content: String = self.unwritten_bans.iter().map(encode_line).collect();
-            let path = self.try_directories(|directory| {
-                write_file(directory, BAN_EXTENSION, content.as_bytes())
-            })?;
-            self.files.push_back((self.ban_count, path));
-            self.unwritten_bans.clear();
-        }
+        let ban_result = self.write_bans();
         for record in self.unwritten_state.records() {
             self.write_state_file(record)?;
         }
         self.unwritten_state = StateSet::default();
+        ban_result?;
         // Last, because the records above may have just left it.
         self.write_quarantine()
     }
 
-    /// Discards the first `committed_count` bans, which the store has.
+    /// Returns whether every pushed ban is durable, which it can be after an error of another record.
+    pub fn are_bans_durable(&self) -> bool {
+        self.unwritten_bans.len() == self.reserved_count
+    }
+
+    /// Notes that the store has the first `committed_count` bans.
+    pub fn mark_committed(&mut self, committed_count: u64) {
+        self.committed_count = committed_count;
+    }
+
+    /// Discards the first `committed_count` bans, which the store and the archive have.
     pub fn release_bans(&mut self, committed_count: u64) {
         while let Some((_, path)) =
             (self.files).pop_front_if(|(count, _)| *count <= committed_count)
         {
             log_failure(&path, fs::remove_file(&path));
         }
-        let uncommitted_count = self.ban_count.saturating_sub(committed_count) as usize;
-        let released_count = self.unwritten_bans.len().saturating_sub(uncommitted_count);
-        self.unwritten_bans.drain(..released_count);
+        self.discard_unwritten_bans(self.count_unwritten_bans(committed_count));
+    }
+
+    /// Returns how many of the first `ban_count` bans are in `unwritten_bans`.
+    fn count_unwritten_bans(&self, ban_count: u64) -> usize {
+        let later_count = self.ban_count.saturating_sub(ban_count) as usize;
+        self.unwritten_bans.len().saturating_sub(later_count)
+    }
+
+    fn discard_unwritten_bans(&mut self, count: usize) {
+        self.unwritten_bans.drain(..count);
+        self.reserved_count = self.reserved_count.saturating_sub(count);
+    }
+
+    fn write_bans(&mut self) -> io::Result<()> {
+        if !self.unwritten_bans.is_empty() {
+            let content: String = self.unwritten_bans.iter().map(encode_line).collect();
+            let write = |directory: &Path| write_file(directory, BAN_EXTENSION, content.as_bytes());
+            match self.try_directories(write) {
+                Ok(path) => self.files.push_back((self.ban_count, path)),
+                Err(error) => {
+                    self.write_reserved_bans(&error).map_err(|reserve_error| {
+                        io::Error::other(format!("{error}; reserved space: {reserve_error}"))
+                    })?;
+                    return Ok(());
+                }
+            }
+            self.discard_unwritten_bans(self.unwritten_bans.len());
+        }
+        (self.reserve.as_mut()).map_or(Ok(()), ReserveFile::clear_lines)
+    }
+
+    /// `cause` is the error of the attempt to create a file.
+    fn write_reserved_bans(&mut self, cause: &io::Error) -> io::Result<()> {
+        // A full disk stops the archive too, so committed bans would otherwise use up the space
+        // that the next outage of the store needs.
+        let committed_count = self.count_unwritten_bans(self.committed_count);
+        let is_reusable = committed_count >= self.reserved_count
+            && self.reserve.as_ref().is_some_and(ReserveFile::is_half_used);
+        if is_reusable {
+            self.discard_unwritten_bans(committed_count);
+        }
+        let reserve = (self.reserve.as_mut())
+            .filter(|reserve| !reserve.is_deleted())
+            .ok_or(ErrorKind::NotFound)?;
+        if is_reusable {
+            reserve.clear_lines()?;
+        }
+        let bans = &self.unwritten_bans[self.reserved_count..];
+        if !bans.is_empty() {
+            reserve.append_lines(&String::from_iter(bans.iter().map(encode_line)))?;
+            if self.reserved_count == 0 {
+                tracing::warn!("cannot create a spool file, using the reserved space: {cause}");
+            }
+            self.reserved_count = self.unwritten_bans.len();
+        }
+        Ok(())
     }
 
     fn write_quarantine(&mut self) -> io::Result<()> {
@@ -252,17 +352,7 @@ impl Spool {
     }
 
     fn recover_file(&mut self, path: PathBuf, content: &[u8]) {
-        let mut damaged_count = 0;
-        for line in content.split_inclusive(|byte| *byte == b'\n') {
-            match decode_line(line) {
-                Some(ban) => self.recovered_records.push(ban.into()),
-                None => damaged_count += 1,
-            }
-        }
-        if damaged_count > 0 {
-            let path = path.display();
-            tracing::warn!("skipping {damaged_count} damaged lines of ban spool file {path}");
-        }
+        (self.recovered_records).extend(decode_lines(&path, content).into_iter().map(Record::Ban));
         self.ban_count = self.recovered_records.len() as u64;
         self.files.push_back((self.ban_count, path));
     }
@@ -280,8 +370,20 @@ impl Spool {
     }
 }
 
+/// Logs and skips the damaged lines of the file at `path`.
+fn decode_lines(path: &Path, content: &[u8]) -> Vec<BanRecord> {
+    let lines = content.split_inclusive(|byte| *byte == b'\n');
+    let bans = Vec::from_iter(lines.clone().filter_map(decode_line));
+    let damaged_count = lines.count() - bans.len();
+    if damaged_count > 0 {
+        let path = path.display();
+        tracing::warn!("skipping {damaged_count} damaged lines of ban spool file {path}");
+    }
+    bans
+}
+
 fn create_temporary_file(directory: &Path) -> io::Result<NamedTempFile> {
-    create_directory(&std::path::absolute(directory)?)?;
+    create_directory(directory)?;
     tempfile::Builder::new()
         .prefix("")
         .rand_bytes(16)
@@ -290,7 +392,8 @@ fn create_temporary_file(directory: &Path) -> io::Result<NamedTempFile> {
 }
 
 /// Creates `directory` and its missing ancestors, so that they survive a power loss.
-fn create_directory(directory: &Path) -> io::Result<()> {
+pub(crate) fn create_directory(directory: &Path) -> io::Result<()> {
+    let directory = &std::path::absolute(directory)?;
     let missing_count = (directory.ancestors())
         .take_while(|path| !path.exists())
         .count();

@@ -4,6 +4,7 @@
 //! would keep committing to the old inode after an operator replaces the file with a backup, and a
 //! leftover write-ahead log would be replayed into that backup.
 
+use std::collections::{BTreeMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -22,6 +23,13 @@ const MAIN_BUSY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Short, so that a process that is paused while it holds this lock barely delays new bans.
 const DIRECTORY_BUSY_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// Ends the message of an error for which [`is_lock_timeout`] holds.
+const LOCK_ADVICE: &str = "resume or kill the process that holds the lock";
+
+/// The newest report records that each checkpoint compares. It exceeds the count of records that
+/// can change, which is two for each group on the machine.
+const CHECKPOINT_RECORD_COUNT: usize = 256;
 
 /// Follows the ID in the `account` column of a pardon, so that the UNIQUE constraint of version 1
 /// tells it from its ban and no table needs rebuilding.
@@ -64,6 +72,9 @@ const RECORD_COLUMNS: &str = "(
     PRIMARY KEY (stream_id, key)
 ) STRICT";
 
+/// The values of [`RECORD_COLUMNS`].
+type RecordRow = (Id, String, Vec<u8>);
+
 pub(crate) struct SqliteStore {
     /// The `stream_id` column of `bans` and `proofs` holds this ID.
     broadcaster_id: Id,
@@ -71,8 +82,11 @@ pub(crate) struct SqliteStore {
     main: Database,
     /// A second file, so that its writes every second never hold the lock that bans need.
     directory: Database,
-    /// A third file, for the same reason. Unlike the directory, it is worth a backup.
+    /// A third file, for the same reason. Checkpoints copy its records to `main`, the only file that
+    /// needs a backup.
     reports: Database,
+    /// Whether a checkpoint of this handle has compared every report record of every stream.
+    has_full_checkpoint: bool,
 }
 
 impl SqliteStore {
@@ -85,18 +99,22 @@ impl SqliteStore {
             main: Database {
                 path: path.to_owned(),
                 schema: MAIN_SCHEMA,
+                version: SCHEMA_VERSION,
                 busy_timeout: Duration::ZERO,
             },
             directory: Database {
                 path: path.with_added_extension("groups"),
                 schema: DIRECTORY_SCHEMA,
+                version: 1,
                 busy_timeout: DIRECTORY_BUSY_TIMEOUT,
             },
             reports: Database {
                 path: path.with_added_extension("reports"),
                 schema: "",
+                version: 1,
                 busy_timeout: MAIN_BUSY_TIMEOUT,
             },
+            has_full_checkpoint: false,
         };
         match store.main.open_connection() {
             Ok(_) => {}
@@ -108,6 +126,18 @@ impl SqliteStore {
         Ok(store)
     }
 
+    /// Returns the peers that have a proof, and a log entry that was written without it.
+    pub fn list_late_proof_peers(&self) -> Result<HashSet<Id>, StoreError> {
+        self.main.run_read(|connection| {
+            let mut statement = connection.prepare(
+                "SELECT peer_id FROM bans JOIN proofs USING (stream_id, peer_id)
+                 WHERE stream_id = ? AND NOT has_proof",
+            )?;
+            let peer_ids = statement.query_map([self.broadcaster_id], |row| row.get(0))?;
+            Ok(peer_ids.collect::<Result<_, _>>()?)
+        })
+    }
+
     fn select_owner(&self, table: Table) -> Id {
         match table {
             Table::Revocations => self.broadcaster_id,
@@ -115,10 +145,11 @@ impl SqliteStore {
         }
     }
 
-    fn select_database(&self, table: Table) -> &Database {
+    /// Returns the files with records of `table`. The first takes the writes and has the newest values.
+    fn select_databases(&self, table: Table) -> Vec<&Database> {
         match table {
-            Table::Matches | Table::Revocations => &self.main,
-            Table::Reports => &self.reports,
+            Table::Matches | Table::Revocations => vec![&self.main],
+            Table::Reports => vec![&self.reports, &self.main],
         }
     }
 }
@@ -230,17 +261,9 @@ impl Store for SqliteStore {
     }
 
     fn put_record(&mut self, table: Table, key: &str, value: &[u8]) -> Result<(), StoreError> {
-        let name = table.name();
-        self.select_database(table).run_write(|connection| {
-            connection.execute_batch(&format!(
-                "CREATE TABLE IF NOT EXISTS {name} {RECORD_COLUMNS}"
-            ))?;
-            connection.execute(
-                &format!("REPLACE INTO {name} VALUES (?, ?, ?)"),
-                params![self.select_owner(table), key, value],
-            )?;
-            Ok(())
-        })
+        let row = (self.select_owner(table), key.to_owned(), value.to_vec());
+        self.select_databases(table)[0]
+            .run_write(|connection| Ok(replace_rows(connection, table, [&row])?))
     }
 
     fn list_records(
@@ -249,35 +272,80 @@ impl Store for SqliteStore {
         previous_key: &str,
         limit: usize,
     ) -> Result<Vec<(String, Vec<u8>)>, StoreError> {
-        let (name, limit) = (table.name(), i64::try_from(limit).unwrap_or(i64::MAX));
-        self.select_database(table).run_read(|connection| {
-            if !connection.table_exists(None, name)? {
-                return Ok(Vec::new());
-            }
-            let mut statement = connection.prepare(&format!(
-                "SELECT key, value FROM {name} WHERE stream_id = ? AND key > ? ORDER BY key LIMIT ?"
-            ))?;
-            let records = statement.query_map(
-                params![self.select_owner(table), previous_key, limit],
-                |row| row.try_into(),
-            )?;
-            Ok(records.collect::<Result<_, _>>()?)
-        })
+        let (name, row_limit) = (table.name(), i64::try_from(limit).unwrap_or(i64::MAX));
+        let mut records = BTreeMap::new();
+        for database in self.select_databases(table) {
+            database.run_read(|connection| {
+                if !connection.table_exists(None, name)? {
+                    return Ok(());
+                }
+                let mut statement = connection.prepare(&format!(
+                    "SELECT key, value FROM {name}
+                     WHERE stream_id = ? AND key > ? ORDER BY key LIMIT ?"
+                ))?;
+                let mut rows =
+                    statement.query(params![self.select_owner(table), previous_key, row_limit])?;
+                while let Some(row) = rows.next()? {
+                    let (key, value): (String, Vec<u8>) = row.try_into()?;
+                    records.entry(key).or_insert(value);
+                }
+                Ok(())
+            })?;
+        }
+        Ok(records.into_iter().take(limit).collect())
     }
 
     fn trim_records(&mut self, table: Table, max_count: usize) -> Result<(), StoreError> {
         let name = table.name();
-        self.select_database(table).run_write(|connection| {
-            if connection.table_exists(None, name)? {
-                let statement = format!(
-                    "DELETE FROM {name} WHERE stream_id = ?1 AND key <= (
-                        SELECT key FROM {name} WHERE stream_id = ?1
-                        ORDER BY key DESC LIMIT 1 OFFSET ?2)"
-                );
-                connection.execute(&statement, params![self.select_owner(table), max_count])?;
+        let statement = format!(
+            "DELETE FROM {name} WHERE stream_id = ?1 AND key <= (
+                SELECT key FROM {name} WHERE stream_id = ?1
+                ORDER BY key DESC LIMIT 1 OFFSET ?2)"
+        );
+        for database in self.select_databases(table) {
+            database.run_write(|connection| {
+                if connection.table_exists(None, name)? {
+                    connection.execute(&statement, params![self.select_owner(table), max_count])?;
+                }
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+
+    fn checkpoint_reports(&mut self) -> Result<(), StoreError> {
+        let (stream_id, limit) = match self.has_full_checkpoint {
+            true => (Some(self.stream_id), CHECKPOINT_RECORD_COUNT as i64),
+            false => (None, i64::MAX),
+        };
+        let rows: Vec<RecordRow> = self.reports.run_read(|connection| {
+            if !connection.table_exists(None, "reports")? {
+                return Ok(Vec::new());
             }
-            Ok(())
-        })
+            let mut statement = connection.prepare(match stream_id {
+                Some(_) => "SELECT * FROM reports WHERE stream_id = ? ORDER BY key DESC LIMIT ?",
+                None => "SELECT * FROM reports WHERE ? IS NULL LIMIT ?",
+            })?;
+            let rows = statement.query_map(params![stream_id, limit], |row| row.try_into())?;
+            Ok(rows.collect::<Result<_, _>>()?)
+        })?;
+        // The caller samples once a second, so it must not wait long for a locked file.
+        let main = Database {
+            path: self.main.path.clone(),
+            busy_timeout: DIRECTORY_BUSY_TIMEOUT,
+            ..self.main
+        };
+        for batch in rows.chunks(CHECKPOINT_RECORD_COUNT) {
+            let changed_rows =
+                main.run_read(|connection| Ok(select_changed_reports(connection, batch)?))?;
+            if !changed_rows.is_empty() {
+                main.run_write(|connection| {
+                    Ok(replace_rows(connection, Table::Reports, changed_rows)?)
+                })?;
+            }
+        }
+        self.has_full_checkpoint = true;
+        Ok(())
     }
 
     fn put_group(&mut self, name: &str, record: &[u8]) -> Result<(), StoreError> {
@@ -297,6 +365,46 @@ impl Store for SqliteStore {
     fn list_all_groups(&mut self) -> Result<Vec<GroupRecord>, StoreError> {
         (self.directory).run_read(|connection| Ok(query_groups(connection, None)?))
     }
+}
+
+/// Returns whether `error` means that another process holds the lock of a file.
+pub(crate) fn is_lock_timeout(error: &StoreError) -> bool {
+    matches!(error, StoreError::Unavailable(cause) if cause.ends_with(LOCK_ADVICE))
+}
+
+fn replace_rows<'a>(
+    connection: &Connection,
+    table: Table,
+    rows: impl IntoIterator<Item = &'a RecordRow>,
+) -> rusqlite::Result<()> {
+    let name = table.name();
+    connection.execute_batch(&format!(
+        "CREATE TABLE IF NOT EXISTS {name} {RECORD_COLUMNS}"
+    ))?;
+    let mut statement = connection.prepare(&format!("REPLACE INTO {name} VALUES (?, ?, ?)"))?;
+    for (owner, key, value) in rows {
+        statement.execute(params![owner, key, value])?;
+    }
+    Ok(())
+}
+
+/// Returns those of `rows` that `connection` lacks, or has with another value.
+fn select_changed_reports<'a>(
+    connection: &Connection,
+    rows: &'a [RecordRow],
+) -> rusqlite::Result<Vec<&'a RecordRow>> {
+    if !connection.table_exists(None, "reports")? {
+        return Ok(rows.iter().collect());
+    }
+    let mut statement = connection
+        .prepare("SELECT 1 FROM reports WHERE stream_id = ? AND key = ? AND value = ?")?;
+    let mut changed_rows = Vec::new();
+    for row @ (owner, key, value) in rows {
+        if !statement.exists(params![owner, key, value])? {
+            changed_rows.push(row);
+        }
+    }
+    Ok(changed_rows)
 }
 
 /// Without a `stream_id`, returns the groups of every stream.
@@ -344,6 +452,8 @@ fn query_log_end(connection: &Connection, stream_id: &Id) -> rusqlite::Result<Ba
 struct Database {
     path: PathBuf,
     schema: &'static str,
+    /// The schema version of a new file: that of the last change to its format.
+    version: u32,
     busy_timeout: Duration,
 }
 
@@ -423,7 +533,7 @@ impl Database {
         if !self.has_schema(&transaction)? {
             transaction.execute_batch(self.schema)?;
             transaction.pragma_update(None, "application_id", APPLICATION_ID)?;
-            transaction.pragma_update(None, "user_version", SCHEMA_VERSION)?;
+            transaction.pragma_update(None, "user_version", self.version)?;
         }
         Ok(transaction.commit()?)
     }
@@ -440,9 +550,9 @@ impl Database {
             Some(ErrorCode::NotADatabase | ErrorCode::DatabaseCorrupt) | None => {
                 StoreError::Corrupt(cause)
             }
-            Some(ErrorCode::DatabaseBusy) => StoreError::Unavailable(format!(
-                "{cause}; resume or kill the process that holds the lock"
-            )),
+            Some(ErrorCode::DatabaseBusy) => {
+                StoreError::Unavailable(format!("{cause}; {LOCK_ADVICE}"))
+            }
             Some(_) => StoreError::Unavailable(cause),
         }
     }

@@ -59,6 +59,11 @@ pub trait Store: Send {
     /// Deletes the records with the lowest keys, until `max_count` remain.
     fn trim_records(&mut self, table: Table, max_count: usize) -> Result<(), StoreError>;
 
+    /// Makes the records of [`Table::Reports`] part of the next backup. Only SQLite needs this step.
+    fn checkpoint_reports(&mut self) -> Result<(), StoreError> {
+        Ok(())
+    }
+
     /// Returns a proof against `peer_id` if the store has one.
     fn get_proof(&mut self, peer_id: &Id) -> Result<Option<Vec<u8>>, StoreError> {
         Ok(self.get_proofs(&[*peer_id])?.pop().flatten())

@@ -17,6 +17,9 @@ const MAX_UNIX_MS: u64 = 253_402_300_799_999;
 /// A pipe's capacity. With smaller writes, waking the reader costs as much as listing the bans.
 const OUTPUT_BUFFER_SIZE: usize = 64 * 1024;
 
+/// Four of the splitters' polls of the store, after which their archives have a pardon.
+const PARDON_REPLICATION_DELAY: Duration = Duration::from_secs(1);
+
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(subcommand)]
@@ -89,7 +92,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 fn open_store(config_path: &Path) -> anyhow::Result<Box<dyn Store>> {
-    Ok(ConfigFile::load(config_path)?.open_store()?)
+    Ok(ConfigFile::load(config_path)?.open_existing_store()?)
 }
 
 fn read_proof(store: &mut dyn Store, subject: String) -> anyhow::Result<Vec<u8>> {
@@ -113,10 +116,24 @@ fn pardon_account(store: &mut dyn Store, account: AccountSelector) -> anyhow::Re
     let mut output = io::stdout().lock();
     if guilty_peers.is_empty() {
         writeln!(output, "The account is already pardoned.")?;
+    } else {
+        wait_for_replication(store)?;
     }
     for peer_id in guilty_peers {
         writeln!(output, "Pardoned the account. Peer {peer_id} stays banned.")?;
     }
+    Ok(())
+}
+
+/// Fails if a restore has removed the newest log entry before the splitters could read it.
+fn wait_for_replication(store: &mut dyn Store) -> anyhow::Result<()> {
+    let index = store.count_bans()?.saturating_sub(1);
+    let entries = store.read_log(index, 1)?;
+    std::thread::sleep(PARDON_REPLICATION_DELAY);
+    anyhow::ensure!(
+        store.read_log(index, 1)? == entries,
+        "the store was restored during this command; run it again"
+    );
     Ok(())
 }
 

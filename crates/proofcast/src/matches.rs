@@ -28,7 +28,7 @@ pub enum Command {
 
 pub fn run_command(command: Command) -> anyhow::Result<()> {
     let (Command::End(arguments) | Command::Start(arguments)) = &command;
-    let store = &mut *arguments.load_config()?.open_store()?;
+    let store = &mut *arguments.load_config()?.open_existing_store()?;
     match command {
         Command::End(_) => end_match(store),
         Command::Start(_) => start_match(store),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use proofcast_node::records::decode_record;
+use proofcast_node::records::{create_archive_event, decode_record};
 use proofcast_proto::{ConnectionId, Epoch, PeerId, Time};
 use proofcast_splitter::{Command, ConnectionEvent, Splitter, SplitterEvent, StoreEvent};
 
@@ -70,6 +70,8 @@ impl<'a> SplitterProcess<'a> {
             splitter: Metered::new(context.heap_probe, || {
                 let mut splitter = Splitter::new(Time::ZERO, create_config(), seed)
                     .expect("a valid scenario gives a valid configuration");
+                let archive = create_archive_event(&spool.list_archived_bans());
+                splitter.handle_store(Time::ZERO, archive);
                 let quarantine = StoreEvent::QuarantineRecovered(spool.quarantine.clone());
                 splitter.handle_store(Time::ZERO, quarantine);
                 for record in spool.records.iter().filter_map(decode_record) {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use proofcast_node::records::{encode_ban, encode_record, list_event_batches};
 use proofcast_proto::{PublicKey, Time};
 use proofcast_splitter::{Splitter, SplitterEvent};
-use proofcast_store::{MemoryStore, Record, SyncOutput, Synchronizer};
+use proofcast_store::{ArchivedBan, MemoryStore, Record, Store, SyncOutput, Synchronizer};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -18,6 +18,22 @@ const RUN_DURATION: Duration = Duration::from_millis(4);
 pub(super) struct Spool {
     pub records: Vec<Record>,
     pub quarantine: Bytes,
+    archive: MemoryStore,
+}
+
+impl Spool {
+    pub fn list_archived_bans(&self) -> Vec<ArchivedBan> {
+        let mut archive = self.archive.clone();
+        let convert_key = |key: proofcast_store::BanKey| ArchivedBan {
+            key,
+            has_proof: matches!(archive.get_proof(&key.peer_id), Ok(Some(_))),
+        };
+        self.archive
+            .list_all_bans()
+            .into_iter()
+            .map(convert_key)
+            .collect()
+    }
 }
 
 pub(super) struct StoreClient {
@@ -36,6 +52,7 @@ pub(super) struct StoreClient {
 impl StoreClient {
     pub fn new(now: Time, spool: Spool) -> Self {
         let mut synchronizer = Synchronizer::new();
+        synchronizer.merge_archived_bans(&spool.list_archived_bans());
         for record in &spool.records {
             synchronizer.merge_record(record.clone());
         }
@@ -90,7 +107,11 @@ impl StoreClient {
             self.due_at = now + RUN_DURATION + sync_latency * self.queue_writes();
             return None;
         }
-        let output = self.synchronizer.run_once(store);
+        let archive = &mut self.spool.archive;
+        let output = (self.synchronizer)
+            .run_with_archive(store, &mut |peer_ids| archive.get_proofs(peer_ids));
+        (archive.insert_bans(&output.unarchived_bans))
+            .expect("the archive has no fault, and the synchronizer removes oversized proofs");
         if let Some(committed_count) = output.committed_ban_count {
             let previous_count = std::mem::replace(&mut self.released_ban_count, committed_count);
             self.spool

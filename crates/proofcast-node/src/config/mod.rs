@@ -103,6 +103,11 @@ impl ConfigFile {
         proofcast_store::open_store(&self.store, create_scope(self.stream))
     }
 
+    /// For commands that would mistake an absent SQLite file for an empty store.
+    pub fn open_existing_store(&self) -> Result<Box<dyn Store>, StoreError> {
+        proofcast_store::open_existing_store(&self.store, create_scope(self.stream))
+    }
+
     /// Returns the link with each group's first address, then each group's second, and so on, up to
     /// the capacity of a link.
     pub fn create_link(&self) -> Result<StreamLink, StreamLinkError> {

@@ -14,6 +14,10 @@ use super::record::{Counts, Record, SAMPLE_INTERVAL_S, Sample, SourceCounts};
 /// A crash loses the figures of this long.
 const WRITE_INTERVAL: Duration = Duration::from_secs(1);
 
+/// A backup of a SQLite store during a match lacks the figures of this long. Each checkpoint takes the
+/// lock that bans need, so it does not follow every write.
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
+
 /// Bounds by how much an unavailable store delays the exit.
 const FINAL_WRITE_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -41,6 +45,10 @@ pub(super) struct Recorder {
     records: BTreeMap<String, Record>,
     has_changes: bool,
     needs_trim: bool,
+    /// Whether the store may have records that no checkpoint covers.
+    needs_checkpoint: bool,
+    /// The time until the next checkpoint is due.
+    checkpoint_delay: Duration,
 }
 
 impl RecorderThread {
@@ -64,6 +72,9 @@ impl RecorderThread {
                     elapsed,
                     status.borrow().clone(),
                 );
+                if !is_running {
+                    recorder.checkpoint_delay = Duration::ZERO;
+                }
                 let result = recorder.write_records(&mut *store);
                 if !is_failing && let Err(error) = &result {
                     tracing::warn!("cannot write the match's figures, retrying: {error}");
@@ -94,6 +105,8 @@ impl Recorder {
             records: BTreeMap::new(),
             has_changes: false,
             needs_trim: false,
+            needs_checkpoint: true,
+            checkpoint_delay: Duration::ZERO,
         }
     }
 
@@ -101,6 +114,14 @@ impl Recorder {
     pub fn record_status(&mut self, unix_s: u64, elapsed: Duration, status: SplitterStatus) {
         let previous = std::mem::replace(&mut self.previous_status, status.clone());
         let (group, state) = (&status.group, status.group.match_state);
+        // Only the active splitter of a running match has further figures to wait for.
+        let is_continuing = status.role == SplitterRole::Active
+            && !state.has_ended
+            && self.live_match == Some(state.number);
+        self.checkpoint_delay = match is_continuing {
+            true => self.checkpoint_delay.saturating_sub(elapsed),
+            false => Duration::ZERO,
+        };
         let counts = count_changes(&previous, &status, elapsed);
         let is_flowing = !state.has_ended
             && (group.stream_idle_ms).is_some_and(|idle_ms| idle_ms <= MAX_STREAM_IDLE_MS);
@@ -139,10 +160,15 @@ impl Recorder {
             && let Some((key, record)) = self.records.first_key_value()
         {
             store.put_record(Table::Reports, key, &record.encode())?;
+            self.needs_checkpoint = true;
             self.has_changes = self.records.len() > 1;
             if self.has_changes {
                 self.records.pop_first();
             }
+        }
+        if self.needs_checkpoint && (self.needs_trim || self.checkpoint_delay.is_zero()) {
+            store.checkpoint_reports()?;
+            (self.needs_checkpoint, self.checkpoint_delay) = (false, CHECKPOINT_INTERVAL);
         }
         if self.needs_trim {
             store.trim_records(Table::Reports, MAX_STORED_RECORD_COUNT)?;

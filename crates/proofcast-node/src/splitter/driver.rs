@@ -33,7 +33,7 @@ use crate::connection::MessageSender;
 use crate::input::{Input, InputError, MediaSegment};
 use crate::network::Network;
 use crate::origin::Origin;
-use crate::records::decode_record;
+use crate::records::{create_archive_event, decode_record};
 use crate::tls::{TlsClient, TlsServer};
 use crate::trust::{TrustError, TrustStore};
 
@@ -141,6 +141,9 @@ impl SplitterDriver {
         let trust = tls.trust().clone();
         (trust.check_certificate(&config.certificate, (options.get_wall_time)()))
             .map_err(SplitterError::Untrusted)?;
+        let archive = spool.open_archive();
+        let archived_bans = archive.list_bans();
+        coordinator.handle_store(clock.now(), create_archive_event(&archived_bans));
         let recovered_records = spool.take_recovered_records();
         for record in recovered_records.iter().filter_map(decode_record) {
             coordinator.handle_store(clock.now(), StoreEvent::RecordRecovered(record));
@@ -214,7 +217,14 @@ impl SplitterDriver {
             get_wall_time: options.get_wall_time,
             shards,
             origin: None,
-            store: StoreWorker::spawn(options.store, spool, recovered_records, clock),
+            store: StoreWorker::spawn(
+                options.store,
+                spool,
+                recovered_records,
+                archive,
+                archived_bans,
+                clock,
+            ),
             viewers: HashMap::new(),
             viewer_updates,
             servers: HashMap::new(),

@@ -5,6 +5,7 @@
 //! of its own, so neither a storm of handshakes nor a slow disk delays the media.
 
 mod acceptor;
+mod archive_worker;
 mod driver;
 mod expiry_warning;
 mod feed_warning;

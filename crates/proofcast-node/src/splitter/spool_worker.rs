@@ -18,6 +18,7 @@ pub struct SpoolWorker {
 enum Request {
     Push(Record),
     ReplaceQuarantine(Vec<u8>),
+    MarkCommitted { committed_count: u64 },
     Release { committed_count: u64 },
 }
 
@@ -36,6 +37,12 @@ impl SpoolWorker {
         let _ = self.requests.send(Request::ReplaceQuarantine(content));
     }
 
+    pub fn mark_committed(&self, committed_count: u64) {
+        let _ = self
+            .requests
+            .send(Request::MarkCommitted { committed_count });
+    }
+
     pub fn release_bans(&self, committed_count: u64) {
         let _ = self.requests.send(Request::Release { committed_count });
     }
@@ -43,7 +50,14 @@ impl SpoolWorker {
 
 fn serve_requests(mut spool: Spool, requests: &Receiver<Request>) {
     let mut is_failing = false;
+    let mut lacks_reserve = false;
     loop {
+        let result = spool.reserve_space();
+        if !std::mem::replace(&mut lacks_reserve, result.is_err())
+            && let Err(error) = result
+        {
+            tracing::warn!("cannot reserve space in the spool, retrying: {error}");
+        }
         let first_request = match requests.recv_timeout(RETRY_INTERVAL) {
             Err(RecvTimeoutError::Disconnected) => return,
             result => result.ok(),
@@ -52,6 +66,7 @@ fn serve_requests(mut spool: Spool, requests: &Receiver<Request>) {
             match request {
                 Request::Push(record) => spool.push_record(record),
                 Request::ReplaceQuarantine(content) => spool.replace_quarantine(content),
+                Request::MarkCommitted { committed_count } => spool.mark_committed(committed_count),
                 Request::Release { committed_count } => spool.release_bans(committed_count),
             }
         }

@@ -5,9 +5,10 @@ use std::time::{Duration, SystemTime};
 
 use proofcast_proto::Epoch;
 use proofcast_splitter::{Ban, DurableRecord, StoreEvent};
-use proofcast_store::{Record, Spool, Store, Synchronizer};
+use proofcast_store::{ArchivedBan, BanArchive, Record, Spool, Store, Synchronizer};
 use tokio::sync::mpsc;
 
+use super::archive_worker::ArchiveWorker;
 use super::spool_worker::SpoolWorker;
 use crate::Clock;
 use crate::clock::get_unix_time;
@@ -29,11 +30,13 @@ pub struct StoreWorker {
 type Request = Box<dyn FnOnce(&mut Synchronizer) + Send>;
 
 impl StoreWorker {
-    /// `recovered_records` must be those taken from `spool`.
+    /// `recovered_records` must be those taken from `spool`, and `archived_bans` those of `archive`.
     pub fn spawn(
         store: Box<dyn Store>,
         spool: Spool,
         recovered_records: Vec<Record>,
+        archive: BanArchive,
+        archived_bans: Vec<ArchivedBan>,
         clock: Clock,
     ) -> Self {
         let (requests, request_receiver) = channel();
@@ -49,9 +52,12 @@ impl StoreWorker {
             updates,
         };
         std::thread::spawn(move || {
+            synchronizer.merge_archived_bans(&archived_bans);
+            drop(archived_bans);
             synchronize_store(
                 synchronizer,
                 store,
+                &archive,
                 &spool,
                 clock,
                 &request_receiver,
@@ -99,18 +105,26 @@ impl StoreWorker {
 fn synchronize_store(
     mut synchronizer: Synchronizer,
     mut store: Box<dyn Store>,
+    archive: &BanArchive,
     spool: &SpoolWorker,
     clock: Clock,
     requests: &Receiver<Request>,
     updates: &mpsc::Sender<Vec<StoreEvent>>,
 ) {
+    let archive_worker = ArchiveWorker::spawn(archive.clone(), spool.clone());
     let mut is_failing = false;
     loop {
         requests
             .try_iter()
             .for_each(|request| request(&mut synchronizer));
         let started_at = clock.now();
-        let output = synchronizer.run_once(&mut *store);
+        if archive_worker.poll_loss() {
+            tracing::warn!("the ban archive has lost records; writing them again");
+            synchronizer.handle_archive_loss();
+        }
+        synchronizer.set_archive_backlog(archive_worker.has_backlog());
+        let mut output = synchronizer
+            .run_with_archive(&mut *store, &mut |peer_ids| archive.get_proofs(peer_ids));
         match (
             &output.error,
             std::mem::replace(&mut is_failing, output.error.is_some()),
@@ -125,8 +139,10 @@ fn synchronize_store(
             );
         }
         if let Some(committed_count) = output.committed_ban_count {
-            spool.release_bans(committed_count);
+            spool.mark_committed(committed_count);
         }
+        let unarchived_bans = std::mem::take(&mut output.unarchived_bans);
+        archive_worker.push_bans(unarchived_bans, output.committed_ban_count);
         let timeout = if output.has_more_work {
             Duration::ZERO
         } else {

@@ -196,6 +196,12 @@ impl Endpoint {
                 // An expired token and one that predates a change of roles get different status
                 // codes, so any rejection is retried once with a new token.
                 Err(StoreError::Rejected(_)) => *lock_token() = None,
+                // A restored member does not reject an earlier token. It waits for the Raft index
+                // in that token, so the request times out.
+                Err(error @ StoreError::Unavailable(_)) => {
+                    *lock_token() = None;
+                    return Err(error);
+                }
                 result => return result,
             }
         }

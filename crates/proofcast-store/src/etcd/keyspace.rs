@@ -162,8 +162,10 @@ impl Keyspace {
                 json!({ "key": key, "target": "VALUE", "value": BASE64.encode(&pair.value) })
             }
             None => {
-                operations.push(self.build_put(VERSION_KEY, &encode_number(SCHEMA_VERSION)));
-                json!({ "key": key, "target": "VERSION", "version": "0" })
+                if !writes.iter().any(|(key, _)| key == VERSION_KEY) {
+                    operations.push(self.build_version_creation());
+                }
+                build_absence_comparison(&key)
             }
         };
         Ok(self.run_transaction(&[comparison], &operations)?.succeeded)
@@ -178,6 +180,14 @@ impl Keyspace {
             "kv/txn",
             &json!({ "compare": comparisons, "success": operations }),
         )
+    }
+
+    /// Returns an operation that writes the schema version only to a store that has none.
+    fn build_version_creation(&self) -> Value {
+        json!({ "request_txn": {
+            "compare": [build_absence_comparison(&self.encode_key(VERSION_KEY))],
+            "success": [self.build_put(VERSION_KEY, &encode_number(SCHEMA_VERSION))],
+        } })
     }
 
     fn build_put(&self, key: &str, value: &[u8]) -> Value {
@@ -247,6 +257,10 @@ pub(super) fn encode_number(number: u32) -> Vec<u8> {
 
 pub(super) fn decode_number(bytes: &[u8]) -> Option<u32> {
     str::from_utf8(bytes).ok()?.parse().ok()
+}
+
+fn build_absence_comparison(encoded_key: &str) -> Value {
+    json!({ "key": encoded_key, "target": "VERSION", "version": "0" })
 }
 
 fn deserialize_bytes<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {

@@ -128,8 +128,7 @@ impl EtcdStore {
         if writes.is_empty() {
             return Ok(TransactionOutcome::Committed(()));
         }
-        // `compare_and_swap` writes the version itself when it creates `log_end`.
-        if !stored_log_end.is_empty() && new_entries.iter().any(|entry| entry.key.is_pardon) {
+        if new_entries.iter().any(|entry| entry.key.is_pardon) {
             writes.insert(VERSION_KEY.to_owned(), encode_number(SCHEMA_VERSION));
         }
         if !new_entries.is_empty() {

@@ -2,18 +2,22 @@
 //!
 //! Invariant: every known ban is in `unmerged_records` or in the part of the log that `cursor` has
 //! passed, or its index is in `new_indices`, `unverified_indices` or `lost_indices`.
+//! Every durable ban is given to the archive with its proof before it is reported committed.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use super::SyncOutput;
-use super::ban_table::BanTable;
+use super::ban_table::{ArchiveLevel, BanTable};
 use super::proof_cache::ProofCache;
-use crate::{BAN_PAGE_SIZE, BanCursor, BanRecord, LogEntry, Store, StoreError};
+use super::{ProofReader, SyncOutput};
+use crate::{ArchivedBan, BAN_PAGE_SIZE, BanCursor, BanRecord, LogEntry, Store, StoreError};
 
 /// With the two limits below, keeps a run short enough that a new ban does not wait long.
 const MAX_PAGES_PER_RUN: usize = 8;
 const MAX_WRITES_PER_RUN: usize = 1_000;
 const MAX_PROOF_FETCHES_PER_RUN: usize = 100;
+
+/// Bounds the permanent load from bans whose proofs no process has.
+const MAX_PROOF_RETRIES_PER_RUN: usize = 8;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct BanReplica {
@@ -33,9 +37,16 @@ pub(super) struct BanReplica {
     lost_indices: BTreeSet<usize>,
     /// Read from the log, oldest first, with a proof that may not be cached yet.
     unfetched_indices: Vec<usize>,
+    /// In the log, with a proof that the archive still lacks, in round-robin order of fetching.
+    missing_proof_indices: VecDeque<usize>,
+    /// The bans for the next [`SyncOutput::unarchived_bans`], with their proofs.
+    unarchived_proofs: BTreeMap<usize, Vec<u8>>,
+    has_archive_backlog: bool,
+    /// Whether the last fetch found a proof that the archive lacked.
+    is_filling_archive: bool,
     /// Entries that were written without their proof, in round-robin order of verification.
     late_proof_indices: VecDeque<usize>,
-    /// Proofs of `new_indices`. They may be the only copy, so fetched proofs never evict them.
+    /// Proofs of `new_indices`. They may be the only copy, so none is evicted.
     new_proofs: ProofCache,
     stored_proofs: ProofCache,
     cursor: BanCursor,
@@ -45,7 +56,7 @@ pub(super) struct BanReplica {
 impl BanReplica {
     pub fn new(proof_cache_size: usize) -> Self {
         Self {
-            new_proofs: ProofCache::new(super::DEFAULT_PROOF_CACHE_SIZE),
+            new_proofs: ProofCache::new(usize::MAX),
             stored_proofs: ProofCache::new(proof_cache_size),
             ..Self::default()
         }
@@ -56,7 +67,41 @@ impl BanReplica {
     }
 
     pub fn has_more_work(&self) -> bool {
-        !self.is_at_log_end || !self.new_indices.is_empty() || !self.lost_indices.is_empty()
+        let has_unfetched_proofs =
+            !self.unfetched_indices.is_empty() || !self.missing_proof_indices.is_empty();
+        !self.is_at_log_end
+            || !self.new_indices.is_empty()
+            || !self.lost_indices.is_empty()
+            || (self.is_filling_archive && has_unfetched_proofs)
+    }
+
+    pub fn merge_archived_ban(&mut self, ban: &ArchivedBan) {
+        let index = self.bans.insert_key(ban.key);
+        self.raise_archive_level(index, ban.has_proof && !ban.key.is_pardon);
+        self.unverified_indices.push(index);
+    }
+
+    pub fn set_archive_backlog(&mut self, has_backlog: bool) {
+        self.has_archive_backlog = has_backlog;
+    }
+
+    pub fn handle_archive_loss(&mut self) {
+        for index in 0..self.bans.len() {
+            let level = std::mem::take(&mut self.bans.get_state_mut(index).archive_level);
+            let proof = self.stored_proofs.get_proof(index).cloned();
+            if level == ArchiveLevel::Proof && proof.is_none() {
+                self.missing_proof_indices.push_back(index);
+            }
+            if level != ArchiveLevel::Absent {
+                self.archive_ban(index, &proof.unwrap_or_default());
+            }
+        }
+    }
+
+    pub fn take_unarchived_bans(&mut self) -> Vec<BanRecord> {
+        (std::mem::take(&mut self.unarchived_proofs).into_iter())
+            .map(|(index, proof)| self.bans.get_key(index).with_proof(proof))
+            .collect()
     }
 
     pub fn add_ban(&mut self, record: BanRecord) {
@@ -83,26 +128,42 @@ impl BanReplica {
         store: &mut dyn Store,
         output: &mut SyncOutput,
     ) -> Result<(), StoreError> {
-        for (index, record) in self.write_batch(store, &self.new_indices, &self.new_proofs)? {
+        let (indices, records) = self.build_batch(&self.new_indices, &self.new_proofs);
+        if records.is_empty() {
+            return Ok(());
+        }
+        store.insert_bans(&records)?;
+        for (index, record) in indices.into_iter().zip(records) {
             self.new_indices.remove(&index);
             self.new_proofs.remove_proof(index);
             let state = self.bans.get_state_mut(index);
             if state.is_in_log && !state.has_logged_proof && !record.proof.is_empty() {
                 self.late_proof_indices.push_back(index);
             }
-            self.stored_proofs.insert_proof(index, record.proof);
+            self.keep_durable_ban(index, record.proof);
             self.unverified_indices.push(index);
             self.report_durable_ban(index, output);
         }
         Ok(())
     }
 
-    pub fn write_lost_bans(&mut self, store: &mut dyn Store) -> Result<(), StoreError> {
-        for (index, _) in self.write_batch(store, &self.lost_indices, &self.stored_proofs)? {
+    /// If the archive fails, the bans are written without its proofs, which a later run adds.
+    pub fn write_lost_bans(
+        &mut self,
+        store: &mut dyn Store,
+        read_archive: ProofReader,
+    ) -> Result<(), StoreError> {
+        let (indices, mut records) = self.build_batch(&self.lost_indices, &self.stored_proofs);
+        if records.is_empty() {
+            return Ok(());
+        }
+        let archive_result = self.add_archived_proofs(&indices, &mut records, read_archive);
+        store.insert_bans(&records)?;
+        for index in indices {
             self.lost_indices.remove(&index);
             self.unverified_indices.push(index);
         }
-        Ok(())
+        archive_result
     }
 
     pub fn read_log(
@@ -130,7 +191,7 @@ impl BanReplica {
         Ok(())
     }
 
-    /// Caches the proofs that other processes wrote, newest first.
+    /// Caches and archives the proofs that other processes wrote, newest first.
     pub fn fetch_proofs(
         &mut self,
         store: &mut dyn Store,
@@ -139,36 +200,42 @@ impl BanReplica {
         if !self.is_at_log_end {
             return Ok(());
         }
-        let batch_start = self
-            .unfetched_indices
-            .len()
-            .saturating_sub(MAX_PROOF_FETCHES_PER_RUN);
-        let indices = self.unfetched_indices[batch_start..]
-            .iter()
-            .filter(|index| self.stored_proofs.needs_proof(**index));
-        for (index, proof) in self.read_proofs(store, indices)? {
+        let indices = self.take_fetch_batch();
+        self.is_filling_archive = false;
+        let result = self.read_proofs(store, indices.iter());
+        if result.is_err() {
+            self.unfetched_indices.extend(indices.iter().rev());
+        }
+        for (index, proof) in result? {
+            if !self.bans.has_archived_proof(index) {
+                if proof.is_empty() {
+                    self.missing_proof_indices.push_back(index);
+                } else if !self.bans.get_state_mut(index).has_logged_proof {
+                    self.late_proof_indices.push_back(index);
+                }
+                self.is_filling_archive |= !proof.is_empty();
+            }
             if !proof.is_empty() {
                 let peer_id = self.bans.get_key(index).peer_id;
                 output.fetched_proofs.push((peer_id, proof.clone()));
             }
-            self.stored_proofs.insert_proof(index, proof);
+            self.keep_durable_ban(index, proof);
         }
-        self.unfetched_indices.truncate(batch_start);
         Ok(())
     }
 
     /// Checks that the store still has the proofs that were added after their entries. Adding one
     /// leaves the log unchanged, so the cursor cannot detect a restore that undoes it.
     pub fn verify_late_proofs(&mut self, store: &mut dyn Store) -> Result<(), StoreError> {
+        let has_proof = |index: &usize| {
+            self.stored_proofs.has_proof(*index) || self.bans.has_archived_proof(*index)
+        };
         if self.unfetched_indices.is_empty() {
-            self.late_proof_indices
-                .retain(|index| self.stored_proofs.has_proof(*index));
+            self.late_proof_indices.retain(has_proof);
         }
         let batch_size = self.late_proof_indices.len().min(MAX_PROOF_FETCHES_PER_RUN);
-        let indices = self
-            .late_proof_indices
-            .range(..batch_size)
-            .filter(|index| self.stored_proofs.has_proof(**index));
+        let indices =
+            (self.late_proof_indices.range(..batch_size)).filter(|index| has_proof(index));
         for (index, proof) in self.read_proofs(store, indices)? {
             if proof.is_empty() {
                 self.lost_indices.insert(index);
@@ -176,6 +243,81 @@ impl BanReplica {
         }
         self.late_proof_indices.rotate_left(batch_size);
         Ok(())
+    }
+
+    /// Dequeues the indices of the next proofs that the cache or the archive needs.
+    fn take_fetch_batch(&mut self) -> Vec<usize> {
+        let mut indices = Vec::new();
+        while indices.len() < MAX_PROOF_FETCHES_PER_RUN
+            && let Some(index) = self.unfetched_indices.pop()
+        {
+            let is_missing = !self.bans.has_archived_proof(index);
+            if self.stored_proofs.needs_proof(index) || (is_missing && !self.has_archive_backlog) {
+                indices.push(index);
+            } else if is_missing {
+                self.missing_proof_indices.push_back(index);
+            }
+        }
+        let retry_limit = match (self.has_archive_backlog, self.is_filling_archive) {
+            (true, _) => 0,
+            (false, true) => MAX_PROOF_FETCHES_PER_RUN - indices.len(),
+            (false, false) => MAX_PROOF_RETRIES_PER_RUN,
+        };
+        let retry_count = retry_limit.min(self.missing_proof_indices.len());
+        let retries = self.missing_proof_indices.drain(..retry_count);
+        indices.extend(retries.filter(|index| !self.bans.has_archived_proof(*index)));
+        indices
+    }
+
+    /// Completes those of `records` whose proofs are not in the cache.
+    fn add_archived_proofs(
+        &mut self,
+        indices: &[usize],
+        records: &mut [BanRecord],
+        read_archive: ProofReader,
+    ) -> Result<(), StoreError> {
+        let incomplete = Vec::from_iter(indices.iter().zip(records).filter(|(index, record)| {
+            record.proof.is_empty() && self.bans.has_archived_proof(**index)
+        }));
+        if incomplete.is_empty() {
+            return Ok(());
+        }
+        let peer_ids = Vec::from_iter(incomplete.iter().map(|(_, record)| record.peer_id));
+        for ((index, record), proof) in incomplete.into_iter().zip(read_archive(&peer_ids)?) {
+            match proof {
+                Some(proof) => record.proof = proof,
+                None => {
+                    self.bans.get_state_mut(*index).archive_level = ArchiveLevel::Key;
+                    self.missing_proof_indices.push_back(*index);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn keep_durable_ban(&mut self, index: usize, proof: Vec<u8>) {
+        self.archive_ban(index, &proof);
+        self.stored_proofs.insert_proof(index, proof);
+    }
+
+    fn archive_ban(&mut self, index: usize, proof: &[u8]) {
+        if self.raise_archive_level(index, !proof.is_empty()) {
+            self.unarchived_proofs.insert(index, proof.to_vec());
+        }
+    }
+
+    /// Returns whether the archive lacked the ban, or the proof if `has_proof`.
+    fn raise_archive_level(&mut self, index: usize, has_proof: bool) -> bool {
+        let level = match has_proof {
+            true => ArchiveLevel::Proof,
+            false => ArchiveLevel::Key,
+        };
+        let state = self.bans.get_state_mut(index);
+        let is_higher = level > state.archive_level;
+        if is_higher {
+            state.archive_level = level;
+        }
+        is_higher
     }
 
     /// Returns each index with its stored proof, which is empty if the store has none.
@@ -197,26 +339,21 @@ impl BanReplica {
         Ok(indices.into_iter().zip(proofs).collect())
     }
 
-    /// Writes the first bans of `queue` and returns them.
-    fn write_batch(
+    /// Returns the first indices of `queue` and their bans.
+    fn build_batch(
         &self,
-        store: &mut dyn Store,
         queue: &BTreeSet<usize>,
         proofs: &ProofCache,
-    ) -> Result<Vec<(usize, BanRecord)>, StoreError> {
+    ) -> (Vec<usize>, Vec<BanRecord>) {
         let build_record = |index: &usize| {
             let proof = proofs.get_proof(*index).cloned().unwrap_or_default();
-            self.bans.get_key(*index).with_proof(proof)
+            (*index, self.bans.get_key(*index).with_proof(proof))
         };
-        let records: Vec<_> = queue
+        queue
             .iter()
             .take(MAX_WRITES_PER_RUN)
             .map(build_record)
-            .collect();
-        if !records.is_empty() {
-            store.insert_bans(&records)?;
-        }
-        Ok(queue.iter().copied().zip(records).collect())
+            .unzip()
     }
 
     fn queue_write(&mut self, record: BanRecord) {
@@ -229,6 +366,7 @@ impl BanReplica {
         self.cursor = BanCursor::default();
         self.unverified_indices = (0..self.bans.len()).collect();
         self.unfetched_indices.clear();
+        self.missing_proof_indices.clear();
         self.late_proof_indices.clear();
         for index in 0..self.bans.len() {
             self.bans.get_state_mut(index).is_in_log = false;
@@ -239,6 +377,9 @@ impl BanReplica {
         let index = self.bans.insert_key(entry.key);
         let state = self.bans.get_state_mut(index);
         (state.is_in_log, state.has_logged_proof) = (true, entry.has_proof);
+        // Another process may have committed its copy first, and a write-back must keep that time.
+        self.bans.set_time(index, entry.key.banned_at_unix_ms);
+        self.archive_ban(index, &[]);
         self.report_durable_ban(index, output);
         if !entry.key.is_pardon {
             self.unfetched_indices.push(index);
@@ -246,7 +387,9 @@ impl BanReplica {
                 self.late_proof_indices.push_back(index);
             }
         }
-        if !entry.has_proof && self.stored_proofs.has_proof(index) {
+        if !entry.has_proof
+            && (self.stored_proofs.has_proof(index) || self.bans.has_archived_proof(index))
+        {
             self.lost_indices.insert(index);
         } else {
             self.lost_indices.remove(&index);
@@ -265,7 +408,7 @@ impl BanReplica {
             let index = self.bans.insert_key(record.key());
             let state = self.bans.get_state_mut(index);
             if state.is_in_log && (state.has_logged_proof || record.proof.is_empty()) {
-                self.stored_proofs.insert_proof(index, record.proof);
+                self.keep_durable_ban(index, record.proof);
             } else {
                 self.queue_write(record);
             }

@@ -27,13 +27,23 @@ pub(super) struct BanState {
     pub has_logged_proof: bool,
     /// Whether the ban has appeared in [`super::SyncOutput::durable_bans`].
     pub is_reported: bool,
+    pub archive_level: ArchiveLevel,
+}
+
+/// How much of a ban the host's archive has, or has been given.
+#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
+pub(super) enum ArchiveLevel {
+    #[default]
+    Absent,
+    Key,
+    Proof,
 }
 
 #[derive(Clone, Debug)]
 struct Row {
     peer_id: Id,
     banned_at_unix_ms: u64,
-    /// Valid if `has_account`. An `Option` would add 8 bytes to a row of 48.
+    /// Valid if `has_account`.
     account_index: u32,
     has_account: bool,
     is_pardon: bool,
@@ -83,6 +93,14 @@ impl BanTable {
             banned_at_unix_ms: row.banned_at_unix_ms,
             is_pardon: row.is_pardon,
         }
+    }
+
+    pub fn set_time(&mut self, index: usize, banned_at_unix_ms: u64) {
+        self.rows[index].banned_at_unix_ms = banned_at_unix_ms;
+    }
+
+    pub fn has_archived_proof(&self, index: usize) -> bool {
+        self.rows[index].state.archive_level == ArchiveLevel::Proof
     }
 
     pub fn get_state_mut(&mut self, index: usize) -> &mut BanState {

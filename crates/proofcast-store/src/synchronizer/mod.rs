@@ -7,10 +7,13 @@ mod state_replica;
 
 use self::ban_replica::BanReplica;
 use self::state_replica::StateReplica;
-use crate::{BanKey, BanRecord, GroupRecord, Id, Record, Store, StoreError};
+use crate::{ArchivedBan, BanKey, BanRecord, GroupRecord, Id, Record, Store, StoreError};
 
-/// The bytes of proofs that a process keeps to repair a restored store: about 47,000 proofs.
+/// The bytes of proofs that a process keeps in memory, beside its archive: about 47,000 proofs.
 pub const DEFAULT_PROOF_CACHE_SIZE: usize = 64 << 20;
+
+/// Returns, for each peer ID, the proof that the host's archive has.
+type ProofReader<'a> = &'a mut dyn FnMut(&[Id]) -> Result<Vec<Option<Vec<u8>>>, StoreError>;
 
 /// Queues a splitter's work for the store and retries it until it succeeds.
 ///
@@ -52,6 +55,9 @@ pub struct SyncOutput {
     /// Set when all bans passed to [`Synchronizer::add_ban`] and [`Synchronizer::merge_record`] have
     /// become durable with their proofs: the count of those calls so far.
     pub committed_ban_count: Option<u64>,
+    /// Durable bans and proofs that the host's archive lacks. With those of earlier runs, they include
+    /// every ban that `committed_ban_count` covers.
+    pub unarchived_bans: Vec<BanRecord>,
     /// The proofs that this run read from the store, each with its peer ID.
     pub fetched_proofs: Vec<(Id, Vec<u8>)>,
     /// Whether this run has read the state records, and the ban log to its end.
@@ -71,7 +77,7 @@ impl Synchronizer {
         Self::with_proof_cache_size(DEFAULT_PROOF_CACHE_SIZE)
     }
 
-    /// Keeps the newest proofs up to `byte_count`. Older bans are written back without theirs.
+    /// Keeps the newest proofs up to `byte_count`. Older ones are written back from the archive.
     pub fn with_proof_cache_size(byte_count: usize) -> Self {
         Self {
             bans: BanReplica::new(byte_count),
@@ -106,20 +112,47 @@ impl Synchronizer {
         }
     }
 
+    /// Notes the bans in the host's archive. Those that the store lacks are written back.
+    pub fn merge_archived_bans(&mut self, bans: &[ArchivedBan]) {
+        for ban in bans {
+            self.bans.merge_archived_ban(ban);
+        }
+    }
+
+    /// While `has_backlog` is set, no proof is fetched for the archive alone.
+    pub fn set_archive_backlog(&mut self, has_backlog: bool) {
+        self.bans.set_archive_backlog(has_backlog);
+    }
+
+    /// Gives every durable ban to the archive again.
+    pub fn handle_archive_loss(&mut self) {
+        self.bans.handle_archive_loss();
+    }
+
     /// Queues this process's directory record, replacing one that is still queued.
     pub fn publish_group(&mut self, name: String, record: Vec<u8>) {
         self.unpublished_group = Some(GroupRecord { name, record });
     }
 
-    /// Does a bounded amount of work, the most urgent first. A failed step does not stop the rest.
+    /// As [`Self::run_with_archive`], on a host without an archive.
     pub fn run_once(&mut self, store: &mut dyn Store) -> SyncOutput {
+        self.run_with_archive(store, &mut |peer_ids| Ok(vec![None; peer_ids.len()]))
+    }
+
+    /// Does a bounded amount of work, the most urgent first. A failed step does not stop the rest.
+    /// `read_archive` returns, for each peer ID, the proof that the host's archive has.
+    pub fn run_with_archive(
+        &mut self,
+        store: &mut dyn Store,
+        read_archive: ProofReader,
+    ) -> SyncOutput {
         let mut output = SyncOutput::default();
         let results = [
             self.bans.write_new_bans(store, &mut output),
             self.reserve_epoch(store, &mut output),
             self.state.synchronize_records(store, &mut output),
             self.bans.read_log(store, &mut output),
-            self.bans.write_lost_bans(store),
+            self.bans.write_lost_bans(store, read_archive),
             self.write_group(store),
             store.list_groups().map(|groups| output.groups = groups),
             self.bans.fetch_proofs(store, &mut output),
@@ -130,6 +163,7 @@ impl Synchronizer {
             .take()
             .or(results.into_iter().find_map(Result::err));
         output.committed_ban_count = self.bans.poll_committed_count();
+        output.unarchived_bans = self.bans.take_unarchived_bans();
         output.is_loaded = self.state.is_current() && self.bans.is_at_log_end();
         output.has_more_work = output.error.is_none() && self.bans.has_more_work();
         output

@@ -4,7 +4,7 @@ use std::sync::mpsc;
 use std::{fs, thread};
 
 use data_encoding::HEXLOWER;
-use proofcast_store::{Store, StoreConfig, StoreError, Synchronizer, open_store};
+use proofcast_store::{Scope, Store, StoreConfig, StoreError, Synchronizer, open_store};
 use serde_json::{Value, json};
 
 use crate::contract::{check_contract, check_restore, check_version_1_content};
@@ -217,10 +217,8 @@ fn full_store_serves_reads_and_recovers_after_compaction() {
 }
 
 /// The fixture is the output of `etcdctl get --prefix proofcast/ --write-out json`.
-#[test]
-fn version_1_keys_are_readable() {
+fn start_version_1_cluster() -> EtcdCluster {
     let cluster = EtcdCluster::start(1, "");
-    let mut store = cluster.open_stream(STREAM_ID);
     let path = concat!(
         env!("CARGO_MANIFEST_DIR"),
         "/tests/fixtures/version-1.etcd.json"
@@ -236,6 +234,35 @@ fn version_1_keys_are_readable() {
             .send_json(body)
             .unwrap();
     }
+    cluster
+}
+
+#[test]
+fn first_ban_and_first_named_stream_keep_version_1() {
+    let cluster = start_version_1_cluster();
+    let prefix = format!("proofcast/{}", HEXLOWER.encode(&STREAM_ID));
+    let delete_log = || cluster.run_etcdctl(&format!("del --prefix {prefix}/log"));
+    let read_version =
+        || cluster.run_etcdctl(&format!("get --print-value-only {prefix}/schema_version"));
+    let scope = Scope {
+        broadcaster_id: STREAM_ID,
+        stream_id: OTHER_STREAM_ID,
+    };
+    let mut store = open_store(&cluster.build_config(0), scope).unwrap();
+    store.reserve_epoch(0).unwrap();
+    assert_eq!(read_version(), "1\n");
+    delete_log();
+    store.insert_bans(&[build_ban(5)]).unwrap();
+    assert_eq!(read_version(), "1\n");
+    delete_log();
+    store.insert_bans(&[crate::build_pardon(5)]).unwrap();
+    assert_eq!(read_version(), "2\n");
+}
+
+#[test]
+fn version_1_keys_are_readable() {
+    let cluster = start_version_1_cluster();
+    let mut store = cluster.open_stream(STREAM_ID);
     check_version_1_content(store.as_mut());
     let command = format!(
         "get --print-value-only proofcast/{}/schema_version",
@@ -272,9 +299,8 @@ fn disabled_gateway_is_named_in_the_error() {
     assert!(error.to_string().contains("enable-grpc-gateway"), "{error}");
 }
 
-#[test]
-fn tls_and_authentication_are_enforced_and_the_token_is_renewed() {
-    let cluster = EtcdCluster::start_with_tls();
+/// Returns the configuration of a user whose password is in the file `password`.
+fn enable_authentication(cluster: &EtcdCluster) -> StoreConfig {
     for arguments in [
         "user add root:root-password",
         "user add splitter:splitter-password",
@@ -287,11 +313,31 @@ fn tls_and_authentication_are_enforced_and_the_token_is_renewed() {
     }
     let password_path = cluster.get_path("password");
     fs::write(&password_path, "\u{feff}splitter-password\r\n\r\n").unwrap();
-    let config = StoreConfig {
+    StoreConfig {
         user: Some("splitter".to_owned()),
-        password_file: Some(password_path.clone()),
+        password_file: Some(password_path),
         ..cluster.build_config(0)
-    };
+    }
+}
+
+#[test]
+fn token_from_before_a_restore_is_replaced() {
+    let cluster = EtcdCluster::start(1, "");
+    // The token then names a Raft index that the restored member does not reach.
+    let mut store = cluster.open_stream(STREAM_ID);
+    (0..50).for_each(|_| store.put_group("east", &[]).unwrap());
+    let mut store = open_store(&enable_authentication(&cluster), STREAM_ID).unwrap();
+    cluster.run_etcdctl("--user=root:root-password snapshot save snapshot.db");
+    wait_until_ok(|| store.insert_bans(&[build_ban(0)]));
+    cluster.restore_snapshot("snapshot.db");
+    assert_eq!((0..5).find_map(|_| store.count_bans().ok()), Some(0));
+}
+
+#[test]
+fn tls_and_authentication_are_enforced_and_the_token_is_renewed() {
+    let cluster = EtcdCluster::start_with_tls();
+    let config = enable_authentication(&cluster);
+    let password_path = cluster.get_path("password");
     let mut store = open_store(&config, STREAM_ID).unwrap();
     store.insert_bans(&build_bans(0..3)).unwrap();
 

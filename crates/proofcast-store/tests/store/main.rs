@@ -1,9 +1,11 @@
 //! One contract for all backends, then the faults that are specific to each.
 
+mod archive;
 mod config;
 mod contract;
 mod etcd;
 mod etcd_cluster;
+mod reserve;
 mod spool;
 mod sqlite;
 mod synchronizer;

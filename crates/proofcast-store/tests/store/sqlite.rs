@@ -1,12 +1,14 @@
 use std::fs;
 use std::path::Path;
 
-use proofcast_store::{Id, Store, StoreConfig, StoreError, Synchronizer, open_store};
+use proofcast_store::{
+    Id, Store, StoreConfig, StoreError, Synchronizer, Table, open_existing_store, open_store,
+};
 use rusqlite::Connection;
 use tempfile::tempdir;
 
 use crate::contract::{check_contract, check_restore, check_version_1_content};
-use crate::{STREAM_ID, assert_stored, build_ban, build_bans};
+use crate::{OTHER_STREAM_ID, STREAM_ID, assert_stored, build_ban, build_bans};
 
 const FILE_NAME: &str = "store.sqlite";
 const VERSION_1_FILE: &[u8] = include_bytes!("../fixtures/version-1.sqlite");
@@ -110,6 +112,54 @@ fn version_1_file_is_readable_and_a_newer_version_is_refused() {
         open_sqlite(directory.path(), STREAM_ID).err(),
         expected_error
     );
+}
+
+#[test]
+fn new_directory_file_of_a_version_1_store_has_version_1() {
+    let directory = tempdir().unwrap();
+    let path = directory.path().join(FILE_NAME);
+    fs::write(&path, VERSION_1_FILE).unwrap();
+    let mut store = open_sqlite(directory.path(), STREAM_ID).unwrap();
+    store.put_group("east", &[]).unwrap();
+    let connection = Connection::open(path.with_added_extension("groups")).unwrap();
+    let version = connection.pragma_query_value(None, "user_version", |row| row.get::<_, u32>(0));
+    assert_eq!(version, Ok(1));
+}
+
+#[test]
+fn main_file_alone_has_the_reports_of_the_last_checkpoint() {
+    let directory = tempdir().unwrap();
+    let [mut store, mut other_stream] =
+        [STREAM_ID, OTHER_STREAM_ID].map(|id| open_sqlite(directory.path(), id).unwrap());
+    let list_reports = |store: &mut dyn Store| store.list_records(Table::Reports, "", 999).unwrap();
+    let mut expected = Vec::from_iter((100..400).map(|number| (number.to_string(), vec![1])));
+    for (key, value) in &expected {
+        store.put_record(Table::Reports, key, value).unwrap();
+    }
+    other_stream
+        .put_record(Table::Reports, "100", &[1])
+        .unwrap();
+    store.checkpoint_reports().unwrap();
+    store.put_record(Table::Reports, "399", &[2]).unwrap();
+    expected[299].1 = vec![2];
+    assert_eq!(list_reports(store.as_mut()), expected);
+
+    store.checkpoint_reports().unwrap();
+    store.trim_records(Table::Reports, 290).unwrap();
+    fs::remove_file(directory.path().join("store.sqlite.reports")).unwrap();
+    assert_eq!(list_reports(store.as_mut()), expected[10..]);
+    assert_eq!(list_reports(other_stream.as_mut()), expected[..1]);
+}
+
+#[test]
+fn absent_file_is_no_existing_store() {
+    let directory = tempdir().unwrap();
+    let path = directory.path().join(FILE_NAME);
+    let config = StoreConfig::new(format!("sqlite://{}", path.display()));
+    let error = open_existing_store(&config, STREAM_ID).err().unwrap();
+    assert!(error.to_string().contains("does not exist") && !path.exists());
+    open_store(&config, STREAM_ID).unwrap();
+    open_existing_store(&config, STREAM_ID).unwrap();
 }
 
 #[test]

@@ -33,7 +33,7 @@ struct StreamReport {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let config = arguments.stream.load_config()?;
-    let store = &mut *config.open_store()?;
+    let store = &mut *config.open_existing_store()?;
     let latest_number = read_match_state(store)?.number.0;
     let number = arguments.match_number.unwrap_or(latest_number);
     let report = StreamReport {

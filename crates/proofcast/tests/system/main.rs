@@ -18,6 +18,7 @@ mod https_input;
 mod matches;
 mod nginx;
 mod proxy;
+mod restore;
 mod rotation;
 mod season;
 mod store_faults;

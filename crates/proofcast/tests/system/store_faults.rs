@@ -26,7 +26,7 @@ fn start_with_etcd(member_count: usize) -> Result<(Harness, EtcdCluster)> {
     Ok((harness, cluster))
 }
 
-fn list_spool_files(
+pub fn list_spool_files(
     broadcast: &LocalBroadcast,
     extension: &'static str,
 ) -> impl Iterator<Item = DirEntry> {
