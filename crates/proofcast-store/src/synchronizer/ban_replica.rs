@@ -263,9 +263,9 @@ impl BanReplica {
             (false, true) => MAX_PROOF_FETCHES_PER_RUN - indices.len(),
             (false, false) => MAX_PROOF_RETRIES_PER_RUN,
         };
-        let retry_count = retry_limit.min(self.missing_proof_indices.len());
-        let retries = self.missing_proof_indices.drain(..retry_count);
-        indices.extend(retries.filter(|index| !self.bans.has_archived_proof(*index)));
+        let retries = std::iter::from_fn(|| self.missing_proof_indices.pop_front())
+            .filter(|index| !self.bans.has_archived_proof(*index));
+        indices.extend(retries.take(retry_limit));
         indices
     }
 

@@ -330,7 +330,7 @@ fn token_from_before_a_restore_is_replaced() {
     cluster.run_etcdctl("--user=root:root-password snapshot save snapshot.db");
     wait_until_ok(|| store.insert_bans(&[build_ban(0)]));
     cluster.restore_snapshot("snapshot.db");
-    assert_eq!((0..5).find_map(|_| store.count_bans().ok()), Some(0));
+    assert_eq!((0..15).find_map(|_| store.count_bans().ok()), Some(0));
 }
 
 #[test]

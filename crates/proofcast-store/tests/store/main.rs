@@ -5,6 +5,7 @@ mod config;
 mod contract;
 mod etcd;
 mod etcd_cluster;
+mod released_files;
 mod reserve;
 mod spool;
 mod sqlite;
