@@ -46,6 +46,13 @@ pub fn list_event_batches(
         .chain([events])
 }
 
+/// Yields the new records that the driver spools itself, because the state machine does not get them.
+pub fn list_driver_records(output: &SyncOutput) -> impl Iterator<Item = Record> {
+    (output.state_records.iter())
+        .filter(|record| matches!(record, Record::EpochLead { .. }))
+        .cloned()
+}
+
 /// Returns the event that puts the bans of the host's archive in force, whatever the store has.
 pub fn create_archive_event(bans: &[ArchivedBan]) -> StoreEvent {
     StoreEvent::BansStored(bans.iter().map(|ban| convert_key(&ban.key)).collect())
@@ -93,7 +100,7 @@ pub fn encode_ban(ban: Ban, banned_at_unix_ms: u64) -> BanRecord {
     }
 }
 
-/// Returns `None` for a malformed revocation.
+/// Returns `None` for a malformed revocation, and for a record that only the driver uses.
 pub fn decode_record(record: &Record) -> Option<DurableRecord> {
     Some(match record {
         Record::Ban(ban) => DurableRecord::Ban(Ban {
@@ -106,6 +113,7 @@ pub fn decode_record(record: &Record) -> Option<DurableRecord> {
             has_ended: *has_ended,
         }),
         Record::Epoch(epoch) => DurableRecord::Epoch(Epoch(*epoch)),
+        Record::EpochLead { .. } => return None,
     })
 }
 

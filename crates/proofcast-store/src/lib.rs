@@ -11,6 +11,7 @@ mod archive;
 mod ban;
 #[cfg(feature = "backends")]
 mod config;
+mod epoch_floor;
 mod error;
 #[cfg(feature = "backends")]
 mod etcd;
@@ -30,6 +31,7 @@ pub use archive::BanArchive;
 pub use ban::{ArchivedBan, BanCursor, BanKey, BanRecord, Id, LogEntry, MAX_PROOF_SIZE};
 #[cfg(feature = "backends")]
 pub use config::{StoreConfig, open_existing_store, open_store};
+pub use epoch_floor::create_epoch_lead;
 pub use error::StoreError;
 #[cfg(feature = "fuzzing")]
 pub use etcd::segment;

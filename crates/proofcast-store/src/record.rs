@@ -23,6 +23,10 @@ pub enum Record {
     },
     /// Every epoch up to this one has been reserved.
     Epoch(u32),
+    /// New epochs stay ahead of the clock until `end_unix_s`. See [`crate::create_epoch_lead`].
+    EpochLead {
+        end_unix_s: u32,
+    },
 }
 
 /// State records, of which none implies another.
@@ -43,6 +47,10 @@ impl Record {
                 store.trim_records(Table::Matches, 1)
             }
             Self::Epoch(epoch) => store.reserve_epoch(epoch.saturating_sub(1)).map(drop),
+            Self::EpochLead { end_unix_s } => {
+                store.put_record(Table::EpochLeads, &format!("{end_unix_s:010}"), &[])?;
+                store.trim_records(Table::EpochLeads, 1)
+            }
         }
     }
 
@@ -50,6 +58,12 @@ impl Record {
     pub(crate) fn implies(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Epoch(epoch), Self::Epoch(other_epoch)) => epoch >= other_epoch,
+            (
+                Self::EpochLead { end_unix_s },
+                Self::EpochLead {
+                    end_unix_s: other_end,
+                },
+            ) => end_unix_s >= other_end,
             (
                 Self::Match { number, has_ended },
                 Self::Match {
@@ -78,9 +92,19 @@ pub fn read_state_records(store: &mut dyn Store) -> Result<Vec<Record>, StoreErr
         let create_error = || StoreError::Corrupt(format!("match key {key:?} is malformed"));
         records.push(parse_match_key(&key).ok_or_else(create_error)?);
     }
+    records.extend(read_epoch_lead(store)?);
     let epoch = store.get_epoch_counter()?;
     records.extend((epoch > 0).then_some(Record::Epoch(epoch)));
     Ok(records)
+}
+
+pub(crate) fn read_epoch_lead(store: &mut dyn Store) -> Result<Option<Record>, StoreError> {
+    let Some((key, _)) = store.list_records(Table::EpochLeads, "", NO_LIMIT)?.pop() else {
+        return Ok(None);
+    };
+    let end_unix_s = (key.parse())
+        .map_err(|_| StoreError::Corrupt(format!("epoch lead key {key:?} is malformed")))?;
+    Ok(Some(Record::EpochLead { end_unix_s }))
 }
 
 impl StateSet {

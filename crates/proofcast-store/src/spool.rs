@@ -27,6 +27,7 @@ const BAN_EXTENSION: &str = "bans1";
 const REVOCATION_EXTENSION: &str = "revocation1";
 const MATCH_EXTENSION: &str = "match1";
 const EPOCH_EXTENSION: &str = "epoch1";
+const EPOCH_LEAD_EXTENSION: &str = "lead1";
 const QUARANTINE_EXTENSION: &str = "quarantine1";
 
 /// Follows the number of a match that has ended.
@@ -333,6 +334,9 @@ impl Spool {
                 format!("{number}{phase}{stream}.{MATCH_EXTENSION}")
             }
             Record::Epoch(epoch) => format!("{epoch}{stream}.{EPOCH_EXTENSION}"),
+            Record::EpochLead { end_unix_s } => {
+                format!("{end_unix_s}{stream}.{EPOCH_LEAD_EXTENSION}")
+            }
         }
     }
 
@@ -346,6 +350,9 @@ impl Spool {
                 has_ended: value.ends_with(ENDED_SUFFIX),
             },
             EPOCH_EXTENSION => Record::Epoch(value.parse().ok()?),
+            EPOCH_LEAD_EXTENSION => Record::EpochLead {
+                end_unix_s: value.parse().ok()?,
+            },
             _ => return None,
         };
         (self.format_file_name(&record) == name).then_some(record)

@@ -136,6 +136,7 @@ impl From<Id> for Scope {
 /// A map of one stream's records, ordered by key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Table {
+    EpochLeads,
     Matches,
     Reports,
     /// All streams of a broadcaster share this one.
@@ -145,6 +146,7 @@ pub enum Table {
 impl Table {
     pub fn name(self) -> &'static str {
         match self {
+            Self::EpochLeads => "epoch_leads",
             Self::Matches => "matches",
             Self::Reports => "reports",
             Self::Revocations => "revocations",

@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use proofcast_node::records::{encode_ban, encode_record, list_event_batches};
+use proofcast_node::records::{encode_ban, encode_record, list_driver_records, list_event_batches};
 use proofcast_proto::{PublicKey, Time};
 use proofcast_splitter::{Splitter, SplitterEvent};
-use proofcast_store::{ArchivedBan, MemoryStore, Record, Store, SyncOutput, Synchronizer};
+use proofcast_store::{
+    ArchivedBan, MemoryStore, Record, Store, SyncOutput, Synchronizer, create_epoch_lead,
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -43,6 +45,8 @@ pub(super) struct StoreClient {
     /// A write reaches the page cache at once, which a
     /// crash preserves, and a power loss destroys the disk. So the sync latency has no effect.
     spool: Spool,
+    /// Kept until the first request for epochs, which brings the host's time.
+    recovered_records: Option<Vec<Record>>,
     released_ban_count: u64,
     is_running: bool,
     /// When the current run ends, or the next one starts.
@@ -58,6 +62,7 @@ impl StoreClient {
         }
         Self {
             synchronizer,
+            recovered_records: Some(spool.records.clone()),
             spool,
             released_ban_count: 0,
             requests: Vec::new(),
@@ -112,6 +117,7 @@ impl StoreClient {
             .run_with_archive(store, &mut |peer_ids| archive.get_proofs(peer_ids));
         (archive.insert_bans(&output.unarchived_bans))
             .expect("the archive has no fault, and the synchronizer removes oversized proofs");
+        self.spool.records.extend(list_driver_records(&output));
         if let Some(committed_count) = output.committed_ban_count {
             let previous_count = std::mem::replace(&mut self.released_ban_count, committed_count);
             self.spool
@@ -132,12 +138,13 @@ impl StoreClient {
             match request {
                 SplitterEvent::ReserveEpochs { minimum, count } => {
                     has_epoch = true;
-                    self.synchronizer.request_epochs(
-                        minimum
-                            .0
-                            .max(u32::try_from(unix_seconds as u64).unwrap_or(0)),
-                        count,
-                    );
+                    let unix_s = unix_seconds as u64;
+                    if let Some(records) = self.recovered_records.take()
+                        && let Some(lead) = create_epoch_lead(&records, unix_s)
+                    {
+                        self.synchronizer.merge_record(lead);
+                    }
+                    (self.synchronizer).request_epochs_at(minimum.0, count, unix_s);
                 }
                 SplitterEvent::CommitBan(ban) => {
                     has_bans = true;

@@ -16,7 +16,7 @@ use proofcast_splitter::{
     Command, ConfigError, ConnectionEvent, Coordinator, FeedEvent, ServerEvent, SplitterConfig,
     SplitterEvent, SplitterStatus, StoreEvent,
 };
-use proofcast_store::{Spool, Store};
+use proofcast_store::{Spool, Store, create_epoch_lead};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinSet, unconstrained};
@@ -144,7 +144,9 @@ impl SplitterDriver {
         let archive = spool.open_archive();
         let archived_bans = archive.list_bans();
         coordinator.handle_store(clock.now(), create_archive_event(&archived_bans));
-        let recovered_records = spool.take_recovered_records();
+        let mut recovered_records = spool.take_recovered_records();
+        let unix_s = crate::clock::get_unix_time((options.get_wall_time)()).as_secs();
+        recovered_records.extend(create_epoch_lead(&recovered_records, unix_s));
         for record in recovered_records.iter().filter_map(decode_record) {
             coordinator.handle_store(clock.now(), StoreEvent::RecordRecovered(record));
         }

@@ -12,7 +12,7 @@ use super::archive_worker::ArchiveWorker;
 use super::spool_worker::SpoolWorker;
 use crate::Clock;
 use crate::clock::get_unix_time;
-use crate::records::{encode_ban, encode_record, list_event_batches};
+use crate::records::{encode_ban, encode_record, list_driver_records, list_event_batches};
 
 /// A ban from another group takes effect here within this time.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -30,7 +30,7 @@ pub struct StoreWorker {
 type Request = Box<dyn FnOnce(&mut Synchronizer) + Send>;
 
 impl StoreWorker {
-    /// `recovered_records` must be those taken from `spool`, and `archived_bans` those of `archive`.
+    /// The bans in `recovered_records` must be those taken from `spool`, and `archived_bans` those of `archive`.
     pub fn spawn(
         store: Box<dyn Store>,
         spool: Spool,
@@ -68,10 +68,9 @@ impl StoreWorker {
     }
 
     pub fn request_epochs(&self, minimum: Epoch, count: u32, wall_time: SystemTime) {
-        // A clock beyond the year 2106 is wrong, and must not use up the epochs.
-        let unix_seconds = get_unix_time(wall_time).as_secs().try_into().unwrap_or(0);
+        let unix_s = get_unix_time(wall_time).as_secs();
         self.send_request(move |synchronizer| {
-            synchronizer.request_epochs(minimum.0.max(unix_seconds), count)
+            synchronizer.request_epochs_at(minimum.0, count, unix_s)
         });
     }
 
@@ -141,6 +140,7 @@ fn synchronize_store(
         if let Some(committed_count) = output.committed_ban_count {
             spool.mark_committed(committed_count);
         }
+        list_driver_records(&output).for_each(|record| spool.push_record(record));
         let unarchived_bans = std::mem::take(&mut output.unarchived_bans);
         archive_worker.push_bans(unarchived_bans, output.committed_ban_count);
         let timeout = if output.has_more_work {

@@ -39,6 +39,8 @@ pub struct Synchronizer {
     state: StateReplica,
     /// The minimum and the count of the epochs to reserve.
     epoch_request: Option<(u32, u32)>,
+    /// The time of the last request, if epochs must exceed the floor at that time.
+    epoch_request_unix_s: Option<u64>,
     unpublished_group: Option<GroupRecord>,
     input_error: Option<StoreError>,
 }
@@ -82,6 +84,7 @@ impl Synchronizer {
         Self {
             bans: BanReplica::new(byte_count),
             epoch_request: None,
+            epoch_request_unix_s: None,
             state: StateReplica::default(),
             unpublished_group: None,
             input_error: None,
@@ -91,6 +94,13 @@ impl Synchronizer {
     /// Requests `count` consecutive epochs above `minimum`. Unanswered requests merge into one.
     pub fn request_epochs(&mut self, minimum: u32, count: u32) {
         self.epoch_request = self.epoch_request.max(Some((minimum, count)));
+    }
+
+    /// As [`Self::request_epochs`], and the epochs also exceed the clock and its
+    /// [lead](crate::create_epoch_lead) at `unix_s`.
+    pub fn request_epochs_at(&mut self, minimum: u32, count: u32, unix_s: u64) {
+        self.epoch_request_unix_s = Some(unix_s);
+        self.request_epochs(minimum, count);
     }
 
     /// Queues a ban. If its proof is too large, the ban is stored without it and the next run
@@ -181,7 +191,10 @@ impl Synchronizer {
         store: &mut dyn Store,
         output: &mut SyncOutput,
     ) -> Result<(), StoreError> {
-        if let Some((minimum, count)) = self.epoch_request {
+        if let Some((mut minimum, count)) = self.epoch_request {
+            if let Some(unix_s) = self.epoch_request_unix_s {
+                minimum = minimum.max(self.state.read_epoch_floor(store, unix_s)?);
+            }
             let epoch =
                 store.reserve_epochs(minimum.max(self.state.find_highest_epoch()), count)?;
             let record = Record::Epoch(epoch + count.saturating_sub(1));

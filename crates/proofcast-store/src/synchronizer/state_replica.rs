@@ -1,7 +1,8 @@
 //! One process's copy of the state records, merged with the store's in both directions.
 
 use super::SyncOutput;
-use crate::record::StateSet;
+use crate::epoch_floor::compute_epoch_floor;
+use crate::record::{StateSet, read_epoch_lead};
 use crate::{Record, Store, StoreError, read_state_records};
 
 #[derive(Clone, Debug, Default)]
@@ -26,6 +27,18 @@ impl StateReplica {
             _ => None,
         });
         epoch.unwrap_or(0)
+    }
+
+    /// Returns the value that a new epoch must exceed at `unix_s`.
+    pub fn read_epoch_floor(
+        &mut self,
+        store: &mut dyn Store,
+        unix_s: u64,
+    ) -> Result<u32, StoreError> {
+        if let Some(lead) = read_epoch_lead(store)? {
+            self.known.insert_record(lead);
+        }
+        Ok(compute_epoch_floor(self.known.records(), unix_s))
     }
 
     pub fn merge_record(&mut self, record: Record) {
@@ -60,7 +73,8 @@ impl StateReplica {
         self.stored = StateSet::from_iter(records);
         for record in (self.known.records().iter()).filter(|record| !self.stored.implies(record)) {
             record.write_to(store)?;
-            output.is_restore_detected = true;
+            // A lead is first written here.
+            output.is_restore_detected |= !matches!(record, Record::EpochLead { .. });
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 mod archive;
 mod config;
 mod contract;
+mod epoch_floor;
 mod etcd;
 mod etcd_cluster;
 mod released_files;
