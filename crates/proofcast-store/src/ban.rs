@@ -50,6 +50,7 @@ pub struct LogEntry {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ArchivedBan {
     pub key: BanKey,
+    /// Whether the archive has a proof against `key.peer_id`.
     pub has_proof: bool,
 }
 

@@ -46,9 +46,7 @@ fn version_2_store_and_spool_open_whole_and_fill_the_archive() {
         Vec::from_iter(bans.iter().map(|ban| ban.key.is_pardon)),
         [false, true, false]
     );
-    assert!(
-        (bans.iter()).all(|ban| ban.key.account.is_some() && ban.has_proof != ban.key.is_pardon)
-    );
+    assert!((bans.iter()).all(|ban| ban.key.account.is_some() && ban.has_proof));
 
     let reports = store.list_records(Table::Reports, "", 9).unwrap();
     assert_eq!(reports.len(), 1);
