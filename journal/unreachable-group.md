@@ -20,4 +20,4 @@ The first idea was that a group stops publishing a vacancy when its members fall
 
 ## Cost
 
-A new viewer of an unreachable group starts about 2.5 s later. A modified client can choose its group, which before took a new key or account. It can also make a group without any viewer report itself as not ready. A join and a directory record gain trailing data, which older builds ignore.
+A new viewer of an unreachable group starts about 2.5 s later. A viewer whose own outage lasted over 3 s may return to another group. A modified client can choose its group, which before took a new key or account. It can also make a group without any viewer report itself as not ready. A join and a directory record gain trailing data, which older builds ignore.

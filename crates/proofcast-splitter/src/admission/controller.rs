@@ -312,14 +312,15 @@ impl AdmissionController {
             return Ok(None);
         };
         let (pass, peer_id) = (request.waiting_pass.as_ref(), request.connection.peer_id);
-        match pass
-            .and_then(|pass| pass.verify(self.stream, &self.placement_secret, peer_id, unix_time_s))
-        {
-            Some(account) => Ok(Some(account)),
-            None => {
-                verify_ticket(request.join.ticket.as_deref().ok_or(TicketError::Missing)?).map(Some)
-            }
-        }
+        // The ticket comes first, because it may name another account than the pass.
+        let ticket = request.join.ticket.as_deref().ok_or(TicketError::Missing);
+        let account = ticket.and_then(verify_ticket.as_ref()).or_else(|error| {
+            pass.and_then(|pass| {
+                pass.verify(self.stream, &self.placement_secret, peer_id, unix_time_s)
+            })
+            .ok_or(error)
+        })?;
+        Ok(Some(account))
     }
 
     fn get_rejoin_budget(&mut self, placement_hash: u64) -> &mut TokenBucket {

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use proofcast_proto::wire::{decode_extended_message, decode_message, encode_message};
 use proofcast_proto::{Time, millis};
 
+use super::PUBLISH_INTERVAL;
 use super::monitor_balance::Coverage;
 use super::placement::compute_group_rank;
 use crate::config::SplitterConfig;
@@ -248,8 +249,13 @@ impl Directory {
     /// A group without a stream takes viewers only while no group has one, as before a kickoff.
     /// A drained group takes them only while it alone has the stream.
     fn list_redirect_targets(&self, now: Time) -> impl Iterator<Item = &GroupRecord> {
+        // A drained group may have no feed, so in an outage of the store it keeps the last targets.
+        let read_at = (self.own_entry.as_ref())
+            .and_then(|entry| entry.changed_at)
+            .filter(|time| self.is_draining() && now - *time > PUBLISH_INTERVAL)
+            .unwrap_or(now);
         let records = (self.groups.values())
-            .filter(move |entry| entry.changed_at > Some(now - REDIRECT_TIMEOUT))
+            .filter(move |entry| entry.changed_at > Some(read_at - REDIRECT_TIMEOUT))
             .map(|entry| &entry.record);
         let is_serving = |record: &GroupRecord| record.has_vacancy && record.has_stream();
         let is_target: fn(&GroupRecord) -> bool =

@@ -1,9 +1,11 @@
 //! While any splitter in its link or directory can serve it, a viewer plays.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use proofcast_proto::MatchNumber;
+use proofcast_proto::wire::TicketError;
 use proofcast_splitter::{
     Command, DurableRecord, Limits, MatchState, SplitterConfig, SplitterEvent, SplitterStatus,
     StoreEvent,
@@ -314,4 +316,35 @@ fn viewers_join_and_play_in_the_other_teams_while_a_shard_is_stalled() {
     groups.run_for(5_000);
     assert_eq!(groups.list_idle_viewers(), [0; 0]);
     assert!((groups.get_status(0).teams.iter()).all(|team| team.viewer_count > 0));
+}
+
+#[test]
+fn drained_group_keeps_redirecting_in_an_outage_of_the_store() {
+    let mut groups = Groups::start(1, |_, _| {});
+    for fault in [Fault::Drain, Fault::NoFeed, Fault::NoStore] {
+        groups.set_fault(0, fault, true);
+        groups.run_for(5_000);
+    }
+    groups.network.configure_viewer = |_, config| config.splitters.truncate(1);
+    groups.network.add_viewers(4);
+    assert_eq!(groups.list_idle_viewers(), [0; 0]);
+}
+
+#[test]
+fn ticket_refusal_of_another_group_does_not_end_a_session() {
+    for fault in [Fault::Unreachable, Fault::Drain] {
+        let mut groups = Groups::start(1, |index, config| {
+            if index == 1 {
+                config.ticket_verifier = Some(Arc::new(|_| Err(TicketError::Expired)));
+            }
+        });
+        groups.network.configure_viewer = |_, config| config.ticket = Some("expired".to_owned());
+        groups.fill_first_group(4);
+        for is_present in [true, false] {
+            groups.set_fault(0, fault, is_present);
+            groups.run_for(5_000);
+        }
+        assert!(groups.get_status(1).group.counters.refusal_count > 0);
+        assert_eq!(groups.list_idle_viewers(), [0; 0]);
+    }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::StdRng;
 
-use super::paths::MAX_TAKEOVER_DELAY;
+use super::paths::{MAX_TAKEOVER_DELAY, SplitterPaths};
 use crate::api::ViewerEvent;
 use proofcast_proto::wire::{MAX_FAILED_ADDRESS_COUNT, Refusal};
 use proofcast_proto::{ConnectionId, Time, millis};
@@ -42,6 +42,9 @@ const REDIRECT_TIMEOUT: Duration = millis(2_000);
 /// Closing a connection does not recall its join. A splitter may still admit it for this long: three
 /// times the 5 s for which it waits for a join, to allow for a gateway and for the notice of the result.
 const MAX_JOIN_LIFETIME: Duration = millis(15_000);
+
+/// No splitter keeps the session of a silent member for longer.
+const MAX_RESUME_DELAY: Duration = millis(30_000);
 
 pub(super) struct Connector {
     link_addresses: Vec<SocketAddr>,
@@ -169,6 +172,16 @@ impl Connector {
     pub fn is_joining(&self, id: ConnectionId) -> bool {
         (self.search.iter().flat_map(|search| &search.attempts))
             .any(|attempt| attempt.id == id && attempt.is_joining)
+    }
+
+    /// Returns whether the join on `id` went to another group than the viewer's, whose own splitters
+    /// may still hold its session.
+    pub fn may_resume_elsewhere(&self, now: Time, id: ConnectionId, paths: &SplitterPaths) -> bool {
+        self.search.as_ref().is_some_and(|search| {
+            now - search.start_at < MAX_RESUME_DELAY
+                && (search.attempts.iter())
+                    .any(|attempt| attempt.id == id && !paths.contains_address(attempt.address))
+        })
     }
 
     /// From `start_at`, tries `addresses`, or the link's if it is empty. A running search continues instead.

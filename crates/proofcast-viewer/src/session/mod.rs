@@ -461,6 +461,14 @@ impl SplitterSession {
             SplitterMessage::Redirect(addresses) => {
                 self.connector.abandon_join(now, connection, &addresses)
             }
+            // A session needs no ticket, so another group's objection to one does not end it.
+            SplitterMessage::Refusal(Refusal::InvalidTicket(_))
+                if (self.paths()).is_some_and(|paths| {
+                    self.connector.may_resume_elsewhere(now, connection, paths)
+                }) =>
+            {
+                self.connector.abandon_join(now, connection, &[])
+            }
             SplitterMessage::Refusal(refusal) => {
                 self.connector.abandon_join(now, connection, &[]);
                 if refusal != Refusal::NotActive {

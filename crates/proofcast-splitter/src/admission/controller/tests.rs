@@ -158,6 +158,26 @@ fn ticket_or_own_monitor_credential_is_required_and_a_banned_account_is_refused(
 }
 
 #[test]
+fn waiting_pass_stands_in_only_for_a_ticket_that_is_not_valid() {
+    let mut config = create_config(0);
+    config.ticket_verifier = Some(Arc::new(|ticket| {
+        Ok(AccountId(
+            [ticket.parse().or(Err(TicketError::Expired))?; 32],
+        ))
+    }));
+    let controller = AdmissionController::new(&config);
+    let mut request = JoinRequest::create_numbered(5);
+    for (ticket, expected) in [("2", 2), ("expired", 2), ("3", 3), ("expired", 3)] {
+        request.join.ticket = Some(ticket.to_owned());
+        assert_eq!(
+            controller.find_account(&request, 0),
+            Ok(Some(AccountId([expected; 32])))
+        );
+        request.waiting_pass = controller.issue_waiting_pass(&request, 0).map(Box::new);
+    }
+}
+
+#[test]
 fn prefix_limit_spares_known_identities_and_only_admissions_use_rejoin_tokens() {
     let mut config = create_config(0);
     config.limits.prefix_join_burst = Some(2);
