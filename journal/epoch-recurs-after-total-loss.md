@@ -22,7 +22,7 @@ A rebuilt site cannot be told from a new one, so its epochs depend only on the t
 
 **Invariant.** If no lead is running, which includes every site of an earlier release, a host with an empty disk starts above every used epoch, whatever the store has lost.
 
-**Still open.** During a lead, a rebuild collides for about one second in 2,097,152 per pair of an old and a new epoch. Those seconds now lie anywhere in 30 days, where they used to lie in the minutes after a start. A backup from within the same lead, with all disks lost, is as unsafe as before for 18 minutes per start.
+**Still open.** During a lead, a rebuild collides for about one second in 2,097,152 per pair of an old and a new epoch. Those seconds now lie anywhere in 30 days, where they used to lie in the minutes after a start. A backup from within the same lead, with all disks lost, is as unsafe as before for 18 minutes per start, and so is a first start from an outdated spool.
 
 **Tests.** `epoch_floor::*`. `new_site_that_is_rebuilt_at_any_later_second_repeats_no_epoch` is expected to fail.
 

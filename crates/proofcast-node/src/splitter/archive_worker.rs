@@ -57,9 +57,10 @@ impl ArchiveWorker {
         self.status.unwritten_count.load(Ordering::Relaxed) > BATCH_SIZE
     }
 
-    /// Returns whether the archive has lost bans since the last call.
+    /// Returns whether the archive has lost bans since the last report. A loss is held back during a
+    /// backlog, because each one queues every ban again.
     pub fn poll_loss(&self) -> bool {
-        self.status.has_lost_bans.swap(false, Ordering::Relaxed)
+        !self.has_backlog() && self.status.has_lost_bans.swap(false, Ordering::Relaxed)
     }
 }
 
