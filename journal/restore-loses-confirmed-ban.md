@@ -18,6 +18,6 @@ Found by a model tester: backup, ban, stop, restore, start. The forger played, a
 
 **Tests.** `archive::random_restarts_disk_losses_and_restores_lose_no_ban_time_or_proof` (500 seeds), and `restore::ban_keeps_its_time_and_proof_when_the_store_is_wiped_while_no_splitter_runs` on real processes.
 
-**Cost.** Each host needs the disk space of a SQLite store, and a start reads the keys twice. `bans pardon` takes 1 s longer. A start waits while a paused process locks a shared archive.
+**Cost.** Each host needs the disk space of a SQLite store, and a start reads the keys twice. With 1,000,000 bans, one run on a busy 32-core machine took 6.9 s to `/healthz` in a dev build, against 3.8 s for the release build without an archive. Peak memory rose from 232 to 271 MiB, and to 375 MiB while the archive was first filled. `bans pardon` takes 1 s longer. A start waits while a paused process locks a shared archive.
 
 **No copy can exist** of a pardon, revocation or match state that was written and then removed by a restore while no splitter read the store, nor of any record once the store and every disk are lost.
