@@ -1,6 +1,6 @@
 //! The messages between the coordinator and a shard. They share nothing else.
 
-use crate::cluster::BeaconReceiver;
+use crate::cluster::{BeaconReceiver, RivalEvidence};
 use crate::event::SplitterEvent;
 use crate::shard::MemberTransfer;
 use crate::team::RelayScore;
@@ -123,7 +123,7 @@ pub enum ShardOutput {
         manifest: Option<Bytes>,
     },
     /// A viewer's unverified evidence of a later epoch.
-    Superseded(Box<EpochCertificate>),
+    Superseded(Box<EpochCertificate>, RivalEvidence),
     /// One entry per team of the shard.
     BlockPlanned(Vec<ParityDemand>),
     /// Sent on every tick.
@@ -139,6 +139,8 @@ pub struct Activation {
     pub own_addresses: Vec<SocketAddr>,
     /// Members that ignored the failure detector's probes.
     pub silent_sessions: Vec<SessionId>,
+    /// Whether the predecessor may still serve most members, behind a partition.
+    pub may_be_isolated: bool,
 }
 
 /// An unchecked report against a forger.
@@ -153,6 +155,8 @@ pub struct ShardStatus {
     pub teams: Vec<TeamSummary>,
     /// When a ping last reached this process as the active splitter.
     pub member_heard_at: Option<Time>,
+    /// The members whose current pings name this process's epoch.
+    pub follower_count: usize,
     pub counters: ShardCounters,
 }
 
@@ -178,6 +182,7 @@ impl ShardStatus {
         let mut merged = Self::default();
         for status in statuses {
             merged.member_heard_at = merged.member_heard_at.max(status.member_heard_at);
+            merged.follower_count += status.follower_count;
             merged.counters.add_counters(&status.counters);
         }
         let get_summary = |team_index: usize| {

@@ -93,6 +93,19 @@ pub struct Heartbeat {
     pub candidacy: Candidacy,
     pub state: ProcessState,
     pub active: Option<ActiveState>,
+    /// On the wire it follows the [`MessageId`], where earlier releases ignore it. They send none.
+    #[serde(skip)]
+    pub extension: Option<HeartbeatExtension>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct HeartbeatExtension {
+    /// The members whose current pings name the sender's epoch.
+    pub follower_count: usize,
+    /// When a viewer last completed a handshake with the sender, or the sender became active.
+    pub viewer_connected_at: Time,
+    /// For how long a standby has had no sign of its leader.
+    pub leader_silence: Option<Duration>,
 }
 
 /// What decides which process becomes active, and under which epoch.

@@ -66,6 +66,20 @@ pub struct Applicant {
     pub max_peer_count: Option<u16>,
 }
 
+/// The sender of a join to a standby, as far as it cannot multiply itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Joiner {
+    Member {
+        placement_hash: u64,
+        has_udp: bool,
+    },
+    /// Any new viewer of a prefix to which the limits on prefixes apply.
+    Prefix(std::net::IpAddr),
+    Other {
+        placement_hash: u64,
+    },
+}
+
 /// The state of the group on which a decision depends.
 #[derive(Clone, Copy)]
 pub struct JoinConditions<'a> {
@@ -221,6 +235,29 @@ impl AdmissionController {
             Refusal::RateLimited,
         )?;
         Ok(Decision::Admit(applicant))
+    }
+
+    /// Returns `None` for a viewer that is no member and lacks valid credentials.
+    pub fn identify_joiner(
+        &self,
+        request: &JoinRequest,
+        unix_time_s: u64,
+        members: &MemberTable,
+    ) -> Option<Joiner> {
+        if let Some(record) = members.find_record(request.connection.peer_id) {
+            return Some(Joiner::Member {
+                placement_hash: record.placement_hash,
+                has_udp: record.state.address.is_some(),
+            });
+        }
+        let Applicant {
+            source,
+            placement_hash,
+            ..
+        } = self.check_credentials(request, unix_time_s).ok()?;
+        Some(source.map_or(Joiner::Other { placement_hash }, |source| {
+            Joiner::Prefix(source.prefix())
+        }))
     }
 
     /// Returns a pass for a viewer that waits for a match with a valid ticket or pass.

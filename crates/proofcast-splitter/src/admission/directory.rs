@@ -178,6 +178,12 @@ impl Directory {
             })
     }
 
+    /// Returns this group's status as the store has it, and when that record was seen to change.
+    pub fn get_own_record(&self) -> Option<(&GroupStatus, Option<Time>)> {
+        let entry = self.own_entry.as_ref()?;
+        Some((&entry.record.status, entry.changed_at))
+    }
+
     pub fn is_current(&self, now: Time) -> bool {
         self.own_entry
             .as_ref()

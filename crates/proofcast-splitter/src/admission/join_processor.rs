@@ -12,7 +12,7 @@ use proofcast_proto::{PROTOCOL_VERSION, SessionId, Time};
 
 use super::connection_table::Connection;
 use super::controller::{
-    AdmissionController, Applicant, Decision, JoinConditions, JoinRequest, Service,
+    AdmissionController, Applicant, Decision, JoinConditions, JoinRequest, Joiner, Service,
 };
 use super::deferred_joins::{DeferredJoins, select_checked_teams};
 use super::directory::FailureCounts;
@@ -36,8 +36,8 @@ pub struct JoinProcessor {
 pub enum JoinOutcome {
     /// The viewer is to be sent its welcome.
     Accepted(AcceptedJoin),
-    /// A viewer came to this standby, which hears no active splitter either.
-    NoActiveSplitter,
+    /// A viewer came to this process, which is not active. `None` if it lacks valid credentials.
+    NotActive(Option<Joiner>),
 }
 
 pub struct AcceptedJoin {
@@ -222,6 +222,11 @@ impl JoinProcessor {
                 )
             }
             (Err(Refusal::NotActive), Service::Standby { active_index }) => {
+                let joiner = (self.controller).identify_joiner(
+                    &request,
+                    conditions.unix_time_s,
+                    membership.members(),
+                );
                 let address = active_index.and_then(|index| {
                     conditions
                         .addresses
@@ -235,12 +240,7 @@ impl JoinProcessor {
                         (!is_deferred).then_some(Refusal::NotActive.into())
                     }
                 };
-                (
-                    reply,
-                    active_index
-                        .is_none()
-                        .then_some(JoinOutcome::NoActiveSplitter),
-                )
+                (reply, Some(JoinOutcome::NotActive(joiner)))
             }
             (Err(Refusal::NoMatch), _) => {
                 if let Some(pass) = self

@@ -33,7 +33,7 @@ pub use self::bans::DebtRecord;
 use self::bans::{BanEnforcer, ReportConditions};
 use self::connection_table::Connection;
 use self::controller::JoinConditions;
-pub use self::controller::Service;
+pub use self::controller::{Joiner, Service};
 use self::directory::Directory;
 pub use self::directory::decode_group_status;
 use self::join_processor::JoinProcessor;

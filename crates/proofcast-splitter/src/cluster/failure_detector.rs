@@ -97,6 +97,17 @@ impl FailureDetector {
             .map(|voter| voter.session)
     }
 
+    /// Returns how many of `population_size` viewers confirm the silence, if the sample represents them.
+    pub fn estimate_confirmation_count(&self, population_size: usize) -> usize {
+        let voters = self
+            .sample
+            .as_ref()
+            .map_or(&[][..], |sample| &sample.voters);
+        let votes = voters.iter().filter_map(|voter| voter.silent_until);
+        votes.filter(|time| self.is_confirmation(*time)).count() * population_size
+            / voters.len().max(1)
+    }
+
     pub fn record_alive(&mut self, alive_at: Time) {
         if alive_at > self.alive_at {
             (self.alive_at, self.first_confirmed_at) = (alive_at, None);
@@ -180,8 +191,7 @@ impl FailureDetector {
         let Some(sample) = &self.sample else {
             return false;
         };
-        let silent_since = self.alive_at.max(self.sending_at);
-        let confirms = |silent_until: &Time| *silent_until - silent_since >= SILENCE_TIMEOUT;
+        let confirms = |silent_until: &Time| self.is_confirmation(*silent_until);
         let own_vote = (sample.voters.is_empty() && is_presumed_failed).then_some(now);
         let votes = (sample.voters.iter().filter_map(|voter| voter.silent_until))
             .chain(own_vote.or(self.join_attempted_at.filter(confirms)));
@@ -200,6 +210,10 @@ impl FailureDetector {
             MAX_VETO_WINDOW
         };
         now - *self.first_confirmed_at.get_or_insert(now) >= veto_window
+    }
+
+    fn is_confirmation(&self, silent_until: Time) -> bool {
+        silent_until - self.alive_at.max(self.sending_at) >= SILENCE_TIMEOUT
     }
 }
 

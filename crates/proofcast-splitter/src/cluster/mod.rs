@@ -1,14 +1,16 @@
 //! The processes of one group: which is active, how a standby detects its failure, and what it replicates.
 //!
-//! No decision here needs agreement. Two active processes never share an epoch, viewers follow the
-//! higher one, and the lower one steps down as soon as it learns of the other.
+//! No decision here needs agreement. Two active processes never share an epoch, and viewers move only
+//! to a higher one. Once the two learn of each other, the one that more viewers follow stays active.
 
 mod active_epoch;
 mod beacon;
 mod epoch_allocator;
+mod epoch_conflict;
 mod failure_detector;
 mod handover;
 mod leader_progress;
+mod reachability;
 mod replicator;
 mod role;
 mod server_table;
@@ -23,20 +25,23 @@ use proofcast_proto::{
     VerifiedEpoch, millis,
 };
 use rand::rngs::StdRng;
-use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
 pub use self::active_epoch::ActiveEpoch;
 use self::beacon::BeaconSender;
 pub use self::beacon::{Beacon, BeaconReceiver};
 use self::epoch_allocator::EpochAllocator;
+pub use self::epoch_conflict::RivalEvidence;
+use self::epoch_conflict::{EpochConflict, OwnService, Resolution};
 use self::failure_detector::SILENCE_TIMEOUT;
 use self::handover::{Handover, has_running_server};
+use self::reachability::{ReachabilityMonitor, ServiceReport};
 use self::replicator::{Replica, Replicator};
 pub use self::role::Role;
 pub use self::server_table::ServerTable;
 use self::server_table::Successor;
 pub use self::standby::Standby;
+use crate::admission::Joiner;
 use crate::config::SplitterConfig;
 use crate::event::SplitterEvent;
 use crate::group_addresses::GroupAddresses;
@@ -44,16 +49,19 @@ use crate::ingest::{FEED_TIMEOUT, FeedState, Ingest, Timeline};
 use crate::message::{MemberInput, ShardInput};
 use crate::outbox::Outbox;
 use crate::server_message::{
-    ActiveState, Candidacy, Heartbeat, MediaMessage, MessageId, ServerMessage, TakeoverRank,
-    TeamUpdate, Update,
+    ActiveState, Candidacy, Heartbeat, HeartbeatExtension, MediaMessage, MessageId, ServerMessage,
+    TakeoverRank, TeamUpdate, Update,
 };
-use crate::status::Readiness;
+use crate::status::{GroupStatus, Readiness};
 
 /// A starting process listens this long for an active one that it cannot rule out.
 const DISCOVERY_TIMEOUT: Duration = millis(1_500);
 
 /// A starting process waits this long for an older one to become active.
 const ELECTION_TIMEOUT: Duration = millis(5_000);
+
+/// A takeover, with the first pings of its members, is complete within this time.
+const TAKEOVER_TIMEOUT: Duration = millis(3_000);
 
 /// Each standby leaves this long to every standby of a better rank.
 const RANK_DELAY: Duration = millis(150);
@@ -75,6 +83,12 @@ pub struct Cluster {
     /// Set once the process shuts down.
     handover: Option<Handover>,
     beacons: BeaconSender,
+    /// Set only while this process is active.
+    conflict: Option<EpochConflict>,
+    reachability: ReachabilityMonitor,
+    /// When a viewer last completed a handshake with this process, or this process became active.
+    viewer_connected_at: Time,
+    media_sealed_at: Option<Time>,
     takeover_count: u64,
 }
 
@@ -84,6 +98,8 @@ pub struct LocalState<'a> {
     pub has_bans: bool,
     pub is_certificate_expired: bool,
     pub member_count: usize,
+    /// The members whose current pings name this process's epoch.
+    pub follower_count: usize,
     /// When a ping last reached this process as the active splitter.
     pub member_heard_at: Option<Time>,
     pub ingest: &'a Ingest,
@@ -102,6 +118,10 @@ impl Cluster {
             resumed_at: now,
             handover: None,
             beacons: BeaconSender::default(),
+            conflict: None,
+            reachability: ReachabilityMonitor::default(),
+            viewer_connected_at: now,
+            media_sealed_at: None,
             takeover_count: 0,
             config,
             random,
@@ -172,6 +192,14 @@ impl Cluster {
                 && local.ingest.skew().is_some()
                 && local.ingest.get_feed_state(now) == FeedState::Usable,
             takeover_rank: self.get_takeover_rank(now, local),
+        }
+    }
+
+    pub fn create_heartbeat_extension(&self, now: Time, local: LocalState) -> HeartbeatExtension {
+        HeartbeatExtension {
+            follower_count: local.follower_count,
+            viewer_connected_at: self.viewer_connected_at,
+            leader_silence: self.get_leader_silence(now),
         }
     }
 
@@ -249,14 +277,77 @@ impl Cluster {
 
     /// Returns the epoch of `heartbeat` if this process is to become its standby.
     pub fn find_new_leader(
-        &self,
+        &mut self,
         now: Time,
         heartbeat: &Heartbeat,
         local: LocalState,
     ) -> Option<VerifiedEpoch> {
-        let state =
-            (heartbeat.active.as_ref()).filter(|state| self.is_outranked_by(now, state, local))?;
-        local.revocations.verify_epoch(&state.certificate).ok()
+        let state = heartbeat.active.as_ref()?;
+        let verify_epoch = || local.revocations.verify_epoch(&state.certificate).ok();
+        // A sender without the extension compares the heard viewers, so this process must too.
+        let (follower_count, own_count) = match heartbeat.extension {
+            Some(extension) => (extension.follower_count, local.follower_count),
+            None => (
+                state.heard_viewer_count,
+                self.count_heard_viewers(now, local),
+            ),
+        };
+        let is_superseded = self.is_superseded_by(&state.certificate);
+        let lineage = state.certificate.lineage;
+        let is_outranked = match &self.role {
+            Role::Starting => true,
+            Role::Standby(_) if is_superseded => true,
+            // A standby that holds more sessions than the sender serves first tries its own takeover.
+            Role::Standby(standby) => {
+                self.get_leader_silence(now) >= Some(TAKEOVER_TIMEOUT)
+                    || (standby.epoch().certificate().lineage != lineage
+                        && standby.detector().is_suspected(now)
+                        && follower_count >= local.member_count)
+            }
+            Role::Active { .. } if is_superseded => {
+                self.epochs.merge_range(heartbeat.candidacy.epoch_range);
+                let evidence = RivalEvidence::Heartbeat { follower_count };
+                return self.handle_later_epoch(now, verify_epoch()?, evidence, local);
+            }
+            // Two processes that started apart: the one that more viewers follow stays.
+            Role::Active { epoch, .. } => {
+                let is_count_incomplete =
+                    now - self.resumed_at < TAKEOVER_TIMEOUT && local.member_count > follower_count;
+                epoch.lineage() != lineage
+                    && !is_count_incomplete
+                    && (follower_count, epoch.lineage()) > (own_count, lineage)
+            }
+        };
+        is_outranked.then(verify_epoch)?
+    }
+
+    /// Takes a later `epoch` of this process's lineage, and returns the one to become a standby of.
+    pub fn handle_later_epoch(
+        &mut self,
+        now: Time,
+        epoch: VerifiedEpoch,
+        evidence: RivalEvidence,
+        local: LocalState,
+    ) -> Option<VerifiedEpoch> {
+        if let Some(standby) = self.role.as_standby() {
+            // A live leader resolves the conflict itself.
+            return standby.detector().is_suspected(now).then_some(epoch);
+        }
+        let number = epoch.number();
+        self.epochs.record_use(number);
+        (self.conflict).take_if(|conflict| conflict.rival().number() < number);
+        let conflict = (self.conflict).get_or_insert_with(|| EpochConflict::new(now, epoch));
+        if conflict.rival().number() == number {
+            conflict.add_evidence(evidence);
+        }
+        self.poll_new_leader(now, local)
+    }
+
+    /// Returns the rival's epoch if this process has lost a conflict, and is to become its standby.
+    pub fn poll_new_leader(&mut self, now: Time, local: LocalState) -> Option<VerifiedEpoch> {
+        (self.conflict).take_if(|conflict| local.revocations.contains_epoch(conflict.rival()));
+        let rival = self.conflict.as_ref()?.rival();
+        (self.resolve_conflict(now, local)? == Resolution::StepDown).then(|| rival.clone())
     }
 
     /// Returns the sender's state if it is this standby's leader.
@@ -277,6 +368,14 @@ impl Cluster {
             Role::Standby(standby) if *standby.epoch().certificate() == state.certificate => {
                 let media_idle = heartbeat.state.sealed_idle_ms.map(millis);
                 standby.handle_heartbeat(now, self.config.server_index, state, media_idle);
+                if let Some(extension) = heartbeat.extension {
+                    let progress = standby.progress();
+                    self.reachability.handle_report(ServiceReport {
+                        issued_at: progress.convert_time(state.sent_at),
+                        viewer_connected_at: progress.convert_time(extension.viewer_connected_at),
+                        viewer_count: extension.follower_count,
+                    });
+                }
                 Some(state)
             }
             _ => None,
@@ -311,11 +410,34 @@ impl Cluster {
         }
     }
 
-    /// A viewer that comes to a standby has failed to reach the active splitter, which confirms the
-    /// silence where no member answers a probe.
-    pub fn handle_join_attempt(&mut self, now: Time) {
-        if let Role::Standby(standby) = &mut self.role {
+    /// Takes a join that this process cannot answer because it is not active. Without heartbeats, it
+    /// confirms the leader's silence where no member answers a probe.
+    pub fn handle_join_attempt(&mut self, now: Time, joiner: Option<Joiner>) {
+        if let Some(joiner) = joiner {
+            self.reachability.handle_join(now, joiner);
+        }
+        if !self.has_leader_heartbeat(now)
+            && let Role::Standby(standby) = &mut self.role
+        {
             standby.handle_join_attempt(now);
+        }
+    }
+
+    pub fn handle_viewer_connection(&mut self, now: Time) {
+        self.viewer_connected_at = now;
+    }
+
+    /// See [`ReachabilityMonitor::handle_record`].
+    pub fn handle_group_record(
+        &mut self,
+        now: Time,
+        status: &GroupStatus,
+        changed_at: Option<Time>,
+    ) {
+        if let Some(report) = self.reachability.handle_record(now, status, changed_at)
+            && !self.has_leader_heartbeat(now)
+        {
+            self.reachability.handle_report(report);
         }
     }
 
@@ -332,13 +454,15 @@ impl Cluster {
             outbox.push_event(SplitterEvent::ReserveEpochs { minimum, count });
         }
         self.update_handover(now, outbox);
+        self.reachability.prune_joins(now);
         let (has_heartbeats, rank) = (
-            self.servers.find_active_index(now).is_some(),
+            self.has_leader_heartbeat(now),
             self.get_takeover_rank(now, local),
         );
+        let needs_renewal = self.resolve_conflict(now, local) == Some(Resolution::RenewEpoch);
         let is_due = match &mut self.role {
             Role::Starting => self.is_first_process(now),
-            Role::Active { epoch, .. } => epoch.is_exhausted(),
+            Role::Active { epoch, .. } => epoch.is_exhausted() || needs_renewal,
             Role::Standby(standby) if standby.is_successor() => rank.is_some(),
             Role::Standby(standby) => {
                 if local.revocations.contains_epoch(standby.epoch()) {
@@ -349,11 +473,10 @@ impl Cluster {
                 } else {
                     self.resumed_at
                 };
-                let draw_sample = |count| udp_members.choose_multiple(&mut self.random, count);
-                for session in standby.poll_probes(now, alive_at, draw_sample) {
+                for session in standby.poll_probes(now, alive_at, udp_members, &mut self.random) {
                     outbox.update_member(session, MemberInput::Probe(standby.epoch().number()));
                 }
-                (standby.handle_timeout(now, has_heartbeats, local.ingest))
+                (standby.handle_timeout(now, has_heartbeats, local, &self.reachability))
                     .zip(rank.and_then(|rank| self.get_takeover_delay(now, rank)))
                     .is_some_and(|(since, delay)| now >= since + delay)
             }
@@ -393,7 +516,7 @@ impl Cluster {
             replicator: Replicator::new(epoch),
         };
         self.epochs.record_use(epoch);
-        self.resumed_at = now;
+        (self.resumed_at, self.viewer_connected_at, self.conflict) = (now, now, None);
         self.takeover_count += u64::from(predecessor.is_some());
         outbox.push_event(SplitterEvent::RoleChanged {
             is_active: true,
@@ -405,6 +528,13 @@ impl Cluster {
         let (epoch, next_epoch_key) =
             (leader_epoch.number(), Box::new(self.next_epoch_key.clone()));
         self.epochs.record_use(epoch);
+        self.conflict = None;
+        // Earlier joins say nothing of the new leader.
+        self.reachability.handle_report(ServiceReport {
+            issued_at: now,
+            viewer_connected_at: now,
+            viewer_count: 0,
+        });
         let beacons = BeaconReceiver::new(&self.config.key, leader_epoch.certificate().key);
         self.role = Role::Standby(Box::new(Standby::new(now, leader_epoch)));
         outbox.send_to_shard(ShardInput::BecomeStandby {
@@ -430,6 +560,9 @@ impl Cluster {
                 let (block, dropped_byte_count) =
                     epoch.seal_block(now, timeline, &self.config.delivery, count_parity);
                 replicator.send_update(|| Update::Manifest(block.manifest.clone()));
+                if !block.media.is_empty() {
+                    self.media_sealed_at = Some(now);
+                }
                 Some((block, dropped_byte_count))
             }
             _ => None,
@@ -528,15 +661,25 @@ impl Cluster {
 
     fn is_first_process(&self, now: Time) -> bool {
         let uptime = now - self.started_at;
+        let is_other_active =
+            self.reachability.is_record_live(now) && !self.reachability.is_active_unreachable(None);
+        let listening_since = (self.reachability.record_first_read_at())
+            .map_or(self.resumed_at, |time| time.max(self.resumed_at));
         self.config
             .list_other_servers()
             .all(|index| match self.servers.get_heartbeat(now, index) {
-                Some(Heartbeat { candidacy, .. }) => {
+                Some(Heartbeat {
+                    candidacy,
+                    extension,
+                    ..
+                }) => {
+                    let leader_silence = extension.and_then(|extension| extension.leader_silence);
                     (candidacy.leader_epoch.is_none() && candidacy.uptime < uptime)
-                        || uptime >= ELECTION_TIMEOUT
+                        || uptime.min(leader_silence.unwrap_or(uptime)) >= ELECTION_TIMEOUT
                 }
                 None => {
-                    self.servers.has_refused(index) || now - self.resumed_at >= DISCOVERY_TIMEOUT
+                    self.servers.has_refused(index)
+                        || (now - listening_since >= DISCOVERY_TIMEOUT && !is_other_active)
                 }
             })
     }
@@ -570,21 +713,34 @@ impl Cluster {
         self.config.servers.len().saturating_sub(2 + heard_count)
     }
 
-    fn is_outranked_by(&self, now: Time, other: &ActiveState, local: LocalState) -> bool {
-        let is_same_lineage = (self.role.epoch())
-            .is_some_and(|own| own.certificate().lineage == other.certificate.lineage);
-        match &self.role {
-            _ if is_same_lineage => self.is_superseded_by(&other.certificate),
-            Role::Starting => true,
-            Role::Standby(standby) => standby.detector().is_suspected(now),
-            // Two processes that started apart: the one that hears more viewers stays.
-            Role::Active { epoch, .. } => {
-                let own_rank = (
-                    self.count_heard_viewers(now, local),
-                    other.certificate.lineage,
-                );
-                (other.heard_viewer_count, epoch.lineage()) > own_rank
-            }
+    fn has_leader_heartbeat(&self, now: Time) -> bool {
+        self.role.as_standby().is_some_and(|standby| {
+            (self.servers.list_heartbeats(now))
+                .filter_map(|(_, heartbeat)| heartbeat.active.as_ref())
+                .any(|state| state.certificate == *standby.epoch().certificate())
+        })
+    }
+
+    /// Returns for how long a standby has had no sign of its leader.
+    fn get_leader_silence(&self, now: Time) -> Option<Duration> {
+        let alive_at = self.role.as_standby()?.detector().alive_at();
+        Some(match self.has_leader_heartbeat(now) {
+            true => Duration::ZERO,
+            false => now - alive_at,
+        })
+    }
+
+    fn resolve_conflict(&self, now: Time, local: LocalState) -> Option<Resolution> {
+        let conflict = self.conflict.as_ref()?;
+        if self.get_usable_epoch(local).is_none() || local.is_certificate_expired {
+            return Some(Resolution::StepDown);
         }
+        let own = OwnService {
+            follower_count: local.follower_count,
+            member_count: local.member_count,
+            hears_viewers: self.count_heard_viewers(now, local) > 0,
+            has_media: self.media_sealed_at > Some(now - FEED_TIMEOUT),
+        };
+        conflict.get_resolution(now, own)
     }
 }

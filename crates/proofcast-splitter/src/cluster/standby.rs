@@ -3,11 +3,15 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
 
 use proofcast_proto::{SessionId, Time, VerifiedEpoch, millis};
 
+use super::LocalState;
 use super::failure_detector::{FailureDetector, SILENCE_TIMEOUT};
 use super::leader_progress::LeaderProgress;
+use super::reachability::ReachabilityMonitor;
 use super::replicator::Replica;
 use crate::ingest::{FEED_TIMEOUT, FeedReport, Ingest, Timeline, convert_to_position};
 use crate::server_message::{ActiveState, Update};
@@ -32,6 +36,9 @@ pub struct Standby {
     /// Whether the leader shuts down and has named this process.
     is_successor: bool,
     is_leader_revoked: bool,
+    /// The members from which the detector's sample was drawn.
+    udp_member_count: usize,
+    may_be_isolated: bool,
     /// Since when a takeover has been called for.
     takeover_needed_since: Option<Time>,
 }
@@ -50,6 +57,8 @@ impl Standby {
             heard_at: now,
             is_successor: false,
             is_leader_revoked: false,
+            udp_member_count: 0,
+            may_be_isolated: false,
             takeover_needed_since: None,
         }
     }
@@ -72,6 +81,11 @@ impl Standby {
 
     pub fn is_successor(&self) -> bool {
         self.is_successor
+    }
+
+    /// Whether a takeover rests on a silence that at most half of the members have confirmed.
+    pub fn may_be_isolated(&self) -> bool {
+        self.may_be_isolated && !self.is_successor
     }
 
     /// Returns the position at which to continue the stream. Viewers drop the bytes that they have played.
@@ -102,10 +116,15 @@ impl Standby {
         &mut self,
         now: Time,
         alive_at: Time,
-        draw_sample: impl FnOnce(usize) -> Vec<SessionId>,
+        udp_members: impl Iterator<Item = SessionId>,
+        random: &mut StdRng,
     ) -> Vec<SessionId> {
         self.detector.record_alive(alive_at);
-        self.detector.poll_probes(now, draw_sample)
+        self.detector.poll_probes(now, |sample_size| {
+            self.udp_member_count = 0;
+            (udp_members.inspect(|_| self.udp_member_count += 1))
+                .choose_multiple(random, sample_size)
+        })
     }
 
     /// Calls for a takeover, however alive the leader is.
@@ -179,13 +198,25 @@ impl Standby {
         &mut self,
         now: Time,
         has_heartbeats: bool,
-        ingest: &Ingest,
+        local: LocalState,
+        reachability: &ReachabilityMonitor,
     ) -> Option<Time> {
         // If the leader has viewers that this process was never told of, they come here when it fails.
         let is_presumed_failed =
             !has_heartbeats && (self.has_had_snapshot || !self.has_leader_viewers);
-        let has_failed = self.detector.handle_timeout(now, is_presumed_failed);
-        let is_leader_unusable = self.is_leader_revoked || self.is_leader_starved(now, ingest);
+        let confirmation_count = (self.detector.handle_timeout(now, is_presumed_failed))
+            .then(|| self.count_confirmations(reachability));
+        // A third of the members exceeds the hostile share. Fewer must wait for the store to agree.
+        let has_failed = confirmation_count.is_some_and(|count| {
+            count * 3 > local.member_count || !reachability.is_record_live(now)
+        });
+        let is_replica_current = has_heartbeats && self.replica.is_current();
+        let is_leader_unusable = self.is_leader_revoked
+            || self.is_leader_starved(now, local.ingest)
+            || reachability.is_active_unreachable(is_replica_current.then_some(local.member_count));
+        self.may_be_isolated = !has_heartbeats
+            && !is_leader_unusable
+            && confirmation_count.is_some_and(|count| count * 2 <= local.member_count);
         if !has_failed && !is_leader_unusable {
             self.takeover_needed_since = None;
             return None;
@@ -197,6 +228,14 @@ impl Standby {
         } else {
             since
         })
+    }
+
+    /// Estimates the members that have lost the leader, from their replies to probes and their joins.
+    fn count_confirmations(&self, reachability: &ReachabilityMonitor) -> usize {
+        let count_joins =
+            |has_udp| reachability.count_joined_members(self.detector.alive_at(), has_udp);
+        let reply_count = (self.detector).estimate_confirmation_count(self.udp_member_count);
+        count_joins(false) + count_joins(true).max(reply_count)
     }
 
     /// Returns whether the leader seals no media while this process has some and cannot report it.

@@ -45,6 +45,7 @@ impl Group {
             has_bans,
             is_certificate_expired: false,
             member_count: 0,
+            follower_count: 0,
             member_heard_at: None,
             ingest: &self.ingest,
             revocations: &self.revocations,
@@ -120,6 +121,7 @@ fn create_heartbeat(now: Time, cluster: &Cluster, local: LocalState) -> Heartbea
     Heartbeat {
         candidacy: cluster.create_candidacy(now, local),
         state: ProcessState::default(),
+        extension: Some(cluster.create_heartbeat_extension(now, local)),
         active: cluster.role().as_active().map(|active| ActiveState {
             certificate: active.epoch().certificate().clone(),
             sent_at: now,

@@ -17,7 +17,7 @@ use rand::rngs::StdRng;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofcast_proto::wire::decode_message;
+use proofcast_proto::wire::decode_extended_message;
 use proofcast_proto::{ConnectionId, Epoch, PublicKey, Time, TimerTable, VerifiedEpoch, millis};
 use rand::Rng;
 
@@ -27,7 +27,7 @@ use self::seal_statistics::SealStatistics;
 use self::view::{CoordinatorView, create_local_state};
 use crate::admission::{Admission, AdmissionInput, JoinOutcome, ShardLags};
 use crate::block_archive::BlockArchive;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Standby};
 use crate::config::SplitterConfig;
 use crate::durable::RecordInput;
 use crate::event::{Command, ConnectionEvent, FeedEvent, ServerEvent, SplitterEvent, StoreEvent};
@@ -181,6 +181,7 @@ impl Coordinator {
             let min_lag = self.shards.lags().iter().min().copied();
             *queue_delay = min_lag.unwrap_or_default().max(*queue_delay);
             self.outbox.charge_uplink(HANDSHAKE_SIZE);
+            self.cluster.handle_viewer_connection(now);
         }
         let service = self.create_view(now).get_service();
         if let Some(outcome) =
@@ -217,7 +218,10 @@ impl Coordinator {
                 self.update_records(now, RecordInput::Loaded { read_at })
             }
             StoreEvent::GroupRecord(record) => {
-                self.update_admission(now, AdmissionInput::GroupRecord(record))
+                self.update_admission(now, AdmissionInput::GroupRecord(record));
+                if let Some((status, changed_at)) = self.admission.directory().get_own_record() {
+                    self.cluster.handle_group_record(now, status, changed_at);
+                }
             }
         }
     }
@@ -277,11 +281,15 @@ impl Coordinator {
             } => self
                 .cluster
                 .handle_liveness_reply(now, session, probe_sent_at, manifest),
-            ShardOutput::Superseded(certificate) => {
+            ShardOutput::Superseded(certificate, evidence) => {
                 let trust = self.admission.trust();
+                let local =
+                    create_local_state(&self.admission, self.source.ingest(), self.shards.status());
                 if self.cluster.is_superseded_by(&certificate)
                     && trust.accepts_epoch(&certificate)
                     && let Ok(epoch) = trust.revocations().verify_epoch(&certificate)
+                    && let Some(epoch) =
+                        self.cluster.handle_later_epoch(now, epoch, evidence, local)
                 {
                     self.become_standby(now, epoch);
                 }
@@ -378,7 +386,7 @@ impl Coordinator {
 
     fn complete_join(&mut self, now: Time, outcome: JoinOutcome) {
         match outcome {
-            JoinOutcome::NoActiveSplitter => self.cluster.handle_join_attempt(now),
+            JoinOutcome::NotActive(joiner) => self.cluster.handle_join_attempt(now, joiner),
             JoinOutcome::Accepted(join) => {
                 if let Some(welcome) = self.create_view(now).create_welcome(&join) {
                     self.admission.send_welcome(join, welcome, &mut self.outbox);
@@ -488,9 +496,12 @@ impl Coordinator {
         if records.trust().revocations().contains_key(sender) {
             return;
         }
-        let Ok((message, id)) = decode_message(bytes) else {
+        let Ok(((mut message, id), extension)) = decode_extended_message(bytes) else {
             return;
         };
+        if let ServerMessage::Heartbeat(heartbeat) = &mut message {
+            heartbeat.extension = extension;
+        }
         let is_accepted = if records.may_be_revoked(sender) {
             // Its heartbeats are dropped, so its silence proves nothing.
             self.cluster.handle_interruption(now);
@@ -636,6 +647,9 @@ impl Coordinator {
             self.cluster.begin_shutdown(now, &mut self.outbox);
         }
         let local = create_local_state(&self.admission, self.source.ingest(), self.shards.status());
+        if let Some(epoch) = self.cluster.poll_new_leader(now, local) {
+            return self.become_standby(now, epoch);
+        }
         let udp_members = (self.admission.members().list_records())
             .filter_map(|record| record.state.address.map(|_| record.session));
         if let Some(epoch) = self
@@ -648,6 +662,8 @@ impl Coordinator {
 
     fn become_active(&mut self, now: Time, epoch: Epoch) {
         let mut silent_sessions = Vec::new();
+        let may_be_isolated =
+            (self.cluster.role().as_standby()).is_some_and(Standby::may_be_isolated);
         if let Some(standby) = self.cluster.role().as_standby() {
             // The resent blocks have no time for a redispatch, so they avoid members that ignored the probes.
             silent_sessions.extend(standby.detector().list_silent_viewers());
@@ -674,6 +690,7 @@ impl Coordinator {
                 start: active.create_start(now, addresses.select_own_address(None), viewer_count),
                 own_addresses: addresses.own_addresses().to_vec(),
                 silent_sessions,
+                may_be_isolated,
             })));
         self.update_admission(now, AdmissionInput::RoleChanged { is_active: true });
         self.timers.set_deadline(Timer::Heartbeat, now);

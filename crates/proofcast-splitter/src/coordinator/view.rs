@@ -61,6 +61,7 @@ pub fn create_local_state<'a>(
             .get_certificate_remaining_s()
             .is_some_and(i64::is_negative),
         member_count: admission.members().member_count(),
+        follower_count: shard.follower_count,
         member_heard_at: shard.member_heard_at,
         ingest,
         revocations: trust.revocations(),
@@ -164,6 +165,7 @@ impl CoordinatorView<'_> {
         Heartbeat {
             candidacy: cluster.create_candidacy(now, local),
             state: self.get_process_state(),
+            extension: Some(cluster.create_heartbeat_extension(now, local)),
             active: cluster.role().as_active().map(|active| ActiveState {
                 certificate: active.epoch().certificate().clone(),
                 sent_at: now,

@@ -5,6 +5,7 @@
 mod egress;
 mod epoch_state;
 mod fallback_server;
+mod follower_counter;
 mod member_table;
 mod ping_responder;
 mod playback_ledger;
@@ -31,6 +32,7 @@ use rand::Rng;
 use self::egress::{Class, Path};
 use self::epoch_state::{EpochState, ShardRole};
 use self::fallback_server::FallbackServer;
+use self::follower_counter::FollowerCounter;
 use self::member_table::MemberTable;
 use self::ping_responder::{PingContext, PingResponder};
 use self::playback_ledger::LedgerEntry;
@@ -38,7 +40,7 @@ pub use self::playback_ledger::SourceTotals;
 use self::session::Session;
 use self::transmitter::Transmitter;
 use crate::block_archive::BlockArchive;
-use crate::cluster::Beacon;
+use crate::cluster::{Beacon, RivalEvidence};
 use crate::config::SplitterConfig;
 use crate::event::SplitterEvent;
 use crate::fallback_budget::Requester;
@@ -46,10 +48,14 @@ use crate::message::{
     Activation, MemberInput, Report, ShardCounters, ShardInput, ShardOutput, ShardStatus,
 };
 use crate::record::Location;
-use crate::team::{Member, Presence, Team, TeamLoad, TeamOutput};
+use crate::team::{Member, Presence, Team, TeamLoad, TeamOutput, compute_ping_interval};
 use crate::tick::{TICK_INTERVAL, was_paused};
 
 const STALL_CHECK_INTERVAL: Duration = millis(500);
+
+/// A successor that may be isolated repeats its announcement only this long, which is three copies.
+/// A later one would take members from a working splitter when the partition heals.
+const ISOLATED_ANNOUNCEMENT_DURATION: Duration = millis(400);
 
 /// The epoch certificates of all members that are verified, at two signatures each: about 1% of a
 /// core. One genuine certificate suffices, and the fair share lets it pass a flood.
@@ -77,6 +83,7 @@ pub struct Shard {
     /// When this process last became active or resumed from a pause.
     resumed_at: Time,
     member_heard_at: Option<Time>,
+    followers: FollowerCounter,
     counters: ShardCounters,
     outputs: VecDeque<ShardOutput>,
 }
@@ -137,6 +144,7 @@ impl Shard {
             timers,
             resumed_at: now,
             member_heard_at: None,
+            followers: FollowerCounter::default(),
             counters: ShardCounters::default(),
             outputs: VecDeque::new(),
         }
@@ -268,6 +276,7 @@ impl Shard {
         if !self.timers.poll_periodic(Timer::Tick, now, TICK_INTERVAL) {
             return;
         }
+        self.followers.expire_leases(now);
         if self.epoch.is_active() {
             self.members.visit_members(now, self.resumed_at);
             if self
@@ -322,6 +331,7 @@ impl Shard {
         ShardStatus {
             teams,
             member_heard_at: self.member_heard_at,
+            follower_count: self.followers.count_followers(),
             counters: ShardCounters {
                 repair_chunk_count: self.fallback.budget().granted_chunk_count(),
                 fallback_chunk_count: self.direct_chunk_count,
@@ -416,7 +426,8 @@ impl Shard {
     }
 
     fn start_transfer(&mut self, now: Time, id: SessionId) -> Option<MemberTransfer> {
-        let (session, member) = self.members.remove_member(now, id, false)?;
+        let (mut session, member) = self.members.remove_member(now, id, false)?;
+        self.followers.release_lease(session.follower_lease.take());
         Some(MemberTransfer {
             ledger_entry: (self.pings.playback_ledger_mut()).take_entry(session.peer_id()),
             session,
@@ -451,6 +462,7 @@ impl Shard {
         let Some((mut session, member)) = self.members.remove_member(now, id, is_expelled) else {
             return;
         };
+        self.followers.release_lease(session.follower_lease.take());
         (self.transmitter).push_removal(now, &mut session, member.state(), refusal);
         self.outputs.push_back(ShardOutput::MemberRemoved {
             placement_hash: session.placement_hash(),
@@ -460,6 +472,8 @@ impl Shard {
 
     fn become_active(&mut self, now: Time, activation: Activation) {
         self.members.announce_takeover(now, &activation);
+        let deadline = (activation.may_be_isolated).then_some(now + ISOLATED_ANNOUNCEMENT_DURATION);
+        self.members.sessions.set_announcement_deadline(deadline);
         self.epoch.set_role(ShardRole::Active {
             epoch_key: activation.epoch_key,
             next_block: activation.start.first_block,
@@ -520,6 +534,14 @@ impl Shard {
             Signal::Ping(ping) => {
                 if self.epoch.is_active() {
                     self.member_heard_at = Some(now);
+                    // A ping under an earlier epoch may have crossed the announcement of a renewal.
+                    if Some(ping.epoch) >= self.epoch.epoch() {
+                        self.followers.release_lease(session.follower_lease.take());
+                    }
+                    if Some(ping.epoch) == self.epoch.epoch() {
+                        let interval = compute_ping_interval(team.members().len());
+                        session.follower_lease = Some(self.followers.acquire_lease(now, interval));
+                    }
                 }
                 let context = PingContext {
                     epoch: &self.epoch,
@@ -560,10 +582,16 @@ impl Shard {
                 manifest,
             }),
             Signal::Superseded(certificate) if Some(certificate.epoch) > self.epoch.epoch() => {
+                self.followers.release_lease(session.follower_lease.take());
                 if !session.take_certificate_token(now, &mut self.certificate_budget) {
                     return Err(DatagramOutcome::RateLimited);
                 }
-                self.outputs.push_back(ShardOutput::Superseded(certificate))
+                let evidence = match path {
+                    Path::Udp(_) => RivalEvidence::Member,
+                    Path::Tunnel(_) => RivalEvidence::JoiningViewer,
+                };
+                self.outputs
+                    .push_back(ShardOutput::Superseded(certificate, evidence))
             }
             _ => return Err(DatagramOutcome::Ignored),
         }

@@ -15,6 +15,7 @@ use proofcast_proto::{
 };
 
 use super::egress::Path;
+use super::follower_counter::FollowerLease;
 use crate::record::{Location, MemberRecord, MemberState};
 
 /// Several times what an honest viewer sends.
@@ -52,6 +53,7 @@ pub struct Session {
     is_stream_used: bool,
     /// Whether [`super::SessionTable`] polls `stream` on its next tick.
     pub is_scheduled: bool,
+    pub follower_lease: Option<FollowerLease>,
 }
 
 impl Session {
@@ -74,6 +76,7 @@ impl Session {
             stream: None,
             is_stream_used: false,
             is_scheduled: false,
+            follower_lease: None,
         }
     }
 
@@ -99,6 +102,10 @@ impl Session {
 
     pub fn stream(&self) -> Option<&ControlStream> {
         self.stream.as_ref()
+    }
+
+    pub fn is_stream_used(&self) -> bool {
+        self.is_stream_used
     }
 
     pub fn set_location(&mut self, location: Location) {

@@ -21,6 +21,8 @@ pub struct SessionTable {
     sessions: SessionMap<Session>,
     /// The sessions whose streams may have a segment or a timer. Idle ones cost nothing per tick.
     scheduled: Vec<SessionId>,
+    /// From this time on, a takeover is announced only to members that join or have answered.
+    announcement_deadline: Option<Time>,
 }
 
 impl SessionTable {
@@ -51,6 +53,10 @@ impl SessionTable {
         {
             session.reset_stream(Some(stream_id));
         }
+    }
+
+    pub fn set_announcement_deadline(&mut self, deadline: Option<Time>) {
+        self.announcement_deadline = deadline;
     }
 
     pub fn close_streams(&mut self) {
@@ -149,8 +155,13 @@ impl SessionTable {
     /// Returns the segments that are due.
     pub fn collect_segments(&mut self, now: Time) -> Vec<(SessionId, Segment)> {
         let mut segments = Vec::new();
+        let is_announcing = (self.announcement_deadline).is_none_or(|deadline| now < deadline);
         self.scheduled.retain(|id| {
             self.sessions.get_mut(id).is_some_and(|session| {
+                if !is_announcing && !session.is_stream_used() {
+                    session.is_scheduled = false;
+                    return false;
+                }
                 segments.extend(std::iter::from_fn(|| {
                     Some((*id, session.poll_segment(now)?))
                 }));

@@ -68,6 +68,13 @@ impl EpochFollower {
         (current.epoch > epoch).then(|| Signal::Superseded(Box::new(current.clone())))
     }
 
+    /// Returns `None` unless `welcome` is of an earlier epoch of the current lineage, under a valid key.
+    pub fn create_notice_for_welcome(&self, welcome: &Welcome) -> Option<Signal> {
+        let offered = &welcome.epoch.certificate;
+        self.get_epoch_of_lineage(offered)?;
+        self.create_superseded_notice(self.epochs.verify_certificate(offered)?.number())
+    }
+
     /// Returns `None` for an invalid welcome, or one of a splitter that does not know yet that it was superseded.
     pub fn check_welcome(&self, welcome: &Welcome) -> Option<AcceptedEpoch> {
         let offered = &welcome.epoch.certificate;

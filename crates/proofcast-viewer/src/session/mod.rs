@@ -548,7 +548,7 @@ impl SplitterSession {
 
     fn handle_welcome(&mut self, now: Time, connection: ConnectionId, welcome: &Welcome) {
         let Some(accepted) = self.follower.check_welcome(welcome) else {
-            return self.connector.abandon_join(now, connection, &[]);
+            return self.reject_welcome(now, connection, welcome);
         };
         if self.paths().map(SplitterPaths::session_id) != Some(welcome.session) {
             self.end_admission();
@@ -573,6 +573,23 @@ impl SplitterSession {
         self.notify_driver(ViewerEvent::Joined { splitter: address });
         let events = self.follower.follow_welcome(now, welcome, accepted);
         self.push_events(events);
+    }
+
+    /// A splitter with an earlier epoch is told of the current one, so that it steps down or takes a
+    /// later one. Its connection stays open until the join times out, which leaves it time for that.
+    fn reject_welcome(&mut self, now: Time, connection: ConnectionId, welcome: &Welcome) {
+        let Some(notice) = self.follower.create_notice_for_welcome(welcome) else {
+            return self.connector.abandon_join(now, connection, &[]);
+        };
+        let (mut new_paths, mut datagram) = (SplitterPaths::new(now, welcome), Vec::new());
+        let paths = (self.paths.as_mut()).filter(|paths| paths.session_id() == welcome.session);
+        paths.unwrap_or(&mut new_paths).seal_message(
+            Some(welcome.epoch.address),
+            &Message::Signal(notice),
+            &mut datagram,
+        );
+        let event = self.tunnel_datagram(Recipient::SplitterOn(connection), &datagram);
+        self.push_events(event.map(SessionEvent::Driver));
     }
 
     fn handle_segment(

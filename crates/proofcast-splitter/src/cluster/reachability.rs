@@ -1,0 +1,156 @@
+//! Whether viewers reach the active splitter, from the joins that arrive at another process.
+//!
+//! Probes reach only members with UDP. Every other viewer shows its trouble by joining here, and
+//! the active splitter's own reports, in heartbeats or in the store, show whom it still serves.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use proofcast_proto::{Time, millis};
+
+use crate::admission::Joiner;
+use crate::status::GroupStatus;
+
+/// The group's record changes every second, and is read four times a second.
+const RECORD_TIMEOUT: Duration = millis(2_000);
+
+/// A join this long after a viewer's first one is a retry, not a parallel attempt.
+const MIN_RETRY_INTERVAL: Duration = millis(300);
+
+/// A redirected viewer connects to a reachable splitter within this time.
+const CONNECT_TIMEOUT: Duration = millis(1_000);
+
+/// Exceeds the longest interval between two joins of a searching viewer.
+const JOIN_LIFETIME: Duration = millis(6_000);
+
+const PRUNE_INTERVAL: Duration = millis(250);
+
+/// Bounds the work of one tick.
+const MAX_JOINER_COUNT: usize = 16_384;
+
+#[derive(Default)]
+pub struct ReachabilityMonitor {
+    joins: BTreeMap<Joiner, JoinTimes>,
+    pruned_at: Option<Time>,
+    report: Option<ServiceReport>,
+    record: Option<RecordState>,
+}
+
+/// What the active splitter has said of its service, in local time.
+#[derive(Clone, Copy)]
+pub struct ServiceReport {
+    pub issued_at: Time,
+    /// No viewer connected to it between this time and `issued_at`.
+    pub viewer_connected_at: Time,
+    pub viewer_count: usize,
+}
+
+struct JoinTimes {
+    /// The first join since a viewer last connected to the active splitter.
+    first_at: Time,
+    last_at: Time,
+}
+
+#[derive(Clone, Copy)]
+struct RecordState {
+    first_read_at: Time,
+    changed_at: Option<Time>,
+    answered_join_count: u64,
+    join_answered_at: Time,
+}
+
+impl ReachabilityMonitor {
+    pub fn handle_join(&mut self, now: Time, joiner: Joiner) {
+        let connected_at = self.report.map(|report| report.viewer_connected_at);
+        let previous = self.joins.get(&joiner).map(|times| times.first_at);
+        if previous.is_some() || self.joins.len() < MAX_JOINER_COUNT {
+            let times = JoinTimes {
+                first_at: previous.filter(|_| previous > connected_at).unwrap_or(now),
+                last_at: now,
+            };
+            self.joins.insert(joiner, times);
+        }
+    }
+
+    pub fn handle_report(&mut self, report: ServiceReport) {
+        self.report = Some(report);
+    }
+
+    /// Takes the group's record from the store, and returns it as a report if it is new.
+    /// `changed_at` is `None` for a record that may be left over from an earlier broadcast.
+    pub fn handle_record(
+        &mut self,
+        now: Time,
+        status: &GroupStatus,
+        changed_at: Option<Time>,
+    ) -> Option<ServiceReport> {
+        let count = (status.counters.admission_count).saturating_add(status.counters.refusal_count);
+        let record = self.record.get_or_insert(RecordState {
+            first_read_at: now,
+            changed_at: None,
+            answered_join_count: count,
+            join_answered_at: now,
+        });
+        if std::mem::replace(&mut record.answered_join_count, count) != count {
+            record.join_answered_at = now;
+        }
+        let is_new = std::mem::replace(&mut record.changed_at, changed_at) != changed_at;
+        is_new.then_some(ServiceReport {
+            issued_at: now,
+            viewer_connected_at: record.join_answered_at,
+            viewer_count: status.viewer_count,
+        })
+    }
+
+    pub fn prune_joins(&mut self, now: Time) {
+        if self.pruned_at <= Some(now - PRUNE_INTERVAL) {
+            self.pruned_at = Some(now);
+            let oldest_at = (self.report)
+                .map(|report| report.viewer_connected_at - CONNECT_TIMEOUT)
+                .max(Some(now - JOIN_LIFETIME));
+            (self.joins).retain(|_, times| Some(times.last_at) > oldest_at);
+        }
+    }
+
+    /// Returns whether the store shows that a process of the group is active.
+    pub fn is_record_live(&self, now: Time) -> bool {
+        (self.record.and_then(|record| record.changed_at)) > Some(now - RECORD_TIMEOUT)
+    }
+
+    pub fn record_first_read_at(&self) -> Option<Time> {
+        self.record.map(|record| record.first_read_at)
+    }
+
+    /// Counts the members with or without UDP that have joined here after `since`.
+    pub fn count_joined_members(&self, since: Time, has_udp: bool) -> usize {
+        (self.joins.iter())
+            .filter(|(joiner, times)| {
+                times.last_at > since
+                    && matches!(joiner, Joiner::Member { has_udp: value, .. } if *value == has_udp)
+            })
+            .count()
+    }
+
+    /// Returns whether more viewers fail to connect to the active splitter than it serves.
+    /// `member_count` is `None` unless this process has a current copy of the members.
+    pub fn is_active_unreachable(&self, member_count: Option<usize>) -> bool {
+        let Some(report) = (self.report)
+            .filter(|report| report.issued_at - report.viewer_connected_at >= CONNECT_TIMEOUT)
+        else {
+            return false;
+        };
+        let unserved = self.joins.iter().filter(|(_, times)| {
+            times.first_at > report.viewer_connected_at
+                && report.issued_at - times.first_at >= CONNECT_TIMEOUT
+                && times.last_at - times.first_at >= MIN_RETRY_INTERVAL
+        });
+        // A splitter whose replies are lost still hears these members, and counts them.
+        let unserved_member_count = (unserved.clone())
+            .filter(|(joiner, _)| matches!(joiner, Joiner::Member { .. }))
+            .count();
+        let other_member_count = member_count
+            .unwrap_or(report.viewer_count)
+            .saturating_sub(unserved_member_count);
+        unserved.count() > report.viewer_count.min(other_member_count)
+    }
+}
