@@ -3,7 +3,9 @@
 use std::num::NonZeroU32;
 
 use anyhow::ensure;
-use proofcast_lab::campaign::{create_outage_scenario, create_scenario, run_campaign};
+use proofcast_lab::campaign::{
+    create_outage_scenario, create_partition_scenario, create_scenario, run_campaign,
+};
 
 /// The count of schedules between two progress lines.
 const PROGRESS_INTERVAL: usize = 25;
@@ -30,12 +32,15 @@ enum ScheduleKind {
     Takeover,
     /// Keys are revoked and matches end, and then hosts restart during an outage of the store
     Outage,
+    /// Partitions, pauses, restarts and drains of up to a minute, also before the first viewer joins
+    Partition,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let create_scenario = match arguments.kind {
         ScheduleKind::Takeover => create_scenario,
         ScheduleKind::Outage => create_outage_scenario,
+        ScheduleKind::Partition => create_partition_scenario,
     };
     if let Some(seed) = arguments.print_scenario {
         print!("{}", create_scenario(seed.into()).to_toml()?);

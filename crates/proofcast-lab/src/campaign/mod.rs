@@ -1,6 +1,7 @@
 //! A fault-injection campaign: many seeded random schedules of server faults, in the simulator.
 
 mod outage;
+mod partition;
 mod pool;
 mod schedule;
 
@@ -9,6 +10,7 @@ use std::num::NonZeroUsize;
 use std::ops::Range;
 
 pub use outage::create_outage_scenario;
+pub use partition::create_partition_scenario;
 pub(crate) use pool::OrderedPool;
 pub use schedule::create_scenario;
 pub(crate) use schedule::{choose_item, create_fault};

@@ -104,6 +104,16 @@ impl Checker<'_> {
                         .count_missed_pairs() as f64,
                 ),
             ),
+            (
+                PlaybackStallMaxMs,
+                self.measure_playback_stall(scope)
+                    .and_then(|stall| convert_to_ms(Some(stall))),
+            ),
+            (
+                ReadmissionCount,
+                Some(self.count_readmissions(scope) as f64),
+            ),
+            (ActivationCount, Some(self.count_activations(scope) as f64)),
             (OffloadRatio, self.measure_offload(&scope.interval)),
             (ViewerUploadRatioMean, upload_ratio),
             (ViewerDownloadRatioMean, download_ratio),

@@ -2,6 +2,7 @@
 //! node's word for what was delivered.
 
 mod audience;
+mod continuity;
 mod delivery;
 mod diagnostics;
 mod durability;

@@ -2,6 +2,7 @@
 //! joins and leaves when, and which viewers each fault hits.
 
 mod addresses;
+mod host_faults;
 mod hosts;
 mod lifecycle;
 mod population;

@@ -68,6 +68,9 @@ impl Plan {
         fault: &Fault,
         get_condition: impl Fn(usize) -> HostCondition,
     ) -> Option<usize> {
+        if let index @ Some(_) = fault.kind.get_host_index() {
+            return index;
+        }
         let is_replacement = fault.kind == FaultKind::StandbyReplacement {};
         let hosts = self
             .list_group_hosts(self.get_team_group(fault.team_index))

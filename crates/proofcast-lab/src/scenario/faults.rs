@@ -67,6 +67,19 @@ pub enum FaultKind {
     StandbyCrash {},
     /// The host receives no source data, while the other hosts do.
     SplitterFeedLoss {},
+    HostPartition(HostPartition),
+    /// As `SplitterCrash`, whatever the host's role.
+    HostCrash {
+        host_index: usize,
+    },
+    /// The host's copy of the source is late, or lacks some writes.
+    FeedImpairment {
+        host_index: usize,
+        #[serde(default)]
+        lag_s: f64,
+        #[serde(default)]
+        loss_ratio: f64,
+    },
     SplitterClockStep {
         offset_s: f64,
     },
@@ -125,7 +138,31 @@ pub enum FaultKind {
     },
 }
 
+/// What one host is cut off from.
+#[derive(Clone, Debug, Default, Deserialize, Serialize, PartialEq)]
+#[serde(default, deny_unknown_fields)]
+pub struct HostPartition {
+    pub host_index: usize,
+    pub hosts: Vec<usize>,
+    /// The viewers of these classes, also those that join later.
+    pub link_classes: Vec<String>,
+    pub cuts_store: bool,
+    pub cuts_feed: bool,
+    /// Applies to `hosts` and `link_classes`.
+    pub direction: Direction,
+}
+
 impl FaultKind {
+    /// Returns the host of a fault that names one. Only the simulator has such faults.
+    pub fn get_host_index(&self) -> Option<usize> {
+        match *self {
+            Self::HostPartition(HostPartition { host_index, .. })
+            | Self::HostCrash { host_index }
+            | Self::FeedImpairment { host_index, .. } => Some(host_index),
+            _ => None,
+        }
+    }
+
     /// Returns the value of the `kind` key.
     pub fn get_name(&self) -> String {
         serde_json::json!(self)["kind"]

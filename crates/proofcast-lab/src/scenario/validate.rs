@@ -281,7 +281,22 @@ impl Scenario {
         table.require("trigger", is_trigger_valid, &inapplicable)?;
         let is_selector_valid = fault.viewers == Selector::All || fault.kind.is_viewer_fault();
         table.require("viewers", is_selector_valid, &inapplicable)?;
+        let host_count = self.deployment.splitter_host_count + self.deployment.standby_host_count;
+        let check_host =
+            |key, index: usize| table.check_range(key, index as f64, 0.0..=host_count as f64 - 1.0);
+        check_host("host_index", fault.kind.get_host_index().unwrap_or(0))?;
         match fault.kind {
+            FaultKind::HostPartition(ref partition) => {
+                (partition.hosts.iter()).try_for_each(|index| check_host("hosts", *index))?;
+                (partition.link_classes.iter())
+                    .try_for_each(|name| self.check_class(table, "link_classes", name))
+            }
+            FaultKind::FeedImpairment {
+                lag_s, loss_ratio, ..
+            } => {
+                table.check_range("lag_s", lag_s, INSTANT_S)?;
+                table.check_range("loss_ratio", loss_ratio, RATIO)
+            }
             FaultKind::SplitterClockStep { offset_s } | FaultKind::ClockStep { offset_s } => {
                 table.check_range("offset_s", offset_s, CLOCK_OFFSET_S)
             }

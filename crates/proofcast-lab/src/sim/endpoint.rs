@@ -294,6 +294,10 @@ impl<'a> Endpoint<'a> {
         };
         if !self.is_powered
             || self.is_partitioned_from(packet.at, packet.sender, Direction::Downlink)
+            || self
+                .context
+                .plan
+                .is_path_cut(packet.at, packet.sender, self.node)
         {
             return None;
         }

@@ -62,7 +62,9 @@ impl<'a> Host<'a> {
             .source
             .writes()
             .get(self.next_write_index)
-            .map_or(Time::MAX, |write| write.at);
+            .map_or(Time::MAX, |write| {
+                self.context.plan.get_feed_arrival(write.at, self.index)
+            });
         let process_at = self.process.as_ref().map_or(self.start_at, |process| {
             process.poll_timeout().min(write_at).max(self.paused_until)
         });
@@ -91,13 +93,16 @@ impl<'a> Host<'a> {
             return triggers;
         };
         let (local_now, source) = (process.clock.to_local(now), self.context.source);
+        let plan = self.context.plan;
         while let Some(write) = source
             .writes()
             .get(self.next_write_index)
-            .filter(|write| write.at <= now)
+            .filter(|write| plan.get_feed_arrival(write.at, self.index) <= now)
         {
             self.next_write_index += 1;
-            if write.at >= self.feed_lost_until {
+            if write.at >= self.feed_lost_until
+                && !plan.is_write_lost(write.at, self.next_write_index, self.index)
+            {
                 process.splitter.call(|splitter| {
                     splitter.handle_feed(
                         local_now,
@@ -169,7 +174,9 @@ impl<'a> Host<'a> {
                 self.endpoint.cut_power();
                 self.stop_process(now, outbox);
             }
-            FaultKind::SplitterCrash {} | FaultKind::StandbyCrash {} => {
+            FaultKind::SplitterCrash {}
+            | FaultKind::StandbyCrash {}
+            | FaultKind::HostCrash { .. } => {
                 self.start_at = interval.end;
                 self.stop_process(now, outbox);
             }
@@ -223,11 +230,9 @@ impl<'a> Host<'a> {
 
     fn start_process(&mut self, now: Time) {
         (self.start_at, self.paused_until) = (Time::MAX, Time::MIN);
-        self.next_write_index = self
-            .context
-            .source
-            .writes()
-            .partition_point(|write| write.at < now);
+        self.next_write_index = self.context.source.writes().partition_point(|write| {
+            self.context.plan.get_feed_arrival(write.at, self.index) < now
+        });
         self.endpoint.is_powered = true;
         self.endpoint.tcp.is_listening = true;
         let uplink_kbps = self.context.plan.scenario.deployment.splitter_uplink_kbps;

@@ -113,7 +113,9 @@ impl<'a> Servers<'a> {
 
     fn run_host(&mut self, now: Time, host_index: usize, outbox: &mut Outbox) {
         let host = &mut self.hosts[host_index];
-        let store = if host.endpoint.link.is_partitioned(now, Direction::Both) {
+        let store = if host.endpoint.link.is_partitioned(now, Direction::Both)
+            || self.plan.is_store_cut(now, host_index)
+        {
             &mut self.unreachable_store
         } else {
             &mut self.store

@@ -142,6 +142,11 @@ pub async fn run_scenario(
     if plan.scenario.deployment.cdn_delay_ms.is_some() {
         report.mark_unsupported("deployment.cdn_delay_ms");
     }
+    for (index, fault) in plan.scenario.faults.iter().enumerate() {
+        if fault.kind.get_host_index().is_some() {
+            report.mark_unsupported(format!("faults[{index}]"));
+        }
+    }
     if has_timed_out {
         report.mark_partial(format!(
             "some processes were still running {EXIT_TIMEOUT:?} after the end"

@@ -19,7 +19,12 @@ use crate::scenario::{Metric, Scenario};
 use crate::time::{convert_to_seconds, convert_to_time};
 
 /// A swarm does not give each viewer a process.
-const UNOBSERVED_METRICS: &[Metric] = &[Metric::ViewerCpuP95Cores, Metric::ViewerMemoryMaxMib];
+const UNOBSERVED_METRICS: &[Metric] = &[
+    Metric::ViewerCpuP95Cores,
+    Metric::ViewerMemoryMaxMib,
+    Metric::ReadmissionCount,
+    Metric::ActivationCount,
+];
 
 const METRICS_FROM_STORE: &[Metric] = &[
     Metric::ExpulsionLatencyMaxMs,

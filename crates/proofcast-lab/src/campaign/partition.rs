@@ -1,0 +1,325 @@
+//! Draws one scenario of a long partition, pause, restart or drain from a seed.
+
+use rand::Rng;
+use rand::rngs::SmallRng;
+
+use super::{choose_item, create_fault};
+use crate::random::create_generator;
+use crate::scenario::{
+    Criterion, Direction, FaultKind, HostPartition, Metric, PopulationAction, PopulationEvent,
+    Scenario, Selector,
+};
+
+/// A viewer that no fault affects plays a block at least this often.
+const MAX_USUAL_STALL_S: f64 = 1.0;
+
+/// Promise 5.
+const MAX_FAILOVER_STALL_S: f64 = 3.0;
+
+/// Every viewer plays again this long after the last fault's end, plus the skew between the feeds.
+const RECOVERY_S: f64 = 7.0;
+
+/// The run continues this long after the recovery. The checker leaves out its last 2 s.
+const TAIL_S: f64 = 6.0;
+
+const MAIN_CLASSES: [&str; 2] = ["main_udp", "main_tcp"];
+const REMOTE_CLASSES: [&str; 2] = ["remote_udp", "remote_tcp"];
+
+/// Consecutive seeds take these in turn.
+const FAULT_GENERATORS: [fn(&mut ScheduleBuilder); 8] = [
+    ScheduleBuilder::cut_link,
+    ScheduleBuilder::isolate_standby,
+    ScheduleBuilder::isolate_minority_site,
+    ScheduleBuilder::isolate_majority_site,
+    ScheduleBuilder::cut_viewer_paths,
+    ScheduleBuilder::suspend_host,
+    ScheduleBuilder::restart_group,
+    ScheduleBuilder::move_between_groups,
+];
+
+/// Returns up to 20 viewers, with and without UDP, around one fault of up to a minute.
+pub fn create_partition_scenario(seed: u64) -> Scenario {
+    let mut builder = ScheduleBuilder::new(seed);
+    builder.impair_feed();
+    FAULT_GENERATORS[seed as usize % FAULT_GENERATORS.len()](&mut builder);
+    builder.build_scenario()
+}
+
+/// Host 0 is active when the fault starts.
+struct ScheduleBuilder {
+    scenario: Scenario,
+    random: SmallRng,
+    host_count: usize,
+    start_s: f64,
+    end_s: f64,
+    feed_skew_s: f64,
+    /// The share of the viewers in [`REMOTE_CLASSES`].
+    remote_share: f64,
+}
+
+impl ScheduleBuilder {
+    fn new(seed: u64) -> Self {
+        let mut random = create_generator(seed, "partition schedule", 0);
+        let mut scenario = Scenario::parse(include_str!("partition.toml"))
+            .expect("partition.toml is a valid scenario");
+        scenario.seed = seed;
+        // By then a feed that lags by 8 s has matched the others.
+        let start_s = random.random_range(11.0..13.0);
+        let max_duration_s = choose_item(&mut random, &[4.0, 15.0, 60.0]);
+        Self {
+            scenario,
+            host_count: random.random_range(2..=3),
+            start_s,
+            end_s: start_s + random.random_range(0.5..max_duration_s),
+            feed_skew_s: 0.0,
+            remote_share: 0.2,
+            random,
+        }
+    }
+
+    fn impair_feed(&mut self) {
+        let (lag_s, loss_ratio) = match self.random.random_range(0..6) {
+            0 => (self.random.random_range(0.1..7.5), 0.0),
+            1 => (0.0, 0.01),
+            _ => return,
+        };
+        self.feed_skew_s = lag_s;
+        let host_index = self.random.random_range(0..2);
+        let kind = FaultKind::FeedImpairment {
+            host_index,
+            lag_s,
+            loss_ratio,
+        };
+        self.scenario.faults.push(create_fault(0.0, None, kind));
+    }
+
+    fn cut_link(&mut self) {
+        let direction = self.draw_direction();
+        self.add_fault(FaultKind::HostPartition(HostPartition {
+            host_index: 1,
+            hosts: vec![0],
+            direction,
+            ..HostPartition::default()
+        }));
+        if self.random.random_bool(0.5) {
+            self.restart_standby();
+        }
+        self.add_limit(Metric::ActivationCount, 0.0, self.start_s, &[]);
+        self.require_no_effect(&[]);
+    }
+
+    fn isolate_standby(&mut self) {
+        self.isolate_host(1, &[MAIN_CLASSES, REMOTE_CLASSES].concat());
+        if self.random.random_bool(0.3) {
+            self.restart_standby();
+        }
+        self.require_no_effect(&[]);
+    }
+
+    fn isolate_minority_site(&mut self) {
+        self.isolate_site();
+        self.require_no_effect(&REMOTE_CLASSES);
+    }
+
+    /// The main site's viewers may have to move to the successor, which more viewers follow.
+    fn isolate_majority_site(&mut self) {
+        self.remote_share = self.random.random_range(0.5..0.9);
+        self.isolate_site();
+    }
+
+    fn isolate_site(&mut self) {
+        self.isolate_host(1, &MAIN_CLASSES);
+        for host_index in (0..self.host_count).filter(|index| *index != 1) {
+            self.cut_classes(host_index, &REMOTE_CLASSES, Direction::Both);
+        }
+        for (main, remote) in MAIN_CLASSES.into_iter().zip(REMOTE_CLASSES) {
+            let other_viewers = Selector::Class(remote.into());
+            let kind = FaultKind::PeerPartition { other_viewers };
+            let mut fault = create_fault(self.start_s, Some(self.end_s - self.start_s), kind);
+            fault.viewers = Selector::Class(main.into());
+            self.scenario.faults.push(fault);
+        }
+        if self.random.random_bool(0.4) {
+            // Only the viewers of the remote site outlast it and know its epoch.
+            let kind = FaultKind::HostCrash { host_index: 1 };
+            self.scenario
+                .faults
+                .push(create_fault(self.end_s - 0.1, Some(1.0), kind));
+        }
+    }
+
+    fn cut_viewer_paths(&mut self) {
+        let direction = self.draw_direction();
+        self.cut_classes(0, &[MAIN_CLASSES, REMOTE_CLASSES].concat(), direction);
+        self.require_failover();
+    }
+
+    fn suspend_host(&mut self) {
+        if self.random.random_bool(0.5) {
+            self.add_fault(FaultKind::SplitterPause {});
+        } else {
+            self.isolate_host(0, &[MAIN_CLASSES, REMOTE_CLASSES].concat());
+        }
+        self.require_failover();
+    }
+
+    fn restart_group(&mut self) {
+        (0..self.host_count)
+            .for_each(|host_index| self.add_fault(FaultKind::HostCrash { host_index }));
+    }
+
+    /// Hosts 0 and 2 are the first group.
+    fn move_between_groups(&mut self) {
+        let deployment = &mut self.scenario.deployment;
+        (deployment.splitter_host_count, deployment.max_team_count) = (2, 2);
+        self.host_count = 4;
+        match self.random.random_range(0..3) {
+            0 => {
+                self.add_fault(FaultKind::GroupDrain {});
+                self.limit_stalls(MAX_USUAL_STALL_S + self.feed_skew_s, self.start_s, &[]);
+            }
+            1 => {
+                for host_index in [0, 2] {
+                    self.add_fault(FaultKind::HostCrash { host_index });
+                }
+            }
+            _ => {
+                for host_index in [0, 2] {
+                    self.cut_classes(
+                        host_index,
+                        &[MAIN_CLASSES, REMOTE_CLASSES].concat(),
+                        Direction::Both,
+                    );
+                }
+            }
+        }
+    }
+
+    fn build_scenario(mut self) -> Scenario {
+        self.add_viewers();
+        let recovered_at_s = self.end_s + RECOVERY_S + self.feed_skew_s;
+        self.limit_stalls(MAX_USUAL_STALL_S, recovered_at_s, &[]);
+        let mut scenario = self.scenario;
+        scenario.duration_s = (recovered_at_s + TAIL_S).ceil();
+        scenario.deployment.standby_host_count =
+            self.host_count - scenario.deployment.splitter_host_count;
+        scenario.faults.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+        scenario
+    }
+
+    /// Viewers join before the fault, during it, or both.
+    fn add_viewers(&mut self) {
+        let random = &mut self.random;
+        let udp_share = choose_item(random, &[0.0, 0.3, 0.8, 1.0]);
+        let shares = [1.0 - self.remote_share, self.remote_share]
+            .map(|share| [share * udp_share, share * (1.0 - udp_share)]);
+        for (class, share) in self.scenario.link_classes.iter_mut().zip(shares.concat()) {
+            class.share = share;
+        }
+        let (initial_count, count) = choose_item(random, &[(0, 10), (10, 0), (10, 10)]);
+        let at_s = random.random_range(self.start_s..self.end_s);
+        self.scenario.population.initial_honest_count = initial_count;
+        self.scenario.population.events.push(PopulationEvent {
+            at_s,
+            action: PopulationAction::Join,
+            count,
+            duration_s: (self.end_s - at_s).min(2.0),
+            crash_ratio: None,
+        });
+    }
+
+    /// Cuts the host off from the other hosts and `link_classes`, and perhaps from the store and the feed.
+    fn isolate_host(&mut self, host_index: usize, link_classes: &[&str]) {
+        let partition = HostPartition {
+            host_index,
+            hosts: (0..self.host_count)
+                .filter(|index| *index != host_index)
+                .collect(),
+            link_classes: convert_names(link_classes),
+            cuts_store: self.random.random_bool(0.7),
+            cuts_feed: self.random.random_bool(0.5),
+            direction: Direction::Both,
+        };
+        self.add_fault(FaultKind::HostPartition(partition));
+    }
+
+    fn cut_classes(&mut self, host_index: usize, link_classes: &[&str], direction: Direction) {
+        self.add_fault(FaultKind::HostPartition(HostPartition {
+            host_index,
+            link_classes: convert_names(link_classes),
+            direction,
+            ..HostPartition::default()
+        }));
+    }
+
+    fn restart_standby(&mut self) {
+        let at_s = self.random.random_range(self.start_s..self.end_s);
+        let kind = FaultKind::HostCrash { host_index: 1 };
+        self.scenario
+            .faults
+            .push(create_fault(at_s, Some(0.2), kind));
+    }
+
+    fn draw_direction(&mut self) -> Direction {
+        use Direction::*;
+        choose_item(&mut self.random, &[Both, Both, Uplink, Downlink])
+    }
+
+    fn add_fault(&mut self, kind: FaultKind) {
+        let fault = create_fault(self.start_s, Some(self.end_s - self.start_s), kind);
+        self.scenario.faults.push(fault);
+    }
+
+    /// Viewers outside `exclude_classes` keep their sessions, and neither stall nor miss a chunk.
+    fn require_no_effect(&mut self, exclude_classes: &[&str]) {
+        self.limit_stalls(MAX_USUAL_STALL_S, self.start_s, exclude_classes);
+        self.add_limit(Metric::ReadmissionCount, 0.0, self.start_s, exclude_classes);
+        let has_impaired_feed = (self.scenario.faults.iter())
+            .any(|fault| matches!(fault.kind, FaultKind::FeedImpairment { host_index: 0, .. }));
+        if !has_impaired_feed {
+            self.add_limit(Metric::OnTimeRatio, 1.0, self.start_s, exclude_classes)
+                .min = Some(1.0);
+        }
+    }
+
+    fn require_failover(&mut self) {
+        self.limit_stalls(MAX_FAILOVER_STALL_S + self.feed_skew_s, self.start_s, &[]);
+    }
+
+    fn limit_stalls(&mut self, max_s: f64, start_s: f64, exclude_classes: &[&str]) {
+        self.add_limit(
+            Metric::PlaybackStallMaxMs,
+            max_s * 1e3,
+            start_s,
+            exclude_classes,
+        );
+    }
+
+    fn add_limit(
+        &mut self,
+        metric: Metric,
+        max: f64,
+        start_s: f64,
+        exclude_classes: &[&str],
+    ) -> &mut Criterion {
+        let criteria = &mut self.scenario.criteria.required;
+        criteria.push(Criterion {
+            metric,
+            min: None,
+            max: Some(max),
+            promise: None,
+            start_s: Some(start_s),
+            end_s: None,
+            viewers: Selector::All,
+            exclude_classes: convert_names(exclude_classes),
+            group_by: None,
+        });
+        criteria
+            .last_mut()
+            .expect("a criterion has just been added")
+    }
+}
+
+fn convert_names(names: &[&str]) -> Vec<String> {
+    names.iter().map(|name| (*name).to_owned()).collect()
+}
