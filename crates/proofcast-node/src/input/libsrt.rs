@@ -28,7 +28,8 @@ const SRTS_CONNECTING: c_int = 4;
 const SRTS_CONNECTED: c_int = 5;
 const SRTS_BROKEN: c_int = 6;
 const SRT_REJX_FORBIDDEN: c_int = 1403;
-const LOG_CRIT: c_int = 2;
+const SRT_KM_S_SECURED: c_int = 2;
+const LOG_EMERG: c_int = 0;
 
 /// Values of `SRT_SOCKOPT`.
 #[derive(Clone, Copy)]
@@ -39,6 +40,8 @@ pub(super) enum SocketOption {
     LatencyMs = 23,
     Passphrase = 26,
     KeySize = 27,
+    ReceiveKeyState = 41,
+    MinPeerVersion = 45,
     StreamId = 46,
     Ipv6Only = 54,
     PacketFilter = 60,
@@ -107,8 +110,8 @@ impl Libsrt {
                 .find_map(|name| Libsrt::load_symbols(name).ok())?;
             // SAFETY: neither call takes a pointer.
             unsafe {
-                // At its default level libsrt writes to stderr for every rejected handshake.
-                (library.srt_setloglevel)(LOG_CRIT);
+                // libsrt logs nothing at this level. Its receiving thread would write to stderr, which can block.
+                (library.srt_setloglevel)(LOG_EMERG);
                 (library.srt_startup)();
             }
             Some(library)
@@ -177,16 +180,24 @@ impl SrtSocket {
 
     /// Returns the receive latency, which the handshake raises to the peer's if that is larger.
     pub(super) fn query_latency(&self) -> io::Result<Duration> {
-        let Self { library, handle } = *self;
-        let option = SocketOption::LatencyMs as c_int;
-        let mut latency_ms: c_int = 0;
-        let mut size = size_of::<c_int>() as c_int;
-        // SAFETY: the pointer and size describe `latency_ms`.
-        let result = unsafe {
-            (library.srt_getsockflag)(handle, option, (&raw mut latency_ms).cast(), &mut size)
-        };
-        library.check_result(result)?;
+        let latency_ms = self.query_integer_option(SocketOption::LatencyMs)?;
         Ok(Duration::from_millis(latency_ms.unsigned_abs().into()))
+    }
+
+    /// Returns whether the key exchange under the passphrase has succeeded.
+    pub(super) fn is_secured(&self) -> io::Result<bool> {
+        Ok(self.query_integer_option(SocketOption::ReceiveKeyState)? == SRT_KM_S_SECURED)
+    }
+
+    fn query_integer_option(&self, option: SocketOption) -> io::Result<c_int> {
+        let Self { library, handle } = *self;
+        let mut value: c_int = 0;
+        let mut size = size_of::<c_int>() as c_int;
+        // SAFETY: the pointer and size describe `value`.
+        let result = unsafe {
+            (library.srt_getsockflag)(handle, option as c_int, (&raw mut value).cast(), &mut size)
+        };
+        library.check_result(result).map(|_| value)
     }
 
     /// Makes libsrt's thread call `filter` with each caller's socket, address and stream ID, and

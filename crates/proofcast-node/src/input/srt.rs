@@ -23,6 +23,9 @@ const ACTIVITY_WINDOW: Duration = Duration::from_millis(500);
 /// A message in live mode fits one Ethernet frame.
 const MAX_MESSAGE_SIZE: usize = 1500;
 
+/// SRT 1.3.0. With an older peer, libsrt connects and delivers media before it compares passphrases.
+const MIN_SECURE_PEER_VERSION: i32 = 0x01_03_00;
+
 #[derive(Clone, PartialEq, Eq)]
 pub(super) struct SrtOptions {
     pub(super) address: HostPort,
@@ -74,21 +77,21 @@ pub(super) fn open_source(options: SrtOptions) -> Result<Source, InputError> {
         .and_then(|socket| SrtListener::bind(socket, address, endpoint.options.clone()))
         .map_err(|cause| InputError::Bind { address, cause })?;
     Ok(Box::new(move |sink| {
-        serve_callers(&mut listener, sink);
+        serve_callers(&endpoint, &mut listener, sink);
         Ok(())
     }))
 }
 
 /// Forwards one caller at a time. A second caller replaces the first if that falls silent, and
 /// is disconnected once the first delivers data that it sent after the second connected.
-fn serve_callers(listener: &mut SrtListener, sink: &mut PacketSink) {
+fn serve_callers(endpoint: &Endpoint, listener: &mut SrtListener, sink: &mut PacketSink) {
     let mut current: Option<Connection> = None;
     let mut waiting: Option<Connection> = None;
     while !sink.is_closed() {
         waiting = waiting.or_else(|| {
             let (socket, address) = listener.accept_caller(sink)?;
-            Connection::new(socket, address)
-                .inspect_err(|error| sink.log_warning(error))
+            Connection::new(endpoint, socket, address)
+                .inspect_err(|error| sink.log_rejection(address, &error.to_string()))
                 .ok()
         });
         listener.log_rejections(sink);
@@ -141,8 +144,8 @@ impl Endpoint {
             }
             thread::sleep(POLL_INTERVAL);
         }
+        let mut connection = Connection::new(self, socket, address)?;
         sink.log_connection();
-        let mut connection = Connection::new(socket, address)?;
         while !sink.is_closed() {
             connection.forward_window(sink)?;
         }
@@ -155,6 +158,7 @@ impl Endpoint {
         socket.set_integer_option(SocketOption::ReceiveBlocking, 0)?;
         if let Some(passphrase) = &self.passphrase {
             socket.set_string_option(SocketOption::Passphrase, passphrase)?;
+            socket.set_integer_option(SocketOption::MinPeerVersion, MIN_SECURE_PEER_VERSION)?;
         }
         if let Some(stream_id) = &self.options.stream_id {
             socket.set_string_option(SocketOption::StreamId, stream_id)?;
@@ -181,7 +185,13 @@ struct Connection {
 }
 
 impl Connection {
-    fn new(socket: SrtSocket, peer_address: SocketAddr) -> io::Result<Self> {
+    /// Fails if `endpoint` has a passphrase and `socket` is not secured. libsrt completes some
+    /// handshakes that contain no key.
+    fn new(endpoint: &Endpoint, socket: SrtSocket, peer_address: SocketAddr) -> io::Result<Self> {
+        if endpoint.passphrase.is_some() && !socket.is_secured()? {
+            let cause = "the connection is not secured by the passphrase";
+            return Err(io::Error::new(ErrorKind::PermissionDenied, cause));
+        }
         socket.set_integer_option(SocketOption::ReceiveBlocking, 1)?;
         socket.set_integer_option(
             SocketOption::ReceiveTimeoutMs,

@@ -78,7 +78,7 @@ impl SrtListener {
     pub(super) fn log_rejections(&mut self, sink: &mut PacketSink) {
         self.receive_handshakes(sink);
         let reason = if self.has_passphrase {
-            "the handshake failed, probably because its passphrase is wrong or missing"
+            "the handshake failed, probably because its passphrase is wrong or missing, or its SRT version is below 1.3"
         } else {
             "the handshake failed, probably because it has a passphrase and this input has none"
         };
