@@ -1,6 +1,7 @@
 //! Live video relay that proves forgers guilty and expels them.
 
 mod arguments;
+mod logging;
 mod runtime;
 mod ticket_file;
 mod verify_proof;
@@ -79,16 +80,25 @@ enum Command {
     Broadcaster(broadcaster::Command),
 }
 
+impl Command {
+    /// Returns whether the command carries live video, which must not wait for the log.
+    fn is_service(&self) -> bool {
+        match self {
+            Self::Watch(_) => true,
+            Self::VerifyProof(_) => false,
+            #[cfg(feature = "full")]
+            Self::Broadcaster(command) => matches!(
+                command,
+                broadcaster::Command::Splitter(_) | broadcaster::Command::Gateway(_)
+            ),
+        }
+    }
+}
+
 fn main() -> ExitCode {
     let command_line =
         CommandLine::try_parse().unwrap_or_else(|error| arguments::redact_error(error).exit());
-    tracing_subscriber::fmt()
-        .with_writer(std::io::stderr)
-        .with_max_level(command_line.log_level)
-        .with_target(false)
-        // Its report of a closed stderr would panic.
-        .log_internal_errors(false)
-        .init();
+    logging::start_log(command_line.log_level, command_line.command.is_service());
     if command_line.exit_on_stdin_close {
         runtime::exit_on_stdin_close();
     }
@@ -98,11 +108,11 @@ fn main() -> ExitCode {
         #[cfg(feature = "full")]
         Command::Broadcaster(command) => broadcaster::run_command(command),
     };
-    match result {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
-    }
+    logging::finish_log(
+        result
+            .as_ref()
+            .err()
+            .map(|error| format!("error: {error:#}")),
+    );
+    result.map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
 }

@@ -41,6 +41,7 @@ pub fn listen_for_shutdown() -> io::Result<impl Future<Output = ()>> {
 pub fn exit_on_stdin_close() {
     std::thread::spawn(|| {
         let _ = io::copy(&mut io::stdin(), &mut io::sink());
+        crate::logging::finish_log(None);
         std::process::exit(1);
     });
 }

@@ -45,7 +45,8 @@ async fn write_stdout(mut reader: MediaReader) -> io::Result<()> {
     thread::Builder::new()
         .name("stdout".into())
         .spawn(move || {
-            let mut stdout = io::stdout();
+            // The exit of the process flushes stdout unless it is locked, and could block in that.
+            let mut stdout = io::stdout().lock();
             let result = std::iter::from_fn(|| packet_receiver.blocking_recv())
                 .try_for_each(|packets| stdout.write_all(&packets).and_then(|()| stdout.flush()));
             let _ = result_sender.send(result);

@@ -3,6 +3,7 @@
 
 mod admission;
 mod ban_commit;
+mod blocked_log;
 mod cache;
 mod command_line;
 mod delivery;
