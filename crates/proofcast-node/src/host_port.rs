@@ -17,7 +17,10 @@ impl HostPort {
     pub(crate) fn parse(text: &str) -> Option<Self> {
         let (host, port) = text.trim_end_matches('/').rsplit_once(':')?;
         Some(Self {
-            host: Host::parse(host).ok()?,
+            host: match Host::parse(host).ok()? {
+                Host::Ipv6(address) => convert_to_host(address.into()),
+                host => host,
+            },
             port: port.parse().ok().filter(|&port| port != 0)?,
         })
     }
@@ -34,10 +37,7 @@ impl HostPort {
     /// Narrows a wildcard host to `address`, and leaves any other host as it is.
     pub(crate) fn replace_wildcard(&mut self, address: IpAddr) {
         if self.is_wildcard() {
-            self.host = match address {
-                IpAddr::V4(address) => Host::Ipv4(address),
-                IpAddr::V6(address) => Host::Ipv6(address),
-            };
+            self.host = convert_to_host(address);
         }
     }
 
@@ -53,5 +53,13 @@ impl HostPort {
 impl fmt::Display for HostPort {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}:{}", self.host, self.port)
+    }
+}
+
+/// An IPv4-mapped `address` becomes IPv4, which is how a socket treats it.
+fn convert_to_host(address: IpAddr) -> Host {
+    match address.to_canonical() {
+        IpAddr::V4(address) => Host::Ipv4(address),
+        IpAddr::V6(address) => Host::Ipv6(address),
     }
 }

@@ -45,7 +45,7 @@ pub async fn serve_http_until(
 ) {
     if listener
         .local_addr()
-        .is_ok_and(|address| address.ip().is_loopback())
+        .is_ok_and(|address| address.ip().to_canonical().is_loopback())
     {
         router = router.layer(map_request(require_local_host));
     }

@@ -33,6 +33,8 @@ pub mod output;
 pub mod viewer;
 
 #[cfg(feature = "splitter")]
+mod address_prefix;
+#[cfg(feature = "splitter")]
 #[allow(missing_docs)]
 pub mod admin;
 #[cfg(feature = "splitter")]

@@ -93,6 +93,7 @@ pub(crate) enum Domain {
     Revocation = 8,
     Live = 9,
     Join = 10,
+    Welcome = 11,
 }
 
 impl SecretKey {

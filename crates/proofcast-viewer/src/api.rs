@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use proofcast_proto::cache::CdnUrl;
 pub use proofcast_proto::wire::MediaPath;
-use proofcast_proto::wire::{DatagramCounts, Refusal};
+use proofcast_proto::wire::{DatagramCounts, Refusal, WelcomeError};
 use proofcast_proto::{
     Certificate, ChunkNumber, ConnectionId, DatagramOutcome, Epoch, PeerId, SecretKey, StreamId,
     Time,
@@ -188,6 +188,8 @@ pub enum ViewerEvent {
     KeyRevoked(proofcast_proto::PublicKey),
     /// The viewer retries by itself unless the refusal is permanent.
     Refused(Refusal),
+    /// Follows [`crate::Viewer::require_signed_welcomes`]. The viewer retries, best through another gateway.
+    WelcomeRejected(WelcomeError),
     /// A teammate was added to the roster.
     PeerAdded {
         /// The peer's public key.

@@ -16,6 +16,8 @@ pub(crate) struct EpochTable {
     /// Newest first, all of one lineage.
     epochs: VecDeque<KnownEpoch>,
     revocations: RevocationList,
+    /// The wall time against which certificates expire. It stays 0 if the driver's TLS checks that.
+    unix_time_s: u64,
 }
 
 /// Where an epoch's media starts.
@@ -48,6 +50,7 @@ impl EpochTable {
             identity,
             epochs: VecDeque::new(),
             revocations: RevocationList::new(stream),
+            unix_time_s: 0,
         }
     }
 
@@ -105,6 +108,14 @@ impl EpochTable {
             .then(|| self.verify_certificate(offered))?
     }
 
+    pub fn unix_time_s(&self) -> u64 {
+        self.unix_time_s
+    }
+
+    pub fn set_unix_time(&mut self, unix_time_s: u64) {
+        self.unix_time_s = unix_time_s;
+    }
+
     pub fn revocations(&self) -> &RevocationList {
         &self.revocations
     }
@@ -127,9 +138,10 @@ impl EpochTable {
         self.revocations.contains_epoch(epoch)
     }
 
-    /// Returns `None` unless `certificate` leads to the root key through keys that are not revoked.
+    /// Returns `None` unless `certificate` leads to the root key through keys that are neither revoked nor expired.
     pub fn verify_certificate(&self, certificate: &EpochCertificate) -> Option<VerifiedEpoch> {
-        self.revocations.verify_epoch(certificate).ok()
+        (self.revocations.verify_epoch(certificate).ok())
+            .filter(|_| !certificate.splitter.is_expired(self.unix_time_s))
     }
 
     /// Returns the current epoch if `tag` shows that the holder of its key sent `content`.

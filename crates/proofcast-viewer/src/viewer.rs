@@ -111,6 +111,17 @@ impl Viewer {
         self.session.enable_ticket_renewal();
     }
 
+    /// For a driver whose connections end at a gateway: the viewer accepts only a welcome that is signed
+    /// for its own join. Call it before the first join, and keep [`Self::set_unix_time`] current.
+    pub fn require_signed_welcomes(&mut self) {
+        self.session.require_signed_welcomes(self.random.random());
+    }
+
+    /// The viewer follows no welcome or takeover whose certificate has expired at `unix_time_s`.
+    pub fn set_unix_time(&mut self, unix_time_s: u64) {
+        self.session.set_unix_time(unix_time_s);
+    }
+
     /// Replaces [`ViewerConfig::ticket`] for every later join.
     pub fn set_ticket(&mut self, ticket: String) {
         self.session.set_ticket(ticket);

@@ -1,11 +1,12 @@
 //! The viewer's end of its WebSocket: the connections on it, and whether the gateway still answers.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use proofcast_proto::wire::{BrowserMessage, GatewayMessage, encode_message};
-use proofcast_proto::{ConnectionId, Time, millis};
+use proofcast_proto::wire::{BrowserMessage, ConnectionKeys, GatewayMessage, encode_message};
+use proofcast_proto::{ConnectionId, PublicKey, Time, millis};
 
 /// A splitter answers most messages, so the gateway is probed only after this long without a reply.
 const PROBE_DELAY: Duration = millis(250);
@@ -19,7 +20,10 @@ const SPLITTER_TIMEOUT: Duration = millis(3_000);
 #[derive(Default)]
 pub struct GatewayLink {
     is_open: bool,
-    connections: Vec<ConnectionId>,
+    /// With the splitter's key, once the gateway has named it.
+    connections: BTreeMap<ConnectionId, Option<PublicKey>>,
+    /// Outlives the WebSocket.
+    revoked_keys: BTreeSet<PublicKey>,
     outbox: Vec<BrowserMessage>,
     /// When the first message was sent that nothing has followed from the gateway.
     awaited_since: Option<Time>,
@@ -44,21 +48,16 @@ impl GatewayLink {
             || has_expired(self.splitter_awaited_since, SPLITTER_TIMEOUT)
     }
 
-    /// Notes that the splitters do not accept this gateway.
+    /// Notes that the splitters do not accept this gateway, or that it has delivered an invalid welcome.
     pub fn record_refusal(&mut self) {
         self.is_refused = true;
     }
 
     /// Starts over on another WebSocket or on none, and returns the connections that are lost.
     pub fn reset_socket(&mut self, is_open: bool) -> Vec<ConnectionId> {
-        std::mem::replace(
-            self,
-            Self {
-                is_open,
-                ..Self::default()
-            },
-        )
-        .connections
+        let previous = std::mem::take(self);
+        (self.is_open, self.revoked_keys) = (is_open, previous.revoked_keys);
+        previous.connections.into_keys().collect()
     }
 
     pub fn record_reply(&mut self, message: &GatewayMessage) {
@@ -72,16 +71,39 @@ impl GatewayLink {
     }
 
     pub fn open_connection(&mut self, id: ConnectionId, address: SocketAddr) {
-        self.connections.push(id);
+        self.connections.insert(id, None);
         self.push_message(BrowserMessage::Connect(id, address));
     }
 
     pub fn has_connection(&self, id: ConnectionId) -> bool {
-        self.connections.contains(&id)
+        self.connections.contains_key(&id)
     }
 
     pub fn remove_connection(&mut self, id: ConnectionId) {
-        self.connections.retain(|other| *other != id);
+        self.connections.remove(&id);
+    }
+
+    pub fn close_connection(&mut self, id: ConnectionId) {
+        self.remove_connection(id);
+        self.push_message(BrowserMessage::Disconnect(id));
+    }
+
+    pub fn record_keys(&mut self, keys: ConnectionKeys) {
+        for (id, key) in keys {
+            (self.connections.entry(id)).and_modify(|entry| *entry = Some(key));
+        }
+    }
+
+    pub fn revoke_key(&mut self, key: PublicKey) {
+        self.revoked_keys.insert(key);
+    }
+
+    /// Closes and returns one connection to the holder of a revoked key, if there is any.
+    pub fn close_revoked_connection(&mut self) -> Option<ConnectionId> {
+        let (&id, _) = (self.connections.iter())
+            .find(|(_, key)| key.is_some_and(|key| self.revoked_keys.contains(&key)))?;
+        self.close_connection(id);
+        Some(id)
     }
 
     pub fn push_message(&mut self, message: BrowserMessage) {
@@ -113,5 +135,36 @@ impl GatewayLink {
             self.splitter_awaited_since.get_or_insert(now);
         }
         Some(encode_message(&std::mem::take(&mut self.outbox)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn connections_to_a_revoked_key_are_closed_at_every_gateway() {
+        let (mut link, keys) = (
+            GatewayLink::default(),
+            [1, 2].map(|byte| PublicKey([byte; 32])),
+        );
+        let ids = [1, 2].map(ConnectionId);
+        for is_first_gateway in [true, false] {
+            link.reset_socket(true);
+            for id in ids {
+                link.open_connection(id, ([192, 0, 2, 1], 1).into());
+            }
+            link.record_keys(ids.into_iter().zip(keys).collect());
+            if is_first_gateway {
+                assert_eq!(link.close_revoked_connection(), None);
+                link.revoke_key(keys[1]);
+            }
+            assert_eq!(link.close_revoked_connection(), Some(ids[1]));
+            assert_eq!(
+                link.outbox.last(),
+                Some(&BrowserMessage::Disconnect(ids[1]))
+            );
+            assert_eq!(ids.map(|id| link.has_connection(id)), [true, false]);
+        }
     }
 }

@@ -12,7 +12,8 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use proofcast_media::{ReplayBuffer, StartGate};
 use proofcast_proto::wire::{
-    BrowserMessage, GatewayMessage, IdentityProof, Refusal, decode_message,
+    BrowserMessage, ConnectionKeys, GatewayMessage, IdentityProof, Refusal, WelcomeError,
+    decode_extended_message,
 };
 use proofcast_proto::{SecretKey, StreamLink, Time};
 use proofcast_viewer::{
@@ -38,6 +39,7 @@ pub struct Client {
     link: StreamLink,
     config: ViewerConfig,
     started_at: Instant,
+    start_wall_time: SystemTime,
     viewer: Viewer,
     gateway: GatewayLink,
     channels: ChannelTable,
@@ -45,6 +47,8 @@ pub struct Client {
     output: Option<StartGate>,
     /// The last answer to a join, unless that was a welcome.
     refusal: Option<Refusal>,
+    /// Set if the last answer to a join was an invalid welcome.
+    welcome_error: Option<WelcomeError>,
 }
 
 #[wasm_bindgen]
@@ -83,17 +87,20 @@ impl Client {
         config.ticket = ticket;
         let mut viewer = Viewer::new(Time::ZERO, config.clone(), *seed);
         viewer.enable_ticket_renewal();
+        viewer.require_signed_welcomes();
         Ok(Self {
             host,
             link,
             config,
             started_at: Instant::now(),
+            start_wall_time: SystemTime::now(),
             viewer,
             gateway: GatewayLink::default(),
             channels: ChannelTable::default(),
             media: ReplayBuffer::new(REPLAY_CAPACITY),
             output: None,
             refusal: None,
+            welcome_error: None,
         })
     }
 
@@ -137,7 +144,13 @@ impl Client {
     #[wasm_bindgen(js_name = handleGatewayMessage)]
     pub fn handle_gateway_message(&mut self, bytes: &[u8]) {
         let now = self.now();
-        for message in decode_message::<Vec<GatewayMessage>>(bytes).unwrap_or_default() {
+        self.viewer.set_unix_time(self.get_expiry_time_s());
+        let (messages, keys): (Vec<GatewayMessage>, ConnectionKeys) =
+            decode_extended_message(bytes).unwrap_or_default();
+        self.gateway.record_keys(keys);
+        for message in messages {
+            // The previous message may have revoked the sender of this one.
+            self.handle_events(now);
             self.gateway.record_reply(&message);
             match message {
                 GatewayMessage::Splitters(addresses) => {
@@ -196,10 +209,7 @@ impl Client {
     /// `body` is absent after any failure.
     #[wasm_bindgen(js_name = handleFetch)]
     pub fn handle_fetch(&mut self, request_id: u64, body: Option<Vec<u8>>) {
-        let unix_time_s = SystemTime::UNIX_EPOCH
-            .elapsed()
-            .unwrap_or_default()
-            .as_secs();
+        let unix_time_s = convert_to_unix_s(SystemTime::now());
         (self.viewer).handle_fetch(
             self.now(),
             FetchId(request_id),
@@ -235,9 +245,7 @@ impl Client {
             }
         }
         self.channels.send_datagrams(&self.host);
-        while let Some(event) = self.viewer.poll_event() {
-            self.handle_event(now, event);
-        }
+        self.handle_events(now);
         if let Some(message) = self.gateway.poll_transmit(now) {
             self.host.send_to_gateway(&message);
         }
@@ -256,6 +264,8 @@ impl Client {
         let connection_error = (self.needs_gateway()
             && self.refusal != Some(Refusal::UnknownGateway))
         .then_some("no gateway reaches a splitter");
+        let welcome_error = self.welcome_error.map(|error| error.to_string());
+        let connection_error = welcome_error.as_deref().or(connection_error);
         status.problem = status.describe_problem(connection_error, self.refusal);
         Ok(serde_json::to_string(&status)?)
     }
@@ -266,11 +276,29 @@ impl Client {
         Time::ZERO + self.started_at.elapsed()
     }
 
+    /// Returns the Unix time against which certificates expire. It ignores a forward step of the clock.
+    fn get_expiry_time_s(&self) -> u64 {
+        convert_to_unix_s(SystemTime::now().min(self.start_wall_time + self.started_at.elapsed()))
+    }
+
     fn poll_transmit(&mut self, now: Time, datagram: &mut Vec<u8>) -> Option<SocketAddr> {
         #[cfg(feature = "hostile")]
         return hostile::poll_transmit(&mut self.viewer, &self.config, now, datagram);
         #[cfg(not(feature = "hostile"))]
         self.viewer.poll_transmit(now, datagram)
+    }
+
+    /// Carries out the viewer's events, and closes the connections to revoked keys.
+    fn handle_events(&mut self, now: Time) {
+        loop {
+            if let Some(id) = self.gateway.close_revoked_connection() {
+                self.viewer.handle_control(now, id, ControlEvent::Closed);
+            } else if let Some(event) = self.viewer.poll_event() {
+                self.handle_event(now, event);
+            } else {
+                return;
+            }
+        }
     }
 
     fn handle_event(&mut self, now: Time, event: ViewerEvent) {
@@ -289,11 +317,7 @@ impl Client {
             } => self
                 .gateway
                 .push_message(BrowserMessage::Control(connection, message)),
-            ViewerEvent::Disconnect { connection } => {
-                self.gateway.remove_connection(connection);
-                self.gateway
-                    .push_message(BrowserMessage::Disconnect(connection));
-            }
+            ViewerEvent::Disconnect { connection } => self.gateway.close_connection(connection),
             ViewerEvent::Fetch {
                 request,
                 path,
@@ -326,9 +350,14 @@ impl Client {
             }
             ViewerEvent::Play { bytes, .. } => self.media.push(bytes, Instant::now()),
             ViewerEvent::StartupHeader(header) => self.media.apply_startup_header(&header),
-            ViewerEvent::Joined { .. } => self.refusal = None,
+            ViewerEvent::Joined { .. } => (self.refusal, self.welcome_error) = (None, None),
+            ViewerEvent::KeyRevoked(key) => self.gateway.revoke_key(key),
+            ViewerEvent::WelcomeRejected(error) => {
+                self.welcome_error = Some(error);
+                self.gateway.record_refusal();
+            }
             ViewerEvent::Refused(refusal) => {
-                self.refusal = Some(refusal);
+                (self.refusal, self.welcome_error) = (Some(refusal), None);
                 if refusal == Refusal::UnknownGateway {
                     self.gateway.record_refusal();
                 }
@@ -336,4 +365,8 @@ impl Client {
             _ => {}
         }
     }
+}
+
+fn convert_to_unix_s(time: SystemTime) -> u64 {
+    (time.duration_since(SystemTime::UNIX_EPOCH)).map_or(0, |duration| duration.as_secs())
 }

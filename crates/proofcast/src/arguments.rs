@@ -5,6 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use clap::error::{ContextKind, ContextValue};
+use proofcast_node::network::canonicalize_address;
 use proofcast_node::redaction::redact_secrets;
 use proofcast_node::text_file::read_text_file;
 use proofcast_proto::StreamLink;
@@ -29,6 +30,7 @@ pub fn parse_listen_address(text: &str) -> anyhow::Result<SocketAddr> {
         .to_socket_addrs()
         .map_err(|cause| anyhow::anyhow!("expected HOST:PORT: {cause}"))?;
     addresses
+        .map(canonicalize_address)
         .min_by_key(SocketAddr::is_ipv6)
         .context("the host has no address")
 }

@@ -18,7 +18,7 @@ use crate::arguments::{load_link, parse_listen_address};
 use crate::runtime::listen_for_shutdown;
 
 /// The files of the browser package that make up its page, with their content types.
-const PAGE_FILES: [(&str, &str); 6] = [
+pub const PAGE_FILES: [(&str, &str); 6] = [
     ("index.html", "text/html; charset=utf-8"),
     ("player.css", "text/css"),
     ("main.js", "text/javascript"),

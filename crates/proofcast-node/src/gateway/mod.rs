@@ -20,6 +20,7 @@ use tokio::task::JoinSet;
 use self::relay::BrowserRelay;
 use self::table::BrowserTable;
 use crate::Clock;
+use crate::address_prefix::contains_address;
 use crate::http_server::serve_public_http;
 use crate::key_file::generate_key;
 use crate::network::SystemNetwork;
@@ -51,24 +52,7 @@ pub async fn serve_gateway(
     other_routes: Router,
 ) {
     let mut tasks = JoinSet::new();
-    let watch_name = |name: &String| {
-        let watcher = NameWatcher::spawn(
-            SystemNetwork,
-            name,
-            Vec::from_iter(name.parse()),
-            LOOKUP_INTERVALS,
-            &mut tasks,
-        );
-        watcher.request_lookup();
-        watcher
-    };
-    let gateway = Arc::new(Gateway {
-        clock: Clock::default(),
-        tls: TlsClient::for_gateway(link.stream, &generate_key()),
-        splitter_names: link.splitters.iter().map(watch_name).collect(),
-        proxy_networks,
-        browsers: BrowserTable::default(),
-    });
+    let gateway = Arc::new(Gateway::new(link, proxy_networks, &mut tasks));
     serve_public_http(
         listener,
         other_routes.route("/gateway", get(accept_browser).with_state(gateway)),
@@ -77,6 +61,28 @@ pub async fn serve_gateway(
 }
 
 impl Gateway {
+    /// Adds the lookups of the names in `link` to `tasks`.
+    fn new(link: &StreamLink, proxy_networks: Vec<IpNet>, tasks: &mut JoinSet<()>) -> Self {
+        let watch_name = |name: &String| {
+            let watcher = NameWatcher::spawn(
+                SystemNetwork,
+                name,
+                Vec::from_iter(name.parse()),
+                LOOKUP_INTERVALS,
+                tasks,
+            );
+            watcher.request_lookup();
+            watcher
+        };
+        Self {
+            clock: Clock::default(),
+            tls: TlsClient::for_gateway(link.stream, &generate_key()),
+            splitter_names: link.splitters.iter().map(watch_name).collect(),
+            proxy_networks,
+            browsers: BrowserTable::default(),
+        }
+    }
+
     /// Returns the only addresses that a browser may reach. They are of one family, IPv4 if possible.
     fn list_splitters(&self) -> Vec<SocketAddr> {
         let mut addresses = Vec::from_iter(
@@ -120,9 +126,7 @@ fn find_browser_address(
         .flat_map(|value| value.as_bytes().split(|byte| *byte == b','))
         .map(|entry| str::from_utf8(entry).ok()?.trim().parse::<IpAddr>().ok());
     let mut address = remote_address.to_canonical();
-    while proxy_networks
-        .iter()
-        .any(|network| network.contains(&address))
+    while contains_address(proxy_networks, address)
         && let Some(Some(client)) = entries.next_back()
     {
         address = client.to_canonical();

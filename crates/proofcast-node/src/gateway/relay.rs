@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use axum::extract::ws::{Message, WebSocket};
 use bytes::Bytes;
-use proofcast_proto::ConnectionId;
 use proofcast_proto::rate_limit::TokenBucket;
 use proofcast_proto::wire::{
-    BrowserMessage, GatewayMessage, Introduction, MAX_DATAGRAM_SIZE, MAX_SPLITTER_MESSAGE_SIZE,
-    decode_message, encode_message,
+    BrowserMessage, ConnectionKeys, GatewayMessage, Introduction, MAX_DATAGRAM_SIZE,
+    MAX_SPLITTER_MESSAGE_SIZE, decode_message, encode_message,
 };
+use proofcast_proto::{ConnectionId, PublicKey};
 use tokio::net::UdpSocket;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -49,17 +49,31 @@ pub struct BrowserRelay {
     socket: UdpSocket,
     splitters: Vec<SocketAddr>,
     message_budget: TokenBucket,
-    connections: HashMap<ConnectionId, MessageSender>,
+    connections: HashMap<ConnectionId, SplitterConnection>,
     connection_tasks: JoinSet<()>,
     /// Bounded by each connection's inbound bound.
     updates: mpsc::UnboundedReceiver<(ConnectionId, Update)>,
     update_sender: mpsc::UnboundedSender<(ConnectionId, Update)>,
     splitter_heard_at: Instant,
     outbox: Vec<GatewayMessage>,
+    /// One entry for each challenge in `outbox`.
+    outbox_keys: ConnectionKeys,
+}
+
+struct SplitterConnection {
+    sender: MessageSender,
+    next_author: FrameAuthor,
+}
+
+/// A splitter attributes the first frame of a connection to the gateway, and the others to the browser.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum FrameAuthor {
+    Gateway,
+    Browser,
 }
 
 enum Update {
-    Opened([u8; 32]),
+    Opened([u8; 32], PublicKey),
     Message(InboundMessage),
     Closed,
 }
@@ -82,6 +96,7 @@ impl BrowserRelay {
             address,
             socket,
             outbox: vec![GatewayMessage::Splitters(splitters.clone())],
+            outbox_keys: Vec::new(),
             splitters,
             message_budget: TokenBucket::new(MESSAGES_PER_SECOND, MESSAGE_BURST),
             connections: HashMap::new(),
@@ -103,7 +118,10 @@ impl BrowserRelay {
     /// Sends the outbox and handles the next input. Returns `None` when the relay is to end.
     async fn exchange_messages(&mut self, browser: &mut WebSocket) -> Option<()> {
         if !self.outbox.is_empty() {
-            let batch = Message::Binary(encode_message(&std::mem::take(&mut self.outbox)));
+            let batch = Message::Binary(encode_message(&(
+                std::mem::take(&mut self.outbox),
+                std::mem::take(&mut self.outbox_keys),
+            )));
             timeout(SEND_TIMEOUT, browser.send(batch))
                 .await
                 .ok()?
@@ -145,9 +163,12 @@ impl BrowserRelay {
                 BrowserMessage::Connect(id, address) => self.open_connection(id, address),
                 BrowserMessage::Identify(id, proof) => {
                     let address = self.address;
-                    self.send_control(id, encode_message(&Introduction { address, proof }))
+                    let introduction = encode_message(&Introduction { address, proof });
+                    self.send_control(id, FrameAuthor::Gateway, introduction)
                 }
-                BrowserMessage::Control(id, message) => self.send_control(id, message),
+                BrowserMessage::Control(id, message) => {
+                    self.send_control(id, FrameAuthor::Browser, message)
+                }
                 BrowserMessage::Disconnect(id) => drop(self.connections.remove(&id)),
                 BrowserMessage::Probe => self.outbox.push(GatewayMessage::ProbeReply),
             }
@@ -178,8 +199,13 @@ impl BrowserRelay {
         }
     }
 
-    fn send_control(&mut self, id: ConnectionId, message: Bytes) {
-        if (self.connections.get(&id)).is_some_and(|sender| !sender.try_send(message)) {
+    /// Closes the connection if the splitter would attribute `message` to another than its `author`.
+    fn send_control(&mut self, id: ConnectionId, author: FrameAuthor, message: Bytes) {
+        let Some(connection) = self.connections.get_mut(&id) else {
+            return;
+        };
+        let expected_author = std::mem::replace(&mut connection.next_author, FrameAuthor::Browser);
+        if author != expected_author || !connection.sender.try_send(message) {
             self.handle_update(id, Update::Closed);
         }
     }
@@ -193,7 +219,14 @@ impl BrowserRelay {
             return self.outbox.push(GatewayMessage::Closed(id));
         }
         let (sender, mut connection) = Connection::new(MAX_QUEUED_SIZE);
-        self.connections.insert(id, sender);
+        let next_author = FrameAuthor::Gateway;
+        self.connections.insert(
+            id,
+            SplitterConnection {
+                sender,
+                next_author,
+            },
+        );
         let (tls, updates) = (self.gateway.tls.clone(), self.update_sender.clone());
         self.connection_tasks.spawn(async move {
             let send_update = |update| drop(updates.send((id, update)));
@@ -201,8 +234,8 @@ impl BrowserRelay {
                 result = tls.connect(&SystemNetwork, address) => result,
                 () = connection.wait_closed() => return,
             };
-            if let Ok((stream, _)) = result {
-                send_update(Update::Opened(export_challenge(stream.get_ref().1)));
+            if let Ok((stream, key)) = result {
+                send_update(Update::Opened(export_challenge(stream.get_ref().1), key));
                 let handle_message = |message| send_update(Update::Message(message));
                 (connection.exchange_messages(stream, MAX_SPLITTER_MESSAGE_SIZE, handle_message))
                     .await;
@@ -216,7 +249,10 @@ impl BrowserRelay {
             return;
         }
         self.outbox.push(match update {
-            Update::Opened(challenge) => GatewayMessage::Challenge(id, challenge),
+            Update::Opened(challenge, key) => {
+                self.outbox_keys.push((id, key));
+                GatewayMessage::Challenge(id, challenge)
+            }
             Update::Message(message) => {
                 self.splitter_heard_at = Instant::now();
                 GatewayMessage::Control(id, message.bytes.into())
@@ -234,3 +270,6 @@ impl Drop for BrowserRelay {
         self.gateway.browsers.remove_browser(self.address.ip());
     }
 }
+
+#[cfg(test)]
+mod tests;

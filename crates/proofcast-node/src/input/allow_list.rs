@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use ipnet::IpNet;
 
 use super::InputUrlError;
+use crate::address_prefix::{canonicalize_prefix, contains_address};
 
 /// Address prefixes. An empty list restricts nothing.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -31,17 +32,12 @@ impl AllowList {
     }
 
     pub(super) fn is_allowed(&self, address: IpAddr) -> bool {
-        // A dual-stack socket reports IPv4 senders as IPv4-mapped IPv6 addresses.
-        self.is_empty()
-            || self
-                .0
-                .iter()
-                .any(|prefix| prefix.contains(&address.to_canonical()))
+        self.is_empty() || contains_address(&self.0, address)
     }
 
     /// The entries that are single IPv4 addresses.
     pub(super) fn list_ipv4_hosts(&self) -> Vec<Ipv4Addr> {
-        let select_host = |prefix: &IpNet| match prefix {
+        let select_host = |prefix: &IpNet| match canonicalize_prefix(*prefix) {
             IpNet::V4(prefix) if prefix.prefix_len() == 32 => Some(prefix.addr()),
             _ => None,
         };

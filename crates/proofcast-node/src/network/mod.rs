@@ -115,7 +115,7 @@ pub struct Transmit {
 }
 
 /// Replaces an IPv4-mapped IPv6 address with its IPv4 form, so that each endpoint has one address.
-fn canonicalize_address(mut address: SocketAddr) -> SocketAddr {
+pub fn canonicalize_address(mut address: SocketAddr) -> SocketAddr {
     address.set_ip(address.ip().to_canonical());
     address
 }

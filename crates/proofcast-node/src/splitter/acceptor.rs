@@ -18,6 +18,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use super::pending::PendingHandshakes;
 use super::server_link::ServerLinks;
 use super::{Update, UpdateSender};
+use crate::address_prefix::contains_address;
 use crate::clock::Clock;
 use crate::connection::{Connection, MAX_CONTROL_QUEUE_SIZE, read_frame};
 use crate::network::{Network, StreamListener};
@@ -95,7 +96,7 @@ impl<N: Network> Acceptor<N> {
     }
 
     fn is_gateway(&self, address: SocketAddr) -> bool {
-        (self.gateway_networks.iter()).any(|network| network.contains(&address.ip().to_canonical()))
+        contains_address(&self.gateway_networks, address.ip())
     }
 
     async fn open_connection(

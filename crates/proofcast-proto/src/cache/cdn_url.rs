@@ -52,7 +52,8 @@ impl FromStr for CdnUrl {
             && is_valid_address(&format!("{host}:{port}"))
             && (path.bytes()).all(|byte| byte.is_ascii_alphanumeric() || b"-._~/".contains(&byte));
         let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
-        let is_loopback = host == "localhost" || address.is_ok_and(|address| address.is_loopback());
+        let is_loopback = host == "localhost"
+            || address.is_ok_and(|address| address.to_canonical().is_loopback());
         let url = Self {
             text: text.to_owned(),
             is_loopback,

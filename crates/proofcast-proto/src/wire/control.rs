@@ -8,7 +8,7 @@ use bytes::Bytes;
 use proofcast_media::StartupHeader;
 use serde::{Deserialize, Serialize};
 
-use super::{PlaybackReport, Refusal, WaitingPass};
+use super::{PlaybackReport, Refusal, WaitingPass, WelcomeSignature};
 use crate::cache::BlockKeyPair;
 use crate::{
     BlockId, Certificate, ControlStreamId, DeliveryParameters, Epoch, EpochCertificate,
@@ -68,6 +68,8 @@ pub enum SplitterMessage {
     LastEndedMatch(MatchNumber),
     /// Precedes [`Refusal::NoMatch`] on a ticketed stream, for [`ViewerMessage::JoinAfterWait`].
     WaitingPass(WaitingPass),
+    /// Precedes the welcome if the join ends with a [`super::JoinNonce`].
+    WelcomeSignature(WelcomeSignature),
 }
 
 /// A message on the [`crate::ControlStream`] from the active splitter to a viewer.

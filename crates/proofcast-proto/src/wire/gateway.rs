@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::keys::Domain;
-use crate::{ConnectionId, PeerId, SecretKey, Signature, StreamId};
+use crate::{ConnectionId, PeerId, PublicKey, SecretKey, Signature, StreamId};
 
 /// Fits a session description without its fixed parts, or one ICE candidate.
 pub const MAX_SIGNALLING_SIZE: usize = 512;
@@ -40,6 +40,9 @@ pub enum GatewayMessage {
     Closed(ConnectionId),
     ProbeReply,
 }
+
+/// Follows a list of [`GatewayMessage`]s: the splitter's key for each [`GatewayMessage::Challenge`] in it.
+pub type ConnectionKeys = Vec<(ConnectionId, PublicKey)>;
 
 /// A gateway's first message on a connection. The browser's messages follow.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -10,6 +10,7 @@ mod refusal;
 mod signal;
 mod turn_key;
 mod waiting_pass;
+mod welcome_signature;
 
 pub use control::{
     EdgeQuotas, EpochStart, Join, LANDMARK_INTERVAL, Landmark, MAX_FAILED_ADDRESS_COUNT,
@@ -22,7 +23,8 @@ pub use datagram::{
     Datagram, IP_AND_UDP_HEADER_SIZE, MAX_DATAGRAM_SIZE, Message, Origin, Purpose, Scope, Slice,
 };
 pub use gateway::{
-    BrowserMessage, GatewayMessage, IdentityProof, Introduction, MAX_SIGNALLING_SIZE,
+    BrowserMessage, ConnectionKeys, GatewayMessage, IdentityProof, Introduction,
+    MAX_SIGNALLING_SIZE,
 };
 pub use link::Link;
 pub use link::PendingFragment;
@@ -37,6 +39,7 @@ pub use signal::{
 };
 pub use turn_key::TurnKey;
 pub use waiting_pass::WaitingPass;
+pub use welcome_signature::{JoinDigest, JoinNonce, WelcomeError, WelcomeSignature};
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;

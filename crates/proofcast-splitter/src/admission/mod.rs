@@ -24,7 +24,9 @@ use proofcast_proto::wire::Notice;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use proofcast_proto::wire::{Refusal, SplitterMessage, ViewerMessage, Welcome, decode_message};
+use proofcast_proto::wire::{
+    JoinDigest, Refusal, SplitterMessage, ViewerMessage, Welcome, decode_message,
+};
 use proofcast_proto::{
     Accusation, ConnectionId, MatchNumber, Proof, Revocation, SessionId, Time, TimerTable, millis,
 };
@@ -284,6 +286,7 @@ impl Admission {
                     address,
                     peer_id,
                     session: None,
+                    join_digest: None,
                 };
                 // The viewer checks its cache's stream against these, whatever the answer to its join.
                 for revocation in self.trust().revocations().list_revocations() {
@@ -305,6 +308,10 @@ impl Admission {
             ConnectionEvent::Message(bytes) => {
                 let connection = self.membership.connections().get_connection(id)?;
                 let Some(session) = connection.session else {
+                    let connection = Connection {
+                        join_digest: JoinDigest::from_message(bytes),
+                        ..connection
+                    };
                     return self.process_joins(now, service, |joins, conditions, membership| {
                         joins.handle_message(connection, bytes, conditions, membership, outbox)
                     });

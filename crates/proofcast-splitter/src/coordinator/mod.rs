@@ -389,6 +389,9 @@ impl Coordinator {
             JoinOutcome::NotActive(joiner) => self.cluster.handle_join_attempt(now, joiner),
             JoinOutcome::Accepted(join) => {
                 if let Some(welcome) = self.create_view(now).create_welcome(&join) {
+                    if let Some(message) = self.create_view(now).sign_welcome(&join, &welcome) {
+                        self.outbox.send_control(join.connection.id, message);
+                    }
                     self.admission.send_welcome(join, welcome, &mut self.outbox);
                 }
             }

@@ -3,7 +3,7 @@
 use proofcast_proto::Route;
 use std::time::Duration;
 
-use proofcast_proto::wire::{MediaPath, Welcome};
+use proofcast_proto::wire::{MediaPath, SplitterMessage, Welcome, WelcomeSignature};
 use proofcast_proto::{Time, millis};
 
 use super::media_source::MediaSource;
@@ -146,6 +146,17 @@ impl CoordinatorView<'_> {
             position_offset,
             next_block: active.next_block(),
         })
+    }
+
+    /// Returns the message that precedes `welcome`, if `join` has asked for a signature.
+    pub fn sign_welcome(self, join: &AcceptedJoin, welcome: &Welcome) -> Option<SplitterMessage> {
+        Some(SplitterMessage::WelcomeSignature(WelcomeSignature::sign(
+            self.config.stream,
+            self.cluster.role().as_active()?.key(),
+            join.connection.join_digest?,
+            welcome,
+            self.admission.trust().revocations(),
+        )))
     }
 
     pub fn create_heartbeat(self) -> Heartbeat {

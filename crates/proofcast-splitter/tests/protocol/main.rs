@@ -5,6 +5,7 @@ mod block_keys;
 mod feed_faults;
 mod forgery;
 mod group_selection;
+mod hostile_gateway;
 mod known_faults;
 mod manipulation;
 mod matches;

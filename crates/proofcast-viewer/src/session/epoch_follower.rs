@@ -219,6 +219,10 @@ impl EpochFollower {
         self.epochs.insert_revocation(revocation)
     }
 
+    pub fn set_unix_time(&mut self, unix_time_s: u64) {
+        self.epochs.set_unix_time(unix_time_s);
+    }
+
     pub fn record_ended_match(&mut self, number: MatchNumber) {
         self.last_ended_match = self.last_ended_match.max(Some(number));
     }

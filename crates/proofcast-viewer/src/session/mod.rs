@@ -8,6 +8,7 @@ mod media_connections;
 mod mtu_probe;
 mod paths;
 mod ticket_renewal;
+mod welcome_verifier;
 
 use proofcast_proto::wire::{MemberMessage, RosterState};
 use std::collections::VecDeque;
@@ -40,6 +41,7 @@ pub(crate) use events::{ResumeState, SessionEvent};
 use media_connections::MediaConnections;
 pub(crate) use paths::{PingReport, SplitterPaths};
 use ticket_renewal::TicketRenewal;
+use welcome_verifier::WelcomeVerifier;
 
 /// The expected number of members that notify a superseded splitter. Attackers may send none.
 const SUPERSEDED_NOTICES_PER_TEAM: usize = 8;
@@ -54,6 +56,8 @@ pub(crate) struct SplitterSession {
     monitor_credential: Option<Certificate>,
     ticket: Option<String>,
     ticket_renewal: TicketRenewal,
+    /// `None` if the connections themselves authenticate the splitter.
+    welcome_verifier: Option<Box<WelcomeVerifier>>,
     max_peer_count: Option<u16>,
     uses_udp: bool,
     connector: Connector,
@@ -86,6 +90,7 @@ impl SplitterSession {
             monitor_credential: config.monitor_credential.clone(),
             ticket: config.ticket.clone(),
             ticket_renewal: TicketRenewal::default(),
+            welcome_verifier: None,
             connector: Connector::new(now, config.splitters.clone()),
             max_peer_count: config
                 .max_peer_count
@@ -166,6 +171,14 @@ impl SplitterSession {
         self.ticket_renewal.enable_renewal();
     }
 
+    pub fn require_signed_welcomes(&mut self, seed: [u8; 32]) {
+        self.welcome_verifier = Some(Box::new(WelcomeVerifier::new(seed)));
+    }
+
+    pub fn set_unix_time(&mut self, unix_time_s: u64) {
+        self.follower.set_unix_time(unix_time_s);
+    }
+
     pub fn set_ticket(&mut self, ticket: String) {
         self.ticket = Some(ticket);
     }
@@ -187,10 +200,14 @@ impl SplitterSession {
                 .paths()
                 .map(|paths| Box::new(paths.create_resume(resume, self.channel.stream_id()))),
         };
-        let message = encode_message(&(
+        let mut message = encode_message(&(
             self.ticket_renewal.create_join_message(join),
             self.connector.list_failed_splitters(now),
         ));
+        if let Some(verifier) = &mut self.welcome_verifier {
+            verifier.retain_joins(|connection| self.connector.is_joining(connection));
+            message = verifier.append_nonce(connection, &message);
+        }
         self.notify_driver(ViewerEvent::SendControl {
             connection,
             message,
@@ -494,6 +511,11 @@ impl SplitterSession {
                 self.check_cached_stream();
             }
             SplitterMessage::WaitingPass(pass) => self.ticket_renewal.set_waiting_pass(pass),
+            SplitterMessage::WelcomeSignature(signature) => {
+                if let Some(verifier) = &mut self.welcome_verifier {
+                    verifier.handle_signature(connection, signature);
+                }
+            }
             _ => {}
         }
     }
@@ -547,6 +569,12 @@ impl SplitterSession {
     }
 
     fn handle_welcome(&mut self, now: Time, connection: ConnectionId, welcome: &Welcome) {
+        if let Some(verifier) = &mut self.welcome_verifier
+            && let Err(error) = verifier.verify_welcome(connection, welcome, self.follower.epochs())
+        {
+            self.connector.abandon_join(now, connection, &[]);
+            return self.notify_driver(ViewerEvent::WelcomeRejected(error));
+        }
         let Some(accepted) = self.follower.check_welcome(welcome) else {
             return self.reject_welcome(now, connection, welcome);
         };

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use anyhow::Result;
 use proofcast_local::{Feed, LocalBroadcast, Process, allocate_address};
 
+use crate::gateway::PAGE_FILES;
+
 pub struct BrowserDemo {
     _gateway: Process,
     broadcast: LocalBroadcast,
@@ -59,11 +61,29 @@ impl BrowserDemo {
     }
 }
 
+/// Copies only the page's files, because Cargo's `web` profile also writes to `source_directory`.
 fn copy_files(source_directory: &Path, output_directory: &Path) -> std::io::Result<()> {
     std::fs::create_dir(output_directory)?;
-    for entry in std::fs::read_dir(source_directory)? {
-        let entry = entry?;
-        std::fs::copy(entry.path(), output_directory.join(entry.file_name()))?;
+    for (name, _) in PAGE_FILES {
+        std::fs::copy(source_directory.join(name), output_directory.join(name))?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn package_is_copied_without_the_build_directories_beside_it() -> Result<()> {
+        let (source, output) = (tempfile::tempdir()?, tempfile::tempdir()?);
+        std::fs::create_dir(source.path().join("deps"))?;
+        for (name, _) in PAGE_FILES {
+            std::fs::write(source.path().join(name), name)?;
+        }
+        let output_directory = output.path().join("web");
+        copy_files(source.path(), &output_directory)?;
+        assert_eq!(output_directory.read_dir()?.count(), PAGE_FILES.len());
+        Ok(())
+    }
 }

@@ -21,6 +21,7 @@ impl JoinRequest {
                 address: ([10, 0, high, low], 1).into(),
                 peer_id: MemberRecord::create_numbered(number).peer_id,
                 session: None,
+                join_digest: None,
             },
             join: Join {
                 version: PROTOCOL_VERSION,

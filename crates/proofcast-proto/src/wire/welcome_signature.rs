@@ -1,0 +1,127 @@
+//! Authenticates a welcome to a viewer whose TLS connection ends at a gateway.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use super::{ViewerMessage, Welcome, decode_message, encode_message};
+use crate::keys::Domain;
+use crate::{KeyError, PublicKey, RevocationList, SecretKey, Signature, StreamId};
+
+/// Ends a join message, and asks for a [`WelcomeSignature`]. No two joins have the same one.
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct JoinNonce(pub [u8; 16]);
+
+/// The SHA-256 of a whole join message that ends with a [`JoinNonce`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct JoinDigest([u8; 32]);
+
+/// The epoch key's statement that a welcome answers one join.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WelcomeSignature {
+    /// The subjects of the splitter's revocations, so that a gateway cannot omit one.
+    revoked_keys: Vec<PublicKey>,
+    signature: Signature,
+}
+
+/// Why a viewer rejects a welcome that has passed through a gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum WelcomeError {
+    #[error(
+        "the answer to the join is not signed; the splitter needs an upgrade, or the gateway is faulty"
+    )]
+    Unsigned,
+    #[error("the gateway has altered the join or its answer")]
+    Altered,
+    #[error("the gateway has not passed on a revocation")]
+    MissingRevocation,
+    #[error("the broadcaster has revoked the splitter's key")]
+    RevokedKey,
+    #[error(
+        "the splitter's certificate has expired by this computer's clock; if the clock is right, the broadcaster must renew it"
+    )]
+    ExpiredCertificate,
+}
+
+impl JoinNonce {
+    /// Returns the encoded `join` with this nonce at its end, and the digest of that message.
+    pub fn append_to(self, join: &[u8]) -> (Bytes, JoinDigest) {
+        let message = [join, &self.0].concat();
+        let digest = JoinDigest::hash_message(&message);
+        (message.into(), digest)
+    }
+}
+
+impl JoinDigest {
+    /// Returns `None` unless `message` has a nonce.
+    pub fn from_message(message: &[u8]) -> Option<Self> {
+        decode_message::<(ViewerMessage, Vec<SocketAddr>, JoinNonce)>(message).ok()?;
+        Some(Self::hash_message(message))
+    }
+
+    fn hash_message(message: &[u8]) -> Self {
+        Self(Sha256::digest(message).into())
+    }
+}
+
+impl WelcomeSignature {
+    /// `epoch_key` must be the key in the certificate of `welcome`.
+    pub fn sign(
+        stream: StreamId,
+        epoch_key: &SecretKey,
+        join: JoinDigest,
+        welcome: &Welcome,
+        revocations: &RevocationList,
+    ) -> Self {
+        let revoked_keys =
+            Vec::from_iter((revocations.list_revocations()).map(|revocation| revocation.subject));
+        Self {
+            signature: epoch_key.sign(&encode_statement(stream, join, welcome, &revoked_keys)),
+            revoked_keys,
+        }
+    }
+
+    /// Checks that a key in force at `unix_time_s` has answered `join` with `welcome`, and that
+    /// `revocations` has all that the signer had.
+    pub fn verify(
+        &self,
+        join: JoinDigest,
+        welcome: &Welcome,
+        revocations: &RevocationList,
+        unix_time_s: u64,
+    ) -> Result<(), WelcomeError> {
+        let certificate = &welcome.epoch.certificate;
+        let stream = revocations.verify_epoch(certificate)?.stream();
+        let statement = encode_statement(stream, join, welcome, &self.revoked_keys);
+        certificate.key.verify(&statement, &self.signature)?;
+        if certificate.splitter.is_expired(unix_time_s) {
+            Err(WelcomeError::ExpiredCertificate)
+        } else if !(self.revoked_keys.iter()).all(|key| revocations.contains_key(*key)) {
+            Err(WelcomeError::MissingRevocation)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl From<KeyError> for WelcomeError {
+    fn from(error: KeyError) -> Self {
+        match error {
+            KeyError::Revoked => Self::RevokedKey,
+            _ => Self::Altered,
+        }
+    }
+}
+
+fn encode_statement(
+    stream: StreamId,
+    join: JoinDigest,
+    welcome: &Welcome,
+    revoked_keys: &[PublicKey],
+) -> Vec<u8> {
+    let fields = encode_message(&(welcome, revoked_keys));
+    Domain::Welcome.encode_statement(stream, &[&join.0, &fields])
+}
