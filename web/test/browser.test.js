@@ -5,6 +5,7 @@ import { execFileSync } from "node:child_process";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 
+import { startAlteringProxy } from "./altering-proxy.js";
 import { Broadcast, allocateAddresses, waitUntil, waitUntilHealthy } from "./broadcast.js";
 import { getStatus, launchBrowser, openHiddenTab, openTab } from "./tab.js";
 
@@ -185,6 +186,19 @@ describe("one tab", () => {
     // A tab starts at a random gateway, so most of the list is the isolated one.
     const link = broadcast.link.replace(/#gateways=([^,]+).*/, `#gateways=${`ws://${address}/gateway,`.repeat(4)}$1`);
     const page = await openTab(browser, broadcast, { link });
+    await waitUntil("frames are decoded", async () => (await getStatus(page)).frameCount > 10);
+    await page.close();
+  });
+
+  test("rejects an altered welcome, says so, and moves to the next gateway", async (context) => {
+    const proxy = await startAlteringProxy(broadcast.gateways[0].address);
+    context.after(() => proxy.close());
+    const [address] = await allocateAddresses(1);
+    const link = `${broadcast.link.split("#")[0]}#gateways=ws://127.0.0.1:${proxy.address().port}/gateway,ws://${address}/gateway`;
+    const page = await openTab(browser, broadcast, { link });
+    await waitUntil("the tab names the problem", async () => /has altered/.test((await getStatus(page)).problem));
+    assert.equal((await getStatus(page)).verified_chunk_count, 0);
+    broadcast.spawnCommand("honest", "gateway", "stream.link", "--listen", address);
     await waitUntil("frames are decoded", async () => (await getStatus(page)).frameCount > 10);
     await page.close();
   });
