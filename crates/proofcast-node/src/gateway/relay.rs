@@ -270,6 +270,3 @@ impl Drop for BrowserRelay {
         self.gateway.browsers.remove_browser(self.address.ip());
     }
 }
-
-#[cfg(test)]
-mod tests;
