@@ -4,7 +4,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-packages=(build-essential chromium conntrack curl etcd-client etcd-server ffmpeg iproute2 nftables nginx-light openssl prometheus python3-nacl python3-venv shellcheck)
+packages=(build-essential chromium conntrack curl etcd-client etcd-server faketime ffmpeg iproute2 nftables nginx-light openssl prometheus python3-nacl python3-venv shellcheck srt-tools)
 command -v npm >/dev/null || packages+=(nodejs npm)
 if ! dpkg --status "${packages[@]}" >/dev/null 2>&1; then
   as_root=(env DEBIAN_FRONTEND=noninteractive)
@@ -22,5 +22,6 @@ if [ $# = 0 ]; then
   export PROOFCAST_BINARY
   /usr/bin/python3 -m unittest discover --verbose --start-directory tests/independent || status=$?
   scripts/build-web.sh --hostile && scripts/build-web.sh && (cd web && npm test) || status=$?
+  PROOFCAST_WEB=$(realpath "${CARGO_TARGET_DIR:-target}/web") /usr/bin/python3 tests/known_bugs/run.py || status=$?
 fi
 exit "$status"

@@ -10,4 +10,5 @@ export default [
     languageOptions: { globals: { ...globals.browser, ...globals.node, Proofcast: "readonly" } },
     rules: { eqeqeq: "error" },
   },
+  { files: ["test/known_bugs/*.js"], rules: { "@typescript-eslint/no-require-imports": "off" } },
 ];
