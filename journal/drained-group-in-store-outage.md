@@ -8,7 +8,7 @@ All records go stale in an outage, so it had no target for a redirect.
 
 ## Fix
 
-A drained group judges the other records as of the last time at which its own advanced. If such a target has died since, the [viewer's own report](unreachable-group.md) excludes it.
+A drained group without a stream judges the other records as of the last time at which its own advanced. If such a target has died since, the [viewer's own report](unreachable-group.md) excludes it.
 
 ## Tests
 

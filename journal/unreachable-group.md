@@ -14,6 +14,8 @@ A viewer remembers each address to which it was redirected, and the addresses of
 
 The first idea was that a group stops publishing a vacancy when its members fall silent. That fails before a kickoff, and 8 s later when the members have timed out: an empty group has no evidence. It also does nothing for one viewer that alone cannot reach its group (MISS-12). A new `Readiness` value was dropped too, because an older standby would discard every heartbeat that carries it.
 
+A model tester broke the first version, in which a refusal counted as a failure for the rest of the search. A group that had once been full was never tried again, and the fifth session of an account entered another group. A refusal now clears the list.
+
 ## Tests
 
 `viewers_leave_an_unreachable_group_which_reports_itself_as_not_ready`, `every_viewer_plays_under_random_faults_of_one_group`. `viewers_that_waited_for_a_match_enter_the_groups_that_their_hashes_select` guards the balance at a kickoff.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use proofcast_proto::cache::{BlockFetch, BlockKey, BlockKeyPair, CachePath};
+use proofcast_proto::cache::{BlockFetch, BlockKey, BlockKeyPair, BlockObject, CachePath};
 use proofcast_proto::{BlockId, Content, Epoch, StreamId, Time, VerifiedManifest, millis};
 
 use crate::api::{FetchId, ViewerEvent};
@@ -28,12 +28,17 @@ const MAX_TRACKED_BLOCK_COUNT: usize = 128;
 /// The aliases of a live document in one second; exceeds the polls of one viewer in that time.
 const LIVE_ALIAS_COUNT: u32 = 4;
 
+/// The first keys follow the welcome by about a round trip. A block waits this long for them.
+const FIRST_KEY_TIMEOUT: Duration = millis(500);
+
 pub(crate) struct CacheClient {
     stream: StreamId,
     requests: BTreeMap<FetchId, Request>,
     request_count: u64,
     /// Newest first. Empty on a stream without tickets.
     keys: VecDeque<BlockKey>,
+    /// Encrypted bodies that arrived before the first keys, each with its arrival time.
+    deferred_responses: VecDeque<(FetchId, Bytes, Time)>,
     blocks: BTreeMap<BlockId, BlockRecord>,
     /// Set after a failed request for the live document.
     live_retry_token: Option<u32>,
@@ -68,6 +73,7 @@ impl CacheClient {
             requests: BTreeMap::new(),
             request_count: 0,
             keys: VecDeque::new(),
+            deferred_responses: VecDeque::new(),
             blocks: BTreeMap::new(),
             live_retry_token: None,
             live_requested_at: None,
@@ -123,6 +129,28 @@ impl CacheClient {
             range: None,
             request: self.insert_request(Request::LiveDocument(path)),
         })
+    }
+
+    /// Keeps `body` if it is encrypted and no key has arrived yet. Returns whether it did.
+    pub fn defer_response(&mut self, now: Time, request: FetchId, body: &Bytes) -> bool {
+        let is_deferred = self.keys.is_empty()
+            && BlockObject::parse(body).is_ok_and(|object| object.is_encrypted());
+        (self.deferred_responses).extend(is_deferred.then(|| (request, body.clone(), now)));
+        is_deferred
+    }
+
+    /// Returns a deferred response once keys have arrived, or after [`FIRST_KEY_TIMEOUT`].
+    pub fn poll_deferred_response(&mut self, now: Time) -> Option<CacheResponse> {
+        loop {
+            let (request, body, _) =
+                self.deferred_responses
+                    .pop_front_if(|(_, _, received_at)| {
+                        !self.keys.is_empty() || now - *received_at >= FIRST_KEY_TIMEOUT
+                    })?;
+            if let Some(response) = self.handle_response(request, Some(body), 0) {
+                return Some(response);
+            }
+        }
     }
 
     /// Returns `None` if `request` is not outstanding, or was a failed one for the live document.
@@ -201,7 +229,7 @@ impl CacheClient {
 #[cfg(test)]
 mod tests {
     use proofcast_proto::PublicKey;
-    use proofcast_proto::cache::{BlockKeySchedule, BlockObject};
+    use proofcast_proto::cache::BlockKeySchedule;
 
     use super::*;
     use crate::test_support::*;
@@ -239,6 +267,35 @@ mod tests {
                 Some(block.chunks[3..5].to_vec())
             ))
         );
+    }
+
+    #[test]
+    fn encrypted_block_waits_for_the_first_keys_until_the_timeout() {
+        let (block, certificate) = (create_block(300, 0), create_epoch_start(1).certificate);
+        let keys = BlockKeySchedule::new(&[1; 32]).derive_pair(certificate.key, get_block_id(0));
+        for has_keys in [true, false] {
+            let mut client = CacheClient::new(get_stream());
+            let (request, ..) = send_request(
+                &mut client,
+                &BlockFetch::for_whole_block(block.header.block),
+            );
+            for key in [None, Some(&keys[1])] {
+                let body = BlockObject::encode(&certificate, &block, key);
+                assert_eq!(
+                    client.defer_response(Time::ZERO, request, &body),
+                    key.is_some()
+                );
+            }
+            assert_eq!(client.poll_deferred_response(Time::ZERO), None);
+            if has_keys {
+                client.insert_keys(keys.clone());
+            }
+            let now = Time::ZERO + FIRST_KEY_TIMEOUT * u32::from(!has_keys);
+            assert!(matches!(
+                client.poll_deferred_response(now),
+                Some(CacheResponse::Block(_, contents)) if contents.is_some() == has_keys
+            ));
+        }
     }
 
     #[test]

@@ -476,6 +476,16 @@ impl Viewer {
         }
     }
 
+    fn handle_deferred_fetches(&mut self, now: Time) {
+        while let Some(CacheResponse::Block(fetch, contents)) =
+            (self.cache.as_mut()).and_then(|cache| cache.poll_deferred_response(now))
+        {
+            self.run_pipeline(now, |media, view, _| {
+                media.handle_fetched_block(view, fetch, contents)
+            });
+        }
+    }
+
     fn route_session_event(&mut self, now: Time, event: SessionEvent) {
         match event {
             SessionEvent::Driver(event) => self.events.push_back(event),
@@ -528,7 +538,8 @@ impl Viewer {
                 self.cache.iter_mut().for_each(CacheClient::discard_blocks);
             }
             SessionEvent::BlockKeys(keys) => {
-                (self.cache.iter_mut()).for_each(|cache| cache.insert_keys(keys))
+                (self.cache.iter_mut()).for_each(|cache| cache.insert_keys(keys));
+                self.handle_deferred_fetches(now);
             }
             SessionEvent::DownlinkSample(delay) => self.media.record_queue_delay(now, delay),
             SessionEvent::SplitterChanged => self.reporter.schedule_resubmission(now),
@@ -580,6 +591,11 @@ impl ViewerProtocol for Viewer {
 
     fn handle_fetch(&mut self, now: Time, request: FetchId, body: Option<Bytes>, unix_time_s: u64) {
         self.counters.cache_byte_count += body.as_ref().map_or(0, Bytes::len) as u64;
+        if let (Some(cache), Some(body)) = (&mut self.cache, &body)
+            && cache.defer_response(now, request, body)
+        {
+            return;
+        }
         let response = (self.cache.as_mut())
             .and_then(|cache| cache.handle_response(request, body, unix_time_s));
         match response.filter(|_| !self.is_stopped()) {
@@ -607,6 +623,7 @@ impl ViewerProtocol for Viewer {
                 TICK_INTERVAL
             };
             self.timers.set_deadline(Timer::Tick, now + interval);
+            self.handle_deferred_fetches(now);
             self.run_tick(now);
             if self.timers.is_expired(Timer::Leave, now) && !self.events.is_holding_media() {
                 self.session.finish_match(now);

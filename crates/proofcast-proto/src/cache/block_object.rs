@@ -81,6 +81,12 @@ impl BlockObject {
     pub fn manifest(&self) -> &Manifest {
         &self.manifest
     }
+
+    /// Returns whether the records have the length that encryption gives them.
+    pub fn is_encrypted(&self) -> bool {
+        self.records.len()
+            == self.manifest.length() + self.manifest.data_count() * BlockKey::TAG_SIZE
+    }
 }
 
 impl BlockFetch {

@@ -28,9 +28,12 @@ const REDIRECT_TIMEOUT: Duration = millis(2_500);
 /// A group that has sealed no media for this long has no stream. Shorter gaps occur in a takeover.
 const MAX_STREAM_IDLE_MS: u64 = 1_000;
 
-/// A group sends its viewers away once it has lacked a stream for this long while another had one.
+/// A group sends new viewers away once it has lacked a stream for this long while another had one.
 /// It exceeds the age of a record plus the recommended skew between two feeds.
 const MISSING_STREAM_TIMEOUT: Duration = millis(3_500);
+
+/// The same for members, to whom a needless move costs media. It allows for the largest skew, 8 s.
+const EVACUATION_TIMEOUT: Duration = millis(9_500);
 
 /// A viewer's report that this group has failed it counts for this long, unless a viewer is heard.
 const FAILURE_REPORT_LIFETIME: Duration = millis(120_000);
@@ -114,10 +117,14 @@ impl Directory {
         self.is_draining == Some(true)
     }
 
-    /// Returns whether this group sends its viewers to the others: it is drained, or lacks their stream.
+    /// Returns whether this group sends new viewers to the others: it is drained, or lacks their stream.
+    pub fn is_redirecting(&self, now: Time) -> bool {
+        self.is_draining() || self.has_lacked_stream_for(now, MISSING_STREAM_TIMEOUT)
+    }
+
+    /// Returns whether it sends its members to the others too.
     pub fn is_evacuating(&self, now: Time) -> bool {
-        self.is_draining()
-            || (self.stream_missing_since).is_some_and(|time| now - time >= MISSING_STREAM_TIMEOUT)
+        self.is_draining() || self.has_lacked_stream_for(now, EVACUATION_TIMEOUT)
     }
 
     /// Returns whether viewers have told other groups that this one failed them, after it last heard
@@ -252,13 +259,17 @@ impl Directory {
         }
     }
 
+    fn has_lacked_stream_for(&self, now: Time, duration: Duration) -> bool {
+        (self.stream_missing_since).is_some_and(|time| now - time >= duration)
+    }
+
     /// A group without a stream takes viewers only while no group has one, as before a kickoff.
     /// A drained group takes them only while it alone has the stream.
     fn list_redirect_targets(&self, now: Time) -> impl Iterator<Item = &GroupRecord> {
-        // A drained group may have no feed, so in an outage of the store it keeps the last targets.
+        // In an outage of the store, a drained group without a stream keeps the last targets.
         let read_at = (self.own_entry.as_ref())
             .and_then(|entry| entry.changed_at)
-            .filter(|time| self.is_draining() && now - *time > PUBLISH_INTERVAL)
+            .filter(|time| self.is_draining() && !self.has_stream && now - *time > PUBLISH_INTERVAL)
             .unwrap_or(now);
         let records = (self.groups.values())
             .filter(move |entry| entry.changed_at > Some(read_at - REDIRECT_TIMEOUT))

@@ -115,6 +115,14 @@ impl Membership {
                 (self.members.get_location(previous.session)).is_some_and(|location| {
                     self.placement.shard_lags().is_stalled(location.team_index)
                 });
+            if is_stalled
+                && (self
+                    .placement
+                    .select_team(&self.members, previous.get_team_hash(), is_monitor))
+                .is_none_or(|index| self.placement.shard_lags().is_overloaded(index))
+            {
+                return Err(Refusal::Overloaded);
+            }
             self.remove_member(
                 now,
                 previous.session,
@@ -415,6 +423,13 @@ impl Membership {
         let (session, location) = (self.placement.select_evicted_member(members, prefix))
             .and_then(|session| Some((session, members.get_location(session)?)))
             .ok_or(Refusal::AtCapacity)?;
+        if self
+            .placement
+            .shard_lags()
+            .is_overloaded(location.team_index)
+        {
+            return Err(Refusal::Overloaded);
+        }
         self.remove_member(now, session, Some(Refusal::AtCapacity), outbox);
         Ok(location.team_index)
     }

@@ -515,7 +515,7 @@ impl Admission {
     }
 
     fn has_vacancy(&self, now: Time) -> bool {
-        !self.directory.is_evacuating(now)
+        !self.directory.is_redirecting(now)
             && self.membership.placement().has_vacancy(self.members())
     }
 }

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use proofcast_proto::MatchNumber;
-use proofcast_proto::wire::TicketError;
+use proofcast_proto::wire::{Refusal, TicketError};
+use proofcast_proto::{AccountId, MatchNumber};
 use proofcast_splitter::{
     Command, DurableRecord, Limits, MatchState, SplitterConfig, SplitterEvent, SplitterStatus,
     StoreEvent,
@@ -21,6 +21,9 @@ const STORE_POLL_INTERVAL_MS: u64 = 250;
 
 /// Every viewer plays this long after a fault of one group began.
 const RECOVERY_TIMEOUT_MS: u64 = 10_000;
+
+/// A dead feed differs from a pause of the source only after the largest skew between two feeds.
+const DEAD_FEED_RECOVERY_TIMEOUT_MS: u64 = 13_000;
 
 /// Two groups of one splitter each, and the directory of their store.
 struct Groups {
@@ -172,7 +175,10 @@ fn every_viewer_plays_under_random_faults_of_one_group() {
                     groups.set_fault(index, *fault, is_present);
                     groups.network.add_viewers(random.random_range(0..4));
                 }
-                groups.run_for(RECOVERY_TIMEOUT_MS);
+                groups.run_for(match faults {
+                    [NoFeed, ..] if is_present => DEAD_FEED_RECOVERY_TIMEOUT_MS,
+                    _ => RECOVERY_TIMEOUT_MS,
+                });
                 assert_eq!(
                     groups.list_idle_viewers(),
                     [0; 0],
@@ -344,7 +350,67 @@ fn ticket_refusal_of_another_group_does_not_end_a_session() {
             groups.set_fault(0, fault, is_present);
             groups.run_for(5_000);
         }
-        assert!(groups.get_status(1).group.counters.refusal_count > 0);
+        let expected = ViewerEvent::Refused(Refusal::InvalidTicket(TicketError::Expired));
+        assert!((groups.network.viewers.iter()).any(|node| node.events.contains(&expected)));
         assert_eq!(groups.list_idle_viewers(), [0; 0]);
     }
+}
+
+#[test]
+fn group_that_failed_a_viewer_once_admits_it_when_the_other_is_full() {
+    let mut groups = Groups::start(1, |_, config| {
+        (config.limits.max_team_count, config.limits.team_capacity) = (1, 2)
+    });
+    groups.network.configure_viewer = |_, config| config.splitters.truncate(1);
+    groups.fill_first_group(2);
+    groups.network.add_viewers(1);
+    for is_present in [true, false] {
+        groups.set_fault(1, Fault::Unreachable, is_present);
+        groups.run_for(5_000);
+    }
+    assert_eq!(groups.count_members(), [2, 1]);
+}
+
+#[test]
+fn refusal_of_an_account_sends_no_viewer_to_another_group() {
+    let mut groups = Groups::start(1, |_, config| {
+        config.ticket_verifier = Some(Arc::new(|_| Ok(AccountId([1; 32]))))
+    });
+    groups.network.configure_viewer = |_, config| config.ticket = Some("valid".to_owned());
+    groups.network.add_viewers(8);
+    groups.run_for(15_000);
+    assert_eq!(groups.count_members().iter().sum::<usize>(), 4);
+}
+
+#[test]
+fn pause_of_the_source_moves_no_member_between_groups_with_skewed_feeds() {
+    let mut groups = Groups::start(1, |_, _| {});
+    groups.network.add_viewers(6);
+    groups.run_for(1_000);
+    let expected = groups.count_members();
+    for (index, is_present) in [(0, true), (1, true), (0, false), (1, false)] {
+        groups.set_fault(index, Fault::NoFeed, is_present);
+        groups.run_for(8_000);
+        assert_eq!(groups.count_members(), expected);
+    }
+}
+
+#[test]
+fn members_of_a_stalled_shard_keep_their_sessions_in_a_full_group() {
+    let mut network = Network::create(
+        1,
+        1,
+        0,
+        &Limits {
+            max_team_count: 2,
+            team_capacity: 3,
+            ..Limits::default()
+        },
+    );
+    network.add_viewers(6);
+    network.run_for(3_000);
+    network.splitters[0].set_stalled_shard(network.now, Some(1));
+    network.unreachable_index = Some(1);
+    network.run_for(5_000);
+    assert_eq!(network.splitters[0].get_status(network.now).viewer_count, 6);
 }

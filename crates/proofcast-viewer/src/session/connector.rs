@@ -407,8 +407,8 @@ impl Connector {
         if let Some(search) = &mut self.search {
             search.queue.clear();
             search.refused_round_count += 1;
-            // Otherwise every viewer that has waited for a match would avoid its own group.
-            if refusal == Refusal::NoMatch {
+            // A refusal is an answer, so every group gets another chance. In a surge that would only add joins.
+            if refusal != Refusal::Overloaded {
                 search.failure_times.clear();
             }
         }

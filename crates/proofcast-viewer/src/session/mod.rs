@@ -479,12 +479,13 @@ impl SplitterSession {
                 self.connector.abandon_join(now, connection, &addresses)
             }
             // A session needs no ticket, so another group's objection to one does not end it.
-            SplitterMessage::Refusal(Refusal::InvalidTicket(_))
+            SplitterMessage::Refusal(refusal @ Refusal::InvalidTicket(_))
                 if (self.paths()).is_some_and(|paths| {
                     self.connector.may_resume_elsewhere(now, connection, paths)
                 }) =>
             {
-                self.connector.abandon_join(now, connection, &[])
+                self.connector.abandon_join(now, connection, &[]);
+                self.notify_driver(ViewerEvent::Refused(refusal));
             }
             SplitterMessage::Refusal(refusal) => {
                 self.connector.abandon_join(now, connection, &[]);

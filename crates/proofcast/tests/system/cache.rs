@@ -192,10 +192,7 @@ fn ticketed_stream_is_ciphertext_in_nginx_and_only_members_play_it() -> Result<(
 
     link.cdn_url = Some(nginx.format_https_url().parse()?);
     let (ticket, address) = (format_ticket_argument("honest", 3_600), allocate_address()?);
-    // With a team, a viewer that joins just at a start point needs no block from the cache.
-    let mut command = harness.build_command(&format!(
-        "watch {link} --no-peers --http {address} {ticket}"
-    ));
+    let mut command = harness.build_command(&format!("watch {link} --http {address} {ticket}"));
     let log_path = harness.get_path("https.log");
     Process::spawn(&mut command, log_path.clone())?.wait_for_log("UnknownIssuer")?;
     let https_viewer = Process::spawn(command.env("SSL_CERT_FILE", "cache.pem"), log_path)?;
