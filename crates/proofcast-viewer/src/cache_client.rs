@@ -288,7 +288,7 @@ mod tests {
             }
             assert_eq!(client.poll_deferred_response(Time::ZERO), None);
             if has_keys {
-                client.insert_keys(keys.clone());
+                client.insert_keys(keys);
             }
             let now = Time::ZERO + FIRST_KEY_TIMEOUT * u32::from(!has_keys);
             assert!(matches!(

@@ -488,7 +488,8 @@ mod tests {
 
     #[test]
     fn join_that_timed_out_or_lost_its_connection_may_still_replace_the_session() {
-        let abandon: [(fn(&mut Connector), bool); 3] = [
+        type Action = fn(&mut Connector);
+        let cases: [(Action, bool); 3] = [
             (|_| {}, true),
             (
                 |connector| connector.handle_closed(Time::ZERO, ConnectionId(1)),
@@ -499,7 +500,7 @@ mod tests {
                 false,
             ),
         ];
-        for (end_first_join, expected) in abandon {
+        for (end_first_join, expected) in cases {
             let mut connector = Connector::new(Time::ZERO, vec![([192, 0, 2, 1], 1).into()]);
             connector.handle_timeout(Time::ZERO, &mut create_random(1));
             assert!(connector.handle_opened(Time::ZERO, ConnectionId(1)));
