@@ -92,10 +92,7 @@ impl FeedBuffer {
     pub fn is_steady_at(&self, time: Time) -> bool {
         // An outage contains one whole window.
         let window = FEED_TIMEOUT / 2 + self.usual_silence;
-        (0..4).all(|index| {
-            let end_time = time - window * index;
-            self.packets.has_packet_during(end_time - window..end_time)
-        })
+        self.packets.is_steady_at(time, window)
     }
 
     /// Returns whether the payload of `packet`, which has `index` in the timeline, may still come
@@ -190,10 +187,21 @@ impl FeedBuffer {
         end_time: Time,
     ) -> Option<Continuation<'_>> {
         let doubt = self.lock.get_doubt_at_end(timeline);
-        let index = match (doubt, self.lock.skew()) {
+        let skew = self
+            .lock
+            .skew()
+            .or_else(|| self.lock.find_lossy_skew(timeline));
+        let index = match (doubt, skew) {
             (Some(_), _) => self.lock.feed_index(),
-            (None, Some(skew)) => (self.lock.feed_index())
-                .max((self.packets).find_index(skew.to_feed_time(end_time) - ARRIVAL_JITTER)),
+            (None, Some(skew)) => {
+                // Unmatched packets follow the timeline's end, unless the timeline has lost them.
+                let has_loss = timeline.last_loss_index() >= Some(self.lock.timeline_index());
+                let time = match has_loss {
+                    true => skew.to_feed_time(end_time) + ARRIVAL_JITTER,
+                    false => skew.to_feed_time(end_time) - ARRIVAL_JITTER,
+                };
+                self.lock.feed_index().max(self.packets.find_index(time))
+            }
             (None, None) => self.packets.find_index(end_time),
         };
         let packet = self.packets.get_packet(index)?;

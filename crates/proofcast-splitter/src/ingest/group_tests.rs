@@ -1,6 +1,8 @@
 //! The ingests of a group, which exchange reports, batches and payloads without delay.
 
 use proofcast_proto::{PACKET_SIZE, Time, millis};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use super::tests::create_packet;
 use super::{BlockSealer, FeedState, Ingest};
@@ -125,6 +127,72 @@ fn repair_continues_from_the_other_standby_if_its_source_stops_before_it_replies
         group.run_until(1_500, get_number);
         assert_eq!(group.list_run_starts(), [0], "stop at step {stop_step}");
     }
+}
+
+#[test]
+fn standby_feed_that_is_switched_to_another_programme_stops_being_a_copy() {
+    for loss_step in [420, 460, 520, 1_400] {
+        let mut group = Group::new();
+        group.run_until(2_000, |index, step| match index {
+            0 => (!(loss_step..loss_step + 26).contains(&step)).then_some(step),
+            1 => Some(step + if step < 400 { 0 } else { OTHER_ENCODER + 5 }),
+            _ => None,
+        });
+        assert_eq!(group.list_run_starts(), [0, loss_step + 26]);
+        assert_eq!(group.ingests[1].skew(), None);
+    }
+}
+
+#[test]
+fn timeline_returns_from_a_standby_feed_that_was_switched_during_an_outage_of_the_own_feed() {
+    let mut group = Group::new();
+    group.run_until(2_500, |index, step| match index {
+        0 => (!(1_000..1_200).contains(&step)).then_some(step),
+        1 => Some(step + if step < 1_100 { 0 } else { OTHER_ENCODER + 5 }),
+        _ => None,
+    });
+    assert_eq!(group.list_run_starts().len(), 3);
+    assert!(group.output.last() < Some(&OTHER_ENCODER));
+}
+
+#[test]
+fn takeover_between_lossy_feeds_never_moves_backward() {
+    for seed in 0..12 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let (lag, loss_ratio) = (
+            random.random_range(0..800_u64),
+            random.random_range(0.2..0.6),
+        );
+        let losses = Vec::from_iter((0..6_000).map(|_| random.random_bool(loss_ratio)));
+        let get_number = |index: usize, step: u64| {
+            let number = step.checked_sub(*[0, lag].get(index)?)?;
+            (step < 900 || !losses[step as usize * 2 + index]).then_some(number)
+        };
+        let mut group = Group::new();
+        group.run_until(1_900, get_number);
+        group.take_over();
+        group.run_until(3_000, get_number);
+        let backward_step = group.output.windows(2).find(|pair| pair[0] >= pair[1]);
+        assert_eq!(backward_step, None, "seed {seed}, lag {lag}");
+        assert!(group.output.last() > Some(&(2_800 - lag)), "seed {seed}");
+    }
+}
+
+/// Known bug: for 10 s after a loss, the active splitter holds the only copy of the packets that wait
+/// for the cross-check with a lagging standby.
+#[test]
+#[should_panic(expected = "held packets were lost")]
+fn takeover_loses_no_packet_that_waited_for_the_cross_check() {
+    let get_number = |index: usize, step: u64| {
+        let number = step.checked_sub(*[0, 150].get(index)?)?;
+        (![500..505, 800..805][index].contains(&number)).then_some(number)
+    };
+    let mut group = Group::new();
+    group.run_until(910, get_number);
+    group.take_over();
+    group.run_until(1_500, get_number);
+    assert!(group.output.contains(&502) && group.output.contains(&1_000));
+    assert!(group.output.contains(&802), "held packets were lost");
 }
 
 impl Group {

@@ -429,7 +429,7 @@ impl Ingest {
             time: selection.due_at,
             payload: Some(payload),
         });
-        self.selector.record_append(selection);
+        self.selector.record_append(selection, &self.feeds);
         let timeline = self.timeline.packets();
         for (source, feed) in &mut self.feeds {
             if *source == selection.source {

@@ -1,7 +1,7 @@
 //! A window of numbered MPEG-TS packets that can be looked up by content.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -37,8 +37,11 @@ pub struct PacketLog {
     last_timestamp_index: Option<u64>,
     last_start_point_index: Option<u64>,
     last_source_change_index: Option<u64>,
+    last_loss_index: Option<u64>,
     /// Of every packet so far, expired ones included.
     pids: BTreeSet<u16>,
+    /// The time of each PID's last packet with a timestamp.
+    timestamp_times: BTreeMap<u16, Time>,
 }
 
 #[derive(Clone)]
@@ -126,6 +129,25 @@ impl PacketLog {
             .filter(|packet| Some(packet.time + MAX_TIMESTAMP_INTERVAL) >= self.end_time)
     }
 
+    /// Yields the PIDs that currently carry timestamps.
+    pub fn list_timestamp_pids(&self) -> impl Iterator<Item = u16> {
+        (self.timestamp_times.iter())
+            .filter(|(_, time)| Some(**time + MAX_TIMESTAMP_INTERVAL) >= self.end_time)
+            .map(|(pid, _)| *pid)
+    }
+
+    /// Returns whether each of the four `window`s before `time` has a packet.
+    pub fn is_steady_at(&self, time: Time, window: Duration) -> bool {
+        (0..4).all(|index| {
+            let end_time = time - window * index;
+            self.has_packet_during(end_time - window..end_time)
+        })
+    }
+
+    pub fn last_loss_index(&self) -> Option<u64> {
+        self.last_loss_index
+    }
+
     pub fn last_start_point_index(&self) -> Option<u64> {
         self.last_start_point_index
     }
@@ -155,12 +177,16 @@ impl PacketLog {
         }
         if summary.kind == PacketKind::Timestamp {
             self.last_timestamp_index = Some(index);
+            self.timestamp_times.insert(summary.pid, time);
         }
         if summary.is_start_point {
             self.last_start_point_index = Some(index);
         }
         if summary.boundary == Boundary::SourceChange {
             self.last_source_change_index = Some(index);
+        }
+        if summary.boundary.is_loss() {
+            self.last_loss_index = Some(index);
         }
         self.pids.insert(summary.pid);
         let previous_index = self.latest_indices.insert(summary.fingerprint, index);
@@ -194,6 +220,7 @@ impl PacketLog {
         self.end_time = (self.packets.back().map(|(packet, _)| packet.time)).or(self.end_time);
         self.last_start_point_index
             .take_if(|index| *index >= end_index);
+        self.last_loss_index.take_if(|index| *index >= end_index);
         self.last_source_change_index
             .take_if(|index| *index >= end_index);
     }

@@ -172,7 +172,9 @@ impl SourceSelector {
         if own.is_some_and(|own| !agrees(&own)) {
             self.record_own_loss(now);
         }
-        let continuity = if best.feed.lock().skew().is_none() {
+        let continuity = if best.feed.lock().skew().is_none()
+            && best.feed.lock().find_lossy_skew(timeline).is_none()
+        {
             Continuity::NewSource
         } else if !best.boundary.is_loss() {
             Continuity::Contiguous
@@ -196,11 +198,15 @@ impl SourceSelector {
     }
 
     /// Notes that the packet of `selection` is now the timeline's last.
-    pub fn record_append(&mut self, selection: &Selection) {
+    pub fn record_append(&mut self, selection: &Selection, feeds: &Feeds) {
+        // A standby's feed may continue with another programme after any gap.
+        let may_leave_own_stream = selection.continuity == Continuity::NewSource
+            || (selection.continuity != Continuity::Contiguous
+                && feeds[&Source::Own].lock().skew().is_some());
         match (&mut self.substitute, selection.source) {
             (_, Source::Own) => self.substitute = None,
             (Some(substitute), source) => substitute.set_source(source),
-            (None, source) if selection.continuity == Continuity::NewSource => {
+            (None, source) if may_leave_own_stream => {
                 self.substitute = Some(Substitute::new(source))
             }
             (None, _) => {}
@@ -306,7 +312,13 @@ fn is_better(other: &Continuation, best: &Continuation, end_time: Time) -> bool 
     let locked = if other.is_locked { other } else { best };
     let is_long_gap =
         locked.boundary.is_loss() && locked.get_timeline_time() - end_time > ARRIVAL_JITTER * 2;
-    if other.is_locked != best.is_locked && !(is_long_gap && is_copy(other) && is_copy(best)) {
+    // The unlocked feed may have been switched since its last match, so the two must share a later anchor.
+    if other.is_locked != best.is_locked
+        && !(is_long_gap
+            && is_copy(other)
+            && is_copy(best)
+            && other.compare_completeness(best).is_some())
+    {
         return other.is_locked;
     }
     if !is_copy(other) && !is_copy(best) {

@@ -63,5 +63,5 @@ fn are_separate_encoders(now: Time, feed: &FeedBuffer, other: &FeedBuffer) -> bo
     }
     let mut lock = TimelineLock::default();
     lock.update(feed.packets(), other.packets());
-    lock.skew().is_none()
+    lock.skew().is_none() && lock.find_lossy_skew(other.packets()).is_none()
 }

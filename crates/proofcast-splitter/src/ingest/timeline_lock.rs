@@ -4,10 +4,11 @@
 //! confirmed packet by packet, and ends at the first difference. Repetitive content has no anchors,
 //! so it delays a lock and cannot cause a wrong one.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::packet_log::{Boundary, LoggedPacket, PacketKind, PacketLog};
-use super::{ARRIVAL_JITTER, FEED_TIMEOUT};
+use super::{ARRIVAL_JITTER, FEED_TIMEOUT, MAX_SKEW};
 use proofcast_proto::{Time, millis};
 
 /// Two encoders can share their audio, and so some anchors. A feed is a copy of the timeline's
@@ -24,6 +25,15 @@ const PAYLOAD_ANCHOR_WINDOW: Duration = millis(250);
 
 /// Two muxers can share most packets of one encoder's video. Their tables or audio differ within this time.
 const MIN_EXACT_RUN_DURATION: Duration = millis(1_000);
+
+/// A feed is no copy any more once it and the timeline have both run this long without a match.
+const DIVERGENCE_DURATION: Duration = millis(1_000);
+
+/// Those packets must include this many anchors, because filler between two anchors cannot match.
+const MIN_DIVERGENT_ANCHOR_COUNT: usize = 3;
+
+/// Two copies that each lose half of their datagrams share a timestamp of each PID within this time.
+const LOSSY_MATCH_WINDOW: Duration = millis(3_000);
 
 /// How much later a feed receives a packet than the timeline is due to have it, in microseconds.
 /// It is negative for a feed that leads.
@@ -48,6 +58,8 @@ pub struct TimelineLock {
     is_exact: bool,
     /// When the last packet arrived that the timeline lacks although it shows no loss there.
     surplus_at: Option<Time>,
+    /// When each PID's last matching strong anchor arrived.
+    anchor_match_times: BTreeMap<u16, Time>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,10 +84,33 @@ impl TimelineLock {
             self.compare_packets(feed, timeline);
         }
         if matches!(self.state, State::Searching { .. })
-            && timeline.find_last_source_change() >= Some(self.cursor.timeline)
+            && (timeline.find_last_source_change() >= Some(self.cursor.timeline)
+                || self.has_diverged(feed, timeline))
         {
             self.clear_copy_evidence();
         }
+    }
+
+    /// Returns whether a former copy and `timeline` have had different packets for [`DIVERGENCE_DURATION`].
+    fn has_diverged(&self, feed: &PacketLog, timeline: &PacketLog) -> bool {
+        let has_evidence = self.copy_score > 0 || !self.anchor_match_times.is_empty();
+        let expected_at = timeline.end_time().map(|time| self.skew.to_feed_time(time));
+        let Some(end_time) = feed.end_time().min(expected_at).filter(|_| has_evidence) else {
+            return false;
+        };
+        let mut anchors = (feed.iterate_from(self.cursor.feed))
+            .take_while(|(_, packet)| packet.time <= end_time)
+            .filter(|(_, packet)| is_strong_anchor(packet, feed, timeline));
+        // The windows grow with the unmatched time, so that a feed that arrives in bursts diverges too.
+        let unmatched_duration = (end_time - self.anchored_at.unwrap_or(end_time)).min(MAX_SKEW);
+        unmatched_duration >= DIVERGENCE_DURATION
+            && [DIVERGENCE_DURATION / 4, unmatched_duration / 4]
+                .into_iter()
+                .any(|window| {
+                    feed.is_steady_at(end_time, window)
+                        && timeline.is_steady_at(self.skew.to_timeline_time(end_time), window)
+                })
+            && anchors.nth(MIN_DIVERGENT_ANCHOR_COUNT - 1).is_some()
     }
 
     fn compare_packets(&mut self, feed: &PacketLog, timeline: &PacketLog) {
@@ -140,6 +175,15 @@ impl TimelineLock {
         (self.copy_score >= MIN_COPY_SCORE).then_some(self.skew)
     }
 
+    /// Returns the skew of a feed that has matched timestamps on every PID. Losses on both sides can keep
+    /// it from counting as a copy, but it would still repeat the timeline if it continued at its live edge.
+    pub fn find_lossy_skew(&self, timeline: &PacketLog) -> Option<Skew> {
+        let since = *self.anchor_match_times.values().max()? - LOSSY_MATCH_WINDOW;
+        (timeline.list_timestamp_pids())
+            .all(|pid| self.anchor_match_times.get(&pid) >= Some(&since))
+            .then_some(self.skew)
+    }
+
     /// Returns whether a packet that arrived at or after `time` is known to be the timeline's.
     pub fn has_matched_since(&self, time: Time) -> bool {
         self.skew().is_some() && self.anchored_at >= Some(time)
@@ -186,9 +230,10 @@ impl TimelineLock {
         self.is_exact |= arrived_at - run_started_at.max(self.resumed_at) >= MIN_EXACT_RUN_DURATION;
     }
 
-    /// Matches before a change of the timeline's source say nothing about the new one.
+    /// Matches before a change of the timeline's source, or of the feed's, say nothing about the new one.
     fn clear_copy_evidence(&mut self) {
         (self.copy_score, self.is_exact, self.run_started_at) = (0, false, None);
+        self.anchor_match_times.clear();
     }
 
     /// Returns the arrival of the last packet between the cursor and `anchor` that only `feed` has,
@@ -241,11 +286,13 @@ impl TimelineLock {
             if doubt != Boundary::Clean && feed.is_anchor(packet) {
                 doubt = Boundary::Clean;
             }
-            if self.copy_score < MAX_COPY_SCORE && is_strong_anchor(packet, feed, timeline) {
-                self.copy_score += 1;
-            }
             if doubt == Boundary::Clean {
                 self.anchored_at = Some(packet.time);
+            }
+            if is_strong_anchor(packet, feed, timeline) {
+                self.copy_score = MAX_COPY_SCORE.min(self.copy_score + 1);
+                self.anchor_match_times
+                    .insert(packet.summary.pid, packet.time);
             }
             self.record_match(packet.time, expected.time);
             cursor.feed += 1;
