@@ -22,6 +22,7 @@ mod start_point;
 mod start_policy;
 mod startup_header;
 mod tables;
+mod timestamp;
 mod video;
 
 pub use datagram::DatagramFramer;
@@ -33,6 +34,7 @@ pub use replay::{ReplayBuffer, StartGate};
 pub use segmenter::{MediaSegment, Segmenter};
 pub use start_policy::FeedFault;
 pub use startup_header::StartupHeader;
+pub use timestamp::Timestamp;
 
 /// An 8 s test pattern (H.264 and AAC, 2 s GOP) that can be repeated end to end.
 ///

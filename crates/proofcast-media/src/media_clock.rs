@@ -58,7 +58,7 @@ pub(crate) struct MediaClock {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum ClockId {
+pub(crate) enum ClockId {
     Pcr(u16),
     Timestamp(u16),
 }
@@ -184,6 +184,6 @@ impl Clock {
 }
 
 /// Modular, so the 26.5-hour wraparound is a short step and a backward step is a long one.
-fn subtract_ticks(later: u64, earlier: u64) -> Duration {
+pub(crate) fn subtract_ticks(later: u64, earlier: u64) -> Duration {
     Duration::from_secs(later.wrapping_sub(earlier) & TICK_MASK) / TICKS_PER_SECOND
 }

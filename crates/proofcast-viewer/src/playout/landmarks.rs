@@ -2,17 +2,18 @@
 //! of another timeline.
 
 use std::collections::{HashMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
-use proofcast_media::{Packet, split_packets};
+use proofcast_media::{Packet, Timestamp, split_packets};
 
 use proofcast_proto::wire::{LANDMARK_INTERVAL, Landmark, MAX_LANDMARK_COUNT};
-use proofcast_proto::{Fingerprint, PACKET_SIZE, Time, millis};
+use proofcast_proto::{Epoch, Fingerprint, PACKET_SIZE, Time, millis};
 
 use crate::block_buffer::Block;
 
 /// After this long without a timestamp, a packet with only a payload serves as a landmark.
-const TIMESTAMP_TIMEOUT: Duration = millis(1_000);
+pub(super) const TIMESTAMP_TIMEOUT: Duration = millis(1_000);
 
 /// A successor repeats at most the largest skew between two feeds, 8 s, and what it sends again.
 const MAX_REPEAT_DURATION: Duration = millis(9_000);
@@ -33,14 +34,21 @@ pub(super) struct Landmarks {
     timestamp_played_at: Option<Time>,
     /// The position after the last played packet.
     end_position: u64,
+    /// When the block of the last played packet was sealed.
+    end_sealed_at: Time,
+    end_epoch: Epoch,
+    /// The time of playback so far, without the waits between epochs, in which the stream did not advance.
+    played_duration: Duration,
 }
 
-struct PlayedPacket {
-    position: u64,
-    fingerprint: Fingerprint,
-    sealed_at: Time,
+pub(super) struct PlayedPacket {
+    pub position: u64,
+    pub fingerprint: Fingerprint,
+    pub timestamp: Option<Timestamp>,
+    pub sealed_at: Time,
+    played_duration: Duration,
     /// Whether the source may lack packets between this landmark and the next.
-    precedes_gap: bool,
+    pub precedes_gap: bool,
 }
 
 /// Where the played packets end in another timeline.
@@ -55,15 +63,90 @@ impl Landmarks {
         self.history.is_empty()
     }
 
+    pub fn end_position(&self) -> u64 {
+        self.end_position
+    }
+
+    /// Yields the landmarks, newest first.
+    pub fn list_packets(&self) -> impl Iterator<Item = &PlayedPacket> {
+        self.history.iter()
+    }
+
+    /// Returns the newest landmark with a timestamp, unless the stream has too few to rely on.
+    pub fn find_newest_timed(&self) -> Option<&PlayedPacket> {
+        (self.history.iter().take(CONFIRMATION_COUNT)).find(|packet| packet.timestamp.is_some())
+    }
+
+    /// Returns whether a gap may follow a landmark at one of `positions`.
+    pub fn has_gap_in(&self, positions: Range<u64>) -> bool {
+        (self.history.iter())
+            .any(|packet| packet.precedes_gap && positions.contains(&packet.position))
+    }
+
+    /// Returns for how long media was played after `packet`, if that media may have a gap.
+    pub fn find_lossy_duration_since(&self, packet: &PlayedPacket) -> Option<Duration> {
+        self.has_gap_in(packet.position..self.end_position)
+            .then(|| self.played_duration - packet.played_duration)
+    }
+
+    /// Returns the time after which the newest landmark recurred, as it does in a byte-exact loop.
+    pub fn find_loop_period(&self) -> Option<Duration> {
+        let newest = self.history.front()?;
+        let previous = (self.history.iter().skip(1))
+            .find(|packet| packet.fingerprint == newest.fingerprint)?;
+        Some(newest.played_duration - previous.played_duration)
+    }
+
+    /// Returns whether `chunks` cannot be a repeat of what was played at their positions: they differ
+    /// from a landmark, or precede everything that a successor may repeat.
+    pub fn is_contradicted_by<'a>(
+        &self,
+        mut chunks: impl Iterator<Item = (u64, &'a [u8])>,
+    ) -> bool {
+        chunks.any(|(position, bytes)| {
+            self.history.iter().any(|played| {
+                played.compare_with(position, bytes).map_or(
+                    (position..self.end_position).contains(&played.position)
+                        && self.played_duration - played.played_duration > MAX_REPEAT_DURATION,
+                    |is_equal| !is_equal,
+                )
+            })
+        })
+    }
+
+    /// Adds `offset` to every position. Returns the new end position, unless that would be negative.
+    pub fn shift_positions(&mut self, offset: i64) -> Option<u64> {
+        self.end_position = self.end_position.checked_add_signed(offset)?;
+        for packet in &mut self.history {
+            packet.position = packet.position.wrapping_add_signed(offset);
+        }
+        Some(self.end_position)
+    }
+
+    /// Records that packets may be missing before the next ones.
+    pub fn record_gap(&mut self) {
+        if let Some(newest) = self.history.front_mut() {
+            newest.precedes_gap = true;
+        }
+    }
+
     /// Records that `packets` of `block` have been played from `position` on.
     pub fn record_packets(&mut self, block: &Block, position: u64, packets: &[u8]) {
         let sealed_at = block.sealed_at();
-        let has_gap = block
-            .manifest()
-            .is_some_and(|manifest| manifest.header().has_discontinuity);
+        let Some(header) = block.manifest().map(|manifest| manifest.header()) else {
+            return;
+        };
+        let (epoch, has_gap) = (header.block.epoch(), header.has_discontinuity);
+        if std::mem::replace(&mut self.end_epoch, epoch) == epoch {
+            self.played_duration += sealed_at - self.end_sealed_at;
+        }
+        // The positions of the landmarks stay in ascending order when an epoch has stale ones.
+        if position < self.end_position {
+            self.shift_positions(position.wrapping_sub(self.end_position) as i64);
+        }
         for (position, packet) in list_positioned_packets(position, packets) {
-            if let Some(newest) = self.history.front_mut() {
-                newest.precedes_gap |= has_gap;
+            if has_gap {
+                self.record_gap();
             }
             if packet.has_timestamp() {
                 self.timestamp_played_at = Some(sealed_at);
@@ -76,14 +159,17 @@ impl Landmarks {
             self.history.push_front(PlayedPacket {
                 position,
                 fingerprint: Fingerprint::new(packet),
+                timestamp: Timestamp::parse(packet),
                 sealed_at,
+                played_duration: self.played_duration,
                 precedes_gap: false,
             });
         }
-        let retained_count =
-            (self.history).partition_point(|packet| sealed_at - packet.sealed_at <= RETENTION);
+        let retained_count = (self.history)
+            .partition_point(|packet| self.played_duration - packet.played_duration <= RETENTION);
         self.history.truncate(retained_count);
         self.end_position = position + packets.len() as u64;
+        self.end_sealed_at = sealed_at;
     }
 
     /// Returns one landmark per [`LANDMARK_INTERVAL`], newest first.
@@ -117,11 +203,7 @@ impl Landmarks {
         mut chunks: impl Iterator<Item = (u64, &'a [u8])>,
     ) -> Option<bool> {
         let newest = self.history.front()?;
-        let packet = chunks.find_map(|(position, bytes)| {
-            let offset = usize::try_from(newest.position.checked_sub(position)?).ok()?;
-            split_packets(bytes.get(offset..)?).next()
-        })?;
-        Some(Fingerprint::new(packet) == newest.fingerprint)
+        chunks.find_map(|(position, bytes)| newest.compare_with(position, bytes))
     }
 
     /// If `chunks` of another timeline contain played packets, converts the landmarks to its positions.
@@ -130,10 +212,7 @@ impl Landmarks {
         chunks: impl Iterator<Item = (u64, &'a [u8])>,
     ) -> Option<Alignment> {
         let (index, offset) = self.find_match(chunks)?;
-        self.end_position = self.end_position.checked_add_signed(offset)?;
-        for packet in &mut self.history {
-            packet.position = packet.position.wrapping_add_signed(offset);
-        }
+        self.shift_positions(offset)?;
         let has_gap = self
             .history
             .range(..=index)
@@ -189,7 +268,18 @@ impl Landmarks {
     }
 }
 
-fn list_positioned_packets(position: u64, bytes: &[u8]) -> impl Iterator<Item = (u64, Packet<'_>)> {
+impl PlayedPacket {
+    /// Returns whether `bytes`, which start at `position`, have this packet, if they cover its position.
+    fn compare_with(&self, position: u64, bytes: &[u8]) -> Option<bool> {
+        let offset = usize::try_from(self.position.checked_sub(position)?).ok()?;
+        Some(Fingerprint::new(split_packets(bytes.get(offset..)?).next()?) == self.fingerprint)
+    }
+}
+
+pub(super) fn list_positioned_packets(
+    position: u64,
+    bytes: &[u8],
+) -> impl Iterator<Item = (u64, Packet<'_>)> {
     (position..).step_by(PACKET_SIZE).zip(split_packets(bytes))
 }
 

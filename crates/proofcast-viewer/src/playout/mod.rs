@@ -1,6 +1,7 @@
 //! Turns verified chunks into one ordered stream without repeats, across epochs and splitter groups.
 
 mod landmarks;
+mod media_order;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -14,7 +15,8 @@ use proofcast_proto::{
 
 use crate::block_buffer::{Block, BlockBuffer};
 use crate::epoch_table::EpochTable;
-use landmarks::Landmarks;
+use landmarks::{Landmarks, TIMESTAMP_TIMEOUT};
+use media_order::{Order, TimedPacket, find_order, is_other_encoder, list_timed_packets};
 
 /// No block is skipped within this time of a join, although its own deadline may have passed.
 const STARTUP_GRACE: Duration = millis(3_000);
@@ -25,6 +27,10 @@ const BURST_LEAD_TIME: Duration = millis(100);
 /// A feed that leads shortens a gap by up to its lead, so a gap is searched this much longer than it
 /// lasted. Blocks without any played packet may come from another encoder, and are skipped only this long.
 const MIN_GAP_SEARCH: Duration = millis(2_000);
+
+/// A successor sends its predecessor's last blocks again within this time. Later blocks below the
+/// played position are compared with what was played, because their positions may be stale.
+const RESEND_DURATION: Duration = millis(400);
 
 /// A keyframe spans at most this many blocks at ordinary bitrates.
 const KEYFRAME_BLOCK_COUNT: u64 = 2;
@@ -42,10 +48,24 @@ pub(crate) struct Playout {
     played_epoch: Epoch,
     landmarks: Landmarks,
     gap_search: Option<GapSearch>,
+    epoch_entry: EpochEntry,
+    /// Whether an unknown amount of media is missing before the next chunk that plays.
+    has_uncounted_gap: bool,
     start_block: BlockId,
     started_at: Time,
     /// Bytes from this position on follow the end of the match.
     end_position: Option<u64>,
+}
+
+/// What the blocks of a new epoch have shown before its first chunk plays.
+#[derive(Default)]
+struct EpochEntry {
+    epoch: Epoch,
+    /// When its first block with media was sealed.
+    first_sealed_at: Time,
+    /// When the current run of blocks without a timestamp began.
+    untimed_since: Option<Time>,
+    has_discontinuity: bool,
 }
 
 /// The search of a new epoch's blocks for the packets that were played after a gap.
@@ -84,9 +104,9 @@ impl Playout {
     /// Starts at `block` of another lineage. `position_offset` converts the played position, if known.
     pub fn start_at(&mut self, now: Time, block: BlockId, position_offset: Option<i64>) {
         self.move_to(block);
-        self.position = (self.position.zip(position_offset))
-            .and_then(|(position, offset)| position.checked_add_signed(offset));
-        self.landmarks = Landmarks::default();
+        self.position = (self.played_sealed_at.and(position_offset))
+            .and_then(|offset| self.landmarks.shift_positions(offset));
+        (self.played_epoch, self.epoch_entry) = Default::default();
         self.start_block = block;
         self.started_at = now;
         self.end_position = None;
@@ -109,9 +129,10 @@ impl Playout {
 
     pub fn get_played_position(&self, now: Time, lineage: Epoch) -> Option<PlayedPosition> {
         Some(PlayedPosition {
-            lineage,
+            // No splitter has the default lineage, so each looks unconverted landmarks up.
+            lineage: self.position.map_or(Epoch::default(), |_| lineage),
             landmarks: self.landmarks.list_landmarks(),
-            position: self.position?,
+            position: self.landmarks.end_position(),
             age_ms: u32::try_from((now - self.played_sealed_at?).as_millis()).unwrap_or(u32::MAX),
         })
     }
@@ -196,12 +217,27 @@ impl Playout {
         block: &Block,
         is_overdue: bool,
     ) -> PositionCheck {
-        let Some(manifest) = block.manifest().filter(|manifest| {
-            self.is_position_unverified()
-                && Some(manifest.header().position + manifest.length() as u64) > self.position
-        }) else {
+        let Some(manifest) = (block.manifest())
+            .filter(|manifest| self.is_position_unverified() && manifest.length() > 0)
+        else {
             return PositionCheck::Playable;
         };
+        if self.epoch_entry.epoch != self.block.epoch() {
+            self.epoch_entry = EpochEntry {
+                epoch: self.block.epoch(),
+                first_sealed_at: block.sealed_at(),
+                ..EpochEntry::default()
+            };
+        }
+        let header = manifest.header();
+        self.epoch_entry.has_discontinuity |= header.has_discontinuity;
+        let positions = header.position..header.position + manifest.length() as u64;
+        let is_below_position = Some(positions.end) <= self.position;
+        if is_below_position
+            && block.sealed_at() - self.epoch_entry.first_sealed_at < RESEND_DURATION
+        {
+            return PositionCheck::Playable;
+        }
         let is_confirmed = self
             .landmarks
             .compare_newest(list_chunks(blocks, self.block));
@@ -211,19 +247,108 @@ impl Playout {
         if !block.is_complete() && !is_overdue {
             return PositionCheck::NeedsChunks;
         }
+        if self.landmarks.find_newest_timed().is_some() {
+            return self.locate_by_timestamps(
+                blocks,
+                block,
+                positions,
+                is_confirmed == Some(false),
+            );
+        }
+        if is_below_position {
+            if !self.landmarks.is_contradicted_by(list_block_chunks(block)) {
+                return PositionCheck::Playable;
+            }
+            self.position = None;
+        }
         let alignment = self.landmarks.align_with(list_chunks(blocks, self.block));
         self.position =
             (alignment.as_ref().map(|alignment| alignment.end_position)).or(self.position);
         self.gap_search
             .take_if(|search| search.epoch != self.block.epoch());
-        let may_differ = self.gap_search.is_some()
-            || is_confirmed == Some(false)
-            || manifest.header().has_discontinuity;
+        let may_differ =
+            self.gap_search.is_some() || is_confirmed == Some(false) || header.has_discontinuity;
         match alignment.map(|alignment| alignment.landmark_before_gap) {
             Some(landmark @ Some(_)) => self.search_gap_end(block, landmark),
             None if may_differ => self.search_gap_end(block, None),
             _ => PositionCheck::Playable,
         }
+    }
+
+    /// Sets the position to the first packet of `block`, which spans `positions`, that is known to follow
+    /// the played ones. `is_contradicted` is set if the epoch has another packet at the newest landmark.
+    fn locate_by_timestamps(
+        &mut self,
+        blocks: &BlockBuffer,
+        block: &Block,
+        positions: Range<u64>,
+        is_contradicted: bool,
+    ) -> PositionCheck {
+        let packets = list_timed_packets(list_block_chunks(block));
+        let is_comparable = !is_other_encoder(&self.landmarks, &packets);
+        let orders = Vec::from_iter(packets.iter().map(|packet| match is_comparable {
+            true => (
+                packet.position,
+                find_order(&self.landmarks, packet, block.get_produced_at()),
+            ),
+            false => (packet.position, Order::Unrelated),
+        }));
+        let is_reached = self
+            .position
+            .is_some_and(|position| position < positions.end);
+        if is_reached && !is_contradicted && !self.epoch_entry.has_discontinuity {
+            let next = (orders.iter()).find(|(position, _)| Some(*position) >= self.position);
+            let is_gap_counted = self.position < Some(positions.start);
+            match next.map(|(_, order)| order) {
+                None if self.position == Some(positions.start) => return PositionCheck::Playable,
+                Some(Order::Next) => return PositionCheck::Playable,
+                Some(Order::Later) if is_gap_counted => return PositionCheck::Playable,
+                _ => {}
+            }
+        }
+        if is_comparable && let Some(position) = self.align_with_newest_landmark(blocks) {
+            self.position = Some(position);
+            self.has_uncounted_gap |= self.epoch_entry.has_discontinuity;
+            return PositionCheck::Playable;
+        }
+        if orders.is_empty() {
+            let since = *self
+                .epoch_entry
+                .untimed_since
+                .get_or_insert(block.sealed_at());
+            if block.sealed_at() - since < TIMESTAMP_TIMEOUT {
+                return PositionCheck::InsideGap;
+            }
+        } else {
+            self.epoch_entry.untimed_since = None;
+        }
+        if orders.iter().all(|(_, order)| *order == Order::Unrelated) {
+            self.position.take_if(|_| !is_reached);
+        } else {
+            let unplayed = (orders.iter().rev()).take_while(|(_, order)| *order != Order::Earlier);
+            let Some((position, _)) = unplayed
+                .filter(|(_, order)| *order != Order::Unrelated)
+                .last()
+            else {
+                self.position.take_if(|_| is_reached);
+                return PositionCheck::InsideGap;
+            };
+            self.position = Some(*position);
+        }
+        self.has_uncounted_gap = true;
+        PositionCheck::Playable
+    }
+
+    /// Returns where the played packets end, if the epoch has the newest landmark and no gap follows
+    /// that. Every iteration of a loop continues with the same bytes, so the latest one serves.
+    fn align_with_newest_landmark(&mut self, blocks: &BlockBuffer) -> Option<u64> {
+        let newest = (self.landmarks.find_newest_timed())
+            .filter(|newest| self.landmarks.find_lossy_duration_since(newest).is_none())?;
+        let TimedPacket { position, .. } = (list_timed_packets(list_chunks(blocks, self.block))
+            .into_iter())
+        .rfind(|packet| packet.fingerprint == newest.fingerprint)?;
+        let offset = position.wrapping_sub(newest.position) as i64;
+        self.landmarks.shift_positions(offset)
     }
 
     /// A successor may have packets that its predecessor's source lacked. No landmark identifies them,
@@ -293,8 +418,12 @@ impl Playout {
     fn count_gaps(&mut self, header: &BlockHeader, start: u64, output: &mut PlayoutOutput) {
         let skipped_size = start.saturating_sub(self.position.unwrap_or(start));
         output.skipped_chunk_count += skipped_size.div_ceil(CHUNK_SIZE as u64);
+        let has_uncounted_gap = std::mem::take(&mut self.has_uncounted_gap);
         let is_discontinuous = self.played_sealed_at.is_some()
-            && (header.has_discontinuity || self.position.is_none());
+            && (header.has_discontinuity || self.position.is_none() || has_uncounted_gap);
+        if is_discontinuous || skipped_size > 0 {
+            self.landmarks.record_gap();
+        }
         if is_discontinuous && self.discontinuous_block != Some(header.block) {
             self.discontinuous_block = Some(header.block);
             output.discontinuity_count += 1;
@@ -335,14 +464,20 @@ impl Playout {
 fn list_chunks(blocks: &BlockBuffer, last_block: BlockId) -> impl Iterator<Item = (u64, &[u8])> {
     (blocks.iterate_from(BlockId::new(last_block.epoch(), 0)))
         .take_while(move |(id, _)| *id <= last_block)
-        .filter_map(|(_, block)| Some((block, block.manifest()?)))
-        .flat_map(|(block, manifest)| {
-            (0..manifest.data_count()).filter_map(move |index| {
-                let position = manifest.header().position + (index * CHUNK_SIZE) as u64;
-                Some((position, &block.get_chunk(index)?.content().payload()[..]))
-            })
-        })
+        .flat_map(|(_, block)| list_block_chunks(block))
 }
 
+/// Yields the verified data chunks of `block`, with their positions.
+fn list_block_chunks(block: &Block) -> impl Iterator<Item = (u64, &[u8])> {
+    block.manifest().into_iter().flat_map(move |manifest| {
+        (0..manifest.data_count()).filter_map(move |index| {
+            let position = manifest.header().position + (index * CHUNK_SIZE) as u64;
+            Some((position, &block.get_chunk(index)?.content().payload()[..]))
+        })
+    })
+}
+
+#[cfg(test)]
+mod schedule_tests;
 #[cfg(test)]
 mod tests;

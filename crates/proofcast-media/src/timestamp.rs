@@ -1,0 +1,38 @@
+//! The timestamps by which two packets of one encoder can be ordered.
+
+use std::time::Duration;
+
+use crate::media_clock::{ClockId, subtract_ticks};
+use crate::packet::Packet;
+use crate::pes::PesHeader;
+
+/// One sample of a PID's PCR, or of its decoding time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Timestamp {
+    clock: ClockId,
+    ticks: u64,
+}
+
+impl Timestamp {
+    /// Returns the PCR of `packet`, or else its DTS or PTS.
+    pub fn parse(packet: Packet<'_>) -> Option<Self> {
+        let (clock, ticks) = match packet.pcr() {
+            Some(ticks) => (ClockId::Pcr(packet.pid()), ticks),
+            None => (
+                ClockId::Timestamp(packet.pid()),
+                PesHeader::parse(packet)?.get_decoding_time()?,
+            ),
+        };
+        Some(Self { clock, ticks })
+    }
+
+    /// Only the samples of one clock are comparable.
+    pub fn has_same_clock(self, other: Self) -> bool {
+        self.clock == other.clock
+    }
+
+    /// Modular, so the result is nearly 26.5 hours if `earlier` is in fact slightly later.
+    pub fn duration_since(self, earlier: Self) -> Duration {
+        subtract_ticks(self.ticks, earlier.ticks)
+    }
+}

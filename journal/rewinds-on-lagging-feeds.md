@@ -1,0 +1,29 @@
+# Rewinds on a lagging feed
+
+Found by model testers. Viewers played up to 5 s again in each of these cases.
+
+| Case | Cause |
+|---|---|
+| A drain or a takeover just after a join | No landmark matched, and that counted as "not played yet". |
+| Two drains, a group restart, a change of group behind a cache | A move discarded the landmarks. |
+| A successor has what its predecessor's feed had lost | No landmark lies in a gap, and unmatched blocks were skipped for only 2 s. |
+| A drain during a loop | The splitter matched the previous iteration, and the viewer trusted the offset. |
+| A takeover between two lossy feeds | Each loss lowered the copy score, so the successor's feed continued at its live edge. |
+
+**Invariant.** Output never moves backward, and every gap is counted. An ordinary takeover or drain loses and repeats no byte.
+
+**Fix.** Fingerprints order only packets that were played. PCRs and decoding times order all packets of one encoder, and are signed with
+them. A viewer keeps its landmarks across moves, with their timestamps. It trusts a position only if the newest landmark is there or the next
+timestamp follows. Otherwise it skips earlier packets, continues exactly after the newest landmark if that arrives, and else at the first later
+timestamp. Two ffmpeg processes start at the same timestamp, so a different packet at a played time shows another encoder, which plays at once.
+
+The same check at each discontinuity inside an epoch was rejected: the first seam of a loop looks like a rewind. The splitter covers that case.
+A feed that has matched timestamps on every PID keeps its skew, and after an unmatched loss it continues 100 ms late instead of 100 ms early.
+
+**Tests.** `playout/schedule_tests.rs` (`PROOFCAST_SEED_COUNT` sets the seeds), and `takeover_between_lossy_feeds_never_moves_backward`.
+
+**Cost.** A file that a restarted splitter replays within 10 s of its first start looks like a lag, and viewers wait for it.
+
+## Left
+- In a byte-exact loop, a lag of over half the period looks like a lead. A viewer that has not played across the seam cannot order the packets before it.
+- A stream without timestamps can still rewind a viewer that has played none of the new epoch's packets.
