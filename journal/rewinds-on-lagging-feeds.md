@@ -22,6 +22,9 @@ A feed that has matched timestamps on every PID keeps its skew, and after an unm
 
 **Tests.** `playout/schedule_tests.rs` (`PROOFCAST_SEED_COUNT` sets the seeds), and `takeover_between_lossy_feeds_never_moves_backward`.
 
+The first version repeated 1 to 13 packets in 4 of 1,000 seeds. It trusted a position that was off by less than one PCR interval, and it took a feed
+outage for a stream without timestamps. The last played packet and its continuity counter are now compared too.
+
 **Cost.** A file that a restarted splitter replays within 10 s of its first start looks like a lag, and viewers wait for it.
 
 ## Left

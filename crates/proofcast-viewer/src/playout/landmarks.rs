@@ -37,6 +37,7 @@ pub(super) struct Landmarks {
     /// When the block of the last played packet was sealed.
     end_sealed_at: Time,
     end_epoch: Epoch,
+    last_packet: Option<[u8; PACKET_SIZE]>,
     /// The time of playback so far, without the waits between epochs, in which the stream did not advance.
     played_duration: Duration,
 }
@@ -114,6 +115,32 @@ impl Landmarks {
         })
     }
 
+    /// Returns whether `chunks` have another packet than the last played one at its position, or, if they
+    /// start after it, do not continue its continuity counter.
+    pub fn is_end_contradicted_by<'a>(
+        &self,
+        chunks: impl Iterator<Item = (u64, &'a [u8])>,
+    ) -> bool {
+        let Some(last) = self.last_packet.as_ref().map(Packet::new) else {
+            return false;
+        };
+        for (position, packet) in
+            chunks.flat_map(|(position, bytes)| list_positioned_packets(position, bytes))
+        {
+            if position + PACKET_SIZE as u64 == self.end_position {
+                return packet.as_bytes() != last.as_bytes();
+            }
+            if position >= self.end_position
+                && packet.pid() == last.pid()
+                && let (Some(counter), Some(last_counter)) =
+                    (packet.continuity_counter(), last.continuity_counter())
+            {
+                return counter != (last_counter + 1) % 16;
+            }
+        }
+        false
+    }
+
     /// Adds `offset` to every position. Returns the new end position, unless that would be negative.
     pub fn shift_positions(&mut self, offset: i64) -> Option<u64> {
         self.end_position = self.end_position.checked_add_signed(offset)?;
@@ -170,6 +197,7 @@ impl Landmarks {
         self.history.truncate(retained_count);
         self.end_position = position + packets.len() as u64;
         self.end_sealed_at = sealed_at;
+        self.last_packet = packets.last_chunk().copied();
     }
 
     /// Returns one landmark per [`LANDMARK_INTERVAL`], newest first.

@@ -32,6 +32,9 @@ const MIN_GAP_SEARCH: Duration = millis(2_000);
 /// played position are compared with what was played, because their positions may be stale.
 const RESEND_DURATION: Duration = millis(400);
 
+/// The media time of a full block at the highest stream rate.
+const MIN_BLOCK_SPAN: Duration = millis(25);
+
 /// A keyframe spans at most this many blocks at ordinary bitrates.
 const KEYFRAME_BLOCK_COUNT: u64 = 2;
 
@@ -63,8 +66,8 @@ struct EpochEntry {
     epoch: Epoch,
     /// When its first block with media was sealed.
     first_sealed_at: Time,
-    /// When the current run of blocks without a timestamp began.
-    untimed_since: Option<Time>,
+    /// The media time of the current run of blocks without a timestamp.
+    untimed_duration: Duration,
     has_discontinuity: bool,
 }
 
@@ -241,19 +244,20 @@ impl Playout {
         let is_confirmed = self
             .landmarks
             .compare_newest(list_chunks(blocks, self.block));
-        if self.position.is_some() && is_confirmed == Some(true) {
+        let has_timestamps = self.landmarks.find_newest_timed().is_some();
+        let is_contradicted = is_confirmed == Some(false)
+            || (has_timestamps
+                && self
+                    .landmarks
+                    .is_end_contradicted_by(list_block_chunks(block)));
+        if self.position.is_some() && is_confirmed.is_some() && !is_contradicted {
             return PositionCheck::Playable;
         }
         if !block.is_complete() && !is_overdue {
             return PositionCheck::NeedsChunks;
         }
-        if self.landmarks.find_newest_timed().is_some() {
-            return self.locate_by_timestamps(
-                blocks,
-                block,
-                positions,
-                is_confirmed == Some(false),
-            );
+        if has_timestamps {
+            return self.locate_by_timestamps(blocks, block, positions, is_contradicted);
         }
         if is_below_position {
             if !self.landmarks.is_contradicted_by(list_block_chunks(block)) {
@@ -276,7 +280,7 @@ impl Playout {
     }
 
     /// Sets the position to the first packet of `block`, which spans `positions`, that is known to follow
-    /// the played ones. `is_contradicted` is set if the epoch has another packet at the newest landmark.
+    /// the played ones. `is_contradicted` is set if the epoch has other packets at the played position.
     fn locate_by_timestamps(
         &mut self,
         blocks: &BlockBuffer,
@@ -312,15 +316,13 @@ impl Playout {
             return PositionCheck::Playable;
         }
         if orders.is_empty() {
-            let since = *self
-                .epoch_entry
-                .untimed_since
-                .get_or_insert(block.sealed_at());
-            if block.sealed_at() - since < TIMESTAMP_TIMEOUT {
+            self.epoch_entry.untimed_duration +=
+                (block.sealed_at() - block.get_produced_at()).max(MIN_BLOCK_SPAN);
+            if self.epoch_entry.untimed_duration < TIMESTAMP_TIMEOUT {
                 return PositionCheck::InsideGap;
             }
         } else {
-            self.epoch_entry.untimed_since = None;
+            self.epoch_entry.untimed_duration = Duration::ZERO;
         }
         if orders.iter().all(|(_, order)| *order == Order::Unrelated) {
             self.position.take_if(|_| !is_reached);
