@@ -1,7 +1,7 @@
 //! Converts durable records between the state machine's types and the store's.
 
 use proofcast_proto::{AccountId, Epoch, MatchNumber, PublicKey, Revocation, Time};
-use proofcast_splitter::{Ban, BanKey, DurableRecord, MatchState, StoreEvent};
+use proofcast_splitter::{Ban, BanHolders, BanKey, DurableRecord, MatchState, StoreEvent};
 use proofcast_store::{ArchivedBan, BanRecord, Record, Store, StoreError, SyncOutput};
 
 /// The state machine takes about 1 ms for this many bans.
@@ -36,10 +36,8 @@ pub fn list_event_batches(
             .map(|group| StoreEvent::GroupRecord(group.record.clone().into())),
     );
     let state_records = output.state_records.iter().filter_map(decode_record);
-    let bans = (output.durable_bans.chunks(BAN_BATCH_SIZE)).map(|keys| {
-        let keys = keys.iter().map(convert_key).collect();
-        vec![StoreEvent::BansStored(keys)]
-    });
+    let bans = (output.durable_bans.chunks(BAN_BATCH_SIZE))
+        .map(|keys| create_ban_events(keys.iter()).to_vec());
     // The state records come first, so that a reservation goes to the spool before it is used.
     std::iter::once(state_records.map(StoreEvent::RecordStored).collect())
         .chain(bans)
@@ -53,9 +51,9 @@ pub fn list_driver_records(output: &SyncOutput) -> impl Iterator<Item = Record> 
         .cloned()
 }
 
-/// Returns the event that puts the bans of the host's archive in force, whatever the store has.
-pub fn create_archive_event(bans: &[ArchivedBan]) -> StoreEvent {
-    StoreEvent::BansStored(bans.iter().map(|ban| convert_key(&ban.key)).collect())
+/// Returns the events that put the bans of the host's archive in force, whatever the store has.
+pub fn create_archive_events(bans: &[ArchivedBan]) -> [StoreEvent; 2] {
+    create_ban_events(bans.iter().map(|ban| &ban.key))
 }
 
 /// Returns every record in `store` except the bans. The revocations are not verified.
@@ -77,7 +75,7 @@ pub fn write_record(store: &mut dyn Store, record: DurableRecord) -> Result<(), 
     encode_record(record, unix_time.as_millis() as u64).write_to(store)
 }
 
-/// `unix_ms` becomes the time of a ban.
+/// `unix_ms` becomes the time of a ban that has none.
 pub fn encode_record(record: DurableRecord, unix_ms: u64) -> Record {
     match record {
         DurableRecord::Ban(ban) => Record::Ban(encode_ban(ban, unix_ms)),
@@ -87,15 +85,19 @@ pub fn encode_record(record: DurableRecord, unix_ms: u64) -> Record {
             has_ended: state.has_ended,
         },
         DurableRecord::Epoch(epoch) => Record::Epoch(epoch.0),
+        DurableRecord::BanHolders(holders) => Record::BanHolders {
+            group_hash: holders.group_hash,
+            value: [holders.version, holders.server_count, holders.server_mask],
+        },
     }
 }
 
-pub fn encode_ban(ban: Ban, banned_at_unix_ms: u64) -> BanRecord {
+pub fn encode_ban(ban: Ban, unix_ms: u64) -> BanRecord {
     BanRecord {
         peer_id: ban.key.peer_id.0,
         account: ban.key.account.map(|account| account.0),
         proof: ban.proof.into(),
-        banned_at_unix_ms,
+        banned_at_unix_ms: ban.banned_at_unix_ms.unwrap_or(unix_ms),
         is_pardon: ban.key.is_pardon,
     }
 }
@@ -106,6 +108,7 @@ pub fn decode_record(record: &Record) -> Option<DurableRecord> {
         Record::Ban(ban) => DurableRecord::Ban(Ban {
             key: convert_key(&ban.key()),
             proof: ban.proof.clone().into(),
+            banned_at_unix_ms: Some(ban.banned_at_unix_ms),
         }),
         Record::Revocation(bytes) => DurableRecord::Revocation(Revocation::from_bytes(bytes).ok()?),
         Record::Match { number, has_ended } => DurableRecord::Match(MatchState {
@@ -113,11 +116,32 @@ pub fn decode_record(record: &Record) -> Option<DurableRecord> {
             has_ended: *has_ended,
         }),
         Record::Epoch(epoch) => DurableRecord::Epoch(Epoch(*epoch)),
+        &Record::BanHolders {
+            group_hash,
+            value: [version, server_count, server_mask],
+        } => DurableRecord::BanHolders(BanHolders {
+            group_hash,
+            version,
+            server_count,
+            server_mask,
+        }),
         Record::EpochLead { .. } => return None,
     })
 }
 
-fn convert_key(key: &proofcast_store::BanKey) -> BanKey {
+fn create_ban_events<'a>(
+    keys: impl Iterator<Item = &'a proofcast_store::BanKey> + Clone,
+) -> [StoreEvent; 2] {
+    let times = keys
+        .clone()
+        .map(|key| (convert_key(key), key.banned_at_unix_ms));
+    [
+        StoreEvent::BanTimesStored(times.collect()),
+        StoreEvent::BansStored(keys.map(convert_key).collect()),
+    ]
+}
+
+pub fn convert_key(key: &proofcast_store::BanKey) -> BanKey {
     BanKey {
         peer_id: PublicKey(key.peer_id),
         account: key.account.map(AccountId),

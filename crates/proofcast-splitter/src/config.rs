@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use proofcast_proto::cache::BlockKeySchedule;
-use proofcast_proto::wire::TicketError;
+use proofcast_proto::wire::{AccountSealKey, TicketError};
 use proofcast_proto::{AccountId, Certificate, OutOfRange, Role, SecretKey, StreamId, check_range};
 
 use crate::delivery_config::DeliveryConfig;
@@ -71,8 +71,8 @@ pub struct Limits {
     /// Without tickets: whether teams, a full group's capacity and bans are accounted by prefix.
     /// A load test whose remote viewers choose their teams turns it off.
     pub prefix_fairness: bool,
-    /// How long a starting process waits for the records of its group's silent processes before it
-    /// admits viewers. The default covers a restart by a supervisor, and not the reboot of a host.
+    /// How long a starting process waits for the silent processes of its group that are not known
+    /// to have run. It waits without a limit for one that may hold a ban.
     pub catch_up_timeout_s: u32,
 }
 
@@ -173,6 +173,7 @@ impl SplitterConfig {
 pub struct TeamConfig {
     pub stream: StreamId,
     pub capacity: usize,
+    pub account_seal_key: AccountSealKey,
     pub delivery: DeliveryConfig,
 }
 
@@ -181,6 +182,7 @@ impl TeamConfig {
         Self {
             stream: config.stream,
             capacity: config.limits.team_capacity as usize,
+            account_seal_key: AccountSealKey::new(&config.placement_secret),
             delivery: config.delivery.clone(),
         }
     }

@@ -44,7 +44,8 @@ pub enum ConnectionEvent<'a> {
     Closed,
 }
 
-/// From the link to another process of the group.
+/// From the link to another process. The server indices from `servers.len()` on are the processes of
+/// the other groups, in any fixed order. Those exchange only durable records.
 #[derive(Clone, Debug)]
 pub enum ServerEvent<'a> {
     /// The outbound link is up. Messages were dropped while it was down.
@@ -69,6 +70,10 @@ pub enum StoreEvent {
     QuarantineRecovered(Bytes),
     /// A stored record other than a ban.
     RecordStored(DurableRecord),
+    /// The stored times of the bans in the next [`Self::BansStored`], in Unix milliseconds.
+    BanTimesStored(Vec<(BanKey, u64)>),
+    /// The spool has synced the bans of these peers to the disk.
+    BansSpooled(Vec<PeerId>),
     /// Bans that are durable, whichever process stored them.
     BansStored(Vec<BanKey>),
     /// The proof of a stored ban, for other processes that cannot reach the store.
@@ -91,6 +96,8 @@ pub enum Command {
     EnablePublications,
     /// Sets the wall time against which certificates expire, and with which live documents are dated.
     SetUnixTime { seconds: u64 },
+    /// Sets the clock that dates new bans. Without it, the driver dates them.
+    SetWallClock { unix_ms: u64 },
 }
 
 /// What a driver is to carry out, or may log.
@@ -117,7 +124,8 @@ pub enum SplitterEvent {
     },
     /// The active splitter was asked to stop, and no standby is ready to take over.
     NoSuccessor,
-    /// Spool and store the ban, retrying until it is durable. Answer with [`StoreEvent::BansStored`].
+    /// Spool and store the ban, retrying until it is durable. Answer with [`StoreEvent::BansSpooled`]
+    /// and [`StoreEvent::BansStored`].
     CommitBan(Ban),
     /// Spool the record, and write it to the store whenever that lacks it.
     MergeRecord(DurableRecord),
@@ -197,6 +205,20 @@ pub enum DurableRecord {
     Match(MatchState),
     /// Every epoch up to this one has been reserved.
     Epoch(Epoch),
+    /// Goes only to the spool and the store.
+    BanHolders(BanHolders),
+}
+
+/// The processes of a group that may hold a ban which the store lacks. A group's greatest record counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BanHolders {
+    /// Of the group's name.
+    pub group_hash: u64,
+    pub version: u64,
+    /// In the config of the writer.
+    pub server_count: u64,
+    /// One bit for each server index.
+    pub server_mask: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -204,6 +226,9 @@ pub struct Ban {
     pub key: BanKey,
     /// An encoded [`proofcast_proto::Proof`], or empty if this process lacks it.
     pub proof: Bytes,
+    /// `None` if this process lacks it. Encodings carry it as trailing data, which older releases ignore.
+    #[serde(skip)]
+    pub banned_at_unix_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -213,6 +238,21 @@ pub struct BanKey {
     /// Cancels the ban of `account` that rests on `peer_id`, which itself stays banned. A pardon is
     /// stored, spooled and replicated like a ban without a proof.
     pub is_pardon: bool,
+}
+
+impl DurableRecord {
+    pub(crate) fn get_ban_time(&self) -> Option<u64> {
+        match self {
+            Self::Ban(ban) => ban.banned_at_unix_ms,
+            _ => None,
+        }
+    }
+
+    pub(crate) fn set_ban_time(&mut self, unix_ms: Option<u64>) {
+        if let Self::Ban(ban) = self {
+            ban.banned_at_unix_ms = unix_ms;
+        }
+    }
 }
 
 impl From<BanKey> for DurableRecord {
@@ -226,6 +266,7 @@ impl From<BanKey> for Ban {
         Self {
             key,
             proof: Bytes::new(),
+            banned_at_unix_ms: None,
         }
     }
 }

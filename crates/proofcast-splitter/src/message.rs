@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use proofcast_proto::wire::{DatagramCounts, EpochStart, Notice, Refusal, Resume};
+use proofcast_proto::wire::{AccountSeal, DatagramCounts, EpochStart, Notice, Refusal, Resume};
 use proofcast_proto::{
     Accusation, ConnectionId, Epoch, EpochCertificate, PeerId, Revocation, SealedBlock, SecretKey,
     SessionId, Time,
@@ -145,9 +145,9 @@ pub struct Activation {
 
 /// An unchecked report against a forger.
 pub enum Report {
-    /// An encoded proof.
-    Proof(Bytes),
-    Accusation(Box<Accusation>),
+    /// An encoded proof, and the seal of the accused from the reporter's roster.
+    Proof(Bytes, Option<AccountSeal>),
+    Accusation(Box<Accusation>, Option<AccountSeal>),
 }
 
 #[derive(Clone, Default)]

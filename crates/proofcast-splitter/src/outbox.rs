@@ -80,6 +80,9 @@ impl Outbox {
             ServerMessage::Heartbeat(heartbeat) => {
                 encode_message(&(message, self.last_message_id, heartbeat.extension))
             }
+            ServerMessage::Record(records) => {
+                encode_message(&(message, self.last_message_id, records.list_ban_times()))
+            }
             _ => encode_message(&(message, self.last_message_id)),
         };
         for server_index in server_indices {

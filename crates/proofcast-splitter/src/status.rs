@@ -17,6 +17,9 @@ pub struct SplitterStatus {
     pub readiness: Readiness,
     /// Whether it admits no new session, because a silent process of its group may hold bans that the store lacks.
     pub is_catching_up: bool,
+    /// The processes in `group.splitters` for whose bans it waits without a timeout.
+    #[serde(default)]
+    pub awaited_splitter_indices: Vec<usize>,
     /// This process's index in `group.splitters`.
     pub splitter_index: usize,
     /// The active splitter's epoch, or 0 before one is known.
@@ -70,6 +73,8 @@ pub enum Readiness {
     ShuttingDown,
     /// Viewers and other splitters refuse new connections with this process.
     CertificateExpired,
+    /// See [`SplitterStatus::is_catching_up`]. No [`ProcessState`] has it, because older releases decode those.
+    CatchingUp,
 }
 
 /// One configured process of a group.
@@ -192,6 +197,23 @@ pub struct SplitterCounters {
 }
 
 impl SplitterStatus {
+    /// Returns which hosts this process waits for without a timeout, and what ends the wait.
+    pub fn describe_awaited_splitters(&self) -> Option<String> {
+        let addresses = Vec::from_iter((self.awaited_splitter_indices.iter()).map(|index| {
+            match self.group.splitters.get(*index) {
+                Some(splitter) if !splitter.address.is_empty() => splitter.address.clone(),
+                _ => format!("entry {} of its group", index + 1),
+            }
+        }));
+        (!addresses.is_empty()).then(|| {
+            format!(
+                "the splitter admits no new viewer until it has the bans of {}; start a splitter there, \
+                 or remove a host that is gone from [groups] and restart this splitter",
+                addresses.join(" and ")
+            )
+        })
+    }
+
     /// Returns whether this process's own feed exceeds [`crate::MAX_STREAM_KBPS`].
     pub fn is_feed_above_limit(&self) -> bool {
         self.get_own_state().is_feed_above_limit

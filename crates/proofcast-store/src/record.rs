@@ -27,6 +27,12 @@ pub enum Record {
     EpochLead {
         end_unix_s: u32,
     },
+    /// The processes of a group that may hold a ban which the store lacks.
+    BanHolders {
+        group_hash: u64,
+        /// The version, the server count and the server mask. The greatest value counts.
+        value: [u64; 3],
+    },
 }
 
 /// State records, of which none implies another.
@@ -34,7 +40,8 @@ pub enum Record {
 pub(crate) struct StateSet(Vec<Record>);
 
 impl Record {
-    /// Adds the record to `store`. No write can undo a concurrent one.
+    /// Adds the record to `store`. No write can undo a concurrent one, except that of
+    /// [`Self::BanHolders`], which the next synchronization repeats.
     pub fn write_to(&self, store: &mut dyn Store) -> Result<(), StoreError> {
         match self {
             Self::Ban(ban) => store.insert_bans(std::slice::from_ref(ban)),
@@ -50,6 +57,14 @@ impl Record {
             Self::EpochLead { end_unix_s } => {
                 store.put_record(Table::EpochLeads, &format!("{end_unix_s:010}"), &[])?;
                 store.trim_records(Table::EpochLeads, 1)
+            }
+            Self::BanHolders { group_hash, value } => {
+                let text = format_ban_holders(*group_hash, *value);
+                store.put_record(
+                    Table::BanHolders,
+                    &format!("{group_hash:x}"),
+                    text.as_bytes(),
+                )
             }
         }
     }
@@ -71,6 +86,13 @@ impl Record {
                     has_ended: has_other_ended,
                 },
             ) => (number, has_ended) >= (other_number, has_other_ended),
+            (
+                Self::BanHolders { group_hash, value },
+                Self::BanHolders {
+                    group_hash: other_hash,
+                    value: other_value,
+                },
+            ) => group_hash == other_hash && value >= other_value,
             _ => self == other,
         }
     }
@@ -93,6 +115,9 @@ pub fn read_state_records(store: &mut dyn Store) -> Result<Vec<Record>, StoreErr
         records.push(parse_match_key(&key).ok_or_else(create_error)?);
     }
     records.extend(read_epoch_lead(store)?);
+    for (_, text) in store.list_records(Table::BanHolders, "", NO_LIMIT)? {
+        records.extend(str::from_utf8(&text).ok().and_then(parse_ban_holders));
+    }
     let epoch = store.get_epoch_counter()?;
     records.extend((epoch > 0).then_some(Record::Epoch(epoch)));
     Ok(records)
@@ -132,6 +157,20 @@ impl FromIterator<Record> for StateSet {
         }
         set
     }
+}
+
+pub(crate) fn format_ban_holders(group_hash: u64, [version, count, mask]: [u64; 3]) -> String {
+    format!("{group_hash:x}-{version:x}-{count:x}-{mask:x}")
+}
+
+pub(crate) fn parse_ban_holders(text: &str) -> Option<Record> {
+    let mut numbers = text
+        .split('-')
+        .map(|part| u64::from_str_radix(part, 16).ok());
+    Some(Record::BanHolders {
+        group_hash: numbers.next()??,
+        value: [numbers.next()??, numbers.next()??, numbers.next()??],
+    })
 }
 
 fn format_match_key(number: u32, has_ended: bool) -> String {

@@ -136,6 +136,7 @@ impl From<Id> for Scope {
 /// A map of one stream's records, ordered by key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Table {
+    BanHolders,
     EpochLeads,
     Matches,
     Reports,
@@ -146,6 +147,7 @@ pub enum Table {
 impl Table {
     pub fn name(self) -> &'static str {
         match self {
+            Self::BanHolders => "ban_holders",
             Self::EpochLeads => "epoch_leads",
             Self::Matches => "matches",
             Self::Reports => "reports",

@@ -115,7 +115,7 @@ impl ViewerHooks for Viewer {
         let has_capacity = self.session().can_submit_report();
         if has_capacity {
             self.update_session(now, |session, _| {
-                session.send_submission(now, Submission::Proof(proof));
+                session.send_submission(now, Submission::Proof(proof, None));
                 session.send_segments(now);
             });
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use proofcast_proto::wire::{DeliveryMode, Message, Purpose, Signal};
+use proofcast_proto::wire::{AccountSeal, DeliveryMode, Message, Purpose, Signal};
 use proofcast_proto::{
     Accusation, BlockId, ConnectionId, Content, PeerId, RelayStatement, Signature, Slot, Time,
 };
@@ -42,6 +42,8 @@ pub(crate) struct Sender {
     pub peer_id: PeerId,
     pub signature: Signature,
     pub is_signature_verified: bool,
+    /// As of the arrival, because the identity can return under another account before the detection.
+    pub account_seal: Option<AccountSeal>,
     pub purpose: Purpose,
 }
 
@@ -66,8 +68,8 @@ pub(crate) enum ForgeryKind {
 /// One attempt to deliver a report to the splitter.
 #[derive(Debug, PartialEq)]
 pub(crate) enum Submission {
-    Proof(Bytes),
-    Accusation(Accusation),
+    Proof(Bytes, Option<AccountSeal>),
+    Accusation(Accusation, Option<AccountSeal>),
 }
 
 /// What the active splitter has reported about the stream.
@@ -156,6 +158,7 @@ impl Arrival {
                 peer_id,
                 signature,
                 is_signature_verified: false,
+                account_seal: None,
                 purpose,
             }),
             received_at,

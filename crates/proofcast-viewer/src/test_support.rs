@@ -149,6 +149,7 @@ pub fn create_epoch(number: u32) -> VerifiedEpoch {
 
 pub fn create_entry(index: u16) -> RosterEntry {
     RosterEntry {
+        account_seal: None,
         peer_id: create_key(index as u8).public_key(),
         nonce: index.into(),
         revision: 1,

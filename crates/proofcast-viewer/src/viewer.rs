@@ -249,7 +249,11 @@ impl Viewer {
                     .filter(|entry| {
                         !entry.is_receive_only && !self.reporter.has_proof(entry.peer_id)
                     })
-                    .and_then(|entry| Arrival::from_peer(now, slot, entry.peer_id, message))
+                    .and_then(|entry| {
+                        let mut arrival = Arrival::from_peer(now, slot, entry.peer_id, message)?;
+                        arrival.sender.as_mut()?.account_seal = entry.account_seal;
+                        Some(arrival)
+                    })
                     .map_or(DatagramOutcome::Ignored, |arrival| {
                         self.run_pipeline(now, |media, view, _| media.handle_content(view, arrival))
                     })
@@ -424,6 +428,10 @@ impl Viewer {
     }
 
     fn submit_reports(&mut self, now: Time) {
+        self.reporter.update_trust(self.session.epochs());
+        if let Some(report) = self.reporter.poll_standby_report(now) {
+            self.session.send_standby_report(now, &report);
+        }
         if let Some(epoch) = self.session.epochs().current().map(|epoch| epoch.number())
             && self.session.can_submit_report()
             && let Some(submission) = self.reporter.poll_submission(now, epoch)
@@ -507,6 +515,7 @@ impl Viewer {
                 self.run_pipeline(now, |media, view, _| media.handle_update(view, update));
             }
             SessionEvent::Roster(mut update) => {
+                self.reporter.update_trust(self.session.epochs());
                 self.reporter.remove_forgers(&mut update);
                 for change in self.peers.apply_update(now, update) {
                     if let PeerChange::Added(slot, _) = change {

@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 
 use anyhow::ensure;
 use proofcast_lab::campaign::{
-    create_outage_scenario, create_partition_scenario, create_scenario, run_campaign,
+    create_mixed_outage_scenario, create_partition_scenario, create_scenario, run_campaign,
 };
 
 /// The count of schedules between two progress lines.
@@ -39,7 +39,7 @@ enum ScheduleKind {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let create_scenario = match arguments.kind {
         ScheduleKind::Takeover => create_scenario,
-        ScheduleKind::Outage => create_outage_scenario,
+        ScheduleKind::Outage => create_mixed_outage_scenario,
         ScheduleKind::Partition => create_partition_scenario,
     };
     if let Some(seed) = arguments.print_scenario {

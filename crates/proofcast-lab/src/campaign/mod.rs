@@ -1,5 +1,6 @@
 //! A fault-injection campaign: many seeded random schedules of server faults, in the simulator.
 
+mod long_outage;
 mod outage;
 mod partition;
 mod pool;
@@ -9,6 +10,7 @@ use std::fmt;
 use std::num::NonZeroUsize;
 use std::ops::Range;
 
+pub use long_outage::create_mixed_outage_scenario;
 pub use outage::create_outage_scenario;
 pub use partition::create_partition_scenario;
 pub(crate) use pool::OrderedPool;

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use proofcast_proto::{BlockId, ChunkNumber, Epoch, Manifest, PeerId, Time};
-use proofcast_splitter::{DurableRecord, SplitterEvent};
+use proofcast_splitter::{BanKey, DurableRecord, SplitterEvent};
 use serde::{Deserialize, Serialize};
 
 pub use viewer::ViewerRecorder;
@@ -121,6 +121,10 @@ pub enum Event {
     UnscheduledExit {
         reason: String,
     },
+    /// A host gave a new ban this Unix time in milliseconds.
+    BanDated(Box<(BanKey, u64)>),
+    /// The bans that the store has with a valid proof at the end of the run, each with its time.
+    ProvenBansListed(Vec<(BanKey, u64)>),
 }
 
 /// Milliseconds from the source's output of a chunk, rounded up.

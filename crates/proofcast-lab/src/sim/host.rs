@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use proofcast_proto::Time;
-use proofcast_splitter::{Command, FeedEvent, SplitterEvent};
+use proofcast_splitter::{Command, FeedEvent, SplitterEvent, StoreEvent};
 use proofcast_store::MemoryStore;
 
 use super::endpoint::Endpoint;
@@ -113,6 +113,12 @@ impl<'a> Host<'a> {
                     )
                 });
             }
+        }
+        let peer_ids = process.store.poll_synced_peers(now, sync_latency);
+        if !peer_ids.is_empty() {
+            (process.splitter).call(|splitter| {
+                splitter.handle_store(local_now, StoreEvent::BansSpooled(peer_ids))
+            });
         }
         if let Some(output) = process.store.handle_timeout(now, store, sync_latency) {
             process

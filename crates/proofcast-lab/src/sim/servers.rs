@@ -5,10 +5,10 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use proofcast_node::records::read_state_records;
-use proofcast_proto::Time;
+use proofcast_node::records::{convert_key, read_state_records};
+use proofcast_proto::{Proof, Time};
 use proofcast_splitter::Command;
-use proofcast_store::{Fault as StoreFault, MemoryBackup, MemoryStore};
+use proofcast_store::{Fault as StoreFault, MemoryBackup, MemoryStore, Store};
 
 use super::host::Host;
 use super::network::{Outbox, Packet};
@@ -109,6 +109,16 @@ impl<'a> Servers<'a> {
         self.store.set_fault(None);
         let records = read_state_records(&mut self.store).expect("the store has no fault");
         outbox.push_record(end_at, Node::Host(0), Event::StateRecordsListed(records));
+        let proven_bans = self.store.list_all_bans().into_iter().filter_map(|key| {
+            let proof = Proof::from_bytes(&self.store.get_proof(&key.peer_id).ok()??).ok()?;
+            let is_valid = proof.verify(self.plan.stream).ok()?.guilty_peer.0 == key.peer_id;
+            is_valid.then(|| (convert_key(&key), key.banned_at_unix_ms))
+        });
+        outbox.push_record(
+            end_at,
+            Node::Host(0),
+            Event::ProvenBansListed(proven_bans.collect()),
+        );
     }
 
     fn run_host(&mut self, now: Time, host_index: usize, outbox: &mut Outbox) {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use proofcast_node::records::{create_archive_event, decode_record};
+use proofcast_node::records::{create_archive_events, decode_record};
 use proofcast_proto::{ConnectionId, Epoch, PeerId, Time};
 use proofcast_splitter::{Command, ConnectionEvent, Splitter, SplitterEvent, StoreEvent};
 
@@ -12,7 +12,7 @@ use super::endpoint::Endpoint;
 use super::heap::Metered;
 use super::network::{Notice, Outbox};
 use super::server_links::ServerLinks;
-use super::store_client::{Spool, StoreClient};
+use super::store_client::{Spool, StoreClient, convert_to_ban_time};
 use super::tcp::{ConnectionKey, TcpEvent};
 use super::{Context, ProcessClock, round_deadline};
 use crate::attack::{AttackerNotice, SharedCapture};
@@ -70,8 +70,9 @@ impl<'a> SplitterProcess<'a> {
             splitter: Metered::new(context.heap_probe, || {
                 let mut splitter = Splitter::new(Time::ZERO, create_config(), seed)
                     .expect("a valid scenario gives a valid configuration");
-                let archive = create_archive_event(&spool.list_archived_bans());
-                splitter.handle_store(Time::ZERO, archive);
+                for event in create_archive_events(&spool.list_archived_bans()) {
+                    splitter.handle_store(Time::ZERO, event);
+                }
                 let quarantine = StoreEvent::QuarantineRecovered(spool.quarantine.clone());
                 splitter.handle_store(Time::ZERO, quarantine);
                 for record in spool.records.iter().filter_map(decode_record) {
@@ -140,6 +141,11 @@ impl<'a> SplitterProcess<'a> {
     ) {
         let command = Command::SetUnixTime {
             seconds: unix_seconds as u64,
+        };
+        self.splitter
+            .call(|splitter| splitter.handle_command(self.clock.to_local(now), command));
+        let command = Command::SetWallClock {
+            unix_ms: convert_to_ban_time(unix_seconds),
         };
         self.splitter
             .call(|splitter| splitter.handle_command(self.clock.to_local(now), command));
@@ -266,6 +272,10 @@ impl<'a> SplitterProcess<'a> {
         endpoint: &mut Endpoint,
         outbox: &mut Outbox,
     ) {
+        if let SplitterEvent::CommitBan(ban) = event {
+            let dated_ban = (ban.key, ban.banned_at_unix_ms.unwrap_or(0));
+            outbox.push_record(now, endpoint.node, Event::BanDated(Box::new(dated_ban)));
+        }
         let Some(event) = Event::from_splitter_event(self.plan, self.host_index, event) else {
             return;
         };

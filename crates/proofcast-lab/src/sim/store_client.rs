@@ -43,8 +43,11 @@ pub(super) struct StoreClient {
     /// The requests for the next run, each with the host's Unix time in seconds.
     requests: Vec<(SplitterEvent, f64)>,
     /// A write reaches the page cache at once, which a
-    /// crash preserves, and a power loss destroys the disk. So the sync latency has no effect.
+    /// crash preserves, and a power loss destroys the disk. So the sync latency only delays
+    /// the acknowledgement.
     spool: Spool,
+    /// Each with the time of its write.
+    unsynced_peers: Vec<(Time, PublicKey)>,
     /// Kept until the first request for epochs, which brings the host's time.
     recovered_records: Option<Vec<Record>>,
     released_ban_count: u64,
@@ -65,6 +68,7 @@ impl StoreClient {
             recovered_records: Some(spool.records.clone()),
             spool,
             released_ban_count: 0,
+            unsynced_peers: Vec::new(),
             requests: Vec::new(),
             is_running: false,
             due_at: now,
@@ -78,10 +82,21 @@ impl StoreClient {
             SplitterEvent::MergeRecord(record) => Some(encode_record(record.clone(), unix_ms)),
             _ => None,
         });
+        if let SplitterEvent::CommitBan(ban) = &request {
+            self.unsynced_peers.push((now, ban.key.peer_id));
+        }
         self.requests.push((request, unix_seconds));
         if !self.is_running {
             self.due_at = now;
         }
+    }
+
+    /// Returns the peers whose bans the spool has synced since the last call.
+    pub fn poll_synced_peers(&mut self, now: Time, sync_latency: Duration) -> Vec<PublicKey> {
+        (self.unsynced_peers)
+            .extract_if(.., |(written_at, _)| now - *written_at >= sync_latency)
+            .map(|(_, peer_id)| peer_id)
+            .collect()
     }
 
     pub fn spool_quarantine(&mut self, bytes: Bytes) {
@@ -173,7 +188,7 @@ pub(super) fn deliver_output(splitter: &mut Splitter, now: Time, output: &SyncOu
 }
 
 /// The time is at least 1 ms, because 0 marks a preloaded ban.
-fn convert_to_ban_time(unix_seconds: f64) -> u64 {
+pub(super) fn convert_to_ban_time(unix_seconds: f64) -> u64 {
     (unix_seconds * 1e3).max(1.0) as u64
 }
 

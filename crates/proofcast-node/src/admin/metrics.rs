@@ -9,7 +9,7 @@ use crate::origin::OriginCounters;
 
 pub(super) const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
-const READINESS_STATES: [(&str, Readiness); 9] = [
+const READINESS_STATES: [(&str, Readiness); 10] = [
     ("ready", Readiness::Ready),
     ("loading_bans", Readiness::LoadingBans),
     ("starting", Readiness::Starting),
@@ -19,6 +19,7 @@ const READINESS_STATES: [(&str, Readiness); 9] = [
     ("aligning_feed", Readiness::AligningFeed),
     ("shutting_down", Readiness::ShuttingDown),
     ("certificate_expired", Readiness::CertificateExpired),
+    ("catching_up", Readiness::CatchingUp),
 ];
 
 /// The name without its `proofcast_` prefix, the value, and the help text.
@@ -109,7 +110,7 @@ fn list_gauges(status: &SplitterStatus) -> Vec<Metric> {
     let compute_max = |field: fn(&TeamStatus) -> f64| teams.iter().map(field).fold(0.0, f64::max);
     let mut gauges = vec![
         ("active", f64::from(status.role == SplitterRole::Active), "1 on the active splitter, 0 on a standby."),
-        ("ready", f64::from(status.is_ready), "1 once the bans are loaded and the role is decided."),
+        ("ready", f64::from(status.is_ready), "1 once the process has caught up on the bans and the role is decided."),
         ("catching_up", f64::from(status.is_catching_up), "1 while a process that has started waits for the bans of the store and of its group."),
         ("draining", f64::from(group.is_draining), "1 while the group moves its viewers to other groups."),
         ("epoch", f64::from(status.epoch.0), "The epoch of the group's active splitter."),

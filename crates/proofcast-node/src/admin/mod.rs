@@ -147,13 +147,21 @@ async fn get_metrics(
     ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text)
 }
 
-async fn get_health(State(status): StatusState) -> (StatusCode, &'static str) {
+async fn get_health(State(status): StatusState) -> (StatusCode, String) {
+    let wait_description = status.borrow().describe_awaited_splitters();
     let is_stopped = status.has_changed().is_err();
     let is_unreachable = status.borrow().is_unreachable;
     let reason = match status.borrow().readiness {
         _ if is_stopped => "the splitter has stopped\n",
         Readiness::Ready if is_unreachable => "viewers cannot reach the splitter\n",
-        Readiness::Ready => return (StatusCode::OK, "ok\n"),
+        Readiness::Ready => return (StatusCode::OK, "ok\n".to_owned()),
+        // A deployment that starts the next host once this one is healthy would never start the awaited one.
+        Readiness::CatchingUp => {
+            return (
+                StatusCode::OK,
+                wait_description.unwrap_or("ok".to_owned()) + "\n",
+            );
+        }
         Readiness::LoadingBans => "the splitter is loading the bans from the store\n",
         Readiness::Starting => "the splitter is waiting for its role\n",
         Readiness::NoEpoch => "the splitter has no epoch; the store is down or full\n",
@@ -163,7 +171,7 @@ async fn get_health(State(status): StatusState) -> (StatusCode, &'static str) {
         Readiness::ShuttingDown => "the splitter is shutting down\n",
         Readiness::CertificateExpired => "the splitter certificate has expired\n",
     };
-    (StatusCode::SERVICE_UNAVAILABLE, reason)
+    (StatusCode::SERVICE_UNAVAILABLE, reason.to_owned())
 }
 
 fn build_asset_route<S: Clone + Send + Sync + 'static>(

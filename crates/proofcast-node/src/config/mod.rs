@@ -23,7 +23,7 @@ pub use self::tickets::{TicketAlgorithm, TicketConfig};
 use crate::Clock;
 use crate::key_file::{KeyFileError, KeyKind, load_certificate, load_key};
 use crate::network::Network;
-use crate::splitter::{ServerNames, SplitterOptions};
+use crate::splitter::{OtherGroupServer, ServerNames, SplitterOptions};
 use crate::text_file::read_text_file;
 
 /// Every viewer keeps a NAT mapping open to each process of its group.
@@ -173,6 +173,18 @@ impl ConfigFile {
                 .map(|entry| ServerNames {
                     public: entry.host_port.clone(),
                     private: self.private_addresses.get(&entry.host_port).cloned(),
+                })
+                .collect(),
+            other_group_servers: (entries.iter())
+                .filter(|entry| entry.group_name != own_entry.group_name)
+                .map(|entry| OtherGroupServer {
+                    group_name: entry.group_name.clone(),
+                    server_index: entry.server_index,
+                    // Another site's private network may be unreachable from here.
+                    host_ports: (self.private_addresses.get(&entry.host_port).into_iter())
+                        .chain([&entry.host_port])
+                        .cloned()
+                        .collect(),
                 })
                 .collect(),
             gateway_networks: self.browsers.clone().unwrap_or_default().gateway_networks,

@@ -25,7 +25,9 @@ use super::acceptor::Acceptor;
 use super::expiry_warning::ExpiryWarnings;
 use super::feed_warning::FeedWarnings;
 use super::refusal_log::RefusalLog;
-use super::server_link::{ServerLinks, ServerNames, watch_names};
+use super::server_link::{
+    KEEPALIVE_INTERVAL, OtherGroupServer, ServerLinks, ServerNames, watch_names,
+};
 use super::store_worker::StoreWorker;
 use super::{Update, UpdateSender};
 use crate::Clock;
@@ -33,7 +35,7 @@ use crate::connection::MessageSender;
 use crate::input::{Input, InputError, MediaSegment};
 use crate::network::Network;
 use crate::origin::Origin;
-use crate::records::{create_archive_event, decode_record};
+use crate::records::{create_archive_events, decode_record};
 use crate::tls::{TlsClient, TlsServer};
 use crate::trust::{TrustError, TrustStore};
 
@@ -50,6 +52,10 @@ const MEDIA_BUDGET: Duration = Duration::from_millis(2);
 const MIN_LOGGED_STALL: Duration = Duration::from_millis(150);
 const STATUS_INTERVAL: Duration = Duration::from_millis(50);
 
+/// A running process has sent its records by this time after a start.
+const CATCH_UP_WARNING_DELAY: Duration = Duration::from_secs(2);
+const CATCH_UP_WARNING_INTERVAL: Duration = Duration::from_secs(30);
+
 pub struct SplitterDriver {
     coordinator: Coordinator,
     clock: Clock,
@@ -63,6 +69,10 @@ pub struct SplitterDriver {
     server_updates: mpsc::UnboundedReceiver<Update>,
     status: watch::Sender<SplitterStatus>,
     next_status_at: Time,
+    /// Of this group.
+    server_count: usize,
+    next_keepalive_at: Time,
+    next_catch_up_warning_at: Time,
     feed_warnings: FeedWarnings,
     refusal_log: RefusalLog,
     expiry_warnings: ExpiryWarnings,
@@ -78,6 +88,7 @@ pub struct SplitterOptions {
     pub listen_address: SocketAddr,
     /// The names of the processes in `config.servers`.
     pub server_names: Vec<ServerNames>,
+    pub other_group_servers: Vec<OtherGroupServer>,
     /// If there are any, the stream admits only the browsers of gateways in these networks.
     pub gateway_networks: Vec<ipnet::IpNet>,
     pub store: Box<dyn Store>,
@@ -143,7 +154,9 @@ impl SplitterDriver {
             .map_err(SplitterError::Untrusted)?;
         let archive = spool.open_archive();
         let archived_bans = archive.list_bans();
-        coordinator.handle_store(clock.now(), create_archive_event(&archived_bans));
+        for event in create_archive_events(&archived_bans) {
+            coordinator.handle_store(clock.now(), event);
+        }
         let mut recovered_records = spool.take_recovered_records();
         let unix_s = crate::clock::get_unix_time((options.get_wall_time)()).as_secs();
         recovered_records.extend(create_epoch_lead(&recovered_records, unix_s));
@@ -186,7 +199,11 @@ impl SplitterDriver {
             updates,
             group_name: config.group_name,
             own_index: config.server_index,
+            other_group_servers: options.other_group_servers,
         });
+        for index in 0..server_links.other_group_servers.len() {
+            tasks.spawn(server_links.clone().maintain_other_group_link(index));
+        }
         for server_index in (0..config.servers.len()).filter(|index| *index != config.server_index)
         {
             tasks.spawn(server_links.clone().maintain_outbound_link(server_index));
@@ -232,6 +249,9 @@ impl SplitterDriver {
             servers: HashMap::new(),
             server_updates,
             next_status_at: clock.now(),
+            server_count: config.servers.len(),
+            next_keepalive_at: clock.now(),
+            next_catch_up_warning_at: clock.now() + CATCH_UP_WARNING_DELAY,
             feed_warnings: FeedWarnings::default(),
             refusal_log: RefusalLog::default(),
             expiry_warnings: ExpiryWarnings::default(),
@@ -350,6 +370,13 @@ impl SplitterDriver {
             observe_event(&event);
             self.handle_event(now, event);
         }
+        if now >= self.next_keepalive_at {
+            self.next_keepalive_at = now + KEEPALIVE_INTERVAL;
+            // The links to other groups carry no heartbeats.
+            (self.servers).retain(|index, sender| {
+                *index < self.server_count || sender.try_send(bytes::Bytes::new())
+            });
+        }
         if now >= self.next_status_at {
             let delay = now - self.next_status_at;
             if delay >= MIN_LOGGED_STALL {
@@ -365,7 +392,15 @@ impl SplitterDriver {
                     seconds: self.trust.clamp_time((self.get_wall_time)()).as_secs(),
                 },
             );
+            let unix_ms = crate::clock::get_unix_time((self.get_wall_time)()).as_millis() as u64;
+            (self.coordinator).handle_command(now, Command::SetWallClock { unix_ms });
             let status = self.coordinator.get_status(now);
+            if now >= self.next_catch_up_warning_at
+                && let Some(warning) = status.describe_awaited_splitters()
+            {
+                self.next_catch_up_warning_at = now + CATCH_UP_WARNING_INTERVAL;
+                tracing::warn!("{warning}");
+            }
             if let Some(warning) = self
                 .expiry_warnings
                 .poll_warning(status.get_own_state().certificate_remaining_s)

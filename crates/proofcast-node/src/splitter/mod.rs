@@ -24,7 +24,7 @@ use proofcast_proto::{ConnectionId, PeerId, PublicKey};
 use tokio::sync::mpsc;
 
 pub use self::driver::{MediaSource, SplitterDriver, SplitterError, SplitterOptions};
-pub use self::server_link::ServerNames;
+pub use self::server_link::{OtherGroupServer, ServerNames};
 use crate::connection::{InboundMessage, MessageSender};
 
 /// What the connection tasks tell the state machine.

@@ -1,4 +1,4 @@
-//! The links between the processes of a group.
+//! The links between the processes of a group, and to those of the other groups.
 //!
 //! Each process dials every other and sends only on the links that it dialed. The first frame is
 //! the dialer's big-endian `u16` index and its group's name. The acceptor answers with empty
@@ -23,7 +23,7 @@ use crate::network::names::{LookupIntervals, NameWatcher};
 use crate::tls::TlsClient;
 
 const REDIAL_INTERVAL: Duration = Duration::from_millis(100);
-const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(200);
+pub(super) const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Bounds a dial, and the silence on a link. It outlasts two TCP retransmissions.
 const LINK_TIMEOUT: Duration = Duration::from_secs(1);
@@ -33,6 +33,9 @@ const LOOKUP_INTERVALS: LookupIntervals = LookupIntervals {
     min: REDIAL_INTERVAL,
     max: Some(Duration::from_secs(1)),
 };
+
+/// Another group usually gets the bans from the store too, and there can be many such links.
+const OTHER_GROUP_REDIAL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Holds the snapshot of 200,000 members.
 const MAX_QUEUE_SIZE: usize = 64 * 1024 * 1024;
@@ -45,6 +48,15 @@ pub struct ServerNames {
     pub private: Option<String>,
 }
 
+/// A process of another group.
+pub struct OtherGroupServer {
+    pub group_name: String,
+    /// In that group.
+    pub server_index: usize,
+    /// Where to dial it, in order of preference.
+    pub host_ports: Vec<String>,
+}
+
 pub struct ServerLinks<N> {
     pub network: N,
     pub tls: TlsClient,
@@ -53,6 +65,8 @@ pub struct ServerLinks<N> {
     pub own_index: usize,
     /// By server index, the name at which to dial the process.
     pub names: Vec<NameWatcher>,
+    /// Their server indices follow those of `names`.
+    pub other_group_servers: Vec<OtherGroupServer>,
 }
 
 /// Adds the tasks that report each change of a public name's addresses to `tasks`, and returns the
@@ -130,6 +144,44 @@ impl<N: Network> ServerLinks<N> {
         }
     }
 
+    /// Keeps a link open to the process at `index` of `other_group_servers`.
+    pub async fn maintain_other_group_link(self: Arc<Self>, index: usize) {
+        let (server, mut tasks) = (&self.other_group_servers[index], JoinSet::new());
+        let mut names = Vec::from_iter(server.host_ports.iter().map(|host_port| {
+            let intervals = LookupIntervals {
+                min: LINK_TIMEOUT,
+                max: None,
+            };
+            NameWatcher::spawn(
+                self.network.clone(),
+                host_port,
+                Vec::new(),
+                intervals,
+                &mut tasks,
+            )
+        }));
+        loop {
+            for name in &mut names {
+                name.request_lookup();
+                if name.read_addresses().is_empty() {
+                    let _ = timeout(REDIAL_INTERVAL, name.wait_for_change()).await;
+                }
+                for address in name.read_addresses() {
+                    // That group's own processes report a host that is down.
+                    if let Err(error) = self
+                        .run_outbound_link(self.names.len() + index, address)
+                        .await
+                    {
+                        tracing::debug!(
+                            "cannot connect to splitter {address} of another group: {error}"
+                        );
+                    }
+                }
+            }
+            sleep(OTHER_GROUP_REDIAL_INTERVAL).await;
+        }
+    }
+
     pub async fn serve_inbound_link(
         self: Arc<Self>,
         stream: impl AsyncRead + AsyncWrite,
@@ -138,7 +190,15 @@ impl<N: Network> ServerLinks<N> {
         hello: Vec<u8>,
     ) {
         let Some(server_index) = (0..self.names.len())
-            .find(|index| *index != self.own_index && self.encode_hello(*index) == hello)
+            .find(|index| {
+                *index != self.own_index && encode_hello(*index, &self.group_name) == hello
+            })
+            .or_else(|| {
+                let is_sender = |server: &OtherGroupServer| {
+                    encode_hello(server.server_index, &server.group_name) == hello
+                };
+                Some(self.names.len() + self.other_group_servers.iter().position(is_sender)?)
+            })
         else {
             tracing::warn!(
                 "the splitter on {} is not another member of group {:?}; its `groups` differ from this process's",
@@ -149,7 +209,9 @@ impl<N: Network> ServerLinks<N> {
             return sleep(LINK_TIMEOUT).await;
         };
         // The process may have started on a replacement host.
-        self.names[server_index].request_lookup();
+        if let Some(name) = self.names.get(server_index) {
+            name.request_lookup();
+        }
         let (sender, connection) = Connection::new(0);
         let send_keepalives = async {
             while sender.try_send(bytes::Bytes::new()) {
@@ -171,7 +233,7 @@ impl<N: Network> ServerLinks<N> {
     async fn run_outbound_link(&self, server_index: usize, address: SocketAddr) -> io::Result<()> {
         let (mut stream, key) =
             timeout(LINK_TIMEOUT, self.tls.connect(&self.network, address)).await??;
-        write_frame(&mut stream, &self.encode_hello(self.own_index)).await?;
+        write_frame(&mut stream, &encode_hello(self.own_index, &self.group_name)).await?;
         let (sender, connection) = Connection::new(MAX_QUEUE_SIZE);
         self.updates
             .send_update(Update::ServerOpened(server_index, sender));
@@ -182,14 +244,10 @@ impl<N: Network> ServerLinks<N> {
         }
         Ok(())
     }
+}
 
-    fn encode_hello(&self, server_index: usize) -> Vec<u8> {
-        [
-            &(server_index as u16).to_be_bytes(),
-            self.group_name.as_bytes(),
-        ]
-        .concat()
-    }
+fn encode_hello(server_index: usize, group_name: &str) -> Vec<u8> {
+    [&(server_index as u16).to_be_bytes(), group_name.as_bytes()].concat()
 }
 
 /// Runs `connection` until it ends or has received nothing for [`LINK_TIMEOUT`].

@@ -4,7 +4,10 @@
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::Duration;
 
+use proofcast_proto::PublicKey;
+use proofcast_splitter::StoreEvent;
 use proofcast_store::{Record, Spool};
+use tokio::sync::mpsc::WeakSender;
 
 /// The interval between attempts to write to a full or failing disk.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -23,9 +26,10 @@ enum Request {
 }
 
 impl SpoolWorker {
-    pub fn spawn(spool: Spool) -> Self {
+    /// `updates` gets [`StoreEvent::BansSpooled`].
+    pub fn spawn(spool: Spool, updates: WeakSender<Vec<StoreEvent>>) -> Self {
         let (requests, receiver) = channel();
-        std::thread::spawn(move || serve_requests(spool, &receiver));
+        std::thread::spawn(move || serve_requests(spool, &receiver, &updates));
         Self { requests }
     }
 
@@ -48,7 +52,12 @@ impl SpoolWorker {
     }
 }
 
-fn serve_requests(mut spool: Spool, requests: &Receiver<Request>) {
+fn serve_requests(
+    mut spool: Spool,
+    requests: &Receiver<Request>,
+    updates: &WeakSender<Vec<StoreEvent>>,
+) {
+    let mut unsynced_peers = Vec::new();
     let mut is_failing = false;
     let mut lacks_reserve = false;
     loop {
@@ -64,13 +73,26 @@ fn serve_requests(mut spool: Spool, requests: &Receiver<Request>) {
         };
         for request in first_request.into_iter().chain(requests.try_iter()) {
             match request {
-                Request::Push(record) => spool.push_record(record),
+                Request::Push(record) => {
+                    if let Record::Ban(ban) = &record {
+                        unsynced_peers.push(PublicKey(ban.peer_id));
+                    }
+                    spool.push_record(record)
+                }
                 Request::ReplaceQuarantine(content) => spool.replace_quarantine(content),
                 Request::MarkCommitted { committed_count } => spool.mark_committed(committed_count),
                 Request::Release { committed_count } => spool.release_bans(committed_count),
             }
         }
         let result = spool.write_records();
+        if !unsynced_peers.is_empty()
+            && spool.are_bans_durable()
+            && let Some(updates) = updates.upgrade()
+        {
+            let _ = updates.blocking_send(vec![StoreEvent::BansSpooled(std::mem::take(
+                &mut unsynced_peers,
+            ))]);
+        }
         if !std::mem::replace(&mut is_failing, result.is_err())
             && let Err(error) = result
         {

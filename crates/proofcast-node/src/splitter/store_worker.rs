@@ -45,7 +45,7 @@ impl StoreWorker {
         for record in recovered_records {
             synchronizer.merge_record(record);
         }
-        let spool = SpoolWorker::spawn(spool);
+        let spool = SpoolWorker::spawn(spool, update_sender.downgrade());
         let worker = Self {
             requests,
             spool: spool.clone(),

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use proofcast_media::StartupHeader;
 use serde::{Deserialize, Serialize};
 
+use super::{AccountSeal, Malformed, decode_extended_message, encode_message};
 use super::{PlaybackReport, Refusal, WaitingPass, WelcomeSignature};
 use crate::cache::BlockKeyPair;
 use crate::{
@@ -107,15 +108,61 @@ pub enum Notice {
     Signalling(Slot, Bytes),
 }
 
+impl Notice {
+    pub fn to_bytes(&self) -> Bytes {
+        if let Self::Roster(update) = self {
+            let entries = update
+                .entries
+                .iter()
+                .filter_map(|(_, entry)| entry.as_ref());
+            let seals = entries.map(|entry| entry.account_seal);
+            if seals.clone().any(|seal| seal.is_some()) {
+                return encode_message(&(self, Vec::from_iter(seals)));
+            }
+        }
+        encode_message(self)
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Malformed> {
+        let (mut notice, seals): (Self, Vec<Option<AccountSeal>>) = decode_extended_message(bytes)?;
+        if let Self::Roster(update) = &mut notice {
+            let entries = update
+                .entries
+                .iter_mut()
+                .filter_map(|(_, entry)| entry.as_mut());
+            entries
+                .zip(seals)
+                .for_each(|(entry, seal)| entry.account_seal = seal);
+        }
+        Ok(notice)
+    }
+}
+
 /// A message on the [`crate::ControlStream`] from a viewer to the active splitter.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum MemberMessage {
-    /// An encoded [`crate::Proof`].
-    Report(Bytes),
+    /// An encoded [`crate::Proof`], and the [`RosterEntry::account_seal`] of the accused as trailing data.
+    Report(Bytes, #[serde(skip)] Option<AccountSeal>),
     /// Sent once on each stream but the first of a session.
     RosterState(RosterState),
     /// Sets up a data channel with the neighbor in this slot. Only a stream for browsers forwards it.
     Signalling(Slot, Bytes),
+}
+
+impl MemberMessage {
+    pub fn to_bytes(&self) -> Bytes {
+        match self {
+            Self::Report(_, seal @ Some(_)) => encode_message(&(self, seal)),
+            _ => encode_message(self),
+        }
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Malformed> {
+        Ok(match decode_extended_message(bytes)? {
+            (Self::Report(proof, _), seal) => Self::Report(proof, seal),
+            (message, _) => message,
+        })
+    }
 }
 
 /// The roster that a viewer holds. The splitter answers with the differences.
@@ -233,6 +280,9 @@ pub struct RosterEntry {
     pub is_receive_only: bool,
     /// Set if the member is a neighbor of the recipient.
     pub quotas: Option<EdgeQuotas>,
+    /// Set on a stream with tickets. The seals of a [`Notice::Roster`] follow it as trailing data.
+    #[serde(skip)]
+    pub account_seal: Option<AccountSeal>,
 }
 
 /// What two neighbors may request from each other, in percent of the stream.

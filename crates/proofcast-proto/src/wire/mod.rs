@@ -1,5 +1,6 @@
 //! What viewers and splitters send to each other. docs/protocol.md gives the byte layouts.
 
+mod account_seal;
 mod control;
 mod datagram;
 mod gateway;
@@ -12,6 +13,7 @@ mod turn_key;
 mod waiting_pass;
 mod welcome_signature;
 
+pub use account_seal::{AccountSeal, AccountSealKey};
 pub use control::{
     EdgeQuotas, EpochStart, Join, LANDMARK_INTERVAL, Landmark, MAX_FAILED_ADDRESS_COUNT,
     MAX_LANDMARK_COUNT, MAX_MEDIA_CONNECTION_COUNT, MAX_NEIGHBOR_COUNT, MAX_SPLITTER_MESSAGE_SIZE,
@@ -35,7 +37,7 @@ pub(crate) use reader::Reader;
 pub use refusal::{Refusal, TicketError};
 pub use signal::{
     BlockSignal, DeliveryMode, Hello, MIN_PING_INTERVAL, MeshRole, NatBehavior, Ping, Pong,
-    RECEIPT_INTERVAL, Receipt, Signal,
+    RECEIPT_INTERVAL, Receipt, ReportHalf, Signal,
 };
 pub use turn_key::TurnKey;
 pub use waiting_pass::WaitingPass;

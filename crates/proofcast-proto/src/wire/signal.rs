@@ -64,6 +64,19 @@ pub enum Signal {
         stream_id: ControlStreamId,
         refusal: Option<Refusal>,
     },
+    /// From a viewer to a standby, while the active splitter has not confirmed the ban.
+    ReportHalf(ReportHalf),
+    /// Precedes a [`Self::Accusation`] on a stream with tickets. An older splitter drops it.
+    SealedAccusation(Box<(Accusation, super::AccountSeal)>),
+}
+
+/// Half of an encoded [`super::MemberMessage::Report`], which can exceed one datagram.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReportHalf {
+    /// The same in both halves.
+    pub sent_at: Time,
+    pub is_first: bool,
+    pub bytes: Bytes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

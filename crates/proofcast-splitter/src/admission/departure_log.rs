@@ -23,8 +23,10 @@ pub struct DepartureLog {
 #[derive(Clone, Copy)]
 pub struct Departure {
     pub departed_at: Time,
+    /// `None` if the retained departures had different ones.
     pub account: Option<AccountId>,
     pub source: Option<SourceAddress>,
+    has_several_accounts: bool,
 }
 
 impl DepartureLog {
@@ -34,9 +36,16 @@ impl DepartureLog {
     }
 
     pub fn record_departure(&mut self, now: Time, record: &MemberRecord) {
+        let has_several_accounts = self.find_departure(record.peer_id).is_some_and(|previous| {
+            previous.has_several_accounts
+                || previous
+                    .account
+                    .is_some_and(|account| Some(account) != record.account)
+        });
         let departure = Departure {
             departed_at: now,
-            account: record.account,
+            account: record.account.filter(|_| !has_several_accounts),
+            has_several_accounts,
             source: record.source,
         };
         self.latest_departures.insert(record.peer_id, departure);

@@ -161,10 +161,12 @@ impl MemberTable {
         })
     }
 
-    /// Returns what a ban of `peer_id` covers, if it is or recently was a member.
+    /// Returns what a ban of `peer_id` covers, if it is or recently was a member. A proof names no
+    /// session, so the account is left out if the recent sessions had different ones.
     pub fn find_ban_key(&self, peer_id: PeerId) -> Option<BanKey> {
-        let account = (self.find_record(peer_id).map(|record| record.account))
-            .or_else(|| Some(self.departures.find_departure(peer_id)?.account))?;
+        let previous = (self.departures.find_departure(peer_id)).map(|departure| departure.account);
+        let latest = (self.find_record(peer_id).map(|record| record.account)).or(previous)?;
+        let account = latest.filter(|_| previous.is_none_or(|previous| previous == latest));
         Some(BanKey {
             peer_id,
             account,

@@ -87,6 +87,9 @@ pub enum AdmissionInput {
     UnixTime {
         seconds: u64,
     },
+    WallClock {
+        unix_ms: u64,
+    },
     GroupRecord(bytes::Bytes),
     Draining(bool),
     ServerResolved {
@@ -124,7 +127,7 @@ impl Admission {
         Self {
             joins: JoinProcessor::new(config),
             membership: Membership::new(config, seed),
-            enforcer: BanEnforcer::new(),
+            enforcer: BanEnforcer::new(config),
             records: RecordSet::new(config),
             directory: Directory::new(config),
             addresses: GroupAddresses::new(config.servers.clone(), config.server_index),
@@ -204,6 +207,7 @@ impl Admission {
                 self.drain_records(now, outbox);
             }
             AdmissionInput::Debts(debts) => self.enforcer.merge_debts(now, debts),
+            AdmissionInput::WallClock { unix_ms } => self.records.set_wall_clock(now, unix_ms),
             AdmissionInput::UnixTime { seconds } => self.records.set_unix_time(seconds),
             AdmissionInput::GroupRecord(record) => self.directory.handle_record(now, &record),
             AdmissionInput::Draining(is_draining) => {
@@ -494,6 +498,8 @@ impl Admission {
             }
             // It only raises the driver's next reservation.
             DurableRecord::Epoch(_) => {}
+            // It only concerns the next start.
+            DurableRecord::BanHolders(_) => {}
         }
     }
 

@@ -17,7 +17,7 @@ use rand::rngs::StdRng;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofcast_proto::wire::decode_extended_message;
+use proofcast_proto::wire::{decode_extended_message, decode_message};
 use proofcast_proto::{ConnectionId, Epoch, PublicKey, Time, TimerTable, VerifiedEpoch, millis};
 use rand::Rng;
 
@@ -145,6 +145,9 @@ impl Coordinator {
             Command::SetDraining(is_draining) => {
                 self.update_admission(now, AdmissionInput::Draining(is_draining))
             }
+            Command::SetWallClock { unix_ms } => {
+                self.update_admission(now, AdmissionInput::WallClock { unix_ms })
+            }
             Command::SetUnixTime { seconds } => {
                 self.update_admission(now, AdmissionInput::UnixTime { seconds })
             }
@@ -208,6 +211,12 @@ impl Coordinator {
             StoreEvent::RecordStored(record) => {
                 self.update_records(now, RecordInput::Record(record))
             }
+            StoreEvent::BanTimesStored(times) => {
+                self.update_records(now, RecordInput::BanTimesStored(times))
+            }
+            StoreEvent::BansSpooled(peer_ids) => {
+                self.update_records(now, RecordInput::BansSpooled(peer_ids))
+            }
             StoreEvent::BansStored(keys) => {
                 self.update_records(now, RecordInput::BansStored { keys, has_members })
             }
@@ -229,7 +238,9 @@ impl Coordinator {
     pub fn handle_server(&mut self, now: Time, server_index: usize, event: ServerEvent) {
         self.detect_pause(now);
         match event {
-            _ if server_index >= self.config.servers.len() => {}
+            _ if server_index >= self.config.servers.len() => {
+                self.handle_other_group(now, server_index, event)
+            }
             ServerEvent::Opened => {
                 self.update_records(now, RecordInput::ServerConnected(server_index))
             }
@@ -312,6 +323,12 @@ impl Coordinator {
                 AdmissionInput::AbsentCounts(teams.map(|team| team.absent_count).collect()),
             );
             self.update_role(now);
+            let heartbeats = self.cluster.servers().list_heartbeats(now);
+            let input = RecordInput::GroupObserved {
+                heard_indices: heartbeats.map(|(index, _)| index).collect(),
+                is_active: self.cluster.role().is_active(),
+            };
+            self.update_records(now, input);
             self.maintain_audience(now);
             if self.cluster.role().is_active() && self.source.ingest().is_waiting() {
                 self.source.extend_timeline(now);
@@ -488,6 +505,30 @@ impl Coordinator {
         self.cluster.send_updates(timeline, &mut self.outbox);
     }
 
+    fn handle_other_group(&mut self, now: Time, server_index: usize, event: ServerEvent) {
+        match event {
+            ServerEvent::Opened => {
+                self.update_records(now, RecordInput::OtherGroupConnected(server_index))
+            }
+            ServerEvent::Message { key: sender, bytes } => {
+                if !self.admission.trust().revocations().contains_key(sender)
+                    && let Ok(ServerMessage::Record(mut message)) = decode_message(bytes)
+                {
+                    message.read_ban_times(bytes);
+                    self.update_records(
+                        now,
+                        RecordInput::Message {
+                            server_index,
+                            sender,
+                            message,
+                        },
+                    );
+                }
+            }
+            _ => {}
+        }
+    }
+
     fn screen_server_message(
         &mut self,
         now: Time,
@@ -504,6 +545,9 @@ impl Coordinator {
         };
         if let ServerMessage::Heartbeat(heartbeat) = &mut message {
             heartbeat.extension = extension;
+        }
+        if let ServerMessage::Record(message) = &mut message {
+            message.read_ban_times(bytes);
         }
         let is_accepted = if records.may_be_revoked(sender) {
             // Its heartbeats are dropped, so its silence proves nothing.

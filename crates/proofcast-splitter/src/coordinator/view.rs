@@ -213,12 +213,19 @@ impl CoordinatorView<'_> {
                 ..summary.status.clone()
             });
         let is_unreachable = (self.admission).is_unreachable(self.now, self.shard.member_heard_at);
+        let records = self.admission.records();
+        let is_catching_up = records.is_catching_up(self.now);
+        let readiness = match state.readiness {
+            Readiness::Ready if is_catching_up => Readiness::CatchingUp,
+            readiness => readiness,
+        };
         SplitterStatus {
             role: state.role,
-            readiness: state.readiness,
-            is_catching_up: self.admission.records().is_catching_up(self.now),
+            readiness,
+            is_catching_up,
+            awaited_splitter_indices: records.list_awaited_servers(),
             splitter_index: self.config.server_index,
-            is_ready: state.readiness == Readiness::Ready && !is_unreachable,
+            is_ready: readiness == Readiness::Ready && !is_unreachable,
             epoch: self
                 .cluster
                 .role()

@@ -1,6 +1,6 @@
 //! Which identities and accounts are banned.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use crate::event::BanKey;
 use proofcast_proto::wire::Refusal;
@@ -10,7 +10,10 @@ use proofcast_proto::{AccountId, PeerId, PublicKey};
 /// the store, the spool and other processes can supply them without coordination.
 #[derive(Default)]
 pub struct BanSet {
-    peers: HashSet<PeerId>,
+    /// Each with whether a ban or a pardon names its account.
+    peers: HashMap<PeerId, bool>,
+    /// The peers whose bans a power loss could still undo, so that no refusal may state them.
+    unannounced_peers: HashSet<PeerId>,
     /// Each banned account with each of its guilty peers that no pardon covers.
     account_bans: BTreeSet<(AccountId, PeerId)>,
     pardons: HashSet<(AccountId, PeerId)>,
@@ -22,12 +25,39 @@ impl BanSet {
     }
 
     pub fn contains_peer(&self, peer_id: &PeerId) -> bool {
-        self.peers.contains(peer_id)
+        self.peers.contains_key(peer_id)
+    }
+
+    pub fn has_account(&self, peer_id: &PeerId) -> bool {
+        self.peers.get(peer_id) == Some(&true)
+    }
+
+    /// Returns whether a ban of `peer_id` and `account` would change nothing.
+    pub fn contains_ban(&self, peer_id: PeerId, account: Option<AccountId>) -> bool {
+        account.map_or(self.contains_peer(&peer_id), |account| {
+            self.account_bans.contains(&(account, peer_id))
+                || self.pardons.contains(&(account, peer_id))
+        })
+    }
+
+    /// Returns whether `key` is a ban that a pardon cancels.
+    pub fn is_pardoned(&self, key: BanKey) -> bool {
+        !key.is_pardon
+            && (key.account).is_some_and(|account| self.pardons.contains(&(account, key.peer_id)))
+    }
+
+    pub fn set_announced(&mut self, peer_id: PeerId, is_announced: bool) {
+        match is_announced {
+            true => self.unannounced_peers.remove(&peer_id),
+            false => self.unannounced_peers.insert(peer_id),
+        };
     }
 
     /// Returns whether `key` changed the set.
     pub fn insert_key(&mut self, key: BanKey) -> bool {
-        let is_new_peer = self.peers.insert(key.peer_id);
+        let previous_count = self.peers.len();
+        *self.peers.entry(key.peer_id).or_default() |= key.account.is_some();
+        let is_new_peer = self.peers.len() > previous_count;
         let Some(account) = key.account else {
             return is_new_peer;
         };
@@ -39,14 +69,17 @@ impl BanSet {
         !self.pardons.contains(&pair) && self.account_bans.insert(pair)
     }
 
-    /// Fails if `peer_id` or `account` is banned.
+    /// Fails if `peer_id` or `account` is banned. The refusal is temporary while the ban is unannounced.
     pub fn check_viewer(&self, peer_id: PeerId, account: Option<AccountId>) -> Result<(), Refusal> {
-        if self.contains_peer(&peer_id) {
-            return Err(Refusal::Banned);
-        }
-        match account.and_then(|account| self.find_guilty_peer(account)) {
-            Some(guilty_peer) => Err(Refusal::AccountBanned { guilty_peer }),
-            None => Ok(()),
+        let (guilty_peer, refusal) =
+            match account.and_then(|account| self.find_guilty_peer(account)) {
+                _ if self.contains_peer(&peer_id) => (peer_id, Refusal::Banned),
+                Some(guilty_peer) => (guilty_peer, Refusal::AccountBanned { guilty_peer }),
+                None => return Ok(()),
+            };
+        match self.unannounced_peers.contains(&guilty_peer) {
+            true => Err(Refusal::NotActive),
+            false => Err(refusal),
         }
     }
 

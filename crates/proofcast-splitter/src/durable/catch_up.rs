@@ -1,19 +1,21 @@
 //! Whether a process that has just started may lack records that only another host holds.
 //!
-//! A ban that was made during an outage of the store is only in its group's spools. A silent host
-//! that holds one looks the same as one that was never started or is gone for good, so the wait
-//! has a timeout. See journal/catching-up.md.
+//! A ban that was made during an outage of the store is only in its group's spools. The wait has
+//! no limit for a host that may hold one, and a timeout for the others, which may never be started.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use proofcast_proto::{PublicKey, RevocationList, Time};
 
+use super::holder_tracker::HolderTracker;
 use crate::config::SplitterConfig;
 
 pub struct CatchUp {
     other_server_indices: Vec<usize>,
     timeout: Duration,
+    /// The processes that may hold a ban and have not sent their records.
+    awaited_indices: Vec<usize>,
     /// The key of each process that has sent all of its records, by server index.
     sender_keys: BTreeMap<usize, PublicKey>,
     /// Those of them that had caught up themselves.
@@ -29,6 +31,7 @@ impl CatchUp {
         Self {
             other_server_indices: config.list_other_servers().collect(),
             timeout: Duration::from_secs(config.limits.catch_up_timeout_s.into()),
+            awaited_indices: Vec::new(),
             sender_keys: BTreeMap::new(),
             current_keys: BTreeMap::new(),
             deadline: None,
@@ -38,7 +41,13 @@ impl CatchUp {
     }
 
     pub fn is_complete(&self, now: Time) -> bool {
-        self.is_complete || self.deadline.is_some_and(|deadline| now >= deadline)
+        self.is_complete
+            || (self.awaited_indices.is_empty()
+                && self.deadline.is_some_and(|deadline| now >= deadline))
+    }
+
+    pub fn awaited_indices(&self) -> &[usize] {
+        &self.awaited_indices
     }
 
     /// Returns the other processes once the wait has ended, because they may be waiting too.
@@ -50,7 +59,18 @@ impl CatchUp {
     }
 
     /// Call it after each read of the store.
-    pub fn handle_loaded(&mut self, now: Time, revocations: &RevocationList) {
+    pub fn handle_loaded(
+        &mut self,
+        now: Time,
+        holders: &HolderTracker,
+        revocations: &RevocationList,
+    ) {
+        if self.deadline.is_none() {
+            let indices = self.other_server_indices.iter().copied();
+            self.awaited_indices = indices
+                .filter(|index| holders.may_hold_bans(*index))
+                .collect();
+        }
         self.deadline.get_or_insert(now + self.timeout);
         self.update_completion(revocations);
     }
@@ -77,5 +97,9 @@ impl CatchUp {
         self.is_complete |= self.deadline.is_some()
             && (count_trusted(&self.current_keys) > 0
                 || count_trusted(&self.sender_keys) >= self.other_server_indices.len());
+        self.awaited_indices.retain(|index| {
+            !self.is_complete
+                && (self.sender_keys.get(index)).is_none_or(|key| revocations.contains_key(*key))
+        });
     }
 }

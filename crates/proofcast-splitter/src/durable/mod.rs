@@ -7,8 +7,12 @@
 
 mod ban_set;
 mod catch_up;
+mod expulsion_timer;
+mod holder_tracker;
 mod quarantine;
 mod recent_bans;
+#[cfg(test)]
+mod retention_tests;
 #[cfg(test)]
 mod tests;
 mod trust;
@@ -21,6 +25,8 @@ use proofcast_proto::{Epoch, PeerId, PublicKey, SessionId, Time, millis};
 
 pub use self::ban_set::BanSet;
 use self::catch_up::CatchUp;
+use self::expulsion_timer::ExpulsionTimer;
+use self::holder_tracker::HolderTracker;
 use self::quarantine::Quarantine;
 use self::recent_bans::{RecentBans, select_recent_keys};
 pub use self::trust::TrustPolicy;
@@ -28,9 +34,6 @@ use crate::config::SplitterConfig;
 use crate::event::{Ban, BanKey, DurableRecord};
 use crate::match_tracker::MatchState;
 use crate::server_message::RecordMessage;
-
-/// A member is expelled once its ban is durable, or after this long if the store is slow.
-const COMMIT_TIMEOUT: Duration = millis(200);
 
 /// Exceeds the time to pass over two unresponsive store members. Then joins resume without the store.
 const REFRESH_TIMEOUT: Duration = millis(8_000);
@@ -49,8 +52,13 @@ pub struct RecordSet {
     pending: BTreeMap<PeerId, PendingBan>,
     recent: RecentBans,
     quarantine: Quarantine,
-    /// Oldest first.
-    commit_deadlines: VecDeque<(Time, BanKey)>,
+    expulsions: ExpulsionTimer,
+    holders: HolderTracker,
+    server_count: usize,
+    /// The processes of other groups to which a link has been open.
+    other_group_indices: BTreeSet<usize>,
+    /// An instant and its Unix time in milliseconds.
+    wall_clock: Option<(Time, u64)>,
     is_loaded: bool,
     catch_up: CatchUp,
     /// When the process resumed from a pause, until the store or another process has updated it.
@@ -59,7 +67,7 @@ pub struct RecordSet {
 }
 
 pub enum RecordInput {
-    /// This process has verified the proof.
+    /// This process has verified the proof, or has found the account of a banned peer.
     Proven(Ban),
     /// From the store, or from this process's own knowledge.
     Record(DurableRecord),
@@ -71,6 +79,8 @@ pub enum RecordInput {
         keys: Vec<BanKey>,
         has_members: bool,
     },
+    BanTimesStored(Vec<(BanKey, u64)>),
+    BansSpooled(Vec<PeerId>),
     ProofStored {
         peer_id: PeerId,
         proof: Bytes,
@@ -83,6 +93,13 @@ pub enum RecordInput {
     Paused,
     /// The process at this index may have missed messages.
     ServerConnected(usize),
+    /// The same for a process of another group.
+    OtherGroupConnected(usize),
+    /// On each tick: the other processes of the group whose heartbeats arrive.
+    GroupObserved {
+        heard_indices: Vec<usize>,
+        is_active: bool,
+    },
     /// `sender` is a certified splitter key that is not known to be revoked.
     Message {
         server_index: usize,
@@ -122,7 +139,11 @@ impl RecordSet {
             pending: BTreeMap::new(),
             recent: RecentBans::default(),
             quarantine: Quarantine::default(),
-            commit_deadlines: VecDeque::new(),
+            expulsions: ExpulsionTimer::default(),
+            holders: HolderTracker::new(config),
+            server_count: config.servers.len(),
+            other_group_indices: BTreeSet::new(),
+            wall_clock: None,
             is_loaded: false,
             catch_up: CatchUp::new(config),
             stale_since: None,
@@ -151,6 +172,11 @@ impl RecordSet {
         !self.catch_up.is_complete(now)
     }
 
+    /// Returns the processes for whose records this one waits without a timeout.
+    pub fn list_awaited_servers(&self) -> Vec<usize> {
+        self.catch_up.awaited_indices().to_vec()
+    }
+
     /// Returns whether a restart or a pause may have hidden a record from this process.
     pub fn is_stale(&self, now: Time) -> bool {
         self.is_catching_up(now)
@@ -166,14 +192,35 @@ impl RecordSet {
         self.trust.set_unix_time(unix_time_s);
     }
 
+    pub fn set_wall_clock(&mut self, now: Time, unix_ms: u64) {
+        self.wall_clock = Some((now, unix_ms));
+    }
+
     pub fn handle_input(&mut self, now: Time, input: RecordInput) {
         match input {
-            RecordInput::Proven(ban) => self.add_pending_ban(now, ban),
+            RecordInput::Proven(mut ban) => {
+                ban.banned_at_unix_ms = (self.wall_clock)
+                    .map(|(set_at, unix_ms)| unix_ms + (now - set_at).as_millis() as u64);
+                self.add_pending_ban(now, ban)
+            }
+            RecordInput::Record(DurableRecord::BanHolders(record)) => {
+                self.holders.handle_stored(record, !self.is_loaded)
+            }
+            RecordInput::Recovered(DurableRecord::BanHolders(record)) => {
+                self.holders.handle_recovered(record)
+            }
             RecordInput::Record(record) => self.merge_records([record]),
             RecordInput::Recovered(record) => self.recover_record(record),
             RecordInput::QuarantineRecovered(bytes) => self.quarantine.recover_snapshot(&bytes),
             RecordInput::BansStored { keys, has_members } => {
                 self.insert_stored_keys(keys, has_members)
+            }
+            RecordInput::BanTimesStored(times) => self.recent.insert_times(&times),
+            RecordInput::BansSpooled(peer_ids) => {
+                for peer_id in peer_ids {
+                    self.expulsions.handle_spooled(peer_id);
+                    self.update_announcement(peer_id);
+                }
             }
             RecordInput::ProofStored { peer_id, proof } => {
                 _ = self.recent.insert_proof(peer_id, proof)
@@ -183,10 +230,19 @@ impl RecordSet {
                 self.stale_since.take_if(|since| read_at >= *since);
                 let records = self.quarantine.release_records(&self.trust);
                 self.merge_records(records);
-                self.catch_up.handle_loaded(now, self.trust.revocations());
+                self.catch_up
+                    .handle_loaded(now, &self.holders, self.trust.revocations());
             }
             RecordInput::Paused => self.stale_since = Some(now),
             RecordInput::ServerConnected(server_index) => self.send_snapshot(now, server_index),
+            RecordInput::OtherGroupConnected(server_index) => {
+                self.other_group_indices.insert(server_index);
+                self.send_recent_bans(server_index);
+            }
+            RecordInput::GroupObserved {
+                heard_indices,
+                is_active,
+            } => self.observe_group(now, &heard_indices, is_active),
             RecordInput::Message {
                 server_index,
                 sender,
@@ -227,18 +283,40 @@ impl RecordSet {
                     .map(RecordOutput::SpoolQuarantine)
             })
             .or_else(|| {
-                let (_, key) = self
-                    .commit_deadlines
-                    .pop_front_if(|(deadline, _)| now >= *deadline)?;
+                let key = self.expulsions.poll_expulsion(now)?;
+                self.update_announcement(key.peer_id);
                 Some(RecordOutput::Apply(key.into()))
             })
+    }
+
+    fn update_announcement(&mut self, peer_id: PeerId) {
+        (self.bans).set_announced(peer_id, self.expulsions.is_announced(&peer_id));
+    }
+
+    fn observe_group(&mut self, now: Time, heard_indices: &[usize], is_active: bool) {
+        (self.expulsions).set_silent_server(heard_indices.len() + 1 < self.server_count);
+        if self.is_loaded {
+            let heard_indices = (is_active && !self.is_stale(now)).then_some(heard_indices);
+            let record = self
+                .holders
+                .poll_record(self.is_catching_up(now), heard_indices);
+            (self.outputs).extend(
+                record
+                    .map(DurableRecord::BanHolders)
+                    .map(RecordOutput::Merge),
+            );
+        }
     }
 
     /// Returns whether `record` is valid and adds anything to the set, be it only a proof.
     fn insert_record(&mut self, record: &DurableRecord) -> bool {
         match record {
             DurableRecord::Ban(ban) => {
-                let is_new_key = self.bans.insert_key(ban.key);
+                // A pardoned ban changes no admission, but the log keeps its entry and its proof.
+                let is_new_key = self.bans.insert_key(ban.key)
+                    || (self.bans.is_pardoned(ban.key)
+                        && (self.recent.find_ban(&ban.key.peer_id))
+                            .is_none_or(|known| known.key.account.is_none()));
                 let may_add_proof =
                     !ban.proof.is_empty() && !self.pending.contains_key(&ban.key.peer_id);
                 let is_new_proof = (is_new_key || may_add_proof) && self.recent.insert_ban(ban);
@@ -247,6 +325,7 @@ impl RecordSet {
             DurableRecord::Revocation(revocation) => self.trust.insert_revocation(*revocation),
             DurableRecord::Match(state) => raise_maximum(&mut self.match_state, *state),
             DurableRecord::Epoch(epoch) => raise_maximum(&mut self.highest_epoch, *epoch),
+            DurableRecord::BanHolders(_) => false,
         }
     }
 
@@ -287,12 +366,18 @@ impl RecordSet {
 
     /// Puts a proven ban in force, and sends it to the store and to the other processes.
     fn add_pending_ban(&mut self, now: Time, ban: Ban) {
+        if !self.bans.contains_ban(ban.key.peer_id, ban.key.account) {
+            let message = create_ban_message(&ban);
+            let indices = self.other_group_indices.iter();
+            (self.outputs)
+                .extend(indices.map(|index| RecordOutput::SendToServer(*index, message.clone())));
+        }
         if self.bans.contains_peer(&ban.key.peer_id) {
             return self.merge_records([DurableRecord::Ban(ban)]);
         }
         self.insert_record(&DurableRecord::Ban(ban.clone()));
-        self.commit_deadlines
-            .push_back((now + COMMIT_TIMEOUT, ban.key));
+        self.expulsions.insert_ban(now, ban.key);
+        self.update_announcement(ban.key.peer_id);
         self.outputs.extend([
             RecordOutput::SendToGroup(RecordMessage::PendingBan(ban.clone())),
             RecordOutput::Commit(ban.clone()),
@@ -315,7 +400,7 @@ impl RecordSet {
         let mut new_keys = Vec::new();
         self.recent.insert_keys(&keys);
         for key in keys {
-            if self.bans.insert_key(key) && self.is_loaded {
+            if (self.bans.insert_key(key) || self.bans.is_pardoned(key)) && self.is_loaded {
                 new_keys.push(key);
             }
             if !is_loading {
@@ -323,7 +408,8 @@ impl RecordSet {
                 self.confirm_ban(key);
             }
         }
-        self.announce_records(select_recent_keys(&new_keys).map(Into::into).collect());
+        let records = select_recent_keys(&new_keys).map(|key| self.recent.create_record(key));
+        self.announce_records(records.collect());
     }
 
     fn confirm_ban(&mut self, key: BanKey) {
@@ -335,6 +421,8 @@ impl RecordSet {
             .pending
             .extract_if(key.peer_id..=key.peer_id, is_committed)
         {
+            self.expulsions.handle_stored(peer_id);
+            self.bans.set_announced(peer_id, true);
             let reporters = pending.reporters.into_iter();
             self.outputs
                 .extend(reporters.map(|reporter| RecordOutput::Confirm { reporter, peer_id }));
@@ -370,6 +458,7 @@ impl RecordSet {
                 offered_proofs.retain(|peer_id| self.needs_proof(peer_id));
                 (!offered_proofs.is_empty()).then_some(RecordMessage::ProofRequest(offered_proofs))
             }
+            RecordMessage::SnapshotEnd { .. } if server_index >= self.server_count => None,
             RecordMessage::SnapshotEnd { is_current } => {
                 let revocations = self.trust.revocations();
                 (self.catch_up).record_snapshot(server_index, sender, is_current, revocations);
@@ -410,6 +499,24 @@ impl RecordSet {
         })
     }
 
+    fn create_recent_offer(&self) -> RecordMessage {
+        let keys = self.recent.list_keys().into_iter();
+        create_offer(keys.map(|key| self.recent.create_record(key)).collect())
+    }
+
+    /// Updates a process of another group. A request for its proofs was dropped if its offer arrived
+    /// before this link opened, so the missing ones are requested again.
+    fn send_recent_bans(&mut self, server_index: usize) {
+        let peer_ids = self.recent.list_keys().into_iter().map(|key| key.peer_id);
+        let request =
+            RecordMessage::ProofRequest(peer_ids.filter(|id| self.needs_proof(id)).collect());
+        let messages = (self.pending.values())
+            .map(|pending| create_ban_message(&pending.ban))
+            .chain([self.create_recent_offer(), request]);
+        (self.outputs)
+            .extend(messages.map(|message| RecordOutput::SendToServer(server_index, message)));
+    }
+
     /// Revocations come first, so that the receiver accepts no proof under a revoked key. Pending
     /// bans precede the recent ones, so that it does not take them for durable.
     fn send_snapshot(&mut self, now: Time, server_index: usize) {
@@ -420,14 +527,11 @@ impl RecordSet {
         ]);
         let pending_bans =
             (self.pending.values()).map(|pending| RecordMessage::PendingBan(pending.ban.clone()));
-        let recent_bans = self.recent.list_keys().into_iter().map(Into::into);
+        let recent_bans = self.create_recent_offer();
         let is_current = !self.is_stale(now);
         let messages = std::iter::once(create_offer(state_records.collect()))
             .chain(pending_bans)
-            .chain([
-                create_offer(recent_bans.collect()),
-                RecordMessage::SnapshotEnd { is_current },
-            ]);
+            .chain([recent_bans, RecordMessage::SnapshotEnd { is_current }]);
         self.outputs
             .extend(messages.map(|message| RecordOutput::SendToServer(server_index, message)));
     }
@@ -447,6 +551,14 @@ fn create_offer(mut records: Vec<DurableRecord>) -> RecordMessage {
     RecordMessage::Records {
         records,
         offered_proofs,
+    }
+}
+
+/// Unlike [`RecordMessage::PendingBan`], it makes the receiver write `ban` only to a store that lacks it.
+fn create_ban_message(ban: &Ban) -> RecordMessage {
+    RecordMessage::Records {
+        records: vec![DurableRecord::Ban(ban.clone())],
+        offered_proofs: Vec::new(),
     }
 }
 

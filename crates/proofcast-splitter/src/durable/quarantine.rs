@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use proofcast_proto::wire::{decode_message, encode_message};
+use proofcast_proto::wire::{decode_extended_message, encode_message};
 use proofcast_proto::{Proof, PublicKey};
 
 use super::recent_bans::MAX_BAN_COUNT;
@@ -15,7 +15,7 @@ const MAX_RECORDS_PER_SENDER: usize = 4 * MAX_BAN_COUNT;
 
 #[derive(Default)]
 pub struct Quarantine {
-    /// By the sender's certified key, oldest first, without proofs.
+    /// By the sender's certified key, oldest first, without the proofs that were accepted at once.
     records: BTreeMap<PublicKey, Vec<DurableRecord>>,
     /// Whether `records` differs from the last snapshot.
     has_changed: bool,
@@ -31,7 +31,15 @@ impl Quarantine {
     ) -> Option<DurableRecord> {
         let (held, proven) = match record {
             DurableRecord::Revocation(_) => return Some(record),
-            DurableRecord::Ban(ban) => (ban.key.into(), extract_proven_ban(ban, trust)),
+            DurableRecord::Ban(mut ban) => {
+                let proven = extract_proven_ban(ban.clone(), trust);
+                // A proof of another stream or under a retired key convicts nobody here, but belongs to the ban.
+                if proven.is_some() || ban.proof.len() > Proof::MAX_SIZE {
+                    ban.proof.clear();
+                }
+                (DurableRecord::Ban(ban), proven)
+            }
+            DurableRecord::BanHolders(_) => return None,
             DurableRecord::Match(_) | DurableRecord::Epoch(_) => (record, None),
         };
         self.insert_record(sender, held);
@@ -51,15 +59,29 @@ impl Quarantine {
     pub fn poll_snapshot(&mut self) -> Option<Bytes> {
         std::mem::take(&mut self.has_changed).then(|| match self.records.is_empty() {
             true => Bytes::new(),
-            false => encode_message(&self.records),
+            false => {
+                let times = Vec::from_iter(
+                    self.records
+                        .values()
+                        .flatten()
+                        .map(DurableRecord::get_ban_time),
+                );
+                match times.iter().any(Option::is_some) {
+                    true => encode_message(&(&self.records, times)),
+                    false => encode_message(&self.records),
+                }
+            }
         })
     }
 
     /// Adds the records in a result of [`Self::poll_snapshot`].
     pub fn recover_snapshot(&mut self, snapshot: &[u8]) {
-        let senders: BTreeMap<_, Vec<_>> = decode_message(snapshot).unwrap_or_default();
+        let (senders, times): (BTreeMap<_, Vec<DurableRecord>>, Vec<Option<u64>>) =
+            decode_extended_message(snapshot).unwrap_or_default();
+        let mut times = times.into_iter();
         for (sender, records) in senders {
-            for record in records {
+            for mut record in records {
+                record.set_ban_time(times.next().flatten());
                 self.insert_record(sender, record);
             }
         }

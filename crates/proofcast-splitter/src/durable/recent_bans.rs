@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use proofcast_proto::PeerId;
 
-use crate::event::{Ban, BanKey};
+use crate::event::{Ban, BanKey, DurableRecord};
 
 /// At ten bans a second, a process that was cut off for 100 s learns them all from the others.
 pub const MAX_BAN_COUNT: usize = 1_024;
@@ -18,24 +18,31 @@ pub struct RecentBans {
     /// The keys of `bans`, oldest first.
     peer_ids: VecDeque<PeerId>,
     /// Oldest first. They have their own limit, so that no flood of bans evicts one.
-    pardons: VecDeque<BanKey>,
+    pardons: VecDeque<Ban>,
 }
 
 impl RecentBans {
     /// Adds `ban` or completes its entry. Returns whether its proof was not held before.
     pub fn insert_ban(&mut self, ban: &Ban) -> bool {
         if ban.key.is_pardon {
-            self.insert_pardon(ban.key);
+            self.insert_pardon(ban);
             return false;
         }
         let peer_id = ban.key.peer_id;
         match self.bans.entry(peer_id) {
             Entry::Occupied(mut entry) => {
-                let account = &mut entry.get_mut().key.account;
-                *account = account.or(ban.key.account);
+                let known = entry.get_mut();
+                if known.key == ban.key {
+                    known.banned_at_unix_ms = known.banned_at_unix_ms.or(ban.banned_at_unix_ms);
+                } else if known.key.account.is_none() {
+                    (known.key, known.banned_at_unix_ms) = (ban.key, ban.banned_at_unix_ms);
+                }
             }
             Entry::Vacant(entry) => {
-                entry.insert(ban.key.into());
+                entry.insert(Ban {
+                    proof: Bytes::new(),
+                    ..*ban
+                });
                 self.peer_ids.push_back(peer_id);
             }
         }
@@ -54,6 +61,38 @@ impl RecentBans {
         }
     }
 
+    /// Adds stored bans, which are ordered oldest first. Two processes can date one ban, and the
+    /// store's time replaces the other.
+    pub fn insert_times(&mut self, times: &[(BanKey, u64)]) {
+        let first_recent_index = times.len().saturating_sub(MAX_BAN_COUNT);
+        for (index, &(key, unix_ms)) in times.iter().enumerate() {
+            if key.is_pardon || index >= first_recent_index {
+                let banned_at_unix_ms = Some(unix_ms);
+                match self.bans.get_mut(&key.peer_id).filter(|ban| ban.key == key) {
+                    Some(ban) => ban.banned_at_unix_ms = banned_at_unix_ms,
+                    None => {
+                        _ = self.insert_ban(&Ban {
+                            banned_at_unix_ms,
+                            ..key.into()
+                        })
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns the ban or pardon `key` without a proof, and with its time if that is known.
+    pub fn create_record(&self, key: BanKey) -> DurableRecord {
+        let known = match key.is_pardon {
+            true => self.pardons.iter().find(|pardon| pardon.key == key),
+            false => self.find_ban(&key.peer_id),
+        };
+        DurableRecord::Ban(Ban {
+            banned_at_unix_ms: known.and_then(|ban| ban.banned_at_unix_ms),
+            ..key.into()
+        })
+    }
+
     /// Returns whether `proof` completed a recent ban.
     pub fn insert_proof(&mut self, peer_id: PeerId, proof: Bytes) -> bool {
         match self.bans.get_mut(&peer_id) {
@@ -69,16 +108,20 @@ impl RecentBans {
     /// expels nobody at the receiver.
     pub fn list_keys(&self) -> Vec<BanKey> {
         let bans = self.peer_ids.iter().map(|peer_id| self.bans[peer_id].key);
-        self.pardons.iter().copied().chain(bans).collect()
+        self.pardons
+            .iter()
+            .map(|pardon| pardon.key)
+            .chain(bans)
+            .collect()
     }
 
     pub fn find_ban(&self, peer_id: &PeerId) -> Option<&Ban> {
         self.bans.get(peer_id)
     }
 
-    fn insert_pardon(&mut self, key: BanKey) {
-        if !self.pardons.contains(&key) {
-            self.pardons.push_back(key);
+    fn insert_pardon(&mut self, pardon: &Ban) {
+        if !self.pardons.iter().any(|known| known.key == pardon.key) {
+            self.pardons.push_back(pardon.clone());
         }
         if self.pardons.len() > MAX_BAN_COUNT {
             self.pardons.pop_front();
@@ -107,6 +150,7 @@ mod tests {
                 is_pardon: false,
             },
             proof: bytes.into(),
+            banned_at_unix_ms: None,
         }
     }
 

@@ -1,6 +1,7 @@
 use proofcast_proto::{AccountId, MatchNumber, Revocation};
 
 use super::RecordOutput::{Apply, Commit, Confirm, Merge, SendToGroup, SendToServer};
+use super::expulsion_timer::COMMIT_TIMEOUT;
 use super::*;
 use crate::test_support::{create_config, create_proof, create_root_key};
 
@@ -65,11 +66,15 @@ impl Group {
     }
 }
 
-fn create_set(server_index: usize) -> RecordSet {
+pub(super) fn create_set(server_index: usize) -> RecordSet {
     RecordSet::new(&create_config(server_index))
 }
 
-fn create_input(sender: &RecordSet, server_index: usize, message: RecordMessage) -> RecordInput {
+pub(super) fn create_input(
+    sender: &RecordSet,
+    server_index: usize,
+    message: RecordMessage,
+) -> RecordInput {
     RecordInput::Message {
         server_index,
         sender: sender.own_key,
@@ -77,7 +82,7 @@ fn create_input(sender: &RecordSet, server_index: usize, message: RecordMessage)
     }
 }
 
-fn apply_input(set: &mut RecordSet, now: Time, input: RecordInput) -> Vec<RecordOutput> {
+pub(super) fn apply_input(set: &mut RecordSet, now: Time, input: RecordInput) -> Vec<RecordOutput> {
     set.handle_input(now, input);
     std::iter::from_fn(|| set.poll_output(now)).collect()
 }
@@ -91,10 +96,11 @@ fn create_ban(account: Option<AccountId>) -> Ban {
             is_pardon: false,
         },
         proof: proof.to_bytes().into(),
+        banned_at_unix_ms: None,
     }
 }
 
-fn create_account_ban() -> Ban {
+pub(super) fn create_account_ban() -> Ban {
     create_ban(Some(AccountId([2; 32])))
 }
 
@@ -236,6 +242,7 @@ fn slow_store_delays_the_confirmation_but_not_the_expulsion() {
         ]
     );
     assert_eq!(set.add_reporter(peer_id, reporter), Some(ban.proof));
+    set.handle_input(Time::ZERO, RecordInput::BansSpooled(vec![peer_id]));
     let now = Time::ZERO + COMMIT_TIMEOUT;
     assert_eq!(set.poll_output(now), Some(Apply(key.into())));
 

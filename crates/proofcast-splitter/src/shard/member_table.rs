@@ -65,7 +65,12 @@ impl MemberTable {
             .and_then(|previous| {
                 self.teams[previous.team_index].remove_member(now, previous.slot, false)
             })
-            .unwrap_or_else(|| Member::new(now, record, self.team_config.capacity));
+            .unwrap_or_else(|| {
+                let key = &self.team_config.account_seal_key;
+                let seal =
+                    (record.account).map(|account| key.seal_account(record.peer_id, account));
+                Member::new(now, record, self.team_config.capacity).with_account_seal(seal)
+            });
         member.apply_record(now, record);
 
         self.teams[location.team_index].insert_member(now, location.slot, member);

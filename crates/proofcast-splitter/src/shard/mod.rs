@@ -569,9 +569,18 @@ impl Shard {
             Signal::Leave if self.epoch.is_active() => {
                 self.outputs.push_back(ShardOutput::MemberLost(id))
             }
+            Signal::ReportHalf(half) => {
+                if let Some(report @ MemberMessage::Report(..)) = session.handle_report_half(half) {
+                    self.handle_member_message(now, id, Location { team_index, slot }, report);
+                }
+            }
+            Signal::SealedAccusation(pair) => push_report(
+                &mut self.outputs,
+                ShardOutput::Report(id, Report::Accusation(pair.0.into(), Some(pair.1))),
+            ),
             Signal::Accusation(accusation) => push_report(
                 &mut self.outputs,
-                ShardOutput::Report(id, Report::Accusation(accusation)),
+                ShardOutput::Report(id, Report::Accusation(accusation, None)),
             ),
             Signal::LivenessReply {
                 probe_sent_at,
@@ -608,9 +617,9 @@ impl Shard {
     ) {
         let team = &mut self.members.teams[location.team_index];
         match message {
-            MemberMessage::Report(proof) => push_report(
+            MemberMessage::Report(proof, seal) => push_report(
                 &mut self.outputs,
-                ShardOutput::Report(id, Report::Proof(proof)),
+                ShardOutput::Report(id, Report::Proof(proof, seal)),
             ),
             MemberMessage::RosterState(state) if !team.roster().has_snapshot(location.slot) => {
                 (self.members.sessions).push_roster(now, id, team, Some(&state));

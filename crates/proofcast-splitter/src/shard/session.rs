@@ -1,13 +1,12 @@
 //! The authenticated channels between this process and one member.
 
 use proofcast_proto::ControlKey;
-use proofcast_proto::wire::{MemberMessage, decode_message};
+use proofcast_proto::wire::{MemberMessage, ReportHalf};
 use std::net::{IpAddr, SocketAddr};
 
 use proofcast_proto::rate_limit::{FairBudget, TokenBucket, Usage};
 use proofcast_proto::wire::{
     Datagram, Link, MAX_SIGNALLING_SIZE, Message, Notice, Origin, Signal, Slice, TurnKey,
-    encode_message,
 };
 use proofcast_proto::{
     Acknowledgement, ConnectionId, Content, ControlStream, ControlStreamId, DatagramOutcome, Epoch,
@@ -47,6 +46,8 @@ pub struct Session {
     /// The period of the block keys that were last sent on `stream`.
     block_key_period: Option<u64>,
     unanswered_probe_count: u32,
+    /// Awaits its other half.
+    report_half: Option<Box<ReportHalf>>,
     /// Only the active splitter has one.
     stream: Option<ControlStream>,
     /// Whether the member may have used `stream`, so that it cannot open it again.
@@ -73,6 +74,7 @@ impl Session {
             block_key_period: None,
             control_key: ControlKey::to_viewer(&record.session_key),
             unanswered_probe_count: 0,
+            report_half: None,
             stream: None,
             is_stream_used: false,
             is_scheduled: false,
@@ -247,7 +249,7 @@ impl Session {
 
     pub fn push_notice(&mut self, now: Time, notice: &Notice, urgency: Urgency) {
         if let Some(stream) = &mut self.stream {
-            stream.push_message(now, &encode_message(notice), urgency);
+            stream.push_message(now, &notice.to_bytes(), urgency);
         }
     }
 
@@ -259,11 +261,24 @@ impl Session {
             (self.stream.as_mut()).map_or(Vec::new(), |stream| stream.handle_segment(now, segment));
         (messages
             .iter()
-            .filter_map(|bytes| decode_message(bytes).ok()))
+            .filter_map(|bytes| MemberMessage::from_bytes(bytes).ok()))
         .filter(|message| {
-            !matches!(message, MemberMessage::Report(_)) || self.take_message_token(now)
+            !matches!(message, MemberMessage::Report(..)) || self.take_message_token(now)
         })
         .collect()
+    }
+
+    /// Returns the message that `half` completes.
+    pub fn handle_report_half(&mut self, half: ReportHalf) -> Option<MemberMessage> {
+        let Some(other) = (self.report_half)
+            .take_if(|other| other.sent_at == half.sent_at && other.is_first != half.is_first)
+        else {
+            self.report_half = Some(Box::new(half));
+            return None;
+        };
+        let mut halves = [half.bytes, other.bytes];
+        halves.rotate_left(other.is_first.into());
+        MemberMessage::from_bytes(&halves.concat()).ok()
     }
 
     /// Returns whether `acknowledgement` is of this session's stream.

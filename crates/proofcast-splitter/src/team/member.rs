@@ -3,7 +3,9 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use proofcast_proto::wire::{MAX_NEIGHBOR_COUNT, MeshRole, NatBehavior, Ping, RosterEntry};
+use proofcast_proto::wire::{
+    AccountSeal, MAX_NEIGHBOR_COUNT, MeshRole, NatBehavior, Ping, RosterEntry,
+};
 use proofcast_proto::{BlockId, PeerId, SessionId, Slot, Time, millis};
 use rand::Rng;
 
@@ -37,6 +39,7 @@ const SAMPLE_PERIOD: Duration = millis(3_000);
 pub struct Member {
     session: SessionId,
     peer_id: PeerId,
+    account_seal: Option<AccountSeal>,
     is_monitor: bool,
     is_receive_only: bool,
     /// `None` for a member that holds the whole mesh.
@@ -88,6 +91,7 @@ impl Member {
         let mut member = Self {
             session: record.session,
             peer_id: record.peer_id,
+            account_seal: None,
             is_monitor: record.is_monitor,
             is_receive_only: record.is_receive_only,
             max_peer_count: record
@@ -111,6 +115,13 @@ impl Member {
         };
         member.apply_record(now, record);
         member
+    }
+
+    pub fn with_account_seal(self, account_seal: Option<AccountSeal>) -> Self {
+        Self {
+            account_seal,
+            ..self
+        }
     }
 
     pub fn session(&self) -> SessionId {
@@ -167,6 +178,7 @@ impl Member {
             is_bounded: self.is_bounded(),
             is_receive_only: self.is_receive_only,
             quotas: None,
+            account_seal: self.account_seal,
         })
     }
 

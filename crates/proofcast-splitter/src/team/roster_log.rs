@@ -7,14 +7,17 @@
 use std::collections::BTreeSet;
 
 use proofcast_proto::rate_limit::TokenBucket;
-use proofcast_proto::wire::{MAX_NEIGHBOR_COUNT, RosterEntry, RosterState, RosterUpdate};
+use proofcast_proto::wire::{
+    AccountSeal, MAX_NEIGHBOR_COUNT, RosterEntry, RosterState, RosterUpdate,
+};
 use proofcast_proto::{ControlStream, Slot, Time, Urgency};
 
 use super::block_plan::{MAX_IDLE_BACKLOG, MIN_MESH_RATIO, TeamLoad};
 use super::neighbor_graph::{EdgeChange, NeighborGraph};
 use crate::slot_map::SlotMap;
 
-/// With IPv6 addresses, this many entries take just over half of [`ControlStream::MAX_MESSAGE_SIZE`].
+/// With IPv6 addresses, this many entries take just over half of [`ControlStream::MAX_MESSAGE_SIZE`],
+/// and their account seals most of the rest.
 const MAX_ENTRIES_PER_DELTA: usize = 120;
 
 /// The entries of the mesh take at most this part of the uplink that the team's turns leave.
@@ -82,7 +85,12 @@ impl Default for RosterLog {
 impl RosterLog {
     /// Sets the budget for the entries of the mesh, and decides whether the team has one.
     pub fn set_load(&mut self, now: Time, load: TeamLoad) {
-        let entry_rate = load.compute_spare_kbps() * 125.0 / ENTRY_SIZE;
+        let has_seals = self
+            .entries
+            .values()
+            .any(|entry| entry.account_seal.is_some());
+        let entry_size = ENTRY_SIZE + (usize::from(has_seals) * AccountSeal::WIRE_SIZE) as f64;
+        let entry_rate = load.compute_spare_kbps() * 125.0 / entry_size;
         let is_busy = load.backlog > MAX_IDLE_BACKLOG;
         let ratio = if is_busy {
             BUSY_MESH_UPLINK_RATIO
@@ -356,7 +364,7 @@ impl Cursor {
 
 #[cfg(test)]
 mod tests {
-    use proofcast_proto::wire::{Notice, encode_message};
+    use proofcast_proto::wire::Notice;
     use proofcast_proto::{PublicKey, millis};
     use rand::rngs::StdRng;
     use rand::{Rng, SeedableRng};
@@ -368,6 +376,12 @@ mod tests {
     /// Returns an entry with the largest encoding.
     fn create_entry(revision: u32) -> RosterEntry {
         RosterEntry {
+            account_seal: Some(
+                proofcast_proto::wire::AccountSealKey::new(&[0; 32]).seal_account(
+                    proofcast_proto::PublicKey([0; 32]),
+                    proofcast_proto::AccountId([0; 32]),
+                ),
+            ),
             peer_id: PublicKey([1; 32]),
             nonce: u32::MAX,
             revision: u32::MAX - revision,
@@ -408,16 +422,11 @@ mod tests {
                 };
                 let update = log.create_snapshot(now, OWN_ENTRY, false, Some(&resume), graph);
                 entries.extend(&update.entries);
-                assert!(
-                    encode_message(&Notice::Roster(update)).len()
-                        <= ControlStream::MAX_MESSAGE_SIZE
-                );
+                assert!(Notice::Roster(update).to_bytes().len() <= ControlStream::MAX_MESSAGE_SIZE);
             }
             while let Some((delta, _)) = log.poll_delta(now + millis(1_000), Slot(0), graph) {
                 entries.extend(&delta.entries);
-                assert!(
-                    encode_message(&Notice::Roster(delta)).len() <= ControlStream::MAX_MESSAGE_SIZE
-                );
+                assert!(Notice::Roster(delta).to_bytes().len() <= ControlStream::MAX_MESSAGE_SIZE);
             }
             for (slot, entry) in entries {
                 replica[usize::from(slot.0)] = entry;
@@ -434,7 +443,7 @@ mod tests {
             ..RosterState::default()
         };
         let update = log.create_snapshot(Time::ZERO, OWN_ENTRY, true, Some(&resume), graph);
-        assert!(encode_message(&Notice::Roster(update)).len() <= ControlStream::MAX_MESSAGE_SIZE);
+        assert!(Notice::Roster(update).to_bytes().len() <= ControlStream::MAX_MESSAGE_SIZE);
     }
 
     #[test]

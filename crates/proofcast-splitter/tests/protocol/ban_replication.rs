@@ -81,6 +81,7 @@ fn create_ban(number: u8) -> Ban {
             is_pardon: false,
         },
         proof: vec![number; 1_400].into(),
+        banned_at_unix_ms: None,
     }
 }
 

@@ -1,6 +1,7 @@
 //! The state machines and parsers under hostile input, on an in-memory network.
 
 mod ban_replication;
+mod ban_retention;
 mod block_keys;
 mod feed_faults;
 mod forgery;

@@ -451,14 +451,16 @@ impl Network {
                 SplitterEvent::SendServer {
                     server_index,
                     message,
-                } if !self.drops_server_messages => self.splitters[*server_index].handle_server(
-                    now,
-                    index,
-                    ServerEvent::Message {
-                        key: self.splitter_keys[index],
-                        bytes: message,
-                    },
-                ),
+                } if !self.drops_server_messages && *server_index < 2 => {
+                    self.splitters[*server_index].handle_server(
+                        now,
+                        index,
+                        ServerEvent::Message {
+                            key: self.splitter_keys[index],
+                            bytes: message,
+                        },
+                    )
+                }
                 SplitterEvent::ReserveEpochs { count, .. } => {
                     self.splitters[index].handle_store(
                         now,

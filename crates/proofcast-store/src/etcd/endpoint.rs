@@ -15,6 +15,7 @@ use ureq::Agent;
 use ureq::http::StatusCode;
 use ureq::http::uri::Authority;
 use ureq::tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConfig, parse_pem};
+use ureq::unversioned::transport::DefaultConnector;
 
 use super::topology::{ClusterIdentity, Membership};
 use crate::{StoreConfig, StoreError};
@@ -116,7 +117,11 @@ impl Endpoint {
             .transpose()?;
         let credentials =
             password.map(|password| json!({ "name": config.user, "password": password }));
-        let agent = Agent::from(agent_config);
+        let agent = Agent::with_parts(
+            agent_config,
+            DefaultConnector::new(),
+            super::resolver::EndpointResolver,
+        );
         let endpoints = authorities.iter().map(|authority| Self {
             agent: agent.clone(),
             base_url: format!("{scheme}://{authority}"),

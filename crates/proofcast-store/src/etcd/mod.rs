@@ -18,7 +18,8 @@
 mod endpoint;
 mod gateway;
 mod keyspace;
-pub mod segment;
+pub mod resolver;
+mod segment;
 mod topology;
 
 use std::collections::BTreeMap;

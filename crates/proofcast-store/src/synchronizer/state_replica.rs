@@ -73,8 +73,9 @@ impl StateReplica {
         self.stored = StateSet::from_iter(records);
         for record in (self.known.records().iter()).filter(|record| !self.stored.implies(record)) {
             record.write_to(store)?;
-            // A lead is first written here.
-            output.is_restore_detected |= !matches!(record, Record::EpochLead { .. });
+            // These kinds are first written here.
+            output.is_restore_detected |=
+                !matches!(record, Record::EpochLead { .. } | Record::BanHolders { .. });
         }
         Ok(())
     }

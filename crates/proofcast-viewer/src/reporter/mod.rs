@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use proofcast_proto::wire::RosterUpdate;
-use proofcast_proto::{Accusation, Epoch, Evidence, PeerId, Time, VerifiedManifest, millis};
+use proofcast_proto::wire::{AccountSeal, MemberMessage, RosterUpdate};
+use proofcast_proto::{
+    Accusation, Certificate, Epoch, Evidence, PeerId, Time, VerifiedManifest, millis,
+};
 
 use crate::epoch_table::EpochTable;
 use crate::messages::{Forgery, ForgeryKind, Submission};
@@ -20,16 +22,32 @@ const ACCUSATION_RESUBMISSION_DELAY: Duration = millis(200);
 const PROOF_RESUBMISSION_DELAY: Duration = millis(1_000);
 const MAX_RESUBMISSION_DELAY: Duration = millis(30_000);
 
+/// A proof that stays unconfirmed for this long goes to the standbys too, because the active splitter
+/// may be cut off from them and from the store. It is also the minimum interval between such reports.
+const STANDBY_REPORT_DELAY: Duration = millis(300);
+/// The datagrams to a standby are not acknowledged, so each proof is sent this many times.
+const STANDBY_REPORT_COUNT: u32 = 3;
+
 #[derive(Default)]
 pub(crate) struct ForgeryReporter {
-    /// Newest first, at most one for each accused peer.
+    /// Newest first, at most one for each accused peer and certificate.
     reports: VecDeque<Report>,
     /// The latest teammates that a splitter expelled, newest first.
     expelled_peers: VecDeque<PeerId>,
+    standby_report_sent_at: Option<Time>,
 }
 
 struct Report {
     accused: PeerId,
+    account_seal: Option<AccountSeal>,
+    /// Of the splitter in whose epoch the forgery was signed.
+    certificate: Certificate,
+    /// Whether the current epoch has that certificate too. If not, its splitter may reject the proof as
+    /// revoked or expired, so the viewer must be able to prove the next forgery of `accused`.
+    has_current_certificate: bool,
+    /// When `body` was set.
+    updated_at: Time,
+    standby_report_count: u32,
     body: ReportBody,
     due_at: Time,
     submission_count: u32,
@@ -46,14 +64,29 @@ impl ForgeryReporter {
         !self.reports.is_empty()
     }
 
+    /// Returns whether this viewer holds a proof against `accused` that the current splitter accepts.
     pub fn has_proof(&self, accused: PeerId) -> bool {
-        (self.reports.iter())
-            .any(|report| report.accused == accused && matches!(report.body, ReportBody::Proof(_)))
+        (self.reports.iter()).any(|report| {
+            report.accused == accused
+                && report.has_current_certificate
+                && matches!(report.body, ReportBody::Proof(_))
+        })
     }
 
     /// Returns whether this viewer holds a proof against `peer_id`, or a splitter has expelled it.
     pub fn is_proven_forger(&self, peer_id: PeerId) -> bool {
         self.has_proof(peer_id) || self.expelled_peers.contains(&peer_id)
+    }
+
+    /// Drops the reports that rest on a revoked key, and compares the others with the current epoch.
+    pub fn update_trust(&mut self, epochs: &EpochTable) {
+        let current = epochs.current().map(|epoch| &epoch.certificate().splitter);
+        self.reports.retain_mut(|report| {
+            report.has_current_certificate = current == Some(&report.certificate);
+            !epochs
+                .revocations()
+                .contains_key(report.certificate.subject)
+        });
     }
 
     /// Adds a report if the sender's relay signature on the forgery is valid. Returns whether the
@@ -65,16 +98,29 @@ impl ForgeryReporter {
             kind,
         } = forgery;
         let (accused, accusation) = (sender.peer_id, sender.create_accusation(statement));
+        let Some(epoch) = epochs.get_epoch(statement.number.epoch()) else {
+            return false;
+        };
+        let create_report = |body| Report {
+            accused,
+            account_seal: sender.account_seal,
+            certificate: epoch.certificate().splitter.clone(),
+            has_current_certificate: true,
+            updated_at: now,
+            standby_report_count: 0,
+            body,
+            due_at: now,
+            submission_count: 0,
+        };
         if kind == ForgeryKind::UnissuedNumber {
-            self.add_report(now, accused, ReportBody::Accusation(accusation));
+            self.add_report(create_report(ReportBody::Accusation(accusation)));
         } else if let ForgeryKind::ManifestMismatch(manifest) = kind
             && !self.has_proof(accused)
-            && let Some(epoch) = epochs.get_epoch(statement.number.epoch())
             && (sender.is_signature_verified
                 || statement.is_signed_by(epoch, &accused, &sender.signature))
         {
             let proof = accusation.into_proof(epoch, Evidence::Manifest(manifest));
-            self.add_report(now, accused, ReportBody::Proof(proof.to_bytes().into()));
+            self.add_report(create_report(ReportBody::Proof(proof.to_bytes().into())));
             return true;
         }
         false
@@ -88,6 +134,7 @@ impl ForgeryReporter {
             .find(|report| report.accused == accused)
         {
             report.body = ReportBody::Proof(proof);
+            report.updated_at = now;
             report.due_at = now + PROOF_RESUBMISSION_DELAY;
         }
     }
@@ -103,11 +150,8 @@ impl ForgeryReporter {
             {
                 let proof =
                     accusation.into_proof(epoch, Evidence::Manifest(manifest.as_bytes().clone()));
-                *report = Report::new(
-                    now,
-                    report.accused,
-                    ReportBody::Proof(proof.to_bytes().into()),
-                );
+                report.body = ReportBody::Proof(proof.to_bytes().into());
+                (report.updated_at, report.due_at, report.submission_count) = (now, now, 0);
                 !manifest.lists_digest(statement.number, &statement.digest)
             }
             _ => true,
@@ -156,11 +200,12 @@ impl ForgeryReporter {
             .find(|report| now >= report.due_at)?;
         let backoff_factor = 2u32.saturating_pow(report.submission_count);
         let (submission, delay) = match &report.body {
-            ReportBody::Proof(proof) => {
-                (Submission::Proof(proof.clone()), PROOF_RESUBMISSION_DELAY)
-            }
+            ReportBody::Proof(proof) => (
+                Submission::Proof(proof.clone(), report.account_seal),
+                PROOF_RESUBMISSION_DELAY,
+            ),
             ReportBody::Accusation(accusation) => (
-                Submission::Accusation(*accusation),
+                Submission::Accusation(*accusation, report.account_seal),
                 ACCUSATION_RESUBMISSION_DELAY,
             ),
         };
@@ -169,22 +214,36 @@ impl ForgeryReporter {
         Some(submission)
     }
 
-    fn add_report(&mut self, now: Time, accused: PeerId, body: ReportBody) {
-        if !self.has_proof(accused) {
-            self.remove_report(accused);
-            self.reports.truncate(MAX_REPORT_COUNT - 1);
-            self.reports.push_front(Report::new(now, accused, body));
+    /// Returns the report that is due for the standbys, one that they have not been sent first.
+    pub fn poll_standby_report(&mut self, now: Time) -> Option<MemberMessage> {
+        let is_due = |since: Time| now - since >= STANDBY_REPORT_DELAY;
+        if !self.standby_report_sent_at.is_none_or(is_due) {
+            return None;
         }
+        let (count, proof, seal) = (self.reports.iter_mut())
+            .filter(|report| {
+                report.standby_report_count < STANDBY_REPORT_COUNT && is_due(report.updated_at)
+            })
+            .filter_map(|report| match &report.body {
+                ReportBody::Proof(proof) => {
+                    Some((&mut report.standby_report_count, proof, report.account_seal))
+                }
+                ReportBody::Accusation(_) => None,
+            })
+            .min_by_key(|(count, ..)| **count)?;
+        *count += 1;
+        self.standby_report_sent_at = Some(now);
+        Some(MemberMessage::Report(proof.clone(), seal))
     }
-}
 
-impl Report {
-    fn new(now: Time, accused: PeerId, body: ReportBody) -> Self {
-        Self {
-            accused,
-            body,
-            due_at: now,
-            submission_count: 0,
+    /// A proof under another certificate stays, because an accusation may never become a proof.
+    fn add_report(&mut self, report: Report) {
+        if !self.has_proof(report.accused) {
+            self.reports.retain(|other| {
+                other.accused != report.accused || other.certificate != report.certificate
+            });
+            self.reports.truncate(MAX_REPORT_COUNT - 1);
+            self.reports.push_front(report);
         }
     }
 }

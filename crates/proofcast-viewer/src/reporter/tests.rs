@@ -23,7 +23,7 @@ fn report_mismatch(signing_key: u8) -> ForgeryReporter {
 fn forgery_yields_a_valid_proof_only_if_its_sender_signed_it() {
     assert!(!report_mismatch(1).has_reports());
     let submission = report_mismatch(0).poll_submission(Time::ZERO, Epoch(1));
-    let Some(Submission::Proof(bytes)) = submission else {
+    let Some(Submission::Proof(bytes, _)) = submission else {
         panic!("{submission:?}, expected a proof")
     };
     let verdict = Proof::from_bytes(&bytes).unwrap().verify(get_stream());
@@ -41,7 +41,7 @@ fn proof_is_resubmitted_with_backoff_until_it_is_removed() {
     assert_eq!(Vec::from_iter(submission_times), [0, 1_000, 3_000, 7_000]);
     reporter.schedule_resubmission(get_time(8_000));
     let submission = reporter.poll_submission(get_time(8_000), Epoch(2));
-    assert!(matches!(submission, Some(Submission::Proof(_))));
+    assert!(matches!(submission, Some(Submission::Proof(..))));
     reporter.remove_report(create_entry(0).peer_id);
     assert!(!reporter.has_reports());
 }

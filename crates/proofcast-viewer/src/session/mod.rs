@@ -19,8 +19,8 @@ use rand::rngs::StdRng;
 
 use proofcast_proto::cache::VerifiedLiveDocument;
 use proofcast_proto::wire::{
-    Datagram, EpochStart, Join, Message, Notice, Pong, Refusal, Signal, SplitterMessage,
-    ViewerMessage, Welcome, decode_message, encode_message,
+    Datagram, EpochStart, Join, Message, Notice, Pong, Refusal, ReportHalf, Signal,
+    SplitterMessage, ViewerMessage, Welcome, decode_message, encode_message,
 };
 use proofcast_proto::{
     Certificate, ConnectionId, DatagramOutcome, DeliveryParameters, Epoch, PROTOCOL_VERSION,
@@ -396,11 +396,38 @@ impl SplitterSession {
 
     pub fn send_submission(&mut self, now: Time, submission: Submission) {
         match submission {
-            Submission::Proof(proof) => self
+            Submission::Proof(proof, seal) => self
                 .channel
-                .send_message(now, &MemberMessage::Report(proof)),
-            Submission::Accusation(accusation) => {
+                .send_message(now, &MemberMessage::Report(proof, seal)),
+            Submission::Accusation(accusation, seal) => {
+                if let Some(seal) = seal {
+                    self.send_signal(
+                        Recipient::Splitter,
+                        Signal::SealedAccusation((accusation, seal).into()),
+                    );
+                }
                 self.send_signal(Recipient::Splitter, Signal::Accusation(accusation.into()))
+            }
+        }
+    }
+
+    /// Does nothing for a viewer without UDP, which has no path to a standby.
+    pub fn send_standby_report(&mut self, now: Time, report: &MemberMessage) {
+        let Some(paths) = self.paths.as_ref().filter(|paths| !paths.is_tunneled()) else {
+            return;
+        };
+        let standbys =
+            (paths.list_addresses()).filter(|address| *address != paths.active_address());
+        let mut first_half = report.to_bytes();
+        let second_half = first_half.split_off(first_half.len() / 2);
+        for address in Vec::from_iter(standbys) {
+            for (is_first, bytes) in [(true, first_half.clone()), (false, second_half.clone())] {
+                let half = ReportHalf {
+                    sent_at: now,
+                    is_first,
+                    bytes,
+                };
+                self.send_signal(Recipient::SplitterAt(address), Signal::ReportHalf(half));
             }
         }
     }

@@ -116,6 +116,7 @@ impl Harness {
         };
         let entries = (VIEWER..=COLLUDER).map(|index| {
             let entry = RosterEntry {
+                account_seal: None,
                 peer_id: create_key(index).public_key(),
                 nonce: 0,
                 revision: 1,
@@ -266,7 +267,7 @@ impl Harness {
                 });
             if let Ok(Message::Signal(Signal::Segment(segment))) = &message {
                 for bytes in self.stream.handle_segment(now, segment.clone()) {
-                    if let Ok(MemberMessage::Report(proof)) = decode_message(&bytes) {
+                    if let Ok(MemberMessage::Report(proof, _)) = decode_message(&bytes) {
                         self.reports.extend(Proof::from_bytes(&proof));
                     }
                 }

@@ -57,6 +57,7 @@ pub async fn run_host(
             })
             .collect(),
         config,
+        other_group_servers: Vec::new(),
         gateway_networks: Vec::new(),
         spool: files.open_spool(&plan, index),
         store: Box::new(FaultyStore {

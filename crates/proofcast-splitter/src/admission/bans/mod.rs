@@ -6,8 +6,8 @@ mod expulsion_queue;
 mod report_queue;
 
 use proofcast_proto::rate_limit::FairBudget;
-use proofcast_proto::wire::Notice;
-use proofcast_proto::{Accusation, PeerId, Proof, SessionId, Time};
+use proofcast_proto::wire::{AccountSealKey, Notice};
+use proofcast_proto::{AccountId, Accusation, PeerId, Proof, SessionId, Time};
 
 use self::ban_debts::Debtor;
 pub use self::ban_debts::{Backoff, BanDebts, DebtRecord};
@@ -15,6 +15,7 @@ use self::expulsion_queue::ExpulsionQueue;
 use self::report_queue::{QueuedReport, ReportPriority, ReportQueue, ReporterId};
 use super::member_table::{MemberTable, RelaySource};
 use super::membership::Membership;
+use crate::config::SplitterConfig;
 use crate::durable::{RecordInput, RecordSet};
 use crate::event::{Ban, BanKey, SplitterEvent};
 use crate::message::{Report, ShardInput};
@@ -37,6 +38,7 @@ const UNKNOWN_PEER_BAN_BURST: f64 = 1_000.0;
 const DEBTS_PER_MESSAGE: usize = 16_384;
 
 pub struct BanEnforcer {
+    account_seal_key: AccountSealKey,
     debts: BanDebts,
     reports: ReportQueue,
     expulsions: ExpulsionQueue,
@@ -54,8 +56,9 @@ pub struct ReportConditions<'a> {
 }
 
 impl BanEnforcer {
-    pub fn new() -> Self {
+    pub fn new(config: &SplitterConfig) -> Self {
         Self {
+            account_seal_key: AccountSealKey::new(&config.placement_secret),
             debts: BanDebts::default(),
             reports: ReportQueue::default(),
             expulsions: ExpulsionQueue::default(),
@@ -93,10 +96,17 @@ impl BanEnforcer {
     }
 
     pub fn queue_report(&mut self, reporter: &MemberRecord, report: Report) {
+        let open_seal = |accused, seal: Option<_>| self.account_seal_key.open_seal(accused, seal?);
         let report = match report {
-            Report::Accusation(accusation) => QueuedReport::Accusation(accusation),
-            Report::Proof(bytes) => match Proof::from_bytes(&bytes) {
-                Ok(proof) => QueuedReport::Proof(Box::new(proof)),
+            Report::Accusation(accusation, seal) => {
+                let account = open_seal(accusation.accused, seal);
+                QueuedReport::Accusation(accusation, account)
+            }
+            Report::Proof(bytes, seal) => match Proof::from_bytes(&bytes) {
+                Ok(proof) => {
+                    let account = open_seal(proof.accused, seal);
+                    QueuedReport::Proof(Box::new(proof), account)
+                }
                 Err(_) => return self.rejected_report_count += 1,
             },
         };
@@ -118,12 +128,13 @@ impl BanEnforcer {
         {
             let (accused, is_accusation) = (
                 report.accused(),
-                matches!(report, QueuedReport::Accusation(_)),
+                matches!(report, QueuedReport::Accusation(..)),
             );
-            if !records.bans().contains_peer(&accused) {
+            let account = report.account();
+            if !records.bans().contains_ban(accused, account) {
                 let proof = match report {
-                    QueuedReport::Proof(proof) => Some(*proof),
-                    QueuedReport::Accusation(accusation) => {
+                    QueuedReport::Proof(proof, _) => Some(*proof),
+                    QueuedReport::Accusation(accusation, _) => {
                         (conditions.attest_accusation)(*accusation)
                     }
                 };
@@ -134,8 +145,14 @@ impl BanEnforcer {
                         } else {
                             1
                         };
-                        priority =
-                            self.check_proof(now, reporter, &proof, conditions, records, outbox);
+                        priority = self.check_proof(
+                            now,
+                            reporter,
+                            (&proof, account),
+                            conditions,
+                            records,
+                            outbox,
+                        );
                     }
                     // The reporter keeps its priority: the number may have been issued in transit.
                     None => self.rejected_report_count += 1,
@@ -212,12 +229,13 @@ impl BanEnforcer {
         }
     }
 
-    /// Returns the reporter's new priority.
+    /// Returns the reporter's new priority. `sealed_account` is from the time of the forgery, so it
+    /// overrides the member table, which may have lost that session or have a later one.
     fn check_proof(
         &mut self,
         now: Time,
         reporter: ReporterId,
-        proof: &Proof,
+        (proof, sealed_account): (&Proof, Option<AccountId>),
         conditions: ReportConditions,
         records: &mut RecordSet,
         outbox: &mut Outbox,
@@ -235,8 +253,12 @@ impl BanEnforcer {
         records.handle_input(
             now,
             RecordInput::Proven(Ban {
-                key,
+                key: BanKey {
+                    account: sealed_account.or(key.account),
+                    ..key
+                },
                 proof: proof.to_bytes().into(),
+                banned_at_unix_ms: None,
             }),
         );
         priority
@@ -282,9 +304,9 @@ impl BanEnforcer {
         let members = membership.members();
         if let Some(known_key) = members
             .find_ban_key(key.peer_id)
-            .filter(|_| key.account.is_none())
+            .filter(|_| !records.bans().has_account(&key.peer_id))
         {
-            records.handle_input(now, RecordInput::Record(known_key.into()));
+            records.handle_input(now, RecordInput::Proven(known_key.into()));
         }
         let mut sessions = members.list_account_sessions(key.account).to_vec();
         sessions.extend(

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use std::net::IpAddr;
 
 use proofcast_proto::rate_limit::{FairBudget, Usage};
-use proofcast_proto::{Accusation, PeerId, Proof, SessionId, Time};
+use proofcast_proto::{AccountId, Accusation, PeerId, Proof, SessionId, Time};
 
 use crate::record::MemberRecord;
 
@@ -27,9 +27,10 @@ pub struct ReporterId {
     pub prefix: Option<IpAddr>,
 }
 
+/// Each with the account from a valid seal of the accused.
 pub enum QueuedReport {
-    Proof(Box<Proof>),
-    Accusation(Box<Accusation>),
+    Proof(Box<Proof>, Option<AccountId>),
+    Accusation(Box<Accusation>, Option<AccountId>),
 }
 
 /// Follows the member's last checked report.
@@ -61,10 +62,16 @@ impl From<&MemberRecord> for ReporterId {
 }
 
 impl QueuedReport {
+    pub fn account(&self) -> Option<AccountId> {
+        match self {
+            Self::Proof(_, account) | Self::Accusation(_, account) => *account,
+        }
+    }
+
     pub fn accused(&self) -> PeerId {
         match self {
-            Self::Proof(proof) => proof.accused,
-            Self::Accusation(accusation) => accusation.accused,
+            Self::Proof(proof, _) => proof.accused,
+            Self::Accusation(accusation, _) => accusation.accused,
         }
     }
 }
@@ -156,7 +163,7 @@ mod tests {
                 session: SessionId(session),
                 prefix: None,
             };
-            queue.push_report(id, false, QueuedReport::Proof(proof));
+            queue.push_report(id, false, QueuedReport::Proof(proof, None));
         }
     }
 

@@ -24,7 +24,7 @@ fn create_ticketed_group() -> Group {
 
 fn send_proof(group: &mut Group, reporter: PeerId, forger_seed: u8) {
     let session = group.members().find_record(reporter).unwrap().session;
-    let report = Report::Proof(create_proof(forger_seed).to_bytes().into());
+    let report = Report::Proof(create_proof(forger_seed).to_bytes().into(), None);
     group.handle_input(AdmissionInput::Report(session, report));
 }
 

@@ -1,0 +1,99 @@
+//! Lets a member's teammates name its account to any splitter, without learning it.
+
+use chacha20poly1305::{AeadInPlace, ChaCha20Poly1305, KeyInit, Nonce};
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, PeerId};
+
+/// The account under which a splitter admitted an identity, encrypted and authenticated. Rosters
+/// carry it and reports return it, so a ban finds the account after every member table is lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccountSeal {
+    nonce: [u8; 8],
+    ciphertext: [u8; 32],
+    tag: [u8; 16],
+}
+
+/// All splitters of a stream derive the same one.
+#[derive(Clone, Copy)]
+pub struct AccountSealKey([u8; 32]);
+
+impl AccountSeal {
+    /// The size of an encoded `Some(seal)`.
+    pub const WIRE_SIZE: usize = 1 + size_of::<Self>();
+}
+
+impl AccountSealKey {
+    pub fn new(stream_secret: &[u8; 32]) -> Self {
+        Self(blake3::derive_key(
+            "proofcast 3 account seal",
+            stream_secret,
+        ))
+    }
+
+    pub fn seal_account(&self, peer_id: PeerId, account: AccountId) -> AccountSeal {
+        // Each `peer_id` has its own cipher key, so `nonce` has to differ only between its accounts.
+        let hash = blake3::keyed_hash(&self.0, [peer_id.0, account.0].as_flattened());
+        let nonce = std::array::from_fn(|index| hash.as_bytes()[index]);
+        let mut ciphertext = account.0;
+        let tag = (self.create_cipher(peer_id))
+            .encrypt_in_place_detached(&pad_nonce(nonce), &[], &mut ciphertext)
+            .expect("32 bytes are below the cipher's limit");
+        AccountSeal {
+            nonce,
+            ciphertext,
+            tag: tag.into(),
+        }
+    }
+
+    /// Returns `None` unless a splitter of the stream created `seal` for `peer_id`.
+    pub fn open_seal(&self, peer_id: PeerId, seal: AccountSeal) -> Option<AccountId> {
+        let mut bytes = seal.ciphertext;
+        (self.create_cipher(peer_id))
+            .decrypt_in_place_detached(&pad_nonce(seal.nonce), &[], &mut bytes, &seal.tag.into())
+            .ok()?;
+        Some(AccountId(bytes))
+    }
+
+    fn create_cipher(&self, peer_id: PeerId) -> ChaCha20Poly1305 {
+        ChaCha20Poly1305::new(blake3::keyed_hash(&self.0, &peer_id.0).as_bytes().into())
+    }
+}
+
+fn pad_nonce(bytes: [u8; 8]) -> Nonce {
+    let mut nonce = Nonce::default();
+    nonce[..bytes.len()].copy_from_slice(&bytes);
+    nonce
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::PublicKey;
+    use crate::wire::{MemberMessage, decode_message};
+
+    #[test]
+    fn seal_opens_only_for_its_identity_and_stream_and_is_padding_to_an_older_release() {
+        let [key, other_key] = [[1; 32], [2; 32]].map(|secret| AccountSealKey::new(&secret));
+        let ([peer_id, other_id], account) =
+            ([[3; 32], [4; 32]].map(PublicKey), AccountId([5; 32]));
+        let seal = key.seal_account(peer_id, account);
+        assert_eq!(key.open_seal(peer_id, seal), Some(account));
+        assert_eq!(key.open_seal(other_id, seal), None);
+        assert_eq!(other_key.open_seal(peer_id, seal), None);
+        let other_seal = key.seal_account(other_id, account);
+        assert!(seal.nonce != other_seal.nonce && seal.ciphertext != other_seal.ciphertext);
+
+        let report = MemberMessage::Report(vec![7].into(), Some(seal));
+        let bytes = report.to_bytes();
+        assert_eq!(
+            (&bytes[..3], bytes.len()),
+            (&[0, 1, 7][..], 3 + AccountSeal::WIRE_SIZE)
+        );
+        assert_eq!(MemberMessage::from_bytes(&bytes), Ok(report));
+        assert_eq!(
+            decode_message(&bytes),
+            Ok(MemberMessage::Report(vec![7].into(), None))
+        );
+    }
+}

@@ -1,0 +1,28 @@
+# A ban was announced before any disk had it
+
+Found by a model tester. With the store down and a 3 s fsync, a forger was told that it was banned. A power loss then erased the ban.
+
+## Cause
+
+The expulsion followed a 200 ms timeout, and the spool never reported its syncs.
+
+Invariant: no refusal says `banned` before the spool or the store has synced the ban.
+
+## Fix
+
+The spool thread sends `BansSpooled`. `ExpulsionTimer` expels after 200 ms if that has arrived, and otherwise after 800 ms. Until a sync, the key and its account are refused as `not_active`.
+
+## Other options and limits
+
+Delaying the expulsion itself until the sync breaks the 5 s of promise 2 on a slow disk. So a forger can be removed before a copy is durable. If the host then loses power, with no standby, no store and no reporter left, no copy exists.
+
+The tester's script still failed after this fix, and so did its control. It reads completed syncs from strace, which split each line because the etcd client
+started a thread for every request. The client now starts none for an IP address.
+
+## Tests
+
+`slow_spool_delays_the_announcement_without_a_limit_and_the_expulsion_within_one`.
+
+## Cost
+
+Up to 600 ms more for an expulsion while both the store and the disk are slow.
