@@ -19,3 +19,23 @@ pub(crate) fn canonicalize_prefix(prefix: IpNet) -> IpNet {
         _ => prefix,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn mapped_form_matches_as_ipv4() {
+        for (prefix, address, expected) in [
+            ("10.0.0.0/8", "::ffff:10.1.2.3", true),
+            ("::ffff:10.0.0.0/104", "10.1.2.3", true),
+            ("::ffff:10.0.0.0/104", "::ffff:10.1.2.3", true),
+            ("::ffff:10.0.0.0/104", "11.1.2.3", false),
+            ("::/0", "::ffff:10.1.2.3", false),
+            ("::1/128", "::1", true),
+        ] {
+            let actual = contains_address(&[prefix.parse().unwrap()], address.parse().unwrap());
+            assert_eq!(actual, expected, "{address} in {prefix}");
+        }
+    }
+}

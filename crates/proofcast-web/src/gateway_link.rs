@@ -137,3 +137,34 @@ impl GatewayLink {
         Some(encode_message(&std::mem::take(&mut self.outbox)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn connections_to_a_revoked_key_are_closed_at_every_gateway() {
+        let (mut link, keys) = (
+            GatewayLink::default(),
+            [1, 2].map(|byte| PublicKey([byte; 32])),
+        );
+        let ids = [1, 2].map(ConnectionId);
+        for is_first_gateway in [true, false] {
+            link.reset_socket(true);
+            for id in ids {
+                link.open_connection(id, ([192, 0, 2, 1], 1).into());
+            }
+            link.record_keys(ids.into_iter().zip(keys).collect());
+            if is_first_gateway {
+                assert_eq!(link.close_revoked_connection(), None);
+                link.revoke_key(keys[1]);
+            }
+            assert_eq!(link.close_revoked_connection(), Some(ids[1]));
+            assert_eq!(
+                link.outbox.last(),
+                Some(&BrowserMessage::Disconnect(ids[1]))
+            );
+            assert_eq!(ids.map(|id| link.has_connection(id)), [true, false]);
+        }
+    }
+}

@@ -270,3 +270,6 @@ impl Drop for BrowserRelay {
         self.gateway.browsers.remove_browser(self.address.ip());
     }
 }
+
+#[cfg(test)]
+mod tests;

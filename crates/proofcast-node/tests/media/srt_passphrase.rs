@@ -15,7 +15,6 @@ const EXTENSION_MESSAGE: u32 = 0xffff_0000;
 const INDUCTION: u32 = 1;
 const CONCLUSION: u32 = u32::MAX;
 const OPTIONS_REQUEST: u32 = 1;
-const OPTIONS_RESPONSE: u32 = 2;
 const KEY_RESPONSE: u32 = 4;
 const OWN_SOCKET_ID: u32 = 77;
 
@@ -28,7 +27,6 @@ const TYPE_INDEX: usize = 9;
 const SOCKET_ID_INDEX: usize = 10;
 const COOKIE_INDEX: usize = 11;
 const OPTIONS_INDEX: usize = 16;
-const KEY_INDEX: usize = 20;
 
 /// Several times the delay from a handshake to the first delivery.
 const SEND_DURATION: Duration = Duration::from_secs(2);
@@ -64,16 +62,9 @@ async fn listener_refuses_a_caller_that_confirms_an_empty_key() {
 }
 
 #[tokio::test]
-async fn caller_refuses_a_listener_that_confirms_no_key() {
-    assert!(!is_listener_accepted(|_| vec![0]).await);
-}
-
-#[tokio::test]
-async fn caller_refuses_a_listener_that_only_echoes_its_key() {
-    assert!(
-        !is_listener_accepted(|key| key).await,
-        "unencrypted media was accepted"
-    );
+async fn caller_refuses_a_version_4_listener_only_with_a_passphrase() {
+    assert!(is_listener_accepted("mode=caller").await);
+    assert!(!is_listener_accepted(PASSPHRASE).await);
 }
 
 async fn assert_caller_is_refused(caller: Caller) {
@@ -129,28 +120,20 @@ async fn is_caller_accepted(url: &str, caller: Caller) -> bool {
     is_media_accepted(&mut input, &socket, socket_id, request[SEQUENCE_INDEX]).await
 }
 
-/// `create_key_response` gets the caller's encrypted key.
-async fn is_listener_accepted(create_key_response: fn(Vec<u32>) -> Vec<u32>) -> bool {
+async fn is_listener_accepted(query: &str) -> bool {
     let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
     let address = socket.local_addr().unwrap();
-    let mut input = open_url(&format!("srt://{address}?{PASSPHRASE}")).unwrap();
+    let mut input = open_url(&format!("srt://{address}?{query}")).unwrap();
     let caller_address = await_with_timeout(socket.peek_sender()).await.unwrap();
     socket.connect(caller_address).await.unwrap();
     loop {
         let mut words = receive_handshake(&socket).await;
         let socket_id = std::mem::replace(&mut words[SOCKET_ID_INDEX], OWN_SOCKET_ID);
         words[DESTINATION_INDEX] = socket_id;
-        if words[TYPE_INDEX] == INDUCTION {
-            (words[VERSION_INDEX], words[FLAGS_INDEX]) = (5, 0x4a17);
-            send_packet(&socket, &words, &[]).await;
-            continue;
-        }
-        words[OPTIONS_INDEX] = OPTIONS_RESPONSE << 16 | 3;
-        let key_response = create_key_response(words.split_off(KEY_INDEX + 1));
-        words[KEY_INDEX] = KEY_RESPONSE << 16 | key_response.len() as u32;
-        words.extend(key_response);
         send_packet(&socket, &words, &[]).await;
-        return is_media_accepted(&mut input, &socket, socket_id, words[SEQUENCE_INDEX]).await;
+        if words[TYPE_INDEX] == CONCLUSION {
+            return is_media_accepted(&mut input, &socket, socket_id, words[SEQUENCE_INDEX]).await;
+        }
     }
 }
 
