@@ -161,6 +161,17 @@ mod tests {
         assert_eq!(filter_datagrams(&schedule), schedule);
     }
 
+    /// Known issue: a stray sender from an allowed address is taken for a restarted encoder.
+    #[test]
+    #[should_panic(expected = "a stray sender was accepted")]
+    fn stray_sender_is_rejected_during_a_stall_of_the_encoder() {
+        let accepted = filter_datagrams(&[(1, 0..4_000), (2, 4_100..9_000), (1, 4_800..9_000)]);
+        assert!(
+            accepted.iter().all(|(port, _)| *port == 1),
+            "a stray sender was accepted"
+        );
+    }
+
     #[test]
     fn second_sender_is_accepted_only_until_the_first_has_recovered() {
         assert_eq!(
