@@ -53,6 +53,8 @@ struct ScheduleBuilder {
     start_s: f64,
     end_s: f64,
     feed_skew_s: f64,
+    /// With a lagging feed, host 0 seals a standby's copy, so a cut from that standby stalls it.
+    active_lag_s: f64,
     /// The share of the viewers in [`REMOTE_CLASSES`].
     remote_share: f64,
 }
@@ -72,6 +74,7 @@ impl ScheduleBuilder {
             start_s,
             end_s: start_s + random.random_range(0.5..max_duration_s),
             feed_skew_s: 0.0,
+            active_lag_s: 0.0,
             remote_share: 0.2,
             random,
         }
@@ -85,6 +88,7 @@ impl ScheduleBuilder {
         };
         self.feed_skew_s = lag_s;
         let host_index = self.random.random_range(0..2);
+        self.active_lag_s = if host_index == 0 { lag_s } else { 0.0 };
         let kind = FaultKind::FeedImpairment {
             host_index,
             lag_s,
@@ -104,7 +108,9 @@ impl ScheduleBuilder {
         if self.random.random_bool(0.5) {
             self.restart_standby();
         }
-        self.add_limit(Metric::ActivationCount, 0.0, self.start_s, &[]);
+        if self.active_lag_s == 0.0 {
+            self.add_limit(Metric::ActivationCount, 0.0, self.start_s, &[]);
+        }
         self.require_no_effect(&[]);
     }
 
@@ -272,7 +278,11 @@ impl ScheduleBuilder {
 
     /// Viewers outside `exclude_classes` keep their sessions, and neither stall nor miss a chunk.
     fn require_no_effect(&mut self, exclude_classes: &[&str]) {
-        self.limit_stalls(MAX_USUAL_STALL_S, self.start_s, exclude_classes);
+        self.limit_stalls(
+            MAX_USUAL_STALL_S + self.active_lag_s,
+            self.start_s,
+            exclude_classes,
+        );
         self.add_limit(Metric::ReadmissionCount, 0.0, self.start_s, exclude_classes);
         let has_impaired_feed = (self.scenario.faults.iter())
             .any(|fault| matches!(fault.kind, FaultKind::FeedImpairment { host_index: 0, .. }));

@@ -368,6 +368,8 @@ impl Cluster {
             Role::Standby(standby) if *standby.epoch().certificate() == state.certificate => {
                 let media_idle = heartbeat.state.sealed_idle_ms.map(millis);
                 standby.handle_heartbeat(now, self.config.server_index, state, media_idle);
+                standby
+                    .set_leader_expired(heartbeat.state.readiness == Readiness::CertificateExpired);
                 if let Some(extension) = heartbeat.extension {
                     let progress = standby.progress();
                     self.reachability.handle_report(ServiceReport {

@@ -14,6 +14,9 @@ use crate::status::GroupStatus;
 /// The group's record changes every second, and is read four times a second.
 const RECORD_TIMEOUT: Duration = millis(2_000);
 
+/// The store counts as unreachable after two missed reads.
+const READ_TIMEOUT: Duration = millis(600);
+
 /// A join this long after a viewer's first one is a retry, not a parallel attempt.
 const MIN_RETRY_INTERVAL: Duration = millis(300);
 
@@ -54,6 +57,7 @@ struct JoinTimes {
 #[derive(Clone, Copy)]
 struct RecordState {
     first_read_at: Time,
+    last_read_at: Time,
     changed_at: Option<Time>,
     answered_join_count: u64,
     join_answered_at: Time,
@@ -87,10 +91,12 @@ impl ReachabilityMonitor {
         let count = (status.counters.admission_count).saturating_add(status.counters.refusal_count);
         let record = self.record.get_or_insert(RecordState {
             first_read_at: now,
+            last_read_at: now,
             changed_at: None,
             answered_join_count: count,
             join_answered_at: now,
         });
+        record.last_read_at = now;
         if std::mem::replace(&mut record.answered_join_count, count) != count {
             record.join_answered_at = now;
         }
@@ -117,6 +123,14 @@ impl ReachabilityMonitor {
         (self.record.and_then(|record| record.changed_at)) > Some(now - RECORD_TIMEOUT)
     }
 
+    /// Returns whether the store answers, and shows that no process of the group publishes.
+    pub fn is_record_abandoned(&self, now: Time) -> bool {
+        self.record.is_some_and(|record| {
+            now - record.changed_at.unwrap_or(record.first_read_at) >= RECORD_TIMEOUT
+                && now - record.last_read_at < READ_TIMEOUT
+        })
+    }
+
     pub fn record_first_read_at(&self) -> Option<Time> {
         self.record.map(|record| record.first_read_at)
     }
@@ -139,9 +153,16 @@ impl ReachabilityMonitor {
         else {
             return false;
         };
-        let unserved = self.joins.iter().filter(|(_, times)| {
+        let unserved = self.joins.iter().filter(|(joiner, times)| {
+            // Such a member has sent unanswered pings for over a second before its first join.
+            let has_pinged = matches!(joiner, Joiner::Member { has_udp: true, .. });
+            let timeout = if has_pinged {
+                CONNECT_TIMEOUT / 2
+            } else {
+                CONNECT_TIMEOUT
+            };
             times.first_at > report.viewer_connected_at
-                && report.issued_at - times.first_at >= CONNECT_TIMEOUT
+                && report.issued_at - times.first_at >= timeout
                 && times.last_at - times.first_at >= MIN_RETRY_INTERVAL
         });
         // A splitter whose replies are lost still hears these members, and counts them.

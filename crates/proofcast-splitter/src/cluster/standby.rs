@@ -13,11 +13,14 @@ use super::failure_detector::{FailureDetector, SILENCE_TIMEOUT};
 use super::leader_progress::LeaderProgress;
 use super::reachability::ReachabilityMonitor;
 use super::replicator::Replica;
-use crate::ingest::{FEED_TIMEOUT, FeedReport, Ingest, Timeline, convert_to_position};
+use crate::ingest::{FEED_TIMEOUT, FeedReport, FeedState, Ingest, Timeline, convert_to_position};
 use crate::server_message::{ActiveState, Update};
 
 /// Exceeds the time until a heartbeat confirms a first report.
 const REPORT_RESTART_INTERVAL: Duration = millis(250);
+
+/// A member that still runs answers a probe within this time, also over a satellite.
+const MAX_REPLY_DELAY: Duration = millis(2_000);
 
 /// A process that follows the active splitter of `epoch`, its *leader*.
 pub struct Standby {
@@ -36,9 +39,13 @@ pub struct Standby {
     /// Whether the leader shuts down and has named this process.
     is_successor: bool,
     is_leader_revoked: bool,
+    /// Whether the leader's certificate has expired, so that no viewer can connect to it.
+    is_leader_expired: bool,
     /// The members from which the detector's sample was drawn.
     udp_member_count: usize,
     may_be_isolated: bool,
+    /// When the own feed was last found dead.
+    feed_missing_at: Option<Time>,
     /// Since when a takeover has been called for.
     takeover_needed_since: Option<Time>,
 }
@@ -57,8 +64,10 @@ impl Standby {
             heard_at: now,
             is_successor: false,
             is_leader_revoked: false,
+            is_leader_expired: false,
             udp_member_count: 0,
             may_be_isolated: false,
+            feed_missing_at: None,
             takeover_needed_since: None,
         }
     }
@@ -130,6 +139,10 @@ impl Standby {
     /// Calls for a takeover, however alive the leader is.
     pub fn mark_leader_revoked(&mut self) {
         self.is_leader_revoked = true;
+    }
+
+    pub fn set_leader_expired(&mut self, is_expired: bool) {
+        self.is_leader_expired = is_expired;
     }
 
     /// `media_idle` is the time since the leader last sealed media.
@@ -204,6 +217,14 @@ impl Standby {
         // If the leader has viewers that this process was never told of, they come here when it fails.
         let is_presumed_failed =
             !has_heartbeats && (self.has_had_snapshot || !self.has_leader_viewers);
+        // The store votes like a joining viewer, because the known members may all have gone.
+        if !has_heartbeats
+            && !self.detector.has_replies()
+            && reachability.is_record_abandoned(now)
+            && now - self.detector.alive_at() >= MAX_REPLY_DELAY
+        {
+            self.detector.handle_join_attempt(now);
+        }
         let confirmation_count = (self.detector.handle_timeout(now, is_presumed_failed))
             .then(|| self.count_confirmations(reachability));
         // A third of the members exceeds the hostile share. Fewer must wait for the store to agree.
@@ -212,12 +233,26 @@ impl Standby {
         });
         let is_replica_current = has_heartbeats && self.replica.is_current();
         let is_leader_unusable = self.is_leader_revoked
+            || (self.is_leader_expired
+                && is_replica_current
+                && local.ingest.get_feed_state(now) != FeedState::Dead)
             || self.is_leader_starved(now, local.ingest)
             || reachability.is_active_unreachable(is_replica_current.then_some(local.member_count));
         self.may_be_isolated = !has_heartbeats
             && !is_leader_unusable
             && confirmation_count.is_some_and(|count| count * 2 <= local.member_count);
-        if !has_failed && !is_leader_unusable {
+        if (local
+            .ingest
+            .find_continuation_time(now, self.detector.alive_at()))
+        .is_none()
+        {
+            self.feed_missing_at = Some(now);
+        }
+        // A process that has lost the leader, most members, the feed and the store is itself cut off.
+        let is_isolated = self.may_be_isolated
+            && self.has_lost_stream(now)
+            && !reachability.is_record_abandoned(now);
+        if is_isolated || !(has_failed || is_leader_unusable) {
             self.takeover_needed_since = None;
             return None;
         }
@@ -228,6 +263,12 @@ impl Standby {
         } else {
             since
         })
+    }
+
+    /// Returns whether the leader had media when it fell silent, and the own feed has recently had none.
+    fn has_lost_stream(&self, now: Time) -> bool {
+        self.progress.get_media_end_time() > Some(self.detector.alive_at() - FEED_TIMEOUT)
+            && self.feed_missing_at > Some(now - FEED_TIMEOUT)
     }
 
     /// Estimates the members that have lost the leader, from their replies to probes and their joins.

@@ -8,6 +8,7 @@ mod forgery;
 mod group_selection;
 mod hostile_gateway;
 mod known_faults;
+mod leadership;
 mod manipulation;
 mod matches;
 mod membership;

@@ -18,6 +18,7 @@ mod harness;
 mod https_input;
 mod matches;
 mod nginx;
+mod partitions;
 mod proxy;
 mod restore;
 mod rotation;
