@@ -25,4 +25,5 @@ after cuts of 1.4 s and 2.1 s. A standby that has lost the leader, the feed, the
 **Cost.** One more epoch per heal, and the loser's viewers join again. A superseded splitter steps down only when its members have left:
 in `lab faults` seed 485 a viewer without UDP now misses 2 chunks, and the 99th percentile of latency is 300 ms higher.
 
-**Left.** If most viewers were behind the partition, their splitter wins, and the others must join it.
+**Left.** If most viewers were behind the partition, their splitter wins, and the others must join it. If it had no feed,
+viewers can still freeze or rewind, as in seeds 35 and 27.

@@ -15,3 +15,5 @@ its group in the store for 2 s. A third exceeds the hostile share, also where on
 
 **Cost.** A real failure that few or no members confirm is taken over after up to about 2.3 s instead of 0.5 s.
 A cut together with an outage of the store still causes a takeover, and the follower counts resolve it.
+
+**Left.** With a lossy feed at the active splitter, a cut can still cause a takeover: seeds 136 and 480 of `lab faults --kind partition`.

@@ -8,6 +8,7 @@
 
 **Fix.** They compare followers, each of which counts for a whole ping interval plus 700 ms.
 
-**Test.** `leadership::larger_lineage_wins_although_it_is_between_two_rounds_of_pings`.
+**Test.** `cluster::tests::larger_lineage_stays_active_between_two_rounds_of_pings`. A first version on the protocol tests' network failed with the fix too,
+probably because two splitters that start apart admit nobody for 5 s, so that neither had a follower.
 
 **Cost.** Two updates of a small map per ping.

@@ -10,7 +10,9 @@
 followers. New viewers need valid credentials, and count once per account or limited prefix. Members that come to the standby are subtracted
 from the followers, which covers a splitter that hears pings but whose replies are lost.
 
-**Wrong guess.** One timeout for all. Members with UDP search only after 1.5 s, so two lab seeds stalled for 3.0 s and 3.4 s. They now count after 0.5 s.
+**Wrong guess.** One timeout for all. Members with UDP search only after 1.5 s, so two lab seeds stalled for 3.0 s and 3.4 s. They now count after 0.5 s, which fixed only the first.
+
+**Left.** If only the splitter's packets to viewers are lost, a stall can last 3.4 s: seeds 340 and 836 of `lab faults --kind partition`.
 
 **Test.** `partitions::random_partitions_spare_unaffected_viewers_and_end_with_all_playing`.
 

@@ -13,4 +13,4 @@ Such a notice is no sign that members are leaving. A standby of the dead epoch f
 
 **Test.** `partitions::random_partitions_spare_unaffected_viewers_and_end_with_all_playing`, whose site schedules crash the successor.
 
-**Cost.** The viewers play 3.2 s after the standby's restart in the tester's case, because the first join has to time out. Viewers of earlier releases send no such notice.
+**Cost.** The viewers play 3 to 4 s after the standby's restart in the tester's case, because the first join has to time out. Viewers of earlier releases send no such notice.

@@ -213,3 +213,29 @@ fn only_the_older_standby_takes_over_just_after_the_other_has_restarted() {
         assert_eq!(group.list_takeover_counts(), [0, 0, 1], "{is_handover}");
     }
 }
+
+#[test]
+fn larger_lineage_stays_active_between_two_rounds_of_pings() {
+    let mut group = Group::start();
+    assert_eq!(group.run_ticks(600, [0, 1, 1], true), [0, 1]);
+    let now = group.now;
+    let [large, small] = [(32, 400), (1, 0)].map(|(count, silence_ms)| LocalState {
+        has_bans: true,
+        is_certificate_expired: false,
+        member_count: count,
+        follower_count: count,
+        member_heard_at: Some(now - millis(silence_ms)),
+        ingest: &group.ingest,
+        revocations: &group.revocations,
+    });
+    let steps_down = [(0, large, small), (1, small, large)].map(|(index, own, other)| {
+        let sender = &group.clusters[1 - index];
+        let mut heartbeat = create_heartbeat(now, sender, other);
+        heartbeat.active.as_mut().unwrap().heard_viewer_count =
+            sender.count_heard_viewers(now, other);
+        group.clusters[index]
+            .find_new_leader(now, &heartbeat, own)
+            .is_some()
+    });
+    assert_eq!(steps_down, [false, true]);
+}

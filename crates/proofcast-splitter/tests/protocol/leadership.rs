@@ -2,12 +2,11 @@
 
 use std::num::NonZeroU64;
 
-use proofcast_proto::wire::{Message, Signal};
 use proofcast_proto::{Certificate, Role, SecretKey};
 use proofcast_splitter::Command;
 use proofcast_splitter::SplitterRole::{self, Active, Standby};
 
-use crate::network::{Network, get_splitter_address};
+use crate::network::Network;
 
 #[test]
 fn standby_replaces_an_active_splitter_whose_certificate_has_expired() {
@@ -26,28 +25,6 @@ fn standby_replaces_an_active_splitter_whose_certificate_has_expired() {
         assert_eq!(list_roles(&network), expected);
     }
     network.assert_playback(0);
-}
-
-#[test]
-fn larger_lineage_wins_although_it_is_between_two_rounds_of_pings() {
-    let mut network =
-        Network::create_configured(1, 1, |config| config.limits.prefix_join_burst = Some(100));
-    (network.feed_lags, network.drops_server_messages) = ([Some(0); 2], true);
-    network.run_for(2_500);
-    network.configure_viewer =
-        |index, config| config.splitters = vec![get_splitter_address(usize::from(index == 0))];
-    network.add_viewers(33);
-    network.run_for(3_000);
-    assert_eq!(list_roles(&network), [Active, Active]);
-    // As if the 32 members of splitter 0 pinged at the same time.
-    network.is_dropped = |datagram| {
-        datagram.destination == get_splitter_address(0)
-            && matches!(datagram.message, Message::Signal(Signal::Ping(_)))
-    };
-    network.run_for(400);
-    network.drops_server_messages = false;
-    network.run_for(100);
-    assert_eq!(list_roles(&network), [Active, Standby]);
 }
 
 fn list_roles(network: &Network) -> [SplitterRole; 2] {

@@ -18,3 +18,20 @@ fn standby_replaces_a_dead_splitter_whose_members_have_all_gone() {
     let summary = run_campaign(create_scenario, 0..1, NonZeroUsize::MIN, |_| {});
     assert_eq!(summary.failures, []);
 }
+
+/// 340, 836: a cut of only the active splitter's packets to viewers stalls them for over 3 s.
+/// 136, 480: a link's cut causes a takeover if the active splitter's feed is lossy.
+/// 35, 27: viewers freeze or rewind after most of them followed a successor without a feed.
+#[test]
+#[should_panic(expected = "known bug")]
+fn known_bugs_of_one_way_cuts_lossy_feeds_and_successors_without_feeds() {
+    for seed in [340, 836, 136, 480, 35, 27] {
+        let summary = run_campaign(
+            create_partition_scenario,
+            seed..seed + 1,
+            NonZeroUsize::MIN,
+            |_| {},
+        );
+        assert_eq!(summary.failures, [], "known bug");
+    }
+}
