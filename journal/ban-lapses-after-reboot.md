@@ -30,6 +30,8 @@ If every disk with the ban is lost and every reporter leaves, no copy exists.
 
 `durable::retention_tests`, and `long_silences_and_restores_lose_no_ban` in the lab. `replaced_host_with_a_wiped_store_waits_for_the_host_that_holds_a_ban` is expected to fail.
 
+`lab faults --kind outage --count 600` passed. Release 2dee207 fails 9 of the 30 long schedules with odd seeds below 60. It admits a banned identity in four of them: 39, 41, 45 and 49.
+
 ## Cost
 
 After all hosts of a group stop together, the group serves nobody until all that were running are back, or the operator removes the missing one. Each poll of the store reads one more table.

@@ -95,12 +95,15 @@ mod tests {
     #[test]
     fn long_silences_and_restores_lose_no_ban() {
         let thread_count = std::thread::available_parallelism().unwrap();
-        let summary = crate::campaign::run_campaign(
-            super::create_long_outage_scenario,
-            1..21,
-            thread_count,
-            |_| {},
-        );
-        assert_eq!(summary.failures, []);
+        // In seed 39, a start with only a timeout admits the forger.
+        for seeds in [1..21, 39..40] {
+            let summary = crate::campaign::run_campaign(
+                super::create_long_outage_scenario,
+                seeds,
+                thread_count,
+                |_| {},
+            );
+            assert_eq!(summary.failures, []);
+        }
     }
 }
