@@ -18,8 +18,8 @@
 mod endpoint;
 mod gateway;
 mod keyspace;
-pub mod resolver;
-mod segment;
+mod resolver;
+pub mod segment;
 mod topology;
 
 use std::collections::BTreeMap;
