@@ -105,6 +105,8 @@ struct SendBuffer {
     /// The first byte that has never been sent.
     sent_offset: u64,
     retransmission: Range<u64>,
+    /// Every retransmission extends to this offset, as far as the window allows.
+    min_retransmission_end: u64,
 }
 
 #[derive(Debug, Default)]
@@ -213,6 +215,12 @@ impl ControlStream {
                 self.await_acknowledgement(now, Self::DEFAULT_TIMEOUT, now + Self::DEFAULT_TIMEOUT)
             }
         }
+    }
+
+    /// Makes every retransmission cover all messages so far, because the receiver needs the last of
+    /// them before its acknowledgements can arrive.
+    pub fn extend_retransmissions(&mut self) {
+        self.sender.min_retransmission_end = self.sender.end_offset();
     }
 
     /// Returns the messages that `segment` completes, in order.
@@ -328,7 +336,9 @@ impl SendBuffer {
 
     fn schedule_retransmission(&mut self) {
         let start = self.acknowledged_offset;
-        self.retransmission = start..self.end_offset().min(start + MAX_RETRANSMISSION_SIZE);
+        let end = (self.min_retransmission_end)
+            .clamp(start + MAX_RETRANSMISSION_SIZE, start + WINDOW_SIZE);
+        self.retransmission = start..self.end_offset().min(end);
     }
 
     /// Returns the offset and the bytes of the next segment. They are empty if nothing is due.
@@ -410,6 +420,23 @@ mod tests {
 
     fn drain_segments(stream: &mut ControlStream, time_ms: u64) -> Vec<Segment> {
         std::iter::from_fn(|| stream.poll_segment(convert_time(time_ms))).collect()
+    }
+
+    #[test]
+    fn extended_retransmission_repairs_a_late_loss_without_an_acknowledgement() {
+        for (is_extended, expected_count) in [(false, 3), (true, 6)] {
+            let [mut sender, mut receiver] = create_ends();
+            (0..6).for_each(|_| sender.push_message(Time::ZERO, &[0; 1_100], URGENT));
+            if is_extended {
+                sender.extend_retransmissions();
+            }
+            let mut segments = drain_segments(&mut sender, 0);
+            segments.remove(3);
+            segments.extend(drain_segments(&mut sender, 200));
+            let messages = (segments.into_iter())
+                .flat_map(|segment| receiver.handle_segment(Time::ZERO, segment));
+            assert_eq!(messages.count(), expected_count);
+        }
     }
 
     #[test]

@@ -234,7 +234,13 @@ impl Cluster {
     }
 
     pub fn handle_server_refused(&mut self, server_index: usize) {
-        self.servers.record_refusal(server_index);
+        if let Some(state) =
+            (self.servers.record_refusal(server_index)).and_then(|last| last.active)
+            && let Role::Standby(standby) = &mut self.role
+            && state.certificate == *standby.epoch().certificate()
+        {
+            standby.mark_leader_stopped();
+        }
     }
 
     /// Returns whether `id` is later than every message that came from its sender.

@@ -57,9 +57,10 @@ impl ServerTable {
         self.heartbeats.insert(server_index, (heartbeat, now));
     }
 
-    pub fn record_refusal(&mut self, server_index: usize) {
+    /// Returns the last heartbeat of that process, unless it has refused a connection since.
+    pub fn record_refusal(&mut self, server_index: usize) -> Option<Heartbeat> {
         self.refused_indices.insert(server_index);
-        self.heartbeats.remove(&server_index);
+        Some(self.heartbeats.remove(&server_index)?.0)
     }
 
     pub fn has_refused(&self, server_index: usize) -> bool {

@@ -39,6 +39,8 @@ pub struct Standby {
     /// Whether the leader shuts down and has named this process.
     is_successor: bool,
     is_leader_revoked: bool,
+    /// Whether the leader's host has refused a connection since its last heartbeat.
+    is_leader_stopped: bool,
     /// Whether the leader's certificate has expired, so that no viewer can connect to it.
     is_leader_expired: bool,
     /// The members from which the detector's sample was drawn.
@@ -64,6 +66,7 @@ impl Standby {
             heard_at: now,
             is_successor: false,
             is_leader_revoked: false,
+            is_leader_stopped: false,
             is_leader_expired: false,
             udp_member_count: 0,
             may_be_isolated: false,
@@ -141,6 +144,10 @@ impl Standby {
         self.is_leader_revoked = true;
     }
 
+    pub fn mark_leader_stopped(&mut self) {
+        self.is_leader_stopped = true;
+    }
+
     pub fn set_leader_expired(&mut self, is_expired: bool) {
         self.is_leader_expired = is_expired;
     }
@@ -154,6 +161,7 @@ impl Standby {
         media_idle: Option<Duration>,
     ) {
         self.progress.apply_heartbeat(now, state, media_idle);
+        self.is_leader_stopped = false;
         self.is_successor = state.successor_index == Some(own_index);
         self.has_leader_viewers = state.heard_viewer_count > 0;
         if self.has_leader_viewers {
@@ -228,8 +236,11 @@ impl Standby {
         let confirmation_count = (self.detector.handle_timeout(now, is_presumed_failed))
             .then(|| self.count_confirmations(reachability));
         // A third of the members exceeds the hostile share. Fewer must wait for the store to agree.
+        // Without members a closed port suffices, because viewers of a cache may be waiting.
         let has_failed = confirmation_count.is_some_and(|count| {
-            count * 3 > local.member_count || !reachability.is_record_live(now)
+            count * 3 > local.member_count
+                || (self.is_leader_stopped && local.member_count == 0)
+                || !reachability.is_record_live(now)
         });
         let is_replica_current = has_heartbeats && self.replica.is_current();
         let is_leader_unusable = self.is_leader_revoked

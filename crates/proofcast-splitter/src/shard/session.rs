@@ -253,6 +253,12 @@ impl Session {
         }
     }
 
+    pub fn extend_retransmissions(&mut self) {
+        self.stream
+            .iter_mut()
+            .for_each(ControlStream::extend_retransmissions);
+    }
+
     /// Returns the messages that `segment` completes, as far as the message budget allows. It applies
     /// to reports: a roster state is not sent again, and signalling has a budget of its own.
     pub fn handle_segment(&mut self, now: Time, segment: Segment) -> Vec<MemberMessage> {

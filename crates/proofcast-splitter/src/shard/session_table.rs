@@ -138,6 +138,10 @@ impl SessionTable {
                 &Notice::Route(Route::from_team_index(team_index)),
                 Urgency::Routine,
             );
+            // Until the member has its route, its acknowledgements may reach another shard.
+            if let Some(session) = self.sessions.get_mut(&id) {
+                session.extend_retransmissions();
+            }
             self.forward_notice(now, id, &Notice::Roster(roster));
             self.push_deltas(now, id, || team.poll_roster_delta(now, slot));
         }

@@ -172,10 +172,15 @@ fn takeover_needs_a_certified_later_epoch_and_is_never_undone() {
     let connection = ConnectionId(2);
     open_connection(&mut session, connection);
     let events = send_control(&mut session, connection, create_welcome(1));
-    assert_eq!(
-        events,
-        [SessionEvent::Driver(ViewerEvent::Disconnect { connection })]
-    );
+    // The only reaction is the notice of the later epoch, and the connection closes at the join's timeout.
+    assert!(matches!(
+        events[..],
+        [SessionEvent::Driver(ViewerEvent::SendControl { connection: id, .. })] if id == connection
+    ));
+    session.advance_search(Time::ZERO + millis(3_000), &mut random);
+    let expected = SessionEvent::Driver(ViewerEvent::Disconnect { connection });
+    assert!(drain_events(&mut session).contains(&expected));
+    assert_eq!(session.paths().unwrap().active_address(), get_address(902));
     assert_eq!(session.epochs().current().unwrap().number(), Epoch(2));
 }
 
