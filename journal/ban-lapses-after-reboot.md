@@ -35,3 +35,6 @@ If every disk with the ban is lost and every reporter leaves, no copy exists.
 ## Cost
 
 After all hosts of a group stop together, the group serves nobody until all that were running are back, or the operator removes the missing one. Each poll of the store reads one more table.
+
+**Open regressions**, found by a model tester: `clean_stop_blocks_next_start`, `added_standby_blocks_restart` and `new_disk_lists_absent_host` in tests/known_bugs. Each waits for a host that holds no ban.
+The fix stays, because the operator can end that wait and cannot undo a forger's admission.

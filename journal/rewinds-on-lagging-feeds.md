@@ -30,3 +30,9 @@ outage for a stream without timestamps. The last played packet and its continuit
 ## Left
 - In a byte-exact loop, a lag of over half the period looks like a lead. A viewer that has not played across the seam cannot order the packets before it.
 - A stream without timestamps can still rewind a viewer that has played none of the new epoch's packets.
+
+## A regression of this fix
+
+In 6 of 32 plain takeovers on real processes a viewer skipped 1 to 5 chunks, against 0 of 32 before. The first guess was a keyframe longer than a block, with the newest landmark in a block
+that was not awaited. That case is real (`takeover_inside_a_frame_that_exceeds_a_block_loses_nothing`), but after its fix 1 of 72 runs still failed. The main cause was that a block counts as complete
+before it is decoded, so the chunk with the landmark could be absent. The comparison now waits for every data chunk. `viewer_without_peers_plays_and_is_counted_but_in_no_roster` showed it.

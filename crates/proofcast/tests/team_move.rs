@@ -1,4 +1,4 @@
-//! Known issue: while attackers churn the teams, a viewer can get no media for about 2 s.
+//! While attackers churn the teams, members move between shards several times a second.
 
 use std::process::Command;
 
@@ -7,9 +7,8 @@ const SCENARIO_PATH: &str = concat!(
     "/../../scenarios/attacks/team_selection.toml"
 );
 
-/// About one seed in five shows it.
+/// About one seed in five loses the segment with a member's new route.
 #[test]
-#[should_panic(expected = "a viewer misses over 1% of its chunks during team selection")]
 fn every_viewer_keeps_playing_during_team_selection() {
     for seed in ["5", "37", "38", "51", "8"] {
         let output = Command::new(env!("CARGO_BIN_EXE_proofcast"))

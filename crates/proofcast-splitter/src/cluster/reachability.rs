@@ -9,6 +9,7 @@ use std::time::Duration;
 use proofcast_proto::{Time, millis};
 
 use crate::admission::Joiner;
+use crate::ingest::FEED_TIMEOUT;
 use crate::status::GroupStatus;
 
 /// The group's record changes every second, and is read four times a second.
@@ -61,6 +62,7 @@ struct RecordState {
     changed_at: Option<Time>,
     answered_join_count: u64,
     join_answered_at: Time,
+    has_stream_stopped: bool,
 }
 
 impl ReachabilityMonitor {
@@ -95,8 +97,10 @@ impl ReachabilityMonitor {
             changed_at: None,
             answered_join_count: count,
             join_answered_at: now,
+            has_stream_stopped: false,
         });
         record.last_read_at = now;
+        record.has_stream_stopped = status.stream_idle_ms.map(millis) >= Some(FEED_TIMEOUT);
         if std::mem::replace(&mut record.answered_join_count, count) != count {
             record.join_answered_at = now;
         }
@@ -121,6 +125,11 @@ impl ReachabilityMonitor {
     /// Returns whether the store shows that a process of the group is active.
     pub fn is_record_live(&self, now: Time) -> bool {
         (self.record.and_then(|record| record.changed_at)) > Some(now - RECORD_TIMEOUT)
+    }
+
+    /// Returns whether the record's writer had a stream, and seals no media now.
+    pub fn has_stream_stopped(&self) -> bool {
+        self.record.is_some_and(|record| record.has_stream_stopped)
     }
 
     /// Returns whether the store answers, and shows that no process of the group publishes.

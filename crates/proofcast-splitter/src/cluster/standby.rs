@@ -235,10 +235,15 @@ impl Standby {
         }
         let confirmation_count = (self.detector.handle_timeout(now, is_presumed_failed))
             .then(|| self.count_confirmations(reachability));
+        // A leader that has lost the feed which this process still has serves nobody, although it runs.
+        let has_leader_lost_feed = !has_heartbeats
+            && reachability.has_stream_stopped()
+            && local.ingest.has_steady_feed(now);
         // A third of the members exceeds the hostile share. Fewer must wait for the store to agree.
         // Without members a closed port suffices, because viewers of a cache may be waiting.
         let has_failed = confirmation_count.is_some_and(|count| {
             count * 3 > local.member_count
+                || has_leader_lost_feed
                 || (self.is_leader_stopped && local.member_count == 0)
                 || !reachability.is_record_live(now)
         });

@@ -388,6 +388,13 @@ impl Ingest {
         (self.own_feed().is_live_at(now)).then(|| arrived_at.max(skew.to_timeline_time(arrived_at)))
     }
 
+    /// Returns whether the own feed has had no outage in about the last 2 s, the age of a group's record.
+    pub fn has_steady_feed(&self, now: Time) -> bool {
+        [now, now - FEED_TIMEOUT * 2]
+            .into_iter()
+            .all(|time| self.own_feed().is_steady_at(time))
+    }
+
     fn own_feed(&self) -> &FeedBuffer {
         &self.feeds[&Source::Own]
     }

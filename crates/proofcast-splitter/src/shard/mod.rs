@@ -455,9 +455,10 @@ impl Shard {
     }
 
     fn remove_member(&mut self, now: Time, id: SessionId, refusal: Option<Refusal>) {
+        // A forger gets `NotActive` while no disk has its ban.
         let is_expelled = matches!(
             refusal,
-            Some(Refusal::Banned | Refusal::AccountBanned { .. })
+            Some(Refusal::Banned | Refusal::AccountBanned { .. } | Refusal::NotActive)
         );
         let Some((mut session, member)) = self.members.remove_member(now, id, is_expelled) else {
             return;

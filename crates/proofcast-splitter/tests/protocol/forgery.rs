@@ -327,3 +327,18 @@ fn list_burst_accusations(datagrams: &[SentDatagram]) -> Vec<Accusation> {
     }
     accusations
 }
+
+#[test]
+fn bounded_neighbors_are_told_of_an_expulsion_that_no_disk_has() {
+    let mut network = Network::create(1, 1, 0, &Default::default());
+    network.configure_viewer = |_, config| config.max_peer_count = Some(32);
+    network.add_viewers(TEAM_SIZE);
+    network.run_for(3_000);
+    network.drops_commits = true;
+    let number = network.list_blocks()[1].0.get_chunk_number(0);
+    let forgery = network.create_burst(1, ContentKind::Chunk, number, b"forged");
+    network.send_to_viewer(1, 0, &forgery);
+    network.run_for(2_000);
+    let expected = Notice::Expel(vec![create_identity(1).public_key()]);
+    assert!((network.datagrams.iter()).any(|datagram| datagram.notices.contains(&expected)));
+}

@@ -3,8 +3,8 @@
 use std::num::NonZeroU64;
 
 use proofcast_proto::{Certificate, Role, SecretKey};
-use proofcast_splitter::Command;
 use proofcast_splitter::SplitterRole::{self, Active, Standby};
+use proofcast_splitter::{Command, ServerEvent, SplitterEvent, StoreEvent};
 
 use crate::network::Network;
 
@@ -25,6 +25,49 @@ fn standby_replaces_an_active_splitter_whose_certificate_has_expired() {
         assert_eq!(list_roles(&network), expected);
     }
     network.assert_playback(0);
+}
+
+#[test]
+fn live_record_delays_no_takeover_from_a_splitter_without_its_process_or_its_feed() {
+    for (has_crashed, has_feed, expected) in [
+        (false, true, Standby),
+        (true, true, Active),
+        (false, false, Active),
+    ] {
+        let mut network = Network::create(1, 1, 0, &Default::default());
+        run_with_directory(&mut network, 4_000);
+        network.drops_server_messages = true;
+        network.feed_lags[0] = has_feed.then_some(0);
+        if has_crashed {
+            network.active_index = 1;
+            network.splitters[1].handle_server(network.now, 0, ServerEvent::Refused);
+        }
+        run_with_directory(&mut network, if has_crashed { 750 } else { 2_500 });
+        assert_eq!(
+            list_roles(&network)[1],
+            expected,
+            "has_crashed {has_crashed}, has_feed {has_feed}"
+        );
+    }
+}
+
+fn run_with_directory(network: &mut Network, duration_ms: u64) {
+    for _ in 0..duration_ms / 250 {
+        network.run_for(250);
+        let event = network
+            .splitter_events
+            .iter()
+            .rev()
+            .find_map(|event| match event {
+                SplitterEvent::PublishGroup { record, .. } => {
+                    Some(StoreEvent::GroupRecord(record.clone()))
+                }
+                _ => None,
+            });
+        if let Some(event) = event {
+            network.splitters[1].handle_store(network.now, event);
+        }
+    }
 }
 
 fn list_roles(network: &Network) -> [SplitterRole; 2] {

@@ -141,6 +141,18 @@ impl Landmarks {
         false
     }
 
+    /// Returns whether `chunks` have the last played packet at its position and, unlike filler, nowhere else.
+    pub fn is_end_confirmed_by<'a>(&self, chunks: impl Iterator<Item = (u64, &'a [u8])>) -> bool {
+        let Some(last) = self.last_packet.as_ref().map(Packet::new) else {
+            return false;
+        };
+        chunks
+            .flat_map(|(position, bytes)| list_positioned_packets(position, bytes))
+            .filter(|(_, packet)| packet.as_bytes() == last.as_bytes())
+            .map(|(position, _)| position + PACKET_SIZE as u64)
+            .eq([self.end_position])
+    }
+
     /// Adds `offset` to every position. Returns the new end position, unless that would be negative.
     pub fn shift_positions(&mut self, offset: i64) -> Option<u64> {
         self.end_position = self.end_position.checked_add_signed(offset)?;

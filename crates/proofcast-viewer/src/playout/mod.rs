@@ -253,8 +253,16 @@ impl Playout {
         if self.position.is_some() && is_confirmed.is_some() && !is_contradicted {
             return PositionCheck::Playable;
         }
-        if !block.is_complete() && !is_overdue {
+        // A complete block may still await its decoding, and lack the chunk with the landmark.
+        if list_block_chunks(block).count() < manifest.data_count() && !is_overdue {
             return PositionCheck::NeedsChunks;
+        }
+        // A keyframe can exceed a block, so the newest landmark may be in a block that was not awaited.
+        if self.position == Some(self.landmarks.end_position())
+            && is_confirmed.is_none()
+            && self.landmarks.is_end_confirmed_by(list_block_chunks(block))
+        {
+            return PositionCheck::Playable;
         }
         if has_timestamps {
             return self.locate_by_timestamps(blocks, block, positions, is_contradicted);

@@ -56,6 +56,41 @@ fn move_to_a_lagging_feed_loses_and_repeats_nothing() {
     });
 }
 
+#[test]
+fn takeover_inside_a_frame_that_exceeds_a_block_loses_nothing() {
+    let mut schedule = Schedule::new(1, u64::MAX);
+    let position = schedule.enter_epoch(1);
+    let untimed_numbers = (1..).filter(|number| number % PCR_INTERVAL != 0);
+    let packets = Vec::from_iter(
+        [0].into_iter()
+            .chain(untimed_numbers)
+            .take(40)
+            .map(create_packet),
+    );
+    let mut played = Vec::new();
+    for (epoch, indices) in [(1, 0..20), (2, 10..40)] {
+        let Fixture { epochs, .. } = &mut schedule.fixture;
+        let now = get_time(schedule.step * STEP_MS);
+        if epoch == 2 {
+            epochs.push_epoch(now, create_epoch(2), (&create_epoch_start(2)).into(), now);
+        }
+        let header = BlockHeader {
+            block: BlockId::new(Epoch(epoch), 0),
+            position: position + (indices.start * PACKET_SIZE) as u64,
+            has_discontinuity: false,
+            sealed_at: now,
+            age_ms: 0,
+        };
+        let media = packets[indices].concat();
+        let chunk_mask = proofcast_proto::create_mask(media.len().div_ceil(CHUNK_SIZE));
+        (schedule.fixture).store_block(&seal_block(header, media), chunk_mask);
+        let Fixture { blocks, epochs, .. } = &schedule.fixture;
+        let output = (schedule.playout).advance_cursor(now, millis(2_000), blocks, epochs);
+        played.extend(output.chunks.into_iter().flat_map(|chunk| chunk.bytes));
+    }
+    assert!(played == packets.concat());
+}
+
 impl Schedule {
     fn new(seed: u64, loop_length: u64) -> Self {
         Self {
