@@ -22,7 +22,8 @@ runScript(async (broadcast) => {
   broadcast.link = broadcast.runCommand("link", "--config", "splitter.toml").trim();
   broadcast.writeFile("stream.link", broadcast.link);
   broadcast.startFeed();
-  [await broadcast.startSplitter("first", first, { prefix }), await broadcast.startSplitter("second", second, { prefix })];
+  await broadcast.startSplitter("first", first, { prefix });
+  await broadcast.startSplitter("second", second, { prefix });
   await broadcast.startGateway("gateway", gateway, { prefix });
   await broadcast.startBrowser();
   const tab = await broadcast.openTab();
