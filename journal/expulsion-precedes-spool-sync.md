@@ -28,4 +28,4 @@ started a thread for every request. The client now starts none for an IP address
 Up to 600 ms more for an expulsion while both the store and the disk are slow.
 
 **A regression of this fix.** A model tester found that a forger whose ban no disk had was removed like a member that leaves, so its neighbors with a peer limit got no notice of the expulsion.
-The shard now counts that removal as one (`bounded_neighbors_are_told_of_an_expulsion_that_no_disk_has`).
+The shard now counts that removal as one (`bounded_neighbors_are_told_of_an_expulsion_that_no_disk_has`). That is not the whole cause: `failed_spool_hides_expulsion` still fails on real processes, and stays open.
