@@ -28,7 +28,7 @@ If every disk with the ban is lost and every reporter leaves, no copy exists.
 
 ## Tests
 
-`durable::retention_tests`, and `long_silences_and_restores_lose_no_ban` in the lab. `replaced_host_with_a_wiped_store_waits_for_the_host_that_holds_a_ban` is expected to fail.
+`durable::holder_tests`, and `long_silences_and_restores_lose_no_ban` in the lab. `replaced_host_with_a_wiped_store_waits_for_the_host_that_holds_a_ban` is expected to fail.
 
 `lab faults --kind outage --count 600` passed. Release 2dee207 fails 9 of the 30 long schedules with odd seeds below 60. It admits a banned identity in four of them: 39, 41, 45 and 49.
 
@@ -36,5 +36,32 @@ If every disk with the ban is lost and every reporter leaves, no copy exists.
 
 After all hosts of a group stop together, the group serves nobody until all that were running are back, or the operator removes the missing one. Each poll of the store reads one more table.
 
-**Open regressions**, found by a model tester: `clean_stop_blocks_next_start`, `added_standby_blocks_restart` and `new_disk_lists_absent_host` in tests/known_bugs. Each waits for a host that holds no ban.
-The fix stays, because the operator can end that wait and cannot undo a forger's admission.
+## Three regressions, and the second design
+
+A model tester found three starts that waited for ever for a host without a ban.
+
+| Script | Cause |
+|---|---|
+| `clean_stop_blocks_next_start` | A process never removed itself, and a shared spool was recognized only for a list of one. |
+| `added_standby_blocks_restart` | The list was a mask of indices, so any other server count meant "all". A reordered config would have awaited the wrong host. |
+| `new_disk_lists_absent_host` | A host with an empty disk published its own doubt as the whole group's list. |
+
+All three come from one record for the whole group. Each host now has its own versioned record, under a hash of its name. Invariant: a start waits for every host that may hold a ban, and after only clean stops, config changes and disks that were replaced in service it waits for no absent one.
+
+- A process writes `Stopped` after its event loop has ended, and only when a read has shown all its bans in the store. So no ban can follow that record.
+- A host that has lost its disk says so in its own record, which keeps it waiting across restarts and binds nobody else. A wiped store binds all.
+- A spool's copy says whether the host itself wrote it, which identifies a shared spool. A copied directory would look the same, so a process writes a new version whenever it hears a new host.
+- The first design's records are ignored, as at an upgrade from a release without any.
+
+An empty disk beside an intact store still waits for every host, also for one that stopped cleanly. That store may be a backup from a night when all were stopped.
+
+**WRONG-14.** `/healthz` stayed 200 during the whole wait. It now answers 503 from 5 s after the process is otherwise ready. The time does not follow `catch_up_timeout_s`: at 0 an ordered start would never see a 200, and at a day the group would look healthy for a day.
+
+**Tests.** `durable::holder_tests`, two of them over seeded histories, and the system tests in `restarts`. `full_disks_and_clean_stops_lose_no_ban` runs the outage schedules with the new fault `host_disk_full` and with SIGTERM (TEST-7).
+
+**Cost.** An exit takes one more store write, or 2 s if the store hangs. A restore of a backup in which a host had stopped hides that host's later bans from a host that has been down since.
+
+## Why the expected failure has no fix
+
+A replaced host with a wiped store has a config, an empty disk, an empty store, a listed host that does not answer, and a viewer that asks to join. The first start of a new site has exactly those inputs, for as long as the other host stays silent.
+So either both admit, or a new site with a listed but absent standby hangs. Only the operator knows which it is, and says so with a high `catch_up_timeout_s`.

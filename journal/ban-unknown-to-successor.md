@@ -26,3 +26,9 @@ The ban then binds the successor when a reporter resubmits it or the host return
 ## Cost
 
 600 ms more for an expulsion in a store outage with a silent host. A reporter sends each standby at most one proof in 300 ms.
+
+## Why the expected failure has no fix
+
+Take two runs that are equal until the active splitter, the reporters and the forger are cut off from the standby and the store. The forger forges in only one of them. Then the active splitter loses power,
+the reporters leave, and the forger's link returns. The standby has received the same bytes in both, so it answers the join alike. A refusal shuts out an honest viewer without a proof, and no later message ends it.
+Sending the proof through other teammates adds paths, but the same cut can include them.

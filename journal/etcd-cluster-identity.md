@@ -47,3 +47,11 @@ The term check stays, for a member that its former peers cannot reach, and the t
 - With two endpoints in the URL, an empty cluster beside one unreachable endpoint looks like a new deployment, and is used.
 
 Running splitters write their bans and epochs to whichever cluster they use, and to the better one within 5 s of its return.
+
+## LOSS-9 stays open
+
+Found by reading. Each case above has the same endpoints, member lists and keys as a documented procedure that must work, so no client can separate them. A pinned cluster ID
+does not either, because `--force-new-cluster` keeps it. One endpoint offers nothing to compare.
+
+The effect is now that of a restore. A splitter with its disk enforces its archived bans from its start, reserves above its spooled epoch, and writes both to the cluster.
+What remains is a host with an empty disk, or a command, that reads the stray member before any such splitter has. `stray_member_with_old_data_is_not_selected_while_its_cluster_is_unreachable` is expected to fail.

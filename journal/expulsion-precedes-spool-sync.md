@@ -28,4 +28,8 @@ started a thread for every request. The client now starts none for an IP address
 Up to 600 ms more for an expulsion while both the store and the disk are slow.
 
 **A regression of this fix.** A model tester found that a forger whose ban no disk had was removed like a member that leaves, so its neighbors with a peer limit got no notice of the expulsion.
-The shard now counts that removal as one (`bounded_neighbors_are_told_of_an_expulsion_that_no_disk_has`). That is not the whole cause: `failed_spool_hides_expulsion` still fails on real processes, and stays open.
+The shard now counts that removal as one (`bounded_neighbors_are_told_of_an_expulsion_that_no_disk_has`). That was not the whole cause: `failed_spool_hides_expulsion` still failed on real processes.
+Polling the viewers' status showed them dropping the forger 300 ms before the expulsion. A roster update named it, and a viewer takes a proven forger out of every roster.
+The notice then found no peer to remove, and counted none. The viewer now remembers whom it dropped (`reporter_counts_the_expulsion_of_a_forger_that_it_has_already_dropped`).
+
+`slow_store_delays_the_confirmation_but_not_the_expulsion` had gained a `BansSpooled` input with this fix, and so no longer showed an expulsion without any input. It now runs both ways, with exact times.

@@ -136,6 +136,12 @@ groups:
         annotations:
           summary: "Group {{ $labels.group }} is above 90% of its viewer capacity."
 
+      - alert: ProofcastStoreUnreachable
+        expr: proofcast_store_idle_seconds > 30
+        labels: { severity: warning }
+        annotations:
+          summary: "Splitter {{ $labels.instance }} cannot read the store."
+
       - alert: ProofcastBansNotDurable
         expr: proofcast_pending_bans > 0
         for: 1m

@@ -148,3 +148,15 @@ tests:
     promql_expr_test:
       - { eval_time: 2m, expr: "sum(group:error_free_second_ratio:rate1m)", exp_samples: [{ labels: "{}", value: 0.75 }] }
       - { eval_time: 2m, expr: "sum(group:offload_ratio:rate1m)", exp_samples: [{ labels: "{}", value: 0.875 }] }
+
+  - name: an unreachable store alerts without a pending ban
+    interval: 1m
+    input_series:
+      - { series: 'proofcast_store_idle_seconds{instance="healthy"}', values: 0 0 }
+      - { series: 'proofcast_store_idle_seconds{instance="isolated"}', values: 0 60 }
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: ProofcastStoreUnreachable
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: isolated }
+            exp_annotations: { summary: Splitter isolated cannot read the store. }

@@ -32,6 +32,7 @@ static CONFIG: LazyLock<SplitterConfig> = LazyLock::new(|| {
         group_name: "standby".to_owned(),
         servers: vec![vec![get_splitter_address(0)], vec![get_splitter_address(1)]],
         server_index: 1,
+        server_names: Vec::new(),
         ticket_verifier: None,
         first_block_sequence: 0,
         limits: Default::default(),

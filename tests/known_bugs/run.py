@@ -29,7 +29,6 @@ INTERMITTENT_NAMES = {
     "demotion_lost_on_account_rejoin",
     "drained_group_listed_as_stale",
     "ipv6_tab_failover",
-    "new_disk_lists_absent_host",
     "rejected_welcome_counts_as_viewer",
     "rejected_welcome_hides_its_reason",
     "report_peak_after_pause",

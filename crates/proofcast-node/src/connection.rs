@@ -45,6 +45,11 @@ pub(crate) struct InboundMessage {
 }
 
 impl MessageSender {
+    #[cfg(feature = "splitter")]
+    pub fn extend_capacity(&mut self, size: usize) {
+        self.max_queued_size += size;
+    }
+
     /// Returns false if the remote end has stopped reading. The caller then drops the sender.
     #[must_use]
     pub fn try_send(&self, message: Bytes) -> bool {

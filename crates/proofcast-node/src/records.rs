@@ -1,7 +1,9 @@
 //! Converts durable records between the state machine's types and the store's.
 
 use proofcast_proto::{AccountId, Epoch, MatchNumber, PublicKey, Revocation, Time};
-use proofcast_splitter::{Ban, BanHolders, BanKey, DurableRecord, MatchState, StoreEvent};
+use proofcast_splitter::{
+    Ban, BanHolder, BanKey, DurableRecord, HolderState, MatchState, StoreEvent,
+};
 use proofcast_store::{ArchivedBan, BanRecord, Record, Store, StoreError, SyncOutput};
 
 /// The state machine takes about 1 ms for this many bans.
@@ -21,7 +23,10 @@ pub fn list_event_batches(
     events.extend(
         output
             .reserved_epoch
-            .map(|epoch| StoreEvent::EpochsReserved(Epoch(epoch))),
+            .map(|epoch| match output.is_single_epoch {
+                true => StoreEvent::SingleEpochReserved(Epoch(epoch)),
+                false => StoreEvent::EpochsReserved(Epoch(epoch)),
+            }),
     );
     for (peer_id, proof) in &output.fetched_proofs {
         events.push(StoreEvent::ProofStored {
@@ -85,9 +90,10 @@ pub fn encode_record(record: DurableRecord, unix_ms: u64) -> Record {
             has_ended: state.has_ended,
         },
         DurableRecord::Epoch(epoch) => Record::Epoch(epoch.0),
-        DurableRecord::BanHolders(holders) => Record::BanHolders {
-            group_hash: holders.group_hash,
-            value: [holders.version, holders.server_count, holders.server_mask],
+        DurableRecord::BanHolder(holder) => Record::BanHolder {
+            group_hash: holder.group_hash,
+            host_hash: holder.host_hash,
+            value: [holder.version, holder.state as u64, holder.is_own.into()],
         },
     }
 }
@@ -116,14 +122,16 @@ pub fn decode_record(record: &Record) -> Option<DurableRecord> {
             has_ended: *has_ended,
         }),
         Record::Epoch(epoch) => DurableRecord::Epoch(Epoch(*epoch)),
-        &Record::BanHolders {
+        &Record::BanHolder {
             group_hash,
-            value: [version, server_count, server_mask],
-        } => DurableRecord::BanHolders(BanHolders {
+            host_hash,
+            value: [version, state, is_own],
+        } => DurableRecord::BanHolder(BanHolder {
             group_hash,
+            host_hash,
             version,
-            server_count,
-            server_mask,
+            state: *HolderState::ALL.get(state as usize)?,
+            is_own: is_own == 1,
         }),
         Record::EpochLead { .. } => return None,
     })

@@ -36,6 +36,9 @@ pub struct SplitterConfig {
     /// For each process of the group, the addresses at which viewers reach it at start.
     /// [`crate::ServerEvent::Resolved`] takes their changes.
     pub servers: Vec<Vec<SocketAddr>>,
+    /// The name of each process of `servers`, which identifies its host when the list changes. A process
+    /// without one is identified by its index.
+    pub server_names: Vec<String>,
     /// This process's index in `servers`.
     pub server_index: usize,
     /// If set, every viewer except a monitor needs a ticket.

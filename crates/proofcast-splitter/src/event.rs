@@ -63,6 +63,8 @@ pub enum ServerEvent<'a> {
 pub enum StoreEvent {
     /// The first epoch of the range that [`SplitterEvent::ReserveEpochs`] asked for.
     EpochsReserved(Epoch),
+    /// The answer in place of a range, while a crash loop has run the epochs far ahead of the clock.
+    SingleEpochReserved(Epoch),
     /// A record from the spool, which the driver has queued for the store again. Pass it before any
     /// other input.
     RecordRecovered(DurableRecord),
@@ -206,19 +208,46 @@ pub enum DurableRecord {
     /// Every epoch up to this one has been reserved.
     Epoch(Epoch),
     /// Goes only to the spool and the store.
-    BanHolders(BanHolders),
+    BanHolder(BanHolder),
 }
 
-/// The processes of a group that may hold a ban which the store lacks. A group's greatest record counts.
+/// Whether one host of a group may hold a ban which the store lacks. A host's greatest record counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct BanHolders {
+pub struct BanHolder {
     /// Of the group's name.
     pub group_hash: u64,
+    /// Of the host's name.
+    pub host_hash: u64,
     pub version: u64,
-    /// In the config of the writer.
-    pub server_count: u64,
-    /// One bit for each server index.
-    pub server_mask: u64,
+    pub state: HolderState,
+    /// In a spool, whether the host itself wrote the record there.
+    pub is_own: bool,
+}
+
+/// From `Running` on, a host may hold a ban. Records store the index in [`Self::ALL`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum HolderState {
+    NeverStarted,
+    /// An active splitter that had caught up stopped hearing it.
+    Silent,
+    /// It exited, and the store had all of its bans.
+    Stopped,
+    Running,
+    /// It started with an empty disk, and has not caught up.
+    LostDisk,
+    /// It found the store empty, and has not caught up.
+    LostStore,
+}
+
+impl HolderState {
+    pub const ALL: [Self; 6] = [
+        Self::NeverStarted,
+        Self::Silent,
+        Self::Stopped,
+        Self::Running,
+        Self::LostDisk,
+        Self::LostStore,
+    ];
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -37,8 +37,8 @@ pub use crate::config::{ConfigError, Limits, MAX_STREAM_KBPS, SplitterConfig, Ti
 pub use crate::delivery_config::DeliveryConfig;
 pub use crate::durable::BanSet;
 pub use crate::event::{
-    Ban, BanHolders, BanKey, Command, ConnectionEvent, DurableRecord, FeedEvent, Publication,
-    ServerEvent, SplitterEvent, StoreEvent,
+    Ban, BanHolder, BanKey, Command, ConnectionEvent, DurableRecord, FeedEvent, HolderState,
+    Publication, ServerEvent, SplitterEvent, StoreEvent,
 };
 #[cfg(feature = "lab")]
 pub use crate::experiments::{Experiments, Schedule};

@@ -122,6 +122,11 @@ impl Splitter {
         self.coordinator.is_shutdown_complete(now)
     }
 
+    /// See [`Coordinator::create_exit_record`].
+    pub fn create_exit_record(&self, now: Time) -> Option<crate::DurableRecord> {
+        self.coordinator.create_exit_record(now)
+    }
+
     /// See [`Coordinator::is_own_key_revoked`].
     pub fn is_own_key_revoked(&self) -> bool {
         self.coordinator.is_own_key_revoked()

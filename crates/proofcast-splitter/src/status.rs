@@ -17,6 +17,12 @@ pub struct SplitterStatus {
     pub readiness: Readiness,
     /// Whether it admits no new session, because a silent process of its group may hold bans that the store lacks.
     pub is_catching_up: bool,
+    /// Whether that wait has lasted longer than an ordered start of the group takes.
+    #[serde(default)]
+    pub is_catch_up_overdue: bool,
+    /// The time since this process last read the store, if it ever has.
+    #[serde(default)]
+    pub store_idle_ms: Option<u64>,
     /// The processes in `group.splitters` for whose bans it waits without a timeout.
     #[serde(default)]
     pub awaited_splitter_indices: Vec<usize>,

@@ -7,7 +7,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use crate::sqlite::{SqliteStore, is_lock_timeout};
-use crate::{ArchivedBan, BAN_PAGE_SIZE, BanCursor, BanRecord, Id, Store, StoreError};
+use crate::{ArchivedBan, BanRecord, Id, Store, StoreError};
 
 /// Holds a format version, as the names of the spool's other files do.
 const FILE_NAME: &str = "archive1.sqlite";
@@ -51,7 +51,7 @@ impl BanArchive {
     pub fn get_proofs(&self, peer_ids: &[Id]) -> Result<Vec<Option<Vec<u8>>>, StoreError> {
         let mut proofs = vec![None; peer_ids.len()];
         for path in self.list_files() {
-            let file_proofs = self.access_file(&path, |store| store.get_proofs(peer_ids))?;
+            let file_proofs = self.access_file(&path, |store| store.get_intact_proofs(peer_ids))?;
             for (proof, file_proof) in proofs.iter_mut().zip(file_proofs) {
                 *proof = proof.take().or(file_proof);
             }
@@ -69,6 +69,7 @@ impl BanArchive {
                 })
                 .and_then(|()| {
                     self.access_file(&directory.join(FILE_NAME), |store| {
+                        store.insert_proof_checksums(records)?;
                         store.insert_bans(records)
                     })
                 });
@@ -113,15 +114,15 @@ impl BanArchive {
 
 fn read_bans(store: &mut SqliteStore, bans: &mut Vec<ArchivedBan>) -> Result<(), StoreError> {
     let late_proof_peers = store.list_late_proof_peers()?;
-    let mut cursor = BanCursor::default();
-    loop {
-        let entries = store.read_bans(&mut cursor, BAN_PAGE_SIZE)?;
-        bans.extend(entries.iter().map(|entry| ArchivedBan {
+    let damaged_count = store.visit_intact_entries(|entry| {
+        bans.push(ArchivedBan {
             key: entry.key,
             has_proof: entry.has_proof || late_proof_peers.contains(&entry.key.peer_id),
-        }));
-        if entries.len() < BAN_PAGE_SIZE {
-            return Ok(());
-        }
+        })
+    })?;
+    if damaged_count > 0 {
+        tracing::warn!("removing {damaged_count} damaged rows from the ban archive");
+        store.remove_damaged_entries()?;
     }
+    Ok(())
 }

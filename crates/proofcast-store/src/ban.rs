@@ -98,18 +98,21 @@ impl BanKey {
 impl BanCursor {
     /// Returns the entry that `record` becomes at this position, and moves past it.
     pub(crate) fn append_record(&mut self, record: &BanRecord) -> LogEntry {
-        let has_proof = !record.proof.is_empty();
+        self.append_key(record.key(), !record.proof.is_empty())
+    }
+
+    pub(crate) fn append_key(&mut self, key: BanKey, has_proof: bool) -> LogEntry {
         let digest = Sha256::new()
             .chain_update(self.checksum)
-            .chain_update(record.peer_id)
-            .chain_update(record.banned_at_unix_ms.to_be_bytes())
-            .chain_update([u8::from(has_proof) | u8::from(record.is_pardon) << 1])
-            .chain_update(record.account.as_slice().as_flattened())
+            .chain_update(key.peer_id)
+            .chain_update(key.banned_at_unix_ms.to_be_bytes())
+            .chain_update([u8::from(has_proof) | u8::from(key.is_pardon) << 1])
+            .chain_update(key.account.as_slice().as_flattened())
             .finalize();
         self.entry_count += 1;
         self.checksum.copy_from_slice(&digest[..8]);
         LogEntry {
-            key: record.key(),
+            key,
             has_proof,
             checksum: self.checksum,
         }

@@ -17,12 +17,15 @@ const LEAD_SPREAD_S: u64 = 1 << 21;
 /// It is even, so no two seconds give the same floor.
 const LEAD_MULTIPLIER: u64 = 1_296_110;
 
+/// 13 hours. Gaps take the counter at most this far above the floor, so they do not add up.
+const MAX_GAP_EXCESS: u32 = 3 << 14;
+
 /// Returns the record that a process merges at its start, unless its spool has an epoch.
 pub fn create_epoch_lead(spooled_records: &[Record], unix_s: u64) -> Option<Record> {
     if (spooled_records.iter()).any(|record| matches!(record, Record::Epoch(_))) {
         return None;
     }
-    let lead_s = MIN_LEAD_S + unix_s.wrapping_mul(LEAD_MULTIPLIER) % LEAD_SPREAD_S;
+    let lead_s = MIN_LEAD_S + compute_spread(unix_s);
     let end_unix_s = unix_s.saturating_add(2 * lead_s).try_into().ok()?;
     Some(Record::EpochLead { end_unix_s })
 }
@@ -36,4 +39,24 @@ pub(crate) fn compute_epoch_floor(records: &[Record], unix_s: u64) -> u32 {
         _ => None,
     });
     floors.fold(unix_s, u32::max)
+}
+
+/// Returns how many epochs a process with an empty disk skips, if the counter is `excess` above the
+/// floor. A backup can hold a lead that is still running, and hide the ranges that followed it.
+pub(crate) fn compute_epoch_gap(excess: u32, unix_s: u64) -> u32 {
+    let min_gap = u64::from(MAX_GAP_EXCESS.saturating_sub(excess) / 4);
+    (min_gap + min_gap * compute_spread(unix_s) / LEAD_SPREAD_S) as u32
+}
+
+/// Returns `count`, or 1 if a range would take the counter, which is `excess` above the floor, beyond the
+/// shortest lead. A process that has run for `count` seconds uses epochs no faster than the clock.
+pub(crate) fn limit_epoch_count(count: u32, excess: u32, uptime_s: u64) -> u32 {
+    match u64::from(excess) + u64::from(count) <= MIN_LEAD_S || uptime_s >= count.into() {
+        true => count,
+        false => 1,
+    }
+}
+
+fn compute_spread(unix_s: u64) -> u64 {
+    unix_s.wrapping_mul(LEAD_MULTIPLIER) % LEAD_SPREAD_S
 }

@@ -27,10 +27,11 @@ pub enum Record {
     EpochLead {
         end_unix_s: u32,
     },
-    /// The processes of a group that may hold a ban which the store lacks.
-    BanHolders {
+    /// Whether one host of a group may hold a ban which the store lacks.
+    BanHolder {
         group_hash: u64,
-        /// The version, the server count and the server mask. The greatest value counts.
+        host_hash: u64,
+        /// The version, the state and whether the host wrote the record. The greatest value counts.
         value: [u64; 3],
     },
 }
@@ -41,7 +42,7 @@ pub(crate) struct StateSet(Vec<Record>);
 
 impl Record {
     /// Adds the record to `store`. No write can undo a concurrent one, except that of
-    /// [`Self::BanHolders`], which the next synchronization repeats.
+    /// [`Self::BanHolder`], which the next synchronization repeats.
     pub fn write_to(&self, store: &mut dyn Store) -> Result<(), StoreError> {
         match self {
             Self::Ban(ban) => store.insert_bans(std::slice::from_ref(ban)),
@@ -58,11 +59,15 @@ impl Record {
                 store.put_record(Table::EpochLeads, &format!("{end_unix_s:010}"), &[])?;
                 store.trim_records(Table::EpochLeads, 1)
             }
-            Self::BanHolders { group_hash, value } => {
-                let text = format_ban_holders(*group_hash, *value);
+            Self::BanHolder {
+                group_hash,
+                host_hash,
+                value,
+            } => {
+                let text = format_ban_holder(*group_hash, *host_hash, *value);
                 store.put_record(
                     Table::BanHolders,
-                    &format!("{group_hash:x}"),
+                    &format!("{group_hash:x}_{host_hash:x}"),
                     text.as_bytes(),
                 )
             }
@@ -87,12 +92,17 @@ impl Record {
                 },
             ) => (number, has_ended) >= (other_number, has_other_ended),
             (
-                Self::BanHolders { group_hash, value },
-                Self::BanHolders {
-                    group_hash: other_hash,
+                Self::BanHolder {
+                    group_hash,
+                    host_hash,
+                    value,
+                },
+                Self::BanHolder {
+                    group_hash: other_group,
+                    host_hash: other_host,
                     value: other_value,
                 },
-            ) => group_hash == other_hash && value >= other_value,
+            ) => (group_hash, host_hash) == (other_group, other_host) && value >= other_value,
             _ => self == other,
         }
     }
@@ -116,7 +126,7 @@ pub fn read_state_records(store: &mut dyn Store) -> Result<Vec<Record>, StoreErr
     }
     records.extend(read_epoch_lead(store)?);
     for (_, text) in store.list_records(Table::BanHolders, "", NO_LIMIT)? {
-        records.extend(str::from_utf8(&text).ok().and_then(parse_ban_holders));
+        records.extend(str::from_utf8(&text).ok().and_then(parse_ban_holder));
     }
     let epoch = store.get_epoch_counter()?;
     records.extend((epoch > 0).then_some(Record::Epoch(epoch)));
@@ -159,16 +169,21 @@ impl FromIterator<Record> for StateSet {
     }
 }
 
-pub(crate) fn format_ban_holders(group_hash: u64, [version, count, mask]: [u64; 3]) -> String {
-    format!("{group_hash:x}-{version:x}-{count:x}-{mask:x}")
+pub(crate) fn format_ban_holder(
+    group_hash: u64,
+    host_hash: u64,
+    [version, state, is_own]: [u64; 3],
+) -> String {
+    format!("{group_hash:x}_{host_hash:x}_{version:x}_{state:x}_{is_own:x}")
 }
 
-pub(crate) fn parse_ban_holders(text: &str) -> Option<Record> {
+pub(crate) fn parse_ban_holder(text: &str) -> Option<Record> {
     let mut numbers = text
-        .split('-')
+        .split('_')
         .map(|part| u64::from_str_radix(part, 16).ok());
-    Some(Record::BanHolders {
+    Some(Record::BanHolder {
         group_hash: numbers.next()??,
+        host_hash: numbers.next()??,
         value: [numbers.next()??, numbers.next()??, numbers.next()??],
     })
 }

@@ -18,7 +18,7 @@ use data_encoding::HEXLOWER;
 use sha2::{Digest, Sha256};
 use tempfile::NamedTempFile;
 
-use crate::record::{StateSet, format_ban_holders, parse_ban_holders};
+use crate::record::{StateSet, format_ban_holder, parse_ban_holder};
 use crate::reserve::{RESERVE_EXTENSION, ReserveFile};
 use crate::{BanArchive, BanRecord, Id, Record, Scope};
 
@@ -28,7 +28,7 @@ const REVOCATION_EXTENSION: &str = "revocation1";
 const MATCH_EXTENSION: &str = "match1";
 const EPOCH_EXTENSION: &str = "epoch1";
 const EPOCH_LEAD_EXTENSION: &str = "lead1";
-const BAN_HOLDERS_EXTENSION: &str = "holders1";
+const BAN_HOLDERS_EXTENSION: &str = "holders2";
 const QUARANTINE_EXTENSION: &str = "quarantine1";
 
 /// Follows the number of a match that has ended.
@@ -335,8 +335,12 @@ impl Spool {
                 format!("{number}{phase}{stream}.{MATCH_EXTENSION}")
             }
             Record::Epoch(epoch) => format!("{epoch}{stream}.{EPOCH_EXTENSION}"),
-            Record::BanHolders { group_hash, value } => {
-                let text = format_ban_holders(*group_hash, *value);
+            Record::BanHolder {
+                group_hash,
+                host_hash,
+                value,
+            } => {
+                let text = format_ban_holder(*group_hash, *host_hash, *value);
                 format!("{text}{stream}.{BAN_HOLDERS_EXTENSION}")
             }
             Record::EpochLead { end_unix_s } => {
@@ -355,7 +359,7 @@ impl Spool {
                 has_ended: value.ends_with(ENDED_SUFFIX),
             },
             EPOCH_EXTENSION => Record::Epoch(value.parse().ok()?),
-            BAN_HOLDERS_EXTENSION => parse_ban_holders(value)?,
+            BAN_HOLDERS_EXTENSION => parse_ban_holder(value)?,
             EPOCH_LEAD_EXTENSION => Record::EpochLead {
                 end_unix_s: value.parse().ok()?,
             },

@@ -4,6 +4,8 @@
 //! would keep committing to the old inode after an operator replaces the file with a backup, and a
 //! leftover write-ahead log would be replayed into that backup.
 
+mod integrity;
+
 use std::collections::{BTreeMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -71,6 +73,13 @@ const RECORD_COLUMNS: &str = "(
     value BLOB NOT NULL,
     PRIMARY KEY (stream_id, key)
 ) STRICT";
+
+const INSERT_BAN: &str = "INSERT INTO bans VALUES (?, ?, ?, ?, ?, ?, ?)
+    ON CONFLICT (stream_id, peer_id, account) DO NOTHING";
+
+/// The columns of `bans` that [`decode_entry`] reads.
+const ENTRY_COLUMNS: &str = "peer_id, iif(length(account) > 1, substr(account, 1, 32), NULL),
+    banned_at_unix_ms, has_proof, checksum, length(account) % 32 = 1";
 
 /// The values of [`RECORD_COLUMNS`].
 type RecordRow = (Id, String, Vec<u8>);
@@ -181,32 +190,13 @@ impl Store for SqliteStore {
                 connection.pragma_update(None, "user_version", SCHEMA_VERSION)?;
             }
             let mut log_end = query_log_end(connection, &self.broadcaster_id)?;
-            let mut insert_ban = connection.prepare(
-                "INSERT INTO bans VALUES (?, ?, ?, ?, ?, ?, ?)
-                 ON CONFLICT (stream_id, peer_id, account) DO NOTHING",
-            )?;
+            let mut insert_ban = connection.prepare(INSERT_BAN)?;
             let mut insert_proof =
                 connection.prepare("INSERT INTO proofs VALUES (?, ?, ?) ON CONFLICT DO NOTHING")?;
             for record in records {
-                let mut next_log_end = log_end;
-                let entry = next_log_end.append_record(record);
-                let mut account = record.account.map(Vec::from).unwrap_or_default();
-                if record.is_pardon {
-                    account.push(PARDON_SUFFIX);
-                }
-                let row_count = insert_ban.execute(params![
-                    self.broadcaster_id,
-                    log_end.entry_count,
-                    record.peer_id,
-                    account,
-                    record.banned_at_unix_ms.cast_signed(),
-                    entry.has_proof,
-                    entry.checksum,
-                ])?;
-                if row_count == 1 {
-                    log_end = next_log_end;
-                }
-                if entry.has_proof {
+                let (id, has_proof) = (&self.broadcaster_id, !record.proof.is_empty());
+                append_entry(&mut insert_ban, id, &mut log_end, record.key(), has_proof)?;
+                if has_proof {
                     insert_proof.execute(params![
                         self.broadcaster_id,
                         record.peer_id,
@@ -227,24 +217,14 @@ impl Store for SqliteStore {
         let start_index = i64::try_from(start_index).unwrap_or(i64::MAX);
         let limit = i64::try_from(limit).unwrap_or(i64::MAX);
         self.main.run_read(|connection| {
-            let mut statement = connection.prepare(
-                "SELECT peer_id, iif(length(account) > 1, substr(account, 1, 32), NULL),
-                        banned_at_unix_ms, has_proof, checksum, length(account) % 32 = 1
-                 FROM bans WHERE stream_id = ? AND log_index >= ? ORDER BY log_index LIMIT ?",
+            let mut statement = connection.prepare(&format!(
+                "SELECT {ENTRY_COLUMNS}
+                 FROM bans WHERE stream_id = ? AND log_index >= ? ORDER BY log_index LIMIT ?"
+            ))?;
+            let entries = statement.query_map(
+                params![self.broadcaster_id, start_index, limit],
+                decode_entry,
             )?;
-            let entries =
-                statement.query_map(params![self.broadcaster_id, start_index, limit], |row| {
-                    Ok(LogEntry {
-                        key: BanKey {
-                            peer_id: row.get(0)?,
-                            account: row.get(1)?,
-                            banned_at_unix_ms: row.get::<_, i64>(2)?.cast_unsigned(),
-                            is_pardon: row.get(5)?,
-                        },
-                        has_proof: row.get(3)?,
-                        checksum: row.get(4)?,
-                    })
-                })?;
             Ok(entries.collect::<Result<_, _>>()?)
         })
     }
@@ -372,6 +352,48 @@ impl Store for SqliteStore {
 /// Returns whether `error` means that another process holds the lock of a file.
 pub(crate) fn is_lock_timeout(error: &StoreError) -> bool {
     matches!(error, StoreError::Unavailable(cause) if cause.ends_with(LOCK_ADVICE))
+}
+
+fn decode_entry(row: &rusqlite::Row) -> rusqlite::Result<LogEntry> {
+    Ok(LogEntry {
+        key: BanKey {
+            peer_id: row.get(0)?,
+            account: row.get(1)?,
+            banned_at_unix_ms: row.get::<_, i64>(2)?.cast_unsigned(),
+            is_pardon: row.get(5)?,
+        },
+        has_proof: row.get(3)?,
+        checksum: row.get(4)?,
+    })
+}
+
+/// Appends `key` at `log_end` and advances that, unless the log has the ban. `statement` is [`INSERT_BAN`].
+fn append_entry(
+    statement: &mut rusqlite::Statement,
+    broadcaster_id: &Id,
+    log_end: &mut BanCursor,
+    key: BanKey,
+    has_proof: bool,
+) -> rusqlite::Result<()> {
+    let mut next_log_end = *log_end;
+    let entry = next_log_end.append_key(key, has_proof);
+    let mut account = key.account.map(Vec::from).unwrap_or_default();
+    if key.is_pardon {
+        account.push(PARDON_SUFFIX);
+    }
+    let row_count = statement.execute(params![
+        broadcaster_id,
+        log_end.entry_count,
+        key.peer_id,
+        account,
+        key.banned_at_unix_ms.cast_signed(),
+        has_proof,
+        entry.checksum,
+    ])?;
+    if row_count == 1 {
+        *log_end = next_log_end;
+    }
+    Ok(())
 }
 
 fn replace_rows<'a>(

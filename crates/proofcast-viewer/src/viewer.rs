@@ -527,7 +527,8 @@ impl Viewer {
             SessionEvent::Expelled(peer_ids) => {
                 for peer_id in self.reporter.record_expulsions(peer_ids) {
                     let change = self.peers.remove_peer(peer_id);
-                    self.counters.expelled_peer_count += u64::from(change.is_some());
+                    self.counters.expelled_peer_count +=
+                        u64::from(change.is_some() || self.reporter.has_removed(peer_id));
                     self.events.extend(change.map(ViewerEvent::from));
                 }
             }

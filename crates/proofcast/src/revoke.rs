@@ -76,7 +76,7 @@ pub fn publish_revocation(arguments: PublishArguments) -> anyhow::Result<()> {
         "{} still uses key {subject}; first restart its splitters with a new key, or pass --force to stop them",
         arguments.config.display()
     );
-    let mut store = config.open_store()?;
+    let mut store = config.open_existing_store()?;
     if !arguments.force {
         ensure_key_is_unused(&mut *store, subject)?;
     }

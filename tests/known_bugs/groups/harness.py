@@ -446,9 +446,6 @@ class Broadcast:
         ]
         return self.create_process(f"{name}-{len(self.processes)}", command, None, namespace).start_child()
 
-    def list_bans(self):
-        return self.run_command("bans", "list").stdout.splitlines()
-
 
 TICKET_SECRET = "0123456789abcdef0123456789abcdef"
 

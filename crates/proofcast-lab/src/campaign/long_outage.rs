@@ -13,8 +13,30 @@ const TAIL_S: f64 = 5.0;
 pub fn create_mixed_outage_scenario(seed: u64) -> Scenario {
     match seed.is_multiple_of(2) {
         true => create_outage_scenario(seed),
-        false => create_long_outage_scenario(seed),
+        false => create_disk_outage_scenario(seed),
     }
+}
+
+/// Adds full disks to a long outage, and may stop its active splitter with SIGTERM instead of a crash.
+fn create_disk_outage_scenario(seed: u64) -> Scenario {
+    let random = &mut create_generator(seed, "disk outage schedule", 0);
+    let mut scenario = create_long_outage_scenario(seed);
+    let end_s = scenario.duration_s - TAIL_S;
+    for fault in &mut scenario.faults {
+        if fault.kind == (FaultKind::SplitterCrash {}) && random.random_bool(0.3) {
+            fault.kind = FaultKind::SplitterTerminate {};
+        }
+    }
+    for host_index in 0..=scenario.deployment.standby_host_count {
+        if random.random_bool(0.4) {
+            let at_s = random.random_range(0.0..6.0);
+            let duration_s = Some(random.random_range(0.5..end_s - at_s));
+            let kind = FaultKind::HostDiskFull { host_index };
+            scenario.faults.push(create_fault(at_s, duration_s, kind));
+        }
+    }
+    scenario.faults.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+    scenario
 }
 
 /// The store is down or full, the standbys crash, and then the active splitter does, for up to 14 s.
@@ -92,6 +114,18 @@ fn create_long_outage_scenario(seed: u64) -> Scenario {
 
 #[cfg(test)]
 mod tests {
+    #[test]
+    fn full_disks_and_clean_stops_lose_no_ban() {
+        let thread_count = std::thread::available_parallelism().unwrap();
+        let summary = crate::campaign::run_campaign(
+            super::create_disk_outage_scenario,
+            21..29,
+            thread_count,
+            |_| {},
+        );
+        assert_eq!(summary.failures, []);
+    }
+
     #[test]
     fn long_silences_and_restores_lose_no_ban() {
         let thread_count = std::thread::available_parallelism().unwrap();

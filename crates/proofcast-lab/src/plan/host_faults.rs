@@ -36,6 +36,12 @@ impl Plan {
             .any(|partition| partition.cuts_store)
     }
 
+    pub fn is_disk_full(&self, now: Time, host_index: usize) -> bool {
+        let expected = FaultKind::HostDiskFull { host_index };
+        let mut faults = self.list_current_faults(now, |kind| (*kind == expected).then_some(()));
+        faults.next().is_some()
+    }
+
     /// Returns when a write of the source reaches the host.
     pub fn get_feed_arrival(&self, written_at: Time, host_index: usize) -> Time {
         let lag_s = self

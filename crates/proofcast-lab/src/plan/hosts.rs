@@ -88,6 +88,7 @@ impl Plan {
                 .map(|index| vec![self.hosts[index].address])
                 .collect(),
             server_index: host.server_index,
+            server_names: Vec::new(),
             ticket_verifier: None,
             first_block_sequence: ChunkNumber(scenario.stream.first_chunk_number)
                 .block()

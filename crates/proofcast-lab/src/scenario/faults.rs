@@ -72,6 +72,10 @@ pub enum FaultKind {
     HostCrash {
         host_index: usize,
     },
+    /// The host's disk accepts only new bans, for which the spool has reserved space.
+    HostDiskFull {
+        host_index: usize,
+    },
     /// The host's copy of the source is late, or lacks some writes.
     FeedImpairment {
         host_index: usize,
@@ -158,6 +162,7 @@ impl FaultKind {
         match *self {
             Self::HostPartition(HostPartition { host_index, .. })
             | Self::HostCrash { host_index }
+            | Self::HostDiskFull { host_index }
             | Self::FeedImpairment { host_index, .. } => Some(host_index),
             _ => None,
         }

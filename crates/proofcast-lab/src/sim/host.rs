@@ -114,6 +114,7 @@ impl<'a> Host<'a> {
                 });
             }
         }
+        process.store.is_disk_full = plan.is_disk_full(now, self.index);
         let peer_ids = process.store.poll_synced_peers(now, sync_latency);
         if !peer_ids.is_empty() {
             (process.splitter).call(|splitter| {
@@ -151,7 +152,7 @@ impl<'a> Host<'a> {
     }
 
     /// Runs the second half of a step. A fault between the halves loses these outputs.
-    pub fn send_outputs(&mut self, now: Time, outbox: &mut Outbox) {
+    pub fn send_outputs(&mut self, now: Time, store: &mut MemoryStore, outbox: &mut Outbox) {
         let mut is_finished = false;
         if let Some(process) = self.process.as_mut().filter(|_| now >= self.paused_until) {
             let unix_seconds =
@@ -160,6 +161,12 @@ impl<'a> Host<'a> {
             is_finished = process
                 .splitter
                 .is_shutdown_complete(process.clock.to_local(now));
+            if is_finished
+                && let Some(record) =
+                    (process.splitter).create_exit_record(process.clock.to_local(now))
+            {
+                process.store.write_exit_record(record, store);
+            }
         }
         self.endpoint.send_segments(now, outbox);
         if is_finished {

@@ -126,14 +126,14 @@ impl<'a> Servers<'a> {
         let store = if host.endpoint.link.is_partitioned(now, Direction::Both)
             || self.plan.is_store_cut(now, host_index)
         {
-            &mut self.unreachable_store
+            &mut self.unreachable_store.clone()
         } else {
-            &mut self.store
+            &mut self.store.clone()
         };
         for trigger in host.handle_inputs(now, store, self.sync_latency, outbox) {
             self.start_deferred_fault(now, host_index, trigger, outbox);
         }
-        self.hosts[host_index].send_outputs(now, outbox);
+        self.hosts[host_index].send_outputs(now, store, outbox);
     }
 
     fn start_deferred_fault(

@@ -5,9 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use proofcast_node::records::{encode_ban, encode_record, list_driver_records, list_event_batches};
 use proofcast_proto::{PublicKey, Time};
-use proofcast_splitter::{Splitter, SplitterEvent};
+use proofcast_splitter::{DurableRecord, Splitter, SplitterEvent};
 use proofcast_store::{
-    ArchivedBan, MemoryStore, Record, Store, SyncOutput, Synchronizer, create_epoch_lead,
+    ArchivedBan, BanRecord, MemoryStore, Record, Store, SyncOutput, Synchronizer, create_epoch_lead,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -38,6 +38,15 @@ impl Spool {
     }
 }
 
+/// The writes that a full disk delays, and that the end of the process loses.
+#[derive(Default)]
+struct DiskQueue {
+    state_records: Vec<Record>,
+    quarantine: Option<Bytes>,
+    unarchived_bans: Vec<BanRecord>,
+    committed_ban_count: Option<u64>,
+}
+
 pub(super) struct StoreClient {
     synchronizer: Synchronizer,
     /// The requests for the next run, each with the host's Unix time in seconds.
@@ -46,6 +55,8 @@ pub(super) struct StoreClient {
     /// crash preserves, and a power loss destroys the disk. So the sync latency only delays
     /// the acknowledgement.
     spool: Spool,
+    disk_queue: DiskQueue,
+    pub is_disk_full: bool,
     /// Each with the time of its write.
     unsynced_peers: Vec<(Time, PublicKey)>,
     /// Kept until the first request for epochs, which brings the host's time.
@@ -60,13 +71,13 @@ impl StoreClient {
     pub fn new(now: Time, spool: Spool) -> Self {
         let mut synchronizer = Synchronizer::new();
         synchronizer.merge_archived_bans(&spool.list_archived_bans());
-        for record in &spool.records {
-            synchronizer.merge_record(record.clone());
-        }
+        synchronizer.merge_recovered_records(spool.records.clone());
         Self {
             synchronizer,
             recovered_records: Some(spool.records.clone()),
             spool,
+            disk_queue: DiskQueue::default(),
+            is_disk_full: false,
             released_ban_count: 0,
             unsynced_peers: Vec::new(),
             requests: Vec::new(),
@@ -77,11 +88,16 @@ impl StoreClient {
 
     pub fn push_request(&mut self, now: Time, request: SplitterEvent, unix_seconds: f64) {
         let unix_ms = convert_to_ban_time(unix_seconds);
-        self.spool.records.extend(match &request {
+        let record = match &request {
             SplitterEvent::CommitBan(ban) => Some(encode_ban(ban.clone(), unix_ms).into()),
             SplitterEvent::MergeRecord(record) => Some(encode_record(record.clone(), unix_ms)),
             _ => None,
-        });
+        };
+        match record {
+            Some(Record::Ban(_)) => self.spool.records.extend(record),
+            _ => self.disk_queue.state_records.extend(record),
+        }
+        self.write_disk_queue();
         if let SplitterEvent::CommitBan(ban) = &request {
             self.unsynced_peers.push((now, ban.key.peer_id));
         }
@@ -100,7 +116,16 @@ impl StoreClient {
     }
 
     pub fn spool_quarantine(&mut self, bytes: Bytes) {
-        self.spool.quarantine = bytes;
+        self.disk_queue.quarantine = Some(bytes);
+        self.write_disk_queue();
+    }
+
+    /// Writes `record` once the store has every ban, unless the store fails. It takes no time.
+    pub fn write_exit_record(&mut self, record: DurableRecord, store: &mut MemoryStore) {
+        self.queue_writes();
+        self.synchronizer
+            .queue_exit_record(encode_record(record, 0));
+        while !self.run_synchronizer(store).is_finished {}
     }
 
     /// Returns what the process leaves on its host's disk.
@@ -127,13 +152,37 @@ impl StoreClient {
             self.due_at = now + RUN_DURATION + sync_latency * self.queue_writes();
             return None;
         }
-        let archive = &mut self.spool.archive;
+        let output = self.run_synchronizer(store);
+        let has_work = output.has_more_work || !self.requests.is_empty();
+        self.due_at = if has_work { now } else { now + POLL_INTERVAL };
+        Some(output)
+    }
+
+    fn run_synchronizer(&mut self, store: &mut MemoryStore) -> SyncOutput {
+        let (archive, queue) = (&mut self.spool.archive, &mut self.disk_queue);
         let output = (self.synchronizer)
             .run_with_archive(store, &mut |peer_ids| archive.get_proofs(peer_ids));
-        (archive.insert_bans(&output.unarchived_bans))
+        queue
+            .unarchived_bans
+            .extend_from_slice(&output.unarchived_bans);
+        queue.state_records.extend(list_driver_records(&output));
+        queue.committed_ban_count = output.committed_ban_count.or(queue.committed_ban_count);
+        self.write_disk_queue();
+        output
+    }
+
+    fn write_disk_queue(&mut self) {
+        if self.is_disk_full {
+            return;
+        }
+        let queue = std::mem::take(&mut self.disk_queue);
+        (self.spool.archive.insert_bans(&queue.unarchived_bans))
             .expect("the archive has no fault, and the synchronizer removes oversized proofs");
-        self.spool.records.extend(list_driver_records(&output));
-        if let Some(committed_count) = output.committed_ban_count {
+        self.spool.records.extend(queue.state_records);
+        if let Some(quarantine) = queue.quarantine {
+            self.spool.quarantine = quarantine;
+        }
+        if let Some(committed_count) = queue.committed_ban_count {
             let previous_count = std::mem::replace(&mut self.released_ban_count, committed_count);
             self.spool
                 .records
@@ -141,9 +190,6 @@ impl StoreClient {
                 .take((committed_count - previous_count) as usize)
                 .for_each(drop);
         }
-        let has_work = output.has_more_work || !self.requests.is_empty();
-        self.due_at = if has_work { now } else { now + POLL_INTERVAL };
-        Some(output)
     }
 
     /// Hands the requests to the synchronizer, and returns the count of its transactions.

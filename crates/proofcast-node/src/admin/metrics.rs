@@ -137,6 +137,9 @@ fn list_gauges(status: &SplitterStatus) -> Vec<Metric> {
     if let Some(idle_ms) = status.feed_idle_ms {
         gauges.push(("feed_idle_seconds", idle_ms as f64 / 1e3, "Time since this process's own feed last delivered."));
     }
+    if let Some(idle_ms) = status.store_idle_ms {
+        gauges.push(("store_idle_seconds", idle_ms as f64 / 1e3, "Time since this process last read the store."));
+    }
     if let Some(idle_ms) = group.stream_idle_ms {
         gauges.push(("stream_idle_seconds", idle_ms as f64 / 1e3, "Time since the group's active splitter last sealed media."));
     }

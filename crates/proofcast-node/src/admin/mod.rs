@@ -150,11 +150,17 @@ async fn get_metrics(
 async fn get_health(State(status): StatusState) -> (StatusCode, String) {
     let wait_description = status.borrow().describe_awaited_splitters();
     let is_stopped = status.has_changed().is_err();
+    let is_catch_up_overdue = status.borrow().is_catch_up_overdue;
     let is_unreachable = status.borrow().is_unreachable;
     let reason = match status.borrow().readiness {
         _ if is_stopped => "the splitter has stopped\n",
         Readiness::Ready if is_unreachable => "viewers cannot reach the splitter\n",
         Readiness::Ready => return (StatusCode::OK, "ok\n".to_owned()),
+        Readiness::CatchingUp if is_catch_up_overdue => {
+            &(wait_description.unwrap_or_else(|| {
+                "the splitter admits no new viewer until its group answers or catch_up_timeout_s has passed".to_owned()
+            }) + "\n")
+        }
         // A deployment that starts the next host once this one is healthy would never start the awaited one.
         Readiness::CatchingUp => {
             return (

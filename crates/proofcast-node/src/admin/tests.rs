@@ -133,6 +133,7 @@ fn build_status() -> SplitterStatus {
         is_ready: true,
         readiness: Readiness::Ready,
         is_directory_current: true,
+        store_idle_ms: Some(100),
         is_unreachable: false,
         epoch: Epoch(1_800_000_001),
         viewer_count: 500,

@@ -149,6 +149,7 @@ impl ConfigFile {
             placement_secret: load_key(&self.placement_key_file, KeyKind::Placement)?.to_bytes(),
             group_name: own_entry.group_name.clone(),
             servers: group.clone().map(|entry| entry.addresses.clone()).collect(),
+            server_names: Vec::from_iter(group.clone().map(|entry| entry.host_port.to_string())),
             server_index: own_entry.server_index,
             ticket_verifier: self
                 .tickets

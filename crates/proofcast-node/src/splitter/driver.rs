@@ -56,6 +56,9 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(50);
 const CATCH_UP_WARNING_DELAY: Duration = Duration::from_secs(2);
 const CATCH_UP_WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
+/// Every revocation is queued for a viewer connection when it opens.
+const MAX_REVOCATION_MESSAGE_SIZE: usize = 128;
+
 pub struct SplitterDriver {
     coordinator: Coordinator,
     clock: Clock,
@@ -77,6 +80,7 @@ pub struct SplitterDriver {
     refusal_log: RefusalLog,
     expiry_warnings: ExpiryWarnings,
     trust: TrustStore,
+    revocation_count: usize,
     drain_switch: watch::Sender<bool>,
     origin: Option<Origin>,
     _tasks: JoinSet<()>,
@@ -256,6 +260,7 @@ impl SplitterDriver {
             refusal_log: RefusalLog::default(),
             expiry_warnings: ExpiryWarnings::default(),
             trust,
+            revocation_count: 0,
             drain_switch: watch::Sender::new(false),
             _tasks: tasks,
         })
@@ -281,6 +286,30 @@ impl SplitterDriver {
     /// Dropping the future stops the splitter at once, as a crash would.
     pub async fn run(
         mut self,
+        source: impl MediaSource,
+        shutdown: impl Future<Output = ()>,
+        observe_event: impl FnMut(&SplitterEvent),
+    ) -> Result<(), SplitterError> {
+        let result = self
+            .serve_until_shutdown(source, shutdown, observe_event)
+            .await;
+        let now = self.clock.now();
+        // After a failure, the coordinator may hold a ban that the store thread has not been given.
+        if self.coordinator.poll_event().is_none()
+            && let Some(record) = self.coordinator.create_exit_record(now)
+        {
+            self.into_store().write_exit_record(record).await;
+        }
+        result
+    }
+
+    /// Closes the sockets, so that the group and the viewers notice the exit at once.
+    fn into_store(self) -> StoreWorker {
+        self.store
+    }
+
+    async fn serve_until_shutdown(
+        &mut self,
         mut source: impl MediaSource,
         shutdown: impl Future<Output = ()>,
         mut observe_event: impl FnMut(&SplitterEvent),
@@ -447,7 +476,10 @@ impl SplitterDriver {
                 self.store.merge_record(record, (self.get_wall_time)())
             }
             SplitterEvent::SpoolQuarantine(bytes) => self.store.spool_quarantine(bytes.into()),
-            SplitterEvent::KeyRevoked(key) => self.trust.revoke_key(key),
+            SplitterEvent::KeyRevoked(key) => {
+                self.revocation_count += 1;
+                self.trust.revoke_key(key)
+            }
             SplitterEvent::PublishGroup { name, record } => {
                 self.store.publish_group(name, record.into())
             }
@@ -481,9 +513,10 @@ impl SplitterDriver {
                 address,
                 peer_id,
                 first_message,
-                sender,
+                mut sender,
                 queued_at,
             } => {
+                sender.extend_capacity(self.revocation_count * MAX_REVOCATION_MESSAGE_SIZE);
                 self.viewers.insert(id, sender);
                 let queue_delay = queued_at.elapsed();
                 coordinator.handle_connection(

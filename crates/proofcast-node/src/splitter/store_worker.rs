@@ -20,6 +20,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The thread waits while the state machine is this many updates behind.
 const UPDATE_QUEUE_LENGTH: usize = 16;
 
+/// A store that hangs delays the exit of the process by this long.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// Dropping it stops the thread after its current store call.
 pub struct StoreWorker {
     requests: Sender<Request>,
@@ -42,9 +45,7 @@ impl StoreWorker {
         let (requests, request_receiver) = channel();
         let (update_sender, updates) = mpsc::channel(UPDATE_QUEUE_LENGTH);
         let mut synchronizer = Synchronizer::new();
-        for record in recovered_records {
-            synchronizer.merge_record(record);
-        }
+        synchronizer.merge_recovered_records(recovered_records);
         let spool = SpoolWorker::spawn(spool, update_sender.downgrade());
         let worker = Self {
             requests,
@@ -93,6 +94,14 @@ impl StoreWorker {
 
     pub fn publish_group(&self, name: String, record: Vec<u8>) {
         self.send_request(|synchronizer| synchronizer.publish_group(name, record));
+    }
+
+    /// Writes `record` once the store has every ban of this process, unless the store fails.
+    pub async fn write_exit_record(mut self, record: DurableRecord) {
+        let record = encode_record(record, 0);
+        self.send_request(|synchronizer| synchronizer.queue_exit_record(record));
+        let thread_end = async { while self.updates.recv().await.is_some() {} };
+        let _ = tokio::time::timeout(EXIT_TIMEOUT, thread_end).await;
     }
 
     fn send_request(&self, request: impl FnOnce(&mut Synchronizer) + Send + 'static) {
@@ -148,8 +157,9 @@ fn synchronize_store(
         } else {
             POLL_INTERVAL
         };
-        if list_event_batches(&output, started_at)
-            .any(|update| updates.blocking_send(update).is_err())
+        if output.is_finished
+            || list_event_batches(&output, started_at)
+                .any(|update| updates.blocking_send(update).is_err())
         {
             return;
         }

@@ -499,7 +499,7 @@ impl Admission {
             // It only raises the driver's next reservation.
             DurableRecord::Epoch(_) => {}
             // It only concerns the next start.
-            DurableRecord::BanHolders(_) => {}
+            DurableRecord::BanHolder(_) => {}
         }
     }
 

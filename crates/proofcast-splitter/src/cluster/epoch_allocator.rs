@@ -3,10 +3,16 @@
 //! The store reserves a range of epochs for the whole group, in which each process has the values of
 //! one residue. No agreement is needed to take the next one. A restarted process does not know which
 //! values it used before, so it first reserves a range of its own, which lies above them all.
+//! In a long crash loop it gets a single epoch instead, which it shares with nobody.
 
-use proofcast_proto::Epoch;
+use std::time::Duration;
+
+use proofcast_proto::{Epoch, Time};
 
 use crate::epoch_range::EpochRange;
+
+/// A process that got a single epoch asks for a range again after this long.
+const RANGE_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
 pub struct EpochAllocator {
     server_index: u32,
@@ -14,6 +20,9 @@ pub struct EpochAllocator {
     /// The highest range that any process of the group is known to have reserved.
     range: Option<EpochRange>,
     highest_used: Epoch,
+    /// The last single epoch and the time of its reservation.
+    single: Option<(Epoch, Time)>,
+    /// Whether `range` was reserved after this process started.
     has_reserved: bool,
     is_requested: bool,
 }
@@ -25,6 +34,7 @@ impl EpochAllocator {
             server_count: server_count as u8,
             range: None,
             highest_used: Epoch::default(),
+            single: None,
             has_reserved: false,
             is_requested: false,
         }
@@ -33,14 +43,22 @@ impl EpochAllocator {
     /// Takes the first epoch of the range that [`Self::poll_request`] asked for.
     pub fn handle_reservation(&mut self, first: Epoch) {
         (self.has_reserved, self.is_requested) = (true, false);
+        self.single = None;
         self.merge_range(Some(EpochRange {
             first,
             server_count: self.server_count,
         }));
     }
 
+    /// Takes the answer to [`Self::poll_request`] if it is only `epoch`.
+    pub fn handle_single_epoch(&mut self, now: Time, epoch: Epoch) {
+        (self.single, self.is_requested) = (Some((epoch, now)), false);
+    }
+
     pub fn merge_range(&mut self, range: Option<EpochRange>) {
         self.range = self.range.max(range);
+        self.has_reserved |=
+            (self.range.zip(self.single)).is_some_and(|(range, (single, _))| range.first > single);
     }
 
     pub fn record_use(&mut self, epoch: Epoch) {
@@ -52,16 +70,26 @@ impl EpochAllocator {
     }
 
     /// If a range is to be reserved, returns the epoch that it must exceed and its length.
-    pub fn poll_request(&mut self) -> Option<(Epoch, u32)> {
+    pub fn poll_request(&mut self, now: Time) -> Option<(Epoch, u32)> {
+        if self.single.is_some_and(|(epoch, reserved_at)| {
+            epoch >= self.highest_used && now - reserved_at < RANGE_RETRY_INTERVAL
+        }) {
+            return None;
+        }
         let count = EpochRange::count_epochs(self.server_count);
         let last = self.range.map_or(0, EpochRange::last);
-        let is_needed = (self.get_next_epoch()).is_none_or(|next| last - next.0 + 1 < count / 2);
+        let is_needed = (self.get_next_in_range()).is_none_or(|next| last - next.0 + 1 < count / 2);
         (is_needed && !std::mem::replace(&mut self.is_requested, true))
             .then(|| (self.highest_used.max(Epoch(last)), count))
     }
 
     /// Returns this process's lowest epoch above every used one.
     pub fn get_next_epoch(&self) -> Option<Epoch> {
+        let single = self.single.map(|(epoch, _)| epoch);
+        (self.get_next_in_range()).or(single.filter(|epoch| *epoch > self.highest_used))
+    }
+
+    fn get_next_in_range(&self) -> Option<Epoch> {
         let range = self.range.filter(|_| self.has_reserved)?;
         let stride =
             Some(u32::from(range.server_count)).filter(|count| self.server_index < *count)?;
@@ -83,7 +111,7 @@ mod tests {
     use crate::epoch_range::TAKEOVERS_PER_RANGE;
 
     fn answer_request(allocator: &mut EpochAllocator, counter: &mut u32) {
-        if let Some((minimum, count)) = allocator.poll_request() {
+        if let Some((minimum, count)) = allocator.poll_request(Time::ZERO) {
             *counter = minimum.0.max(*counter) + count;
             allocator.handle_reservation(Epoch(*counter - count + 1));
         }
@@ -114,7 +142,38 @@ mod tests {
     }
 
     #[test]
+    fn single_epoch_serves_until_it_is_superseded_or_the_retry_is_due() {
+        for is_superseded in [false, true] {
+            let mut allocator = EpochAllocator::new(1, 2);
+            allocator.handle_single_epoch(Time::ZERO, Epoch(7));
+            assert_eq!(allocator.get_next_epoch(), Some(Epoch(7)));
+            allocator.record_use(Epoch(7 + u32::from(is_superseded)));
+            assert_eq!(allocator.get_next_epoch(), None);
+            let requests = [Time::ZERO, Time::ZERO + RANGE_RETRY_INTERVAL]
+                .map(|now| allocator.poll_request(now).is_some());
+            assert_eq!(requests, [is_superseded, !is_superseded]);
+        }
+    }
+
+    #[test]
     fn no_epoch_is_used_twice_across_restarts_partitions_and_groups() {
+        assert_unique_epochs(answer_request);
+    }
+
+    #[test]
+    fn no_epoch_is_used_twice_if_some_requests_get_a_single_epoch() {
+        let mut random = StdRng::seed_from_u64(2);
+        assert_unique_epochs(|allocator, counter| {
+            if random.random_bool(0.7) {
+                answer_request(allocator, counter);
+            } else if let Some((minimum, _)) = allocator.poll_request(Time::ZERO) {
+                *counter = minimum.0.max(*counter) + 1;
+                allocator.handle_single_epoch(Time::ZERO, Epoch(*counter));
+            }
+        });
+    }
+
+    fn assert_unique_epochs(mut answer_request: impl FnMut(&mut EpochAllocator, &mut u32)) {
         let mut random = StdRng::seed_from_u64(1);
         let mut groups = [(); 2].map(|()| [0, 1, 2].map(|index| EpochAllocator::new(index, 3)));
         let (mut counter, mut used_epochs) = (0, HashSet::new());

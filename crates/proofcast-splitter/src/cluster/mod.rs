@@ -228,6 +228,10 @@ impl Cluster {
         self.epochs.handle_reservation(first_epoch);
     }
 
+    pub fn handle_single_epoch(&mut self, now: Time, epoch: Epoch) {
+        self.epochs.handle_single_epoch(now, epoch);
+    }
+
     /// Notes that this process could not hear the others until `now`, so their silence proves nothing.
     pub fn handle_interruption(&mut self, now: Time) {
         self.resumed_at = now;
@@ -458,7 +462,7 @@ impl Cluster {
         udp_members: impl Iterator<Item = SessionId>,
         outbox: &mut Outbox,
     ) -> Option<Epoch> {
-        if let Some((minimum, count)) = self.epochs.poll_request() {
+        if let Some((minimum, count)) = self.epochs.poll_request(now) {
             outbox.push_event(SplitterEvent::ReserveEpochs { minimum, count });
         }
         self.update_handover(now, outbox);

@@ -120,6 +120,12 @@ impl Coordinator {
             .is_shutdown_complete(now, self.admission.records().pending_ban_count() > 0)
     }
 
+    /// Returns the record which tells later starts not to wait for this host. A driver that passes in
+    /// nothing more writes it to the store, once that has every ban of this process.
+    pub fn create_exit_record(&self, now: Time) -> Option<crate::DurableRecord> {
+        self.admission.records().create_exit_record(now)
+    }
+
     /// Such a splitter shuts down by itself.
     pub fn is_own_key_revoked(&self) -> bool {
         self.admission
@@ -202,6 +208,7 @@ impl Coordinator {
             StoreEvent::EpochsReserved(first_epoch) => {
                 self.cluster.handle_epochs_reserved(first_epoch)
             }
+            StoreEvent::SingleEpochReserved(epoch) => self.cluster.handle_single_epoch(now, epoch),
             StoreEvent::RecordRecovered(record) => {
                 self.update_records(now, RecordInput::Recovered(record))
             }
@@ -329,6 +336,7 @@ impl Coordinator {
                 is_active: self.cluster.role().is_active(),
             };
             self.update_records(now, input);
+            self.report_readiness(now);
             self.maintain_audience(now);
             if self.cluster.role().is_active() && self.source.ingest().is_waiting() {
                 self.source.extend_timeline(now);
@@ -398,6 +406,16 @@ impl Coordinator {
         self.update_admission(now, AdmissionInput::Record(input));
         if self.is_own_key_revoked() {
             self.cluster.begin_shutdown(now, &mut self.outbox);
+        }
+    }
+
+    fn report_readiness(&mut self, now: Time) {
+        if self.admission.records().is_catching_up(now) {
+            let local =
+                create_local_state(&self.admission, self.source.ingest(), self.shards.status());
+            if self.cluster.get_readiness(now, local) == crate::Readiness::Ready {
+                self.update_records(now, RecordInput::OtherwiseReady);
+            }
         }
     }
 

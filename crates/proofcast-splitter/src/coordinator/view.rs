@@ -223,6 +223,9 @@ impl CoordinatorView<'_> {
             role: state.role,
             readiness,
             is_catching_up,
+            is_catch_up_overdue: records.is_catch_up_overdue(self.now),
+            store_idle_ms: (records.get_store_idle_time(self.now))
+                .map(|time| time.as_millis() as u64),
             awaited_splitter_indices: records.list_awaited_servers(),
             splitter_index: self.config.server_index,
             is_ready: readiness == Readiness::Ready && !is_unreachable,

@@ -11,6 +11,10 @@ use proofcast_proto::{PublicKey, RevocationList, Time};
 use super::holder_tracker::HolderTracker;
 use crate::config::SplitterConfig;
 
+/// A waiting process counts as healthy for this long. Otherwise a deployment that starts each host once
+/// the previous one is healthy would never start the awaited one.
+const GRACE_PERIOD: Duration = Duration::from_secs(5);
+
 pub struct CatchUp {
     other_server_indices: Vec<usize>,
     timeout: Duration,
@@ -22,6 +26,7 @@ pub struct CatchUp {
     current_keys: BTreeMap<usize, PublicKey>,
     /// `None` until the store has been read, because the host may be cut off from everything.
     deadline: Option<Time>,
+    overdue_at: Option<Time>,
     is_complete: bool,
     is_announced: bool,
 }
@@ -35,6 +40,7 @@ impl CatchUp {
             sender_keys: BTreeMap::new(),
             current_keys: BTreeMap::new(),
             deadline: None,
+            overdue_at: None,
             is_complete: false,
             is_announced: false,
         }
@@ -44,6 +50,14 @@ impl CatchUp {
         self.is_complete
             || (self.awaited_indices.is_empty()
                 && self.deadline.is_some_and(|deadline| now >= deadline))
+    }
+
+    pub fn is_overdue(&self, now: Time) -> bool {
+        !self.is_complete(now) && self.overdue_at.is_some_and(|overdue_at| now >= overdue_at)
+    }
+
+    pub fn start_grace_period(&mut self, now: Time) {
+        self.overdue_at.get_or_insert(now + GRACE_PERIOD);
     }
 
     pub fn awaited_indices(&self) -> &[usize] {

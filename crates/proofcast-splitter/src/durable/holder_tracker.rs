@@ -1,125 +1,192 @@
-//! Which processes of the group may hold a ban that the store lacks.
+//! Which hosts of the group may hold a ban that the store lacks.
 //!
 //! A host that cannot reach the store cannot record that it has made a ban, so every host that could
-//! make one is recorded in advance: each running process adds itself, and the active splitter removes
-//! one that falls silent. See journal/ban-lapses-after-reboot.md.
+//! make one is recorded in advance. Each host has a record of its own, under its name in the config.
+//! See journal/ban-lapses-after-reboot.md.
+
+use std::collections::BTreeMap;
 
 use crate::config::SplitterConfig;
-use crate::event::BanHolders;
+use crate::event::{BanHolder, HolderState};
 
 pub struct HolderTracker {
-    /// This process alone, at version 0.
-    own: BanHolders,
+    group_hash: u64,
+    /// By server index.
+    host_hashes: Vec<u64>,
+    own_hash: u64,
+    /// By host hash: the hosts of the config, and those that only a record names.
+    hosts: BTreeMap<u64, Host>,
+}
+
+#[derive(Default)]
+struct Host {
     /// The greatest record in the spool at the start.
-    recovered: Option<BanHolders>,
+    recovered: Option<BanHolder>,
     /// The store's record at the first read.
-    first_stored: Option<BanHolders>,
-    latest: Option<BanHolders>,
-    /// The last result of [`Self::poll_record`].
-    merged: Option<BanHolders>,
-    /// The processes that this one last heard as an active splitter that had every ban.
-    heard_mask: Option<u64>,
+    first_stored: Option<BanHolder>,
+    latest: Option<BanHolder>,
+    /// The last one that [`HolderTracker::poll_records`] returned.
+    merged: Option<BanHolder>,
+    is_heard: bool,
+    /// Whether this process has recorded the host's current silence. It does so only once, so that
+    /// a host which reaches only the store can list itself again.
+    is_silence_recorded: bool,
 }
 
 impl HolderTracker {
     pub fn new(config: &SplitterConfig) -> Self {
-        let hash = blake3::hash(config.group_name.as_bytes());
+        let host_hashes =
+            Vec::from_iter((0..config.servers.len()).map(|index| {
+                hash_name(config.server_names.get(index).unwrap_or(&index.to_string()))
+            }));
         Self {
-            own: BanHolders {
-                group_hash: u64::from_be_bytes(std::array::from_fn(|index| hash.as_bytes()[index])),
-                version: 0,
-                server_count: config.servers.len() as u64,
-                server_mask: get_server_bit(config.server_index),
-            },
-            recovered: None,
-            first_stored: None,
-            latest: None,
-            merged: None,
-            heard_mask: None,
+            group_hash: hash_name(&config.group_name),
+            own_hash: (host_hashes.get(config.server_index).copied()).unwrap_or_default(),
+            hosts: BTreeMap::from_iter(host_hashes.iter().map(|hash| (*hash, Host::default()))),
+            host_hashes,
         }
     }
 
     /// Returns whether the process `server_index` may have held a ban that this one lacked at its start.
     pub fn may_hold_bans(&self, server_index: usize) -> bool {
-        self.get_initial_mask() & get_server_bit(server_index) != 0
+        let host = &self.hosts[&self.host_hashes[server_index]];
+        let may_be_renamed_holder = host.recovered.or(host.first_stored).is_none()
+            && (self.hosts.iter())
+                .any(|(hash, other)| !self.host_hashes.contains(hash) && other.may_hold_bans());
+        self.find_loss().is_some() || host.may_hold_bans() || may_be_renamed_holder
     }
 
-    pub fn handle_recovered(&mut self, record: BanHolders) {
-        if record.group_hash == self.own.group_hash {
-            self.recovered = self.recovered.max(Some(record));
-            self.latest = self.latest.max(Some(record));
+    pub fn handle_recovered(&mut self, record: BanHolder) {
+        if let Some(host) = self.merge_record(record) {
+            host.recovered = host.recovered.max(Some(record));
         }
     }
 
-    pub fn handle_stored(&mut self, record: BanHolders, is_first_read: bool) {
-        if record.group_hash == self.own.group_hash {
-            self.first_stored = self.first_stored.or(is_first_read.then_some(record));
-            self.latest = self.latest.max(Some(record));
+    pub fn handle_stored(&mut self, mut record: BanHolder, is_first_read: bool) {
+        record.is_own = false;
+        if let Some(host) = self.merge_record(record).filter(|_| is_first_read) {
+            host.first_stored.get_or_insert(record);
         }
     }
 
-    /// Returns the record to spool and store after each change. Call it only once the store has been
-    /// read. `heard_indices` is `None` unless this process is active and lacks no ban.
-    pub fn poll_record(
+    /// Returns the records to spool and store after each change, this host's first. Call it only once
+    /// the store has been read. `is_authoritative` says that this process is active and lacks no ban.
+    pub fn poll_records(
         &mut self,
         is_catching_up: bool,
-        heard_indices: Option<&[usize]>,
-    ) -> Option<BanHolders> {
-        let heard_mask = heard_indices.map(|indices| {
-            (indices.iter()).fold(self.own.server_mask, |mask, index| {
-                mask | get_server_bit(*index)
-            })
-        });
-        let has_changed = std::mem::replace(&mut self.heard_mask, heard_mask) != heard_mask;
-        let latest = self.latest.unwrap_or(self.own);
-        let server_mask = self.own.server_mask
-            | match heard_mask {
-                // Only after a change, so that a process which is cut off from this one can add itself again.
-                Some(mask) if has_changed => mask,
-                // A restart must not end the wait.
-                _ if is_catching_up => self.get_mask(latest) | self.get_initial_mask(),
-                mask => self.get_mask(latest) | mask.unwrap_or(0),
-            };
-        let mut record = BanHolders {
-            server_mask,
-            version: latest.version,
-            ..self.own
-        };
-        // A full mask means the same in every config, so two configs do not rewrite each other's record.
-        if server_mask & latest.server_mask == u64::MAX {
-            record = latest;
-        }
-        record.version = record.version.saturating_add((record != latest).into());
-        self.latest = Some(record);
-        (self.merged.replace(record) != Some(record)).then_some(record)
-    }
-
-    fn get_initial_mask(&self) -> u64 {
-        match (self.recovered, self.first_stored) {
-            // A new group.
-            (None, None) => 0,
-            // A process spools only records that list it. So the one that is listed shares this spool,
-            // and its bans have been recovered.
-            (Some(recovered), Some(stored)) if self.get_mask(recovered).is_power_of_two() => {
-                self.get_mask(stored) & !recovered.server_mask
+        is_authoritative: bool,
+        heard_indices: &[usize],
+    ) -> Vec<BanHolder> {
+        let mut changes = Vec::new();
+        let mut hears_new_host = false;
+        for (hash, host) in (self.hosts.iter_mut()).filter(|(hash, _)| **hash != self.own_hash) {
+            let is_heard = (heard_indices.iter()).any(|index| self.host_hashes[*index] == *hash);
+            let is_silent = is_authoritative && !is_heard;
+            if is_heard && !host.is_heard {
+                hears_new_host = true;
+                changes.extend((!is_holder(host.latest)).then_some((*hash, HolderState::Running)));
+            } else if is_silent && host.latest.is_none() {
+                changes.push((*hash, HolderState::NeverStarted));
+            } else if is_silent && !host.is_silence_recorded && is_holder(host.latest) {
+                changes.push((*hash, HolderState::Silent));
             }
-            // A removal counts only if it has reached the store, where a running process can undo it.
-            (Some(recovered), Some(stored)) => self.get_mask(recovered) | self.get_mask(stored),
-            // The disk or the store has lost its contents, so any other host may have the only copy.
-            _ => u64::MAX,
+            (host.is_heard, host.is_silence_recorded) = (is_heard, is_silent);
+        }
+        let (own, own_state) = (
+            &self.hosts[&self.own_hash],
+            self.get_own_state(is_catching_up),
+        );
+        // The new host may have a copy of this spool. A new version shows it that they share none.
+        if hears_new_host
+            || own.merged.is_none()
+            || own.latest.is_none_or(|record| record.state != own_state)
+        {
+            changes.push((self.own_hash, own_state));
+        }
+        for (hash, state) in changes {
+            self.merge_record(self.create_record(hash, state));
+        }
+        let mut records = Vec::new();
+        for host in self.hosts.values_mut() {
+            // A restart must not end the wait, so no removal is copied during it.
+            if host.merged != host.latest && (!is_catching_up || is_holder(host.latest)) {
+                host.merged = host.latest;
+                records.extend(host.latest);
+            }
+        }
+        records.sort_by_key(|record| record.host_hash != self.own_hash);
+        records
+    }
+
+    /// Returns the record for a store that has every ban of this process, which has stopped.
+    pub fn create_exit_record(&self, is_catching_up: bool) -> Option<BanHolder> {
+        (self.get_own_state(is_catching_up) == HolderState::Running)
+            .then(|| self.create_record(self.own_hash, HolderState::Stopped))
+    }
+
+    fn get_own_state(&self, is_catching_up: bool) -> HolderState {
+        (self.find_loss().filter(|_| is_catching_up)).unwrap_or(HolderState::Running)
+    }
+
+    /// Returns whether the disk or the store had lost its records at the start. Any other host may
+    /// then have the only copy of a ban.
+    fn find_loss(&self) -> Option<HolderState> {
+        let hosts = self.hosts.values();
+        if hosts.clone().all(|host| host.recovered.is_none()) {
+            let own_state = self.hosts[&self.own_hash].first_stored?.state;
+            return (own_state != HolderState::NeverStarted).then_some(HolderState::LostDisk);
+        }
+        if hosts.clone().all(|host| host.first_stored.is_none()) {
+            return Some(HolderState::LostStore);
+        }
+        let unrepaired_losses = hosts.filter_map(|host| {
+            let local = (host.recovered)
+                .filter(|record| record.is_own && record.state > HolderState::Running);
+            let shared = (host.recovered.max(host.first_stored))
+                .filter(|record| record.state == HolderState::LostStore);
+            Some(shared.or(local)?.state)
+        });
+        unrepaired_losses.max()
+    }
+
+    fn create_record(&self, host_hash: u64, state: HolderState) -> BanHolder {
+        let latest = self.hosts[&host_hash].latest;
+        BanHolder {
+            group_hash: self.group_hash,
+            host_hash,
+            version: latest.map_or(0, |record| record.version.saturating_add(1)),
+            state,
+            is_own: host_hash == self.own_hash,
         }
     }
 
-    /// The indices in a record of another server count do not name this config's processes.
-    fn get_mask(&self, record: BanHolders) -> u64 {
-        match record.server_count == self.own.server_count {
-            true => record.server_mask,
-            false => u64::MAX,
-        }
+    /// Returns the host of `record`, unless it belongs to another group.
+    fn merge_record(&mut self, record: BanHolder) -> Option<&mut Host> {
+        (record.group_hash == self.group_hash).then(|| {
+            let host = self.hosts.entry(record.host_hash).or_default();
+            host.latest = host.latest.max(Some(record));
+            host
+        })
     }
 }
 
-/// The indices from 63 on share a bit.
-fn get_server_bit(server_index: usize) -> u64 {
-    1 << server_index.min(63)
+impl Host {
+    fn may_hold_bans(&self) -> bool {
+        let (recovered, stored) = (self.recovered, self.first_stored);
+        // Its last process used this spool, so its bans have been recovered.
+        let shares_spool = recovered.is_some_and(|record| record.is_own) && recovered > stored;
+        let has_stopped =
+            stored.is_some_and(|record| record.state == HolderState::Stopped) && stored > recovered;
+        // A silence counts only if it has reached the store, where a running process can undo it.
+        !shares_spool && !has_stopped && (is_holder(recovered) || is_holder(stored))
+    }
+}
+
+fn is_holder(record: Option<BanHolder>) -> bool {
+    record.is_some_and(|record| record.state >= HolderState::Running)
+}
+
+fn hash_name(name: &str) -> u64 {
+    let hash = blake3::hash(name.as_bytes());
+    u64::from_be_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
 }

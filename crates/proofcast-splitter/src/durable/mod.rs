@@ -8,6 +8,8 @@
 mod ban_set;
 mod catch_up;
 mod expulsion_timer;
+#[cfg(test)]
+mod holder_tests;
 mod holder_tracker;
 mod quarantine;
 mod recent_bans;
@@ -60,6 +62,7 @@ pub struct RecordSet {
     /// An instant and its Unix time in milliseconds.
     wall_clock: Option<(Time, u64)>,
     is_loaded: bool,
+    last_read_at: Option<Time>,
     catch_up: CatchUp,
     /// When the process resumed from a pause, until the store or another process has updated it.
     stale_since: Option<Time>,
@@ -89,6 +92,8 @@ pub enum RecordInput {
     Loaded {
         read_at: Time,
     },
+    /// Only the wait for the group's records keeps the process from being ready.
+    OtherwiseReady,
     /// The process has resumed from a pause, in which it may have missed a record.
     Paused,
     /// The process at this index may have missed messages.
@@ -145,6 +150,7 @@ impl RecordSet {
             other_group_indices: BTreeSet::new(),
             wall_clock: None,
             is_loaded: false,
+            last_read_at: None,
             catch_up: CatchUp::new(config),
             stale_since: None,
             outputs: VecDeque::new(),
@@ -170,6 +176,22 @@ impl RecordSet {
     /// Returns whether this process still waits for the store or for its group after its start.
     pub fn is_catching_up(&self, now: Time) -> bool {
         !self.catch_up.is_complete(now)
+    }
+
+    /// Returns whether that wait has lasted longer than an ordered start of the group takes.
+    pub fn is_catch_up_overdue(&self, now: Time) -> bool {
+        self.catch_up.is_overdue(now)
+    }
+
+    /// Returns the time since the start of the last complete read of the store.
+    pub fn get_store_idle_time(&self, now: Time) -> Option<Duration> {
+        self.last_read_at.map(|read_at| now - read_at)
+    }
+
+    /// See [`crate::Coordinator::create_exit_record`].
+    pub fn create_exit_record(&self, now: Time) -> Option<DurableRecord> {
+        let record = self.holders.create_exit_record(self.is_catching_up(now))?;
+        (self.is_loaded && self.pending.is_empty()).then_some(DurableRecord::BanHolder(record))
     }
 
     /// Returns the processes for whose records this one waits without a timeout.
@@ -203,10 +225,10 @@ impl RecordSet {
                     .map(|(set_at, unix_ms)| unix_ms + (now - set_at).as_millis() as u64);
                 self.add_pending_ban(now, ban)
             }
-            RecordInput::Record(DurableRecord::BanHolders(record)) => {
+            RecordInput::Record(DurableRecord::BanHolder(record)) => {
                 self.holders.handle_stored(record, !self.is_loaded)
             }
-            RecordInput::Recovered(DurableRecord::BanHolders(record)) => {
+            RecordInput::Recovered(DurableRecord::BanHolder(record)) => {
                 self.holders.handle_recovered(record)
             }
             RecordInput::Record(record) => self.merge_records([record]),
@@ -226,13 +248,14 @@ impl RecordSet {
                 _ = self.recent.insert_proof(peer_id, proof)
             }
             RecordInput::Loaded { read_at } => {
-                self.is_loaded = true;
+                (self.is_loaded, self.last_read_at) = (true, Some(read_at));
                 self.stale_since.take_if(|since| read_at >= *since);
                 let records = self.quarantine.release_records(&self.trust);
                 self.merge_records(records);
                 self.catch_up
                     .handle_loaded(now, &self.holders, self.trust.revocations());
             }
+            RecordInput::OtherwiseReady => self.catch_up.start_grace_period(now),
             RecordInput::Paused => self.stale_since = Some(now),
             RecordInput::ServerConnected(server_index) => self.send_snapshot(now, server_index),
             RecordInput::OtherGroupConnected(server_index) => {
@@ -296,15 +319,13 @@ impl RecordSet {
     fn observe_group(&mut self, now: Time, heard_indices: &[usize], is_active: bool) {
         (self.expulsions).set_silent_server(heard_indices.len() + 1 < self.server_count);
         if self.is_loaded {
-            let heard_indices = (is_active && !self.is_stale(now)).then_some(heard_indices);
-            let record = self
-                .holders
-                .poll_record(self.is_catching_up(now), heard_indices);
-            (self.outputs).extend(
-                record
-                    .map(DurableRecord::BanHolders)
-                    .map(RecordOutput::Merge),
-            );
+            let (is_catching_up, is_authoritative) =
+                (self.is_catching_up(now), is_active && !self.is_stale(now));
+            for record in
+                (self.holders).poll_records(is_catching_up, is_authoritative, heard_indices)
+            {
+                (self.outputs).push_back(RecordOutput::Merge(DurableRecord::BanHolder(record)));
+            }
         }
     }
 
@@ -325,7 +346,7 @@ impl RecordSet {
             DurableRecord::Revocation(revocation) => self.trust.insert_revocation(*revocation),
             DurableRecord::Match(state) => raise_maximum(&mut self.match_state, *state),
             DurableRecord::Epoch(epoch) => raise_maximum(&mut self.highest_epoch, *epoch),
-            DurableRecord::BanHolders(_) => false,
+            DurableRecord::BanHolder(_) => false,
         }
     }
 

@@ -1,128 +1,14 @@
-//! An announced ban keeps its account, time and proof, and binds every process that starts later.
+//! An announced ban keeps its account, time and proof.
 
 use super::expulsion_timer::{COMMIT_TIMEOUT, EXPULSION_TIMEOUT};
 use super::tests::{apply_input, create_account_ban, create_input, create_set};
 use super::*;
-use crate::event::BanHolders;
-use crate::test_support::create_config;
+use crate::test_support::{create_config, create_root_key};
 use proofcast_proto::wire::Refusal;
 
 const LOADED: RecordInput = RecordInput::Loaded {
     read_at: Time::ZERO,
 };
-const DAY: Duration = Duration::from_secs(86_400);
-
-/// Starts process 0 with the records of its spool and of the store.
-fn start_process(
-    server_count: usize,
-    spooled: Option<BanHolders>,
-    stored: Option<BanHolders>,
-) -> RecordSet {
-    let mut config = create_config(0);
-    config.servers.truncate(server_count);
-    let mut set = RecordSet::new(&config);
-    let [spooled, stored] = [spooled, stored].map(|record| record.map(DurableRecord::BanHolders));
-    let inputs = [
-        spooled.map(RecordInput::Recovered),
-        stored.map(RecordInput::Record),
-        Some(LOADED),
-    ];
-    for input in inputs.into_iter().flatten() {
-        apply_input(&mut set, Time::ZERO, input);
-    }
-    set
-}
-
-/// Returns the record that `set` writes a day after its start.
-fn observe_group(
-    set: &mut RecordSet,
-    heard_indices: &[usize],
-    is_active: bool,
-) -> Option<BanHolders> {
-    let input = RecordInput::GroupObserved {
-        heard_indices: heard_indices.to_vec(),
-        is_active,
-    };
-    (apply_input(set, Time::ZERO + DAY, input).into_iter()).find_map(|output| match output {
-        RecordOutput::Merge(DurableRecord::BanHolders(record)) => Some(record),
-        _ => None,
-    })
-}
-
-/// Returns the records of process 0 after it has served with process 1, and then alone.
-fn create_holder_records() -> [Option<BanHolders>; 2] {
-    let mut set = start_process(3, None, None);
-    [&[1][..], &[]].map(|heard_indices| observe_group(&mut set, heard_indices, true))
-}
-
-#[test]
-fn start_waits_without_a_timeout_for_exactly_the_hosts_that_may_hold_a_ban() {
-    let [pair, alone] = create_holder_records();
-    let other_alone = alone.map(|record| BanHolders {
-        server_mask: 0b10,
-        ..record
-    });
-    for (spooled, stored, expected) in [
-        (None, None, &[][..]),
-        (alone, alone, &[]),
-        (pair, pair, &[1]),
-        (alone, pair, &[1]),
-        (pair, alone, &[1]),
-        (alone, other_alone, &[1]),
-        (other_alone, other_alone, &[]),
-        (None, alone, &[1, 2]),
-        (alone, None, &[1, 2]),
-    ] {
-        let mut set = start_process(3, spooled, stored);
-        assert_eq!(set.list_awaited_servers(), expected);
-        let record = observe_group(&mut set, &[], true);
-        let mut restarted = start_process(3, record, record);
-        for index in expected {
-            assert!(restarted.is_stale(Time::ZERO + DAY));
-            let message = RecordMessage::SnapshotEnd { is_current: false };
-            restarted.handle_input(
-                Time::ZERO,
-                create_input(&create_set(*index), *index, message),
-            );
-        }
-        assert!(!restarted.is_stale(Time::ZERO + DAY));
-    }
-}
-
-#[test]
-fn removal_of_a_host_from_the_config_ends_the_wait_and_another_group_does_not() {
-    let [pair, _] = create_holder_records();
-    assert!(!start_process(1, pair, pair).is_stale(Time::ZERO));
-    let mut set = start_process(3, pair, pair);
-    let message = RecordMessage::SnapshotEnd { is_current: true };
-    set.handle_input(Time::ZERO, create_input(&create_set(1), 3, message));
-    assert!(set.is_stale(Time::ZERO + DAY));
-}
-
-#[test]
-fn standby_that_reaches_only_the_store_adds_itself_again_once() {
-    let (mut active, mut standby) = (start_process(3, None, None), create_set(1));
-    let create_input =
-        |record: Option<_>| RecordInput::Record(DurableRecord::BanHolders(record.unwrap()));
-    let alone = observe_group(&mut active, &[], true);
-    standby.handle_input(Time::ZERO, LOADED);
-    standby.handle_input(Time::ZERO, create_input(alone));
-    let pair = observe_group(&mut standby, &[], false);
-    active.handle_input(Time::ZERO, create_input(pair));
-    assert_eq!(observe_group(&mut active, &[], true), pair);
-    assert_eq!(observe_group(&mut active, &[], true), None);
-    assert_eq!(start_process(3, pair, pair).list_awaited_servers(), [1]);
-}
-
-/// See journal/ban-lapses-after-reboot.md: these inputs are those of a new site's first start.
-#[test]
-#[should_panic(expected = "known issue: an empty disk and an empty store hide a silent host's ban")]
-fn replaced_host_with_a_wiped_store_waits_for_the_host_that_holds_a_ban() {
-    assert!(
-        start_process(2, None, None).is_stale(Time::ZERO + DAY),
-        "known issue: an empty disk and an empty store hide a silent host's ban"
-    );
-}
 
 #[test]
 fn slow_spool_delays_the_announcement_without_a_limit_and_the_expulsion_within_one() {
@@ -170,4 +56,75 @@ fn quarantined_ban_keeps_its_time_and_an_unaccepted_proof_across_a_restart() {
     restarted.handle_input(Time::ZERO, RecordInput::QuarantineRecovered(bytes));
     let expected = RecordOutput::Merge(DurableRecord::Ban(ban));
     assert!(apply_input(&mut restarted, Time::ZERO, LOADED).contains(&expected));
+}
+
+/// Returns a process that has read the store and caught up.
+fn create_serving_set() -> RecordSet {
+    let mut config = create_config(1);
+    config.limits.catch_up_timeout_s = 0;
+    let mut set = RecordSet::new(&config);
+    apply_input(&mut set, Time::ZERO, LOADED);
+    set
+}
+
+#[test]
+fn woken_splitter_that_is_cut_off_admits_nobody_for_8_s_and_expels_when_the_store_returns() {
+    let (mut set, key) = (create_serving_set(), create_account_ban().key);
+    assert!(!set.is_stale(Time::ZERO));
+    set.handle_input(Time::ZERO, RecordInput::Paused);
+    let now = Time::ZERO + millis(8_000);
+    assert!(set.is_stale(now - millis(1)) && !set.is_stale(now));
+    let input = RecordInput::BansStored {
+        keys: vec![key],
+        has_members: true,
+    };
+    assert!(apply_input(&mut set, now, input).contains(&RecordOutput::Apply(key.into())));
+}
+
+/// See journal/limits-of-a-cut-off-process.md.
+#[test]
+#[should_panic(expected = "LOSS-5: a woken splitter admits viewers on its old bans")]
+fn woken_splitter_admits_nobody_until_it_has_the_bans_of_its_pause() {
+    let mut set = create_serving_set();
+    set.handle_input(Time::ZERO, RecordInput::Paused);
+    assert!(
+        set.is_stale(Time::ZERO + millis(60_000)),
+        "LOSS-5: a woken splitter admits viewers on its old bans"
+    );
+}
+
+/// Returns the bans that a starting process stores, if it gets one of process 0 before `stored_records`.
+fn list_stored_keys(stored_records: Vec<DurableRecord>) -> Vec<BanKey> {
+    let mut set = create_set(1);
+    let message = create_input(&create_set(0), 0, create_ban_message(&create_account_ban()));
+    let inputs = [message]
+        .into_iter()
+        .chain(stored_records.into_iter().map(RecordInput::Record));
+    let outputs =
+        (inputs.chain([LOADED])).flat_map(|input| apply_input(&mut set, Time::ZERO, input));
+    Vec::from_iter(outputs.filter_map(|output| match output {
+        RecordOutput::Merge(DurableRecord::Ban(ban)) => Some(ban.key),
+        _ => None,
+    }))
+}
+
+/// See journal/limits-of-a-cut-off-process.md.
+#[test]
+#[should_panic(expected = "SEC-10: a proof under a revoked key bans a peer")]
+fn proof_under_a_key_that_only_the_store_lists_as_revoked_bans_nobody() {
+    let revocation = proofcast_proto::Revocation::issue(&create_root_key(), create_set(0).own_key);
+    let keys = list_stored_keys(vec![DurableRecord::Revocation(revocation)]);
+    assert_eq!(keys, [], "SEC-10: a proof under a revoked key bans a peer");
+}
+
+/// See journal/peer-listed-twice.md.
+#[test]
+#[should_panic(expected = "WRONG-16: one forgery has two log entries")]
+fn ban_that_arrives_before_the_first_read_of_the_store_has_one_log_entry() {
+    let expected = [create_account_ban().key];
+    assert_eq!(
+        list_stored_keys(Vec::new()),
+        expected,
+        "WRONG-16: one forgery has two log entries"
+    );
 }

@@ -1,7 +1,6 @@
 use proofcast_proto::{AccountId, MatchNumber, Revocation};
 
 use super::RecordOutput::{Apply, Commit, Confirm, Merge, SendToGroup, SendToServer};
-use super::expulsion_timer::COMMIT_TIMEOUT;
 use super::*;
 use crate::test_support::{create_config, create_proof, create_root_key};
 
@@ -232,6 +231,12 @@ fn proof_under_a_key_that_the_spool_lists_as_revoked_bans_nobody() {
 
 #[test]
 fn slow_store_delays_the_confirmation_but_not_the_expulsion() {
+    assert_expulsion_precedes_confirmation(true, 200);
+    // No input at all follows the proof.
+    assert_expulsion_precedes_confirmation(false, 800);
+}
+
+fn assert_expulsion_precedes_confirmation(is_spooled: bool, expected_delay_ms: u64) {
     let (mut set, reporter, ban) = (create_set(0), SessionId(5), create_account_ban());
     let (key, peer_id) = (ban.key, ban.key.peer_id);
     assert_eq!(
@@ -242,9 +247,14 @@ fn slow_store_delays_the_confirmation_but_not_the_expulsion() {
         ]
     );
     assert_eq!(set.add_reporter(peer_id, reporter), Some(ban.proof));
-    set.handle_input(Time::ZERO, RecordInput::BansSpooled(vec![peer_id]));
-    let now = Time::ZERO + COMMIT_TIMEOUT;
+    if is_spooled {
+        set.handle_input(Time::ZERO, RecordInput::BansSpooled(vec![peer_id]));
+    }
+    assert!(set.bans().check_viewer(peer_id, None).is_err());
+    let now = Time::ZERO + millis(expected_delay_ms);
+    assert_eq!(set.poll_output(now - millis(1)), None);
     assert_eq!(set.poll_output(now), Some(Apply(key.into())));
+    assert_eq!(set.poll_output(now), None);
 
     let mut store_key = |key| {
         let input = RecordInput::BansStored {

@@ -82,6 +82,21 @@ fn reporter_carries_the_ban_of_a_cut_off_splitter_to_the_standby_before_the_expu
     assert_eq!(count_standby_bans_at_expulsion(|_| false), 1);
 }
 
+#[test]
+fn reporter_counts_the_expulsion_of_a_forger_that_it_has_already_dropped() {
+    let (mut network, _) = start_network();
+    network.drops_commits = true;
+    network.is_dropped = is_from_reporter;
+    send_forgery(&mut network);
+    // The new session changes the forger's roster entry.
+    network.restart_viewer(FORGER);
+    network.run_for(100);
+    network.is_dropped = |_| false;
+    network.run_for(3_000);
+    let status = network.viewers[0].viewer.get_status();
+    assert_eq!(status.counters.expelled_peer_count, 1);
+}
+
 /// See journal/ban-unknown-to-successor.md.
 #[test]
 #[should_panic(expected = "known issue: no path leads from a ban to the standby")]

@@ -128,6 +128,7 @@ impl Network {
                 group_name: "test".to_owned(),
                 servers: vec![vec![get_splitter_address(0)], vec![get_splitter_address(1)]],
                 server_index,
+                server_names: Vec::new(),
                 ticket_verifier: None,
                 first_block_sequence: 0,
                 limits: Limits::default(),

@@ -269,6 +269,7 @@ fn splitter_is_not_ready_after_its_certificate_expires() {
         group_name: "test".to_owned(),
         servers: vec![vec![get_splitter_address(0)]],
         server_index: 0,
+        server_names: Vec::new(),
         ticket_verifier: None,
         first_block_sequence: 0,
         limits: Default::default(),

@@ -302,6 +302,14 @@ fn load_tls_config(config: &StoreConfig) -> Result<TlsConfig, StoreError> {
     }
     if let (Some(certificate_path), Some(key_path)) = (&config.certificate_file, &config.key_file) {
         let chain = read_certificates(certificate_path)?;
+        let leaf = rustls::pki_types::CertificateDer::from(chain[0].der());
+        rustls::server::ParsedCertificate::try_from(&leaf).map_err(|error| {
+            let cause = format!(
+                "expected an X.509 version 3 certificate, which is one with an extension such as \
+                 extendedKeyUsage=clientAuth: {error}"
+            );
+            build_file_error(certificate_path, cause)
+        })?;
         let key = read_private_key(key_path, &chain[0])?;
         builder = builder.client_cert(Some(ClientCert::new_with_certs(&chain, key)));
     }

@@ -163,6 +163,17 @@ mod tests {
         }
     }
 
+    /// See journal/etcd-cluster-identity.md.
+    #[test]
+    #[should_panic(expected = "LOSS-9: a stray member is used")]
+    fn stray_member_with_old_data_is_not_selected_while_its_cluster_is_unreachable() {
+        assert_eq!(
+            select_endpoints("b10+ - -"),
+            None,
+            "LOSS-9: a stray member is used"
+        );
+    }
+
     #[test]
     fn replaced_or_restored_cluster_is_selected() {
         assert_eq!(select_endpoints("b30 b31 b32"), Some(vec![0, 1, 2]));

@@ -66,6 +66,15 @@ impl BanReplica {
         self.is_at_log_end
     }
 
+    /// Returns whether the last read found every known ban in the log.
+    pub fn is_fully_stored(&self) -> bool {
+        self.is_at_log_end
+            && self.unmerged_records.is_empty()
+            && self.new_indices.is_empty()
+            && self.unverified_indices.is_empty()
+            && self.lost_indices.is_empty()
+    }
+
     pub fn has_more_work(&self) -> bool {
         let has_unfetched_proofs =
             !self.unfetched_indices.is_empty() || !self.missing_proof_indices.is_empty();

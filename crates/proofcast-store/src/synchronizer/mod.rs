@@ -7,6 +7,7 @@ mod state_replica;
 
 use self::ban_replica::BanReplica;
 use self::state_replica::StateReplica;
+use crate::epoch_floor::{compute_epoch_gap, limit_epoch_count};
 use crate::{ArchivedBan, BanKey, BanRecord, GroupRecord, Id, Record, Store, StoreError};
 
 /// The bytes of proofs that a process keeps in memory, beside its archive: about 47,000 proofs.
@@ -39,8 +40,11 @@ pub struct Synchronizer {
     state: StateReplica,
     /// The minimum and the count of the epochs to reserve.
     epoch_request: Option<(u32, u32)>,
-    /// The time of the last request, if epochs must exceed the floor at that time.
-    epoch_request_unix_s: Option<u64>,
+    /// The times of the first and the last request, if epochs must exceed the floor at the latter.
+    epoch_request_unix_s: Option<(u64, u64)>,
+    /// Whether the spool had no epoch, and none has been reserved since.
+    has_empty_disk: bool,
+    exit_record: Option<Record>,
     unpublished_group: Option<GroupRecord>,
     input_error: Option<StoreError>,
 }
@@ -50,6 +54,8 @@ pub struct Synchronizer {
 pub struct SyncOutput {
     /// The first epoch of the answer to [`Synchronizer::request_epochs`].
     pub reserved_epoch: Option<u32>,
+    /// Whether only that epoch was reserved. See [`Synchronizer::request_epochs_at`].
+    pub is_single_epoch: bool,
     /// Bans newly known to be durable, whichever process wrote them. Each is reported once.
     pub durable_bans: Vec<BanKey>,
     /// The state records that the store has gained since the last run.
@@ -70,6 +76,8 @@ pub struct SyncOutput {
     pub is_restore_detected: bool,
     /// Whether the run succeeded but stopped at its work limit, so the next should start at once.
     pub has_more_work: bool,
+    /// Whether the record of [`Synchronizer::queue_exit_record`] is written, or the store has failed.
+    pub is_finished: bool,
     /// The first error of the run. The failed work stays queued.
     pub error: Option<StoreError>,
 }
@@ -85,6 +93,8 @@ impl Synchronizer {
             bans: BanReplica::new(byte_count),
             epoch_request: None,
             epoch_request_unix_s: None,
+            has_empty_disk: false,
+            exit_record: None,
             state: StateReplica::default(),
             unpublished_group: None,
             input_error: None,
@@ -97,9 +107,10 @@ impl Synchronizer {
     }
 
     /// As [`Self::request_epochs`], and the epochs also exceed the clock and its
-    /// [lead](crate::create_epoch_lead) at `unix_s`.
+    /// [lead](crate::create_epoch_lead) at `unix_s`. A new process gets a single epoch while a crash
+    /// loop has run the counter days ahead of that floor.
     pub fn request_epochs_at(&mut self, minimum: u32, count: u32, unix_s: u64) {
-        self.epoch_request_unix_s = Some(unix_s);
+        self.epoch_request_unix_s.get_or_insert((unix_s, unix_s)).1 = unix_s;
         self.request_epochs(minimum, count);
     }
 
@@ -120,6 +131,22 @@ impl Synchronizer {
             }
             record => self.state.merge_record(record),
         }
+    }
+
+    /// Merges the records of the host's spool. The state machine merges its ban holders itself, after
+    /// it has compared them with the store's.
+    pub fn merge_recovered_records(&mut self, records: Vec<Record>) {
+        self.has_empty_disk = !(records.iter()).any(|record| matches!(record, Record::Epoch(_)));
+        for record in records {
+            if !matches!(record, Record::BanHolder { .. }) {
+                self.merge_record(record);
+            }
+        }
+    }
+
+    /// Queues `record`, which is written only once the store has every ban of this process.
+    pub fn queue_exit_record(&mut self, record: Record) {
+        self.exit_record = Some(record);
     }
 
     /// Notes the bans in the host's archive. Those that the store lacks are written back.
@@ -163,6 +190,7 @@ impl Synchronizer {
             self.state.synchronize_records(store, &mut output),
             self.bans.read_log(store, &mut output),
             self.bans.write_lost_bans(store, read_archive),
+            self.write_exit_record(store, &mut output),
             self.write_group(store),
             store.list_groups().map(|groups| output.groups = groups),
             self.bans.fetch_proofs(store, &mut output),
@@ -172,6 +200,7 @@ impl Synchronizer {
             .input_error
             .take()
             .or(results.into_iter().find_map(Result::err));
+        output.is_finished |= self.exit_record.is_some() && output.error.is_some();
         output.committed_ban_count = self.bans.poll_committed_count();
         output.unarchived_bans = self.bans.take_unarchived_bans();
         output.is_loaded = self.state.is_current() && self.bans.is_at_log_end();
@@ -191,16 +220,40 @@ impl Synchronizer {
         store: &mut dyn Store,
         output: &mut SyncOutput,
     ) -> Result<(), StoreError> {
-        if let Some((mut minimum, count)) = self.epoch_request {
-            if let Some(unix_s) = self.epoch_request_unix_s {
-                minimum = minimum.max(self.state.read_epoch_floor(store, unix_s)?);
+        if let Some((minimum, requested_count)) = self.epoch_request {
+            let (mut minimum, mut count) = (
+                minimum.max(self.state.find_highest_epoch()),
+                requested_count,
+            );
+            if let Some((first_unix_s, unix_s)) = self.epoch_request_unix_s {
+                let floor = self.state.read_epoch_floor(store, unix_s)?;
+                let counter = store.get_epoch_counter()?;
+                minimum = minimum.max(floor).max(counter);
+                if self.has_empty_disk && counter > 0 {
+                    minimum = minimum.saturating_add(compute_epoch_gap(minimum - floor, unix_s));
+                }
+                count = limit_epoch_count(count, minimum - floor, unix_s.abs_diff(first_unix_s));
             }
-            let epoch =
-                store.reserve_epochs(minimum.max(self.state.find_highest_epoch()), count)?;
+            let epoch = store.reserve_epochs(minimum, count)?;
+            (self.has_empty_disk, output.is_single_epoch) = (false, count < requested_count);
             let record = Record::Epoch(epoch + count.saturating_sub(1));
             self.state.handle_stored_record(record, output);
             self.epoch_request = None;
             output.reserved_epoch = Some(epoch);
+        }
+        Ok(())
+    }
+
+    fn write_exit_record(
+        &mut self,
+        store: &mut dyn Store,
+        output: &mut SyncOutput,
+    ) -> Result<(), StoreError> {
+        if let Some(record) = &self.exit_record
+            && self.bans.is_fully_stored()
+        {
+            record.write_to(store)?;
+            output.is_finished = true;
         }
         Ok(())
     }

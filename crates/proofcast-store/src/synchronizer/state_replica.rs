@@ -75,7 +75,7 @@ impl StateReplica {
             record.write_to(store)?;
             // These kinds are first written here.
             output.is_restore_detected |=
-                !matches!(record, Record::EpochLead { .. } | Record::BanHolders { .. });
+                !matches!(record, Record::EpochLead { .. } | Record::BanHolder { .. });
         }
         Ok(())
     }

@@ -1,12 +1,13 @@
 //! A ban or a pardon that one host has archived survives any restore, with its time and proof.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use data_encoding::HEXLOWER;
 use proofcast_store::{
-    ArchivedBan, BanArchive, BanKey, BanRecord, Fault, MemoryBackup, MemoryStore, Spool, Store,
-    StoreError, Synchronizer,
+    ArchivedBan, BanArchive, BanKey, BanRecord, Fault, MemoryBackup, MemoryStore, Record, Spool,
+    Store, StoreError, Synchronizer, read_state_records,
 };
 use rand::prelude::*;
 use tempfile::tempdir;
@@ -67,6 +68,89 @@ fn deleted_or_damaged_archive_file_is_filled_again() {
         run_until_idle(&mut start_synchronizer(&archive), store, &archive);
         assert_stored(store, &build_bans(0..300));
     }
+}
+
+#[test]
+fn flipped_bit_in_any_archived_row_yields_no_false_ban_or_proof() {
+    let directory = tempdir().unwrap();
+    let records = [build_bans(0..3), vec![build_pardon(1)]].concat();
+    let peer_ids = Vec::from_iter(records[..3].iter().map(|record| record.peer_id));
+    let (archive, path) = (
+        open_archive(directory.path()),
+        get_archive_path(directory.path()),
+    );
+    archive.insert_bans(&records).unwrap();
+    let content = fs::read(&path).unwrap();
+    // Each row and index entry of the second ban, with the headers and neighbors around it.
+    let peer_offsets =
+        (0..content.len()).filter(|offset| content[*offset..].starts_with(&peer_ids[1]));
+    let offsets = BTreeSet::from_iter(peer_offsets.flat_map(|offset| offset - 45..offset + 85));
+    assert!(offsets.len() > 400);
+    for offset in offsets.into_iter().filter(|offset| *offset < content.len()) {
+        let mut damaged_content = content.clone();
+        damaged_content[offset] ^= 1 << (offset % 8);
+        fs::write(&path, damaged_content).unwrap();
+        for ban in archive.list_bans() {
+            assert!(
+                records.iter().any(|record| record.key() == ban.key),
+                "offset {offset}"
+            );
+        }
+        for (proof, record) in archive
+            .get_proofs(&peer_ids)
+            .into_iter()
+            .flatten()
+            .zip(&records)
+        {
+            assert!(
+                proof.is_none_or(|proof| proof == record.proof),
+                "offset {offset}"
+            );
+        }
+    }
+}
+
+#[test]
+fn damaged_row_costs_only_its_own_ban_and_is_filled_again() {
+    for change in [
+        "peer_id = randomblob(32)",
+        "banned_at_unix_ms = 77",
+        "checksum = randomblob(8)",
+    ] {
+        let (directory, store) = (tempdir().unwrap(), &mut MemoryStore::new());
+        let (archive, records) = (open_archive(directory.path()), build_bans(0..5));
+        archive.insert_bans(&records).unwrap();
+        let connection = rusqlite::Connection::open(get_archive_path(directory.path())).unwrap();
+        let statement = format!("UPDATE bans SET {change} WHERE log_index = 0");
+        assert_eq!(connection.execute(&statement, []), Ok(1));
+        run_until_idle(&mut start_synchronizer(&archive), store, &archive);
+        assert_stored(store, &records[1..]);
+
+        store.insert_bans(&records).unwrap();
+        run_until_idle(&mut start_synchronizer(&archive), store, &archive);
+        store.restore_backup(&MemoryBackup::default());
+        run_until_idle(&mut start_synchronizer(&archive), store, &archive);
+        assert_stored(store, &records);
+    }
+}
+
+#[test]
+fn exit_record_is_written_only_after_every_ban() {
+    let (store, mut synchronizer) = (&mut MemoryStore::new(), Synchronizer::new());
+    let record = Record::BanHolder {
+        group_hash: 1,
+        host_hash: 2,
+        value: [3, 2, 1],
+    };
+    for ban in build_bans(0..1_500) {
+        synchronizer.merge_record(ban.into());
+    }
+    synchronizer.queue_exit_record(record.clone());
+    while !synchronizer.run_once(store).is_finished {
+        assert_eq!(read_state_records(store), Ok(Vec::new()));
+    }
+    assert_eq!(store.count_bans(), Ok(1_500));
+    assert_eq!(read_state_records(store), Ok(vec![record]));
 }
 
 #[test]

@@ -80,18 +80,46 @@ fn new_site_that_is_rebuilt_at_any_later_second_repeats_no_epoch() {
     }
 }
 
-/// Known issue: each start takes a range, also if the process never becomes active.
 #[test]
-#[should_panic(expected = "HANG-8: a crash loop uses up the epochs")]
 fn restart_every_second_leaves_epochs_for_ten_years() {
     let store = &mut MemoryStore::new();
-    let [first, second] =
-        [0, 1].map(|delay_s| start_process(store, USED_SPOOL, START_UNIX_S + delay_s));
-    let lifetime_s = u64::from((u32::MAX - first.start) / (second.start - first.start));
+    let first_epochs = Vec::from_iter(
+        (0..20_000).map(|delay_s| start_process(store, USED_SPOOL, START_UNIX_S + delay_s).start),
+    );
+    assert!(first_epochs.is_sorted_by(|first, second| first < second));
+    let (middle, last) = (first_epochs[9_999], first_epochs[19_999]);
+    let lifetime_s = u64::from(u32::MAX - last) * 10_000 / u64::from(last - middle);
     assert!(
         lifetime_s > 3_650 * DAY_S,
-        "HANG-8: a crash loop uses up the epochs in {lifetime_s} s"
+        "a crash loop uses up the epochs in {lifetime_s} s"
     );
+}
+
+#[test]
+fn process_that_outlasts_its_range_gets_one_however_far_the_counter_is_ahead() {
+    let (store, mut synchronizer) = (&mut MemoryStore::new(), Synchronizer::new());
+    for (uptime_s, expected_single) in [(0, true), (514, true), (515, false)] {
+        synchronizer.request_epochs_at(3_000_000_000, RANGE_LENGTH, START_UNIX_S + uptime_s);
+        assert_eq!(
+            synchronizer.run_once(store).is_single_epoch,
+            expected_single
+        );
+    }
+}
+
+#[test]
+fn empty_disk_skips_the_ranges_that_followed_a_backup_from_the_same_lead() {
+    for created_at_s in START_UNIX_S..START_UNIX_S + 100 {
+        let store = &mut MemoryStore::new();
+        for _ in 0..2 {
+            start_process(store, &[], created_at_s);
+        }
+        let backup = store.create_backup();
+        let ranges = (0..10).map(|_| start_process(store, USED_SPOOL, created_at_s + 10));
+        let end_epoch = ranges.map(|range| range.end).max().unwrap();
+        store.restore_backup(&backup);
+        assert!(start_process(store, &[], created_at_s + 20).start >= end_epoch);
+    }
 }
 
 /// Returns the epochs of a new group's first process, and of its standby after a takeover.
@@ -103,12 +131,17 @@ fn run_new_site(unix_s: u64) -> HashSet<u32> {
 /// Returns the range that the process reserves.
 fn start_process(store: &mut MemoryStore, spool: &[Record], unix_s: u64) -> Range<u32> {
     let mut synchronizer = Synchronizer::new();
-    if let Some(lead) = create_epoch_lead(spool, unix_s) {
-        synchronizer.merge_record(lead);
-    }
+    let lead = Vec::from_iter(create_epoch_lead(spool, unix_s));
+    synchronizer.merge_recovered_records([spool, &lead].concat());
     synchronizer.request_epochs_at(0, RANGE_LENGTH, unix_s);
     let output = synchronizer.run_once(store);
     assert!(!output.is_restore_detected);
     let first_epoch = output.reserved_epoch.unwrap();
-    first_epoch..first_epoch + RANGE_LENGTH
+    first_epoch
+        ..first_epoch
+            + if output.is_single_epoch {
+                1
+            } else {
+                RANGE_LENGTH
+            }
 }

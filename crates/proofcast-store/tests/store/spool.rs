@@ -193,3 +193,44 @@ fn list_files(directory: &Path) -> Vec<PathBuf> {
     let entries = fs::read_dir(directory.join(HEXLOWER.encode(&STREAM_ID))).unwrap();
     entries.map(|entry| entry.unwrap().path()).collect()
 }
+
+/// Returns whether a revocation and the match state reach a wiped store from a host that had them.
+fn are_state_records_written_back(is_disk_lost: bool) -> bool {
+    let directory = tempfile::tempdir().unwrap();
+    let open_spool = || Spool::open(&[directory.path().to_owned()], STREAM_ID);
+    let records = [
+        Record::Revocation(vec![7; 96]),
+        Record::Match {
+            number: 3,
+            has_ended: true,
+        },
+    ];
+    let mut spool = open_spool();
+    records
+        .iter()
+        .for_each(|record| spool.push_record(record.clone()));
+    spool.write_records().unwrap();
+    if is_disk_lost {
+        std::fs::remove_dir_all(directory.path()).unwrap();
+    }
+    let store = &mut proofcast_store::MemoryStore::new();
+    let mut synchronizer = proofcast_store::Synchronizer::new();
+    synchronizer.merge_recovered_records(open_spool().take_recovered_records());
+    synchronizer.run_once(store);
+    proofcast_store::read_state_records(store).unwrap() == records
+}
+
+#[test]
+fn one_surviving_disk_restores_the_revocations_and_the_match() {
+    assert!(are_state_records_written_back(false));
+}
+
+/// See journal/records-after-total-loss.md.
+#[test]
+#[should_panic(expected = "LOSS-8: no copy of the records is left")]
+fn revocations_and_the_match_outlast_the_store_and_every_disk() {
+    assert!(
+        are_state_records_written_back(true),
+        "LOSS-8: no copy of the records is left"
+    );
+}

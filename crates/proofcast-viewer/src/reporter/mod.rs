@@ -34,6 +34,8 @@ pub(crate) struct ForgeryReporter {
     reports: VecDeque<Report>,
     /// The latest teammates that a splitter expelled, newest first.
     expelled_peers: VecDeque<PeerId>,
+    /// The latest teammates that [`Self::remove_forgers`] took out of a roster, newest first.
+    removed_peers: VecDeque<PeerId>,
     standby_report_sent_at: Option<Time>,
 }
 
@@ -174,10 +176,20 @@ impl ForgeryReporter {
 
     /// Empties the slots of proven forgers. A standby that took over after a partition lists them
     /// until a report reaches it.
-    pub fn remove_forgers(&self, update: &mut RosterUpdate) {
+    pub fn remove_forgers(&mut self, update: &mut RosterUpdate) {
         for (_, entry) in &mut update.entries {
-            entry.take_if(|entry| self.is_proven_forger(entry.peer_id));
+            if let Some(entry) = entry.take_if(|entry| self.is_proven_forger(entry.peer_id))
+                && !self.has_removed(entry.peer_id)
+            {
+                self.removed_peers.truncate(MAX_REPORT_COUNT - 1);
+                self.removed_peers.push_front(entry.peer_id);
+            }
         }
+    }
+
+    /// Returns whether this viewer has dropped `peer_id` while a roster still listed it.
+    pub fn has_removed(&self, peer_id: PeerId) -> bool {
+        self.removed_peers.contains(&peer_id)
     }
 
     pub fn schedule_resubmission(&mut self, now: Time) {

@@ -20,6 +20,7 @@ mod matches;
 mod nginx;
 mod partitions;
 mod proxy;
+mod restarts;
 mod restore;
 mod rotation;
 mod season;

@@ -156,3 +156,17 @@ fn member_cannot_transfer_its_ban_to_a_blocked_address() {
     assert!(group.join_identity(peer_id, blocked_address));
     assert_eq!(group.members().find_record(peer_id).unwrap().source, source);
 }
+
+/// See journal/records-after-total-loss.md.
+#[test]
+#[should_panic(expected = "LOSS-14: a restart has cleared the debt")]
+fn blocked_address_stays_blocked_after_a_restart_of_the_whole_group() {
+    let (mut group, address) = (Group::new(true), get_attacker_address(0, 0));
+    let reporter = group.join_viewer(REPORTER_ADDRESS.into()).unwrap();
+    while let Some(forger) = group.join_relay(address) {
+        assert!(group.report_forger(reporter, forger));
+    }
+    // No durable record holds an address.
+    let relay = Group::new(true).join_relay(address);
+    assert_eq!(relay, None, "LOSS-14: a restart has cleared the debt");
+}
