@@ -1,8 +1,10 @@
 //! Recovers whole packets from a byte stream.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 
-use crate::packet::{PACKET_SIZE, SYNC_BYTE, is_whole_packets};
+use crate::packet::{PACKET_SIZE, SYNC_BYTE, decode_pid, is_whole_packets};
 
 /// The distances between packets: plain, with the 4-byte timestamp of M2TS, and with the
 /// Reed-Solomon parity of DVB and ISDB, or of ATSC.
@@ -20,9 +22,10 @@ const SIGNATURE_SIZE: usize = 8;
 
 /// Turns arbitrary slices of a feed into whole 188-byte packets, and resynchronizes after damage.
 ///
-/// While synchronized, it returns each packet from the call that supplies its last byte.
-#[derive(Debug, Default)]
+/// While synchronized, the default framer returns each packet from the call that supplies its last byte.
+#[derive(Clone, Debug, Default)]
 pub struct Framer {
+    lookahead: Lookahead,
     /// A partial packet, or a candidate that awaits confirmation: under 1 KiB between calls.
     pending: Vec<u8>,
     signature: Vec<u8>,
@@ -33,6 +36,18 @@ pub struct Framer {
     has_framed_packet: bool,
     unsynchronized_byte_count: usize,
     discarded_byte_count: usize,
+}
+
+/// The packets that wait for the next header, which alone reveals that they have lost bytes.
+#[derive(Clone, Debug, Default)]
+enum Lookahead {
+    #[default]
+    Never,
+    /// Those that span two pushes, or contain what may be a header with one of `known_pids`.
+    IfSuspect {
+        known_pids: BTreeSet<u16>,
+    },
+    Always,
 }
 
 /// The input is not an MPEG transport stream.
@@ -51,6 +66,23 @@ pub enum FormatError {
 }
 
 impl Framer {
+    /// Creates a framer that holds each packet until the next header arrives, or until [`Self::flush`].
+    pub fn with_lookahead() -> Self {
+        Self {
+            lookahead: Lookahead::Always,
+            ..Self::default()
+        }
+    }
+
+    /// Creates a framer that holds only a packet with a sign of damage, since a datagram arrives whole.
+    pub(crate) fn for_datagrams() -> Self {
+        let known_pids = BTreeSet::new();
+        Self {
+            lookahead: Lookahead::IfSuspect { known_pids },
+            ..Self::default()
+        }
+    }
+
     /// Consumes `bytes` and returns the packets that they complete, possibly none.
     ///
     /// Fails once for each 64 KiB without a packet. The framer remains usable afterward.
@@ -63,15 +95,17 @@ impl Framer {
         }
         self.pending.extend_from_slice(bytes);
 
-        let packets = self.extract_packets();
-        if !packets.is_empty() {
-            self.has_framed_packet = true;
-            self.unsynchronized_byte_count = 0;
-        } else if self.unsynchronized_byte_count >= MAX_UNSYNCHRONIZED_BYTES {
+        let packets = self.extract_packets(Some(bytes.len()));
+        if packets.is_empty() && self.unsynchronized_byte_count >= MAX_UNSYNCHRONIZED_BYTES {
             self.unsynchronized_byte_count = 0;
             return Err(self.diagnose_format());
         }
         Ok(packets.into())
+    }
+
+    /// Returns the packet that waits for the next header, if any. Call it when the feed pauses or ends.
+    pub fn flush(&mut self) -> Bytes {
+        self.extract_packets(None).into()
     }
 
     /// Ends the input. Fails if it contained no packet.
@@ -89,10 +123,11 @@ impl Framer {
     }
 
     pub(crate) fn is_inside_packet(&self) -> bool {
-        self.stride.is_some() && !self.pending.is_empty()
+        self.stride.is_some() && (1..PACKET_SIZE).contains(&self.pending.len())
     }
 
-    fn extract_packets(&mut self) -> Vec<u8> {
+    /// `pushed_size` counts the pending bytes that have just arrived. With `None`, no packet is held.
+    fn extract_packets(&mut self, pushed_size: Option<usize>) -> Vec<u8> {
         let mut packets = Vec::with_capacity(self.pending.len());
         let mut remaining = &self.pending[..];
         let mut discarded_size = 0;
@@ -115,7 +150,16 @@ impl Framer {
             let mut first_bytes = remaining.iter().step_by(stride).take(2);
             if first_bytes.any(|&byte| byte != SYNC_BYTE) {
                 self.stride = None;
-            } else if let Some(packet) = remaining.split_off(..PACKET_SIZE) {
+            } else if let Some(packet) = remaining.get(..PACKET_SIZE) {
+                self.lookahead.record_pid(packet);
+                if remaining.len() <= stride
+                    && pushed_size.is_some_and(|size| {
+                        self.lookahead.is_required(packet, remaining.len() > size)
+                    })
+                {
+                    break;
+                }
+                remaining = &remaining[PACKET_SIZE..];
                 packets.extend_from_slice(packet);
                 self.remaining_gap_size = stride - PACKET_SIZE;
             } else {
@@ -126,6 +170,10 @@ impl Framer {
         self.unsynchronized_byte_count += discarded_size;
         self.discarded_byte_count += discarded_size;
         self.pending.drain(..consumed_size);
+        if !packets.is_empty() {
+            self.has_framed_packet = true;
+            self.unsynchronized_byte_count = 0;
+        }
         packets
     }
 
@@ -137,8 +185,30 @@ impl Framer {
     }
 }
 
+impl Lookahead {
+    fn record_pid(&mut self, packet: &[u8]) {
+        if let Self::IfSuspect { known_pids } = self {
+            known_pids.insert(decode_pid(packet[1], packet[2]));
+        }
+    }
+
+    fn is_required(&self, packet: &[u8], spans_pushes: bool) -> bool {
+        let Self::IfSuspect { known_pids } = self else {
+            return matches!(self, Self::Always);
+        };
+        let may_be_header = |offset: usize| match packet[offset + 1..] {
+            [high, low, ..] => high & 0x80 == 0 && known_pids.contains(&decode_pid(high, low)),
+            _ => true,
+        };
+        spans_pushes
+            || memchr::memchr_iter(SYNC_BYTE, packet)
+                .skip(1)
+                .any(may_be_header)
+    }
+}
+
 /// Returns the first offset and stride at which no available header contradicts synchronization.
-fn find_sync_candidate(bytes: &[u8]) -> (usize, usize) {
+pub(crate) fn find_sync_candidate(bytes: &[u8]) -> (usize, usize) {
     // `adaptation_field_control` is never 0, which rules out a payload filled with 0x47.
     let has_header = |packet: &[u8]| {
         packet[0] == SYNC_BYTE && packet.get(3).is_none_or(|flags| flags & 0x30 != 0)

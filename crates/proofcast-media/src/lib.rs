@@ -8,6 +8,7 @@
 //!   own [`StartGate`]. A [`StartupHeader`] supplies what the feed sent only before the viewer joined.
 
 mod datagram;
+mod duplicates;
 mod fingerprint;
 mod framer;
 mod media_clock;
@@ -31,6 +32,7 @@ pub use overlap::{FeedHistory, OverlapFilter};
 pub use pacer::Pacer;
 pub use packet::{PACKET_SIZE, Packet, split_packets};
 pub use replay::{ReplayBuffer, StartGate};
+pub use rtp::RtpRelation;
 pub use segmenter::{MediaSegment, Segmenter};
 pub use start_policy::FeedFault;
 pub use startup_header::StartupHeader;

@@ -68,12 +68,19 @@ impl MediaClock {
     pub(crate) fn advance(&mut self, packet: Packet<'_>) -> Duration {
         self.packet_index += 1;
         let mut is_sampled = false;
+        let header = PesHeader::parse(packet);
+        let is_audio = header.is_some_and(|header| !header.is_video());
         if let Some(ticks) = packet.pcr() {
-            is_sampled |=
-                self.handle_sample(ClockId::Pcr(packet.pid()), ticks, packet.is_discontinuity());
+            is_sampled |= self.handle_sample(
+                ClockId::Pcr(packet.pid()),
+                ticks,
+                packet.is_discontinuity(),
+                is_audio,
+            );
         }
-        if let Some(ticks) = PesHeader::parse(packet).and_then(PesHeader::get_decoding_time) {
-            is_sampled |= self.handle_sample(ClockId::Timestamp(packet.pid()), ticks, false);
+        if let Some(ticks) = header.and_then(PesHeader::get_decoding_time) {
+            is_sampled |=
+                self.handle_sample(ClockId::Timestamp(packet.pid()), ticks, false, is_audio);
         }
         let target = if is_sampled {
             self.sample_time
@@ -92,7 +99,13 @@ impl MediaClock {
     }
 
     /// Returns whether the sample updated the reference.
-    fn handle_sample(&mut self, id: ClockId, ticks: u64, is_discontinuity: bool) -> bool {
+    fn handle_sample(
+        &mut self,
+        id: ClockId,
+        ticks: u64,
+        is_discontinuity: bool,
+        is_audio: bool,
+    ) -> bool {
         let reference = *self.reference.get_or_insert(id);
         let clock = self.clocks.entry(id).or_insert(Clock {
             ticks,
@@ -129,7 +142,15 @@ impl MediaClock {
             self.measured_packet_index = self.packet_index;
             self.packet_duration = step.div_f64((self.packet_index - previous_packet_index) as f64);
         } else if id == reference {
-            clock.media_time += clock.interval;
+            // The last audio PES packet of a file has fewer frames than the others.
+            let packet_count = (self.packet_index - previous_packet_index) as f64;
+            clock.media_time += if is_audio && clock.interval > STANDARD_PCR_INTERVAL {
+                clock
+                    .interval
+                    .min(self.packet_duration.mul_f64(packet_count))
+            } else {
+                clock.interval
+            };
         } else {
             clock.media_time = self.media_time;
             clock.time_without_reference = Duration::ZERO;

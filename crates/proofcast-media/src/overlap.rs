@@ -4,9 +4,9 @@
 //! by its *anchors*: the first packets of PES packets, which their timestamps make unique even in a
 //! still picture. Only their payloads are compared, so the origin may renumber the continuity counters,
 //! insert tables and interleave the streams differently. If it does not, the result is its stream
-//! byte for byte.
+//! byte for byte. An origin may also restart its timestamps, if only one shift explains the anchors.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
 use bytes::Bytes;
 
@@ -27,6 +27,10 @@ const MAX_HELD_SIZE: usize = 32 * 1024 * 1024;
 #[derive(Clone, Debug, Default)]
 pub struct FeedHistory {
     anchors: VecDeque<u64>,
+    /// The content and decoding time of each unscrambled anchor, with its fingerprint.
+    timed_anchors: VecDeque<((u64, u64), u64)>,
+    /// The ticks by which the timestamps of the response under comparison precede those recorded.
+    timestamp_shift: Option<u64>,
     stream_ends: BTreeMap<u16, StreamEnd>,
     /// The PID and fingerprint of each whole packet after the latest anchor.
     tail: VecDeque<(u16, u64)>,
@@ -46,6 +50,13 @@ impl FeedHistory {
             if is_anchor(packet) {
                 let fingerprint = identify_anchor(packet);
                 push_bounded(&mut self.anchors, fingerprint, MAX_ANCHOR_COUNT);
+                if let Some(parts) = split_anchor(packet) {
+                    push_bounded(
+                        &mut self.timed_anchors,
+                        (parts, fingerprint),
+                        MAX_ANCHOR_COUNT,
+                    );
+                }
                 self.stream_ends.insert(
                     pid,
                     StreamEnd {
@@ -67,18 +78,43 @@ impl FeedHistory {
         }
     }
 
+    /// Returns the fingerprint under which `anchor` would have been recorded.
+    fn resolve_anchor(&self, anchor: Packet<'_>) -> u64 {
+        let original = self.timestamp_shift.and_then(|shift| {
+            let (content, ticks) = split_anchor(anchor)?;
+            let candidates = self
+                .timed_anchors
+                .iter()
+                .filter(|((other, _), _)| *other == content);
+            // An anchor from an earlier response has another shift.
+            candidates.min_by_key(|((_, other), _)| *other != ticks.wrapping_add(shift))
+        });
+        original.map_or_else(|| identify_anchor(anchor), |&(_, fingerprint)| fingerprint)
+    }
+
+    /// Returns the shift to each recorded anchor that has the content of `anchor`.
+    fn list_shifts(&self, anchor: Packet<'_>) -> impl Iterator<Item = u64> {
+        let parts = split_anchor(anchor);
+        self.timed_anchors
+            .iter()
+            .filter_map(move |&((recorded_content, recorded_ticks), _)| {
+                let (content, ticks) = parts?;
+                (content == recorded_content).then(|| recorded_ticks.wrapping_sub(ticks))
+            })
+    }
+
     /// Returns the count of repeated packets from `anchor` on, if it is the last of its PID.
     fn match_stream_end(&self, anchor: Packet<'_>) -> Option<usize> {
         let end = self.stream_ends.get(&anchor.pid())?;
-        (end.last_anchor == identify_anchor(anchor)).then_some(end.packet_count)
+        (end.last_anchor == self.resolve_anchor(anchor)).then_some(end.packet_count)
     }
 
     fn contains_anchor(&self, anchor: Packet<'_>) -> bool {
-        self.anchors.contains(&identify_anchor(anchor))
+        self.anchors.contains(&self.resolve_anchor(anchor))
     }
 
     fn is_latest_anchor(&self, anchor: Packet<'_>) -> bool {
-        self.anchors.back() == Some(&identify_anchor(anchor))
+        self.anchors.back() == Some(&self.resolve_anchor(anchor))
     }
 
     /// Returns the size of the longest prefix of `packets` with which the tail ends.
@@ -126,6 +162,16 @@ struct Comparison {
     has_repeated_anchor: bool,
     /// The PIDs whose last anchor has been repeated.
     completed_pids: BTreeSet<u16>,
+    shift_search: Option<ShiftSearch>,
+}
+
+/// The comparison of a response whose first anchor is not in the history with the same timestamp.
+#[derive(Debug)]
+struct ShiftSearch {
+    /// [`FeedHistory::timed_anchors`].
+    fingerprints: HashMap<(u64, u64), u64>,
+    /// The shifts under which each anchor so far is a repeat.
+    shifts: Vec<u64>,
 }
 
 /// How many more packets of each PID are repeats.
@@ -157,7 +203,7 @@ impl OverlapFilter {
         comparison.held_packets.extend_from_slice(&packets);
         let is_overlap = split_packets(&packets)
             .filter(|packet| is_anchor(*packet))
-            .find_map(|anchor| comparison.compare_anchor(anchor, &self.history));
+            .find_map(|anchor| comparison.compare_anchor(anchor, &mut self.history));
         match is_overlap {
             Some(true) => {
                 let held_packets = std::mem::take(&mut comparison.held_packets);
@@ -190,7 +236,15 @@ impl OverlapFilter {
 
 impl Comparison {
     /// Returns whether the response overlaps the history, if `anchor` decides that.
-    fn compare_anchor(&mut self, anchor: Packet<'_>, history: &FeedHistory) -> Option<bool> {
+    fn compare_anchor(&mut self, anchor: Packet<'_>, history: &mut FeedHistory) -> Option<bool> {
+        if self.shift_search.is_some()
+            || !(self.has_repeated_anchor || history.contains_anchor(anchor))
+        {
+            let search = self
+                .shift_search
+                .get_or_insert_with(|| ShiftSearch::new(anchor, history));
+            return search.compare_anchor(anchor, history);
+        }
         if !history.contains_anchor(anchor) {
             return Some(self.completed_pids.contains(&anchor.pid()));
         }
@@ -199,6 +253,43 @@ impl Comparison {
             self.completed_pids.insert(anchor.pid());
         }
         history.is_latest_anchor(anchor).then_some(true)
+    }
+}
+
+impl ShiftSearch {
+    /// Timestamps that have advanced mark new frames, even if their content is that of earlier ones.
+    fn new(first_anchor: Packet<'_>, history: &FeedHistory) -> Self {
+        let shifts = history
+            .list_shifts(first_anchor)
+            .filter(|shift| shift.cast_signed() > 0);
+        Self {
+            fingerprints: history.timed_anchors.iter().copied().collect(),
+            shifts: shifts.collect(),
+        }
+    }
+
+    /// Decides when a shift reaches the end of the history. In a still picture, several remain then.
+    fn compare_anchor(&mut self, anchor: Packet<'_>, history: &mut FeedHistory) -> Option<bool> {
+        let Some((content, ticks)) = split_anchor(anchor).filter(|_| !self.shifts.is_empty())
+        else {
+            return Some(false);
+        };
+        let find_original =
+            |shift: u64| self.fingerprints.get(&(content, ticks.wrapping_add(shift)));
+        self.shifts.retain(|&shift| find_original(shift).is_some());
+        if self.shifts.is_empty() {
+            // The history may continue with the timestamps of another response.
+            self.shifts.extend(history.list_shifts(anchor));
+        }
+        if !self
+            .shifts
+            .iter()
+            .any(|&shift| find_original(shift) == history.anchors.back())
+        {
+            return self.shifts.is_empty().then_some(false);
+        }
+        history.timestamp_shift = (self.shifts.len() == 1).then(|| self.shifts[0]);
+        Some(history.timestamp_shift.is_some())
     }
 }
 
@@ -252,6 +343,13 @@ fn identify_packet(packet: Packet<'_>) -> (u16, u64) {
 
 fn identify_anchor(anchor: Packet<'_>) -> u64 {
     compute_fingerprint((anchor.pid(), anchor.payload()))
+}
+
+/// Returns the fingerprint of `anchor` without its PES header, and its decoding time.
+fn split_anchor(anchor: Packet<'_>) -> Option<(u64, u64)> {
+    let header = PesHeader::parse(anchor)?;
+    let content = (anchor.pid(), anchor.payload().get(header.size()..)?);
+    Some((compute_fingerprint(content), header.get_decoding_time()?))
 }
 
 fn is_anchor(packet: Packet<'_>) -> bool {

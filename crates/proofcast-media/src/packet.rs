@@ -55,7 +55,7 @@ impl<'a> Packet<'a> {
 
     /// `None` for a packet that does not advance the counter: padding, or one without a payload.
     pub fn continuity_counter(self) -> Option<u8> {
-        (!self.is_null() && self.0[3] & 0x10 != 0).then_some(self.0[3] & 0x0f)
+        Some(decode_continuity_counter(*self.0.first_chunk()?)?.1)
     }
 
     /// The `discontinuity_indicator`.
@@ -119,4 +119,10 @@ pub(crate) fn is_whole_packets(bytes: &[u8]) -> bool {
 
 pub(crate) fn decode_pid(high: u8, low: u8) -> u16 {
     u16::from_be_bytes([high & 0x1f, low])
+}
+
+/// Returns the PID and the continuity counter in `header`, if its packet advances that counter.
+pub(crate) fn decode_continuity_counter(header: [u8; 4]) -> Option<(u16, u8)> {
+    let pid = decode_pid(header[1], header[2]);
+    (pid != NULL_PID && header[3] & 0x10 != 0).then_some((pid, header[3] & 0x0f))
 }

@@ -1,25 +1,42 @@
 //! RTP (RFC 3550) header parsing and reordering.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 use web_time::Instant;
 
-use crate::fingerprint::compute_fingerprint;
+use crate::fingerprint::{FingerprintHistory, HISTORY_DURATION, compute_fingerprint};
 
 /// How long a datagram waits for a missing predecessor, at any bitrate.
 const REORDER_TIMEOUT: Duration = Duration::from_millis(100);
 
-/// Bounds the datagrams that wait: [`REORDER_TIMEOUT`] at 100 Mb/s.
-const MAX_SLOT_COUNT: usize = 1024;
+/// Bounds the datagrams that wait, and the step of the sequence number within one stream. It is
+/// [`REORDER_TIMEOUT`] at 45 Mb/s in datagrams of one packet, and `MAX_DROPOUT` of RFC 3550.
+const MAX_SLOT_COUNT: usize = 3_000;
 
 /// A datagram that skips more sequence numbers than this needs a second one to confirm the jump.
 const MAX_DISTANCE: u16 = 32;
 
-/// How long a datagram is recognized as a duplicate, or as one that was declared lost.
-const HISTORY_DURATION: Duration = Duration::from_secs(5);
+/// The RTP clock rate of MPEG-TS (RFC 2250).
+const TICKS_PER_SECOND: u64 = 90_000;
 
-/// [`HISTORY_DURATION`] at 34 Mb/s.
-const MAX_HISTORY_LENGTH: usize = 16_384;
+/// How a datagram relates to the RTP stream that has been received so far.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RtpRelation {
+    /// The stream has had the same datagram.
+    Duplicate,
+    /// The stream has had other content under its sequence number.
+    Conflicting,
+    /// The stream has continued without it, or it is the stream's RTCP.
+    Obsolete,
+    /// Later datagrams are waiting for its sequence number.
+    Missing,
+    /// Its sequence number follows the highest so far.
+    Next,
+    /// Its sequence number is further ahead.
+    Ahead,
+    /// It is not RTP, or has another SSRC or a distant sequence number.
+    Unrelated,
+}
 
 /// A datagram whose first bytes are a well-formed RTP header.
 pub(crate) struct RtpDatagram<'a> {
@@ -55,6 +72,15 @@ impl<'a> RtpDatagram<'a> {
             payload,
         })
     }
+
+    fn compute_fingerprint(&self) -> u64 {
+        compute_fingerprint((
+            self.ssrc,
+            self.sequence_number,
+            self.timestamp,
+            self.payload,
+        ))
+    }
 }
 
 /// Whether `datagram` is an RTCP packet from `ssrc`, which may share the port (RFC 5761).
@@ -72,7 +98,14 @@ pub(crate) struct ReorderBuffer {
     slots: VecDeque<Option<HeldDatagram>>,
     /// A datagram outside the sequence. It begins a new one if the next datagram follows it.
     restart_candidate: Option<HeldDatagram>,
+    /// The sequence number, timestamp and arrival time with which the sequence began.
+    sequence_start: Option<(u16, u32, Instant)>,
+    /// The content of each released datagram, and the number of each lost one.
     history: FingerprintHistory,
+    /// The numbers of both.
+    number_history: FingerprintHistory,
+    last_redundant_arrival_time: Option<Instant>,
+    lost_count: usize,
     released_payloads: Vec<u8>,
 }
 
@@ -80,6 +113,7 @@ pub(crate) struct ReorderBuffer {
 struct HeldDatagram {
     ssrc: u32,
     sequence_number: u16,
+    timestamp: u32,
     fingerprint: u64,
     arrival_time: Instant,
     payload: Vec<u8>,
@@ -91,6 +125,7 @@ impl ReorderBuffer {
     }
 
     pub(crate) fn push(&mut self, datagram: &RtpDatagram<'_>, now: Instant) {
+        let relation = self.classify_datagram(datagram, now);
         let RtpDatagram {
             ssrc,
             sequence_number,
@@ -100,11 +135,11 @@ impl ReorderBuffer {
         let datagram = HeldDatagram {
             ssrc,
             sequence_number,
-            fingerprint: compute_fingerprint((ssrc, sequence_number, timestamp, payload)),
+            timestamp,
+            fingerprint: datagram.compute_fingerprint(),
             arrival_time: now,
             payload: payload.to_vec(),
         };
-        self.history.expire_entries(now);
         if self.ssrc.is_none() {
             return self.restart_sequence(datagram, now);
         }
@@ -114,11 +149,7 @@ impl ReorderBuffer {
             return self.insert_datagram(datagram);
         }
         // A restarted sender can reuse its SSRC and sequence numbers, but has other content.
-        if self.history.contains(datagram.fingerprint)
-            || self
-                .history
-                .contains(identify_lost_datagram(Some(ssrc), sequence_number))
-        {
+        if matches!(relation, RtpRelation::Duplicate | RtpRelation::Obsolete) {
             return;
         }
         let is_predecessor = |candidate: &mut HeldDatagram| {
@@ -126,11 +157,57 @@ impl ReorderBuffer {
             candidate.ssrc == ssrc && (1..=MAX_DISTANCE).contains(&distance)
         };
         if let Some(first) = self.restart_candidate.take_if(is_predecessor) {
-            self.restart_sequence(first, now);
+            if self.ssrc == Some(ssrc) && self.get_slot_index(&first) < MAX_SLOT_COUNT {
+                self.insert_after_gap(first, now);
+            } else {
+                self.restart_sequence(first, now);
+            }
             self.insert_datagram(datagram);
         } else {
             self.restart_candidate = Some(datagram);
         }
+    }
+
+    /// Also notes whether `datagram` shows that the stream has a redundant path.
+    pub(crate) fn classify_datagram(
+        &mut self,
+        datagram: &RtpDatagram<'_>,
+        now: Instant,
+    ) -> RtpRelation {
+        self.history.expire_entries(now);
+        self.number_history.expire_entries(now);
+        let fingerprint = datagram.compute_fingerprint();
+        let number_fingerprint =
+            identify_lost_datagram(Some(datagram.ssrc), datagram.sequence_number);
+        let index = if self.ssrc == Some(datagram.ssrc) {
+            (datagram
+                .sequence_number
+                .wrapping_sub(self.next_sequence_number))
+            .into()
+        } else {
+            usize::MAX
+        };
+        let relation = match self.slots.get(index) {
+            _ if self.history.contains(fingerprint) => RtpRelation::Duplicate,
+            Some(Some(held)) if held.fingerprint == fingerprint => RtpRelation::Duplicate,
+            Some(Some(_)) => RtpRelation::Conflicting,
+            Some(None) => RtpRelation::Missing,
+            None if self.history.contains(number_fingerprint) => RtpRelation::Obsolete,
+            None if self.number_history.contains(number_fingerprint) => RtpRelation::Conflicting,
+            None if index == self.slots.len() => RtpRelation::Next,
+            None if index < MAX_SLOT_COUNT => RtpRelation::Ahead,
+            None if self.precedes_sequence_start(datagram, now) => RtpRelation::Obsolete,
+            None => RtpRelation::Unrelated,
+        };
+        if matches!(relation, RtpRelation::Duplicate | RtpRelation::Obsolete) {
+            self.last_redundant_arrival_time = Some(now);
+        }
+        relation
+    }
+
+    /// Returns the count of datagrams that were declared lost, and resets it.
+    pub(crate) fn take_lost_count(&mut self) -> usize {
+        std::mem::take(&mut self.lost_count)
     }
 
     /// Returns the concatenated payloads that are in order or have timed out at `now`.
@@ -151,14 +228,42 @@ impl ReorderBuffer {
         std::mem::take(&mut self.released_payloads)
     }
 
+    /// A slower path still delivers what was sent before the first datagram of the sequence.
+    fn precedes_sequence_start(&self, datagram: &RtpDatagram<'_>, now: Instant) -> bool {
+        self.sequence_start
+            .is_some_and(|(sequence_number, timestamp, arrival_time)| {
+                let age_ticks = u64::from(timestamp.wrapping_sub(datagram.timestamp));
+                self.ssrc == Some(datagram.ssrc)
+                    && now < arrival_time + HISTORY_DURATION
+                    && sequence_number
+                        .wrapping_sub(datagram.sequence_number)
+                        .cast_signed()
+                        > 0
+                    && (1..=HISTORY_DURATION.as_secs() * TICKS_PER_SECOND).contains(&age_ticks)
+            })
+    }
+
+    /// Only a redundant path can fill a gap over [`MAX_DISTANCE`], so without one it is not awaited.
+    fn insert_after_gap(&mut self, datagram: HeldDatagram, now: Instant) {
+        if (self.last_redundant_arrival_time).is_none_or(|time| now >= time + HISTORY_DURATION) {
+            (0..self.get_slot_index(&datagram)).for_each(|_| self.release_slot(now));
+        }
+        self.insert_datagram(datagram);
+    }
+
     fn restart_sequence(&mut self, first: HeldDatagram, now: Instant) {
         while !self.slots.is_empty() {
             self.release_slot(now);
         }
         self.ssrc = Some(first.ssrc);
         // The datagrams that `first` overtook are declared lost, so that they cause no second restart.
-        self.next_sequence_number = first.sequence_number.wrapping_sub(MAX_DISTANCE);
-        (0..MAX_DISTANCE).for_each(|_| self.release_slot(now));
+        for distance in 1..=MAX_DISTANCE {
+            let sequence_number = first.sequence_number.wrapping_sub(distance);
+            self.history
+                .insert(identify_lost_datagram(self.ssrc, sequence_number), now);
+        }
+        self.next_sequence_number = first.sequence_number;
+        self.sequence_start = Some((first.sequence_number, first.timestamp, now));
         self.insert_datagram(first);
     }
 
@@ -170,13 +275,18 @@ impl ReorderBuffer {
     }
 
     fn release_slot(&mut self, now: Instant) {
+        let number_fingerprint = identify_lost_datagram(self.ssrc, self.next_sequence_number);
         let fingerprint = match self.slots.pop_front().flatten() {
             Some(datagram) => {
                 self.released_payloads.extend(datagram.payload);
                 datagram.fingerprint
             }
-            None => identify_lost_datagram(self.ssrc, self.next_sequence_number),
+            None => {
+                self.lost_count += 1;
+                number_fingerprint
+            }
         };
+        self.number_history.insert(number_fingerprint, now);
         self.history.insert(fingerprint, now);
         self.next_sequence_number = self.next_sequence_number.wrapping_add(1);
     }
@@ -186,34 +296,6 @@ impl ReorderBuffer {
             .sequence_number
             .wrapping_sub(self.next_sequence_number)
             .into()
-    }
-}
-
-/// The fingerprints of the last [`HISTORY_DURATION`].
-#[derive(Debug, Default)]
-struct FingerprintHistory {
-    fingerprints: HashSet<u64>,
-    insertions: VecDeque<(Instant, u64)>,
-}
-
-impl FingerprintHistory {
-    fn contains(&self, fingerprint: u64) -> bool {
-        self.fingerprints.contains(&fingerprint)
-    }
-
-    fn insert(&mut self, fingerprint: u64, now: Instant) {
-        if self.fingerprints.insert(fingerprint) {
-            self.insertions.push_back((now, fingerprint));
-        }
-    }
-
-    fn expire_entries(&mut self, now: Instant) {
-        while let Some(&(time, fingerprint)) = self.insertions.front()
-            && (now >= time + HISTORY_DURATION || self.insertions.len() > MAX_HISTORY_LENGTH)
-        {
-            self.insertions.pop_front();
-            self.fingerprints.remove(&fingerprint);
-        }
     }
 }
 

@@ -16,12 +16,15 @@
     )
 )]
 
+pub mod blocking_io;
 mod clock;
 mod connection;
 mod host_port;
 pub mod http_server;
 pub mod key_file;
 pub mod network;
+#[cfg(any(feature = "splitter", feature = "viewer"))]
+mod proxy_variables;
 pub mod redaction;
 pub mod text_file;
 pub mod tls;

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use proofcast_node::blocking_io::BlockingIo;
 use tracing::level_filters::LevelFilter;
 use tracing_appender::non_blocking::{ErrorCounter, NonBlocking, NonBlockingBuilder};
 use tracing_subscriber::fmt::format::Writer;
@@ -23,7 +24,7 @@ static QUEUE: OnceLock<LogQueue> = OnceLock::new();
 /// With `is_queued`, no thread waits for stderr to log or to panic. Call [`finish_log`] before an exit.
 pub fn start_log(max_level: LevelFilter, is_queued: bool) {
     if is_queued {
-        QUEUE.get_or_init(|| LogQueue::new(io::stderr()));
+        QUEUE.get_or_init(|| LogQueue::new(BlockingIo(io::stderr())));
         std::panic::set_hook(Box::new(|panic| {
             let (thread, backtrace) = (std::thread::current(), Backtrace::capture());
             let mut text = format!("thread '{}' {panic}", thread.name().unwrap_or("<unnamed>"));
@@ -61,7 +62,7 @@ pub fn finish_log(last_line: Option<String>) {
 fn create_writer() -> Box<dyn Write> {
     match QUEUE.get() {
         Some(queue) => Box::new(queue.clone()),
-        None => Box::new(io::stderr()),
+        None => Box::new(BlockingIo(io::stderr())),
     }
 }
 

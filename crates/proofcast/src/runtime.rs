@@ -2,6 +2,8 @@
 
 use std::io;
 
+use proofcast_node::blocking_io::BlockingIo;
+
 /// Runs `future` on a single-threaded runtime. It does not wait for blocking calls that are still
 /// in progress afterwards, such as a write to a full pipe.
 pub fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
@@ -40,7 +42,7 @@ pub fn listen_for_shutdown() -> io::Result<impl Future<Output = ()>> {
 /// Ends the process when its stdin closes, which happens however the parent process ends.
 pub fn exit_on_stdin_close() {
     std::thread::spawn(|| {
-        let _ = io::copy(&mut io::stdin(), &mut io::sink());
+        let _ = io::copy(&mut BlockingIo(io::stdin()), &mut io::sink());
         crate::logging::finish_log(None);
         std::process::exit(1);
     });

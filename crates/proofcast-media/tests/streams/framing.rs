@@ -1,4 +1,6 @@
-use proofcast_media::{DEMO_CLIP, FormatError, Framer, PACKET_SIZE};
+use std::time::{Duration, Instant};
+
+use proofcast_media::{DEMO_CLIP, DatagramFramer, FormatError, Framer, PACKET_SIZE};
 
 use crate::fixtures::{DATAGRAM_SIZE, get_clip_prefix};
 
@@ -129,4 +131,43 @@ fn timestamps_and_parity_are_removed_from_larger_packets() {
         framer.push(&feed).unwrap();
         assert_eq!(framer.take_discarded_byte_count(), prefix.len());
     }
+}
+
+#[test]
+fn damaged_packet_at_the_end_of_a_read_or_datagram_is_dropped() {
+    let (feed, now) = (get_clip_prefix(100), Instant::now());
+    let expected = [&feed[..48 * PACKET_SIZE], &feed[49 * PACKET_SIZE..]].concat();
+    for lost_size in 1..180 {
+        let offset = 48 * PACKET_SIZE + 4;
+        let damaged = [&feed[..offset], &feed[offset + lost_size..]].concat();
+        let (mut framer, mut datagram_framer) =
+            (Framer::with_lookahead(), DatagramFramer::default());
+        let (mut stream_output, mut datagram_output) = (Vec::new(), Vec::new());
+        for bytes in damaged.chunks(DATAGRAM_SIZE) {
+            stream_output.extend(framer.push(bytes).unwrap());
+            datagram_output.extend(datagram_framer.push(bytes, now).unwrap());
+        }
+        stream_output.extend(framer.flush());
+        datagram_output.extend(
+            datagram_framer
+                .handle_timeout(now + Duration::from_secs(1))
+                .unwrap(),
+        );
+        assert!(
+            stream_output == expected && datagram_output == expected,
+            "lost_size {lost_size}"
+        );
+    }
+}
+
+/// Known issue: only the next header reveals lost bytes, and a packet does not wait out a pause for it.
+#[test]
+#[should_panic(expected = "a damaged packet was passed")]
+fn damaged_packet_before_a_pause_is_dropped() {
+    let feed = get_clip_prefix(8);
+    let mut framer = Framer::with_lookahead();
+    framer
+        .push(&[&feed[..DATAGRAM_SIZE - 9], &feed[DATAGRAM_SIZE..][..9]].concat())
+        .unwrap();
+    assert!(framer.flush().is_empty(), "a damaged packet was passed");
 }

@@ -1,5 +1,6 @@
 //! Tests of framing, pacing and start points, on synthetic streams in virtual time.
 
+mod duplicates;
 mod fixtures;
 mod framing;
 mod keyframes;

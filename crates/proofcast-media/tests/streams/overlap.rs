@@ -1,3 +1,5 @@
+use std::ops::Range;
+
 use proofcast_media::{FeedHistory, OverlapFilter, PACKET_SIZE, split_packets};
 
 use crate::fixtures::*;
@@ -119,4 +121,52 @@ fn remultiplexed_response_repeats_no_frame() {
             }
         }
     }
+}
+
+/// Builds a response whose timestamps begin at 0. In a still picture, all frames have the same content.
+fn build_restamped_response(frame_indices: Range<u64>, is_still: bool) -> Vec<u8> {
+    let mut response = Vec::new();
+    for (frame_index, ticks) in frame_indices.zip((0..).step_by(3600)) {
+        for pid in [VIDEO_PID, AUDIO_PID] {
+            for mut packet in [
+                build_timed_packet(pid, ticks),
+                build_packet(pid, false, &[], &[]),
+            ] {
+                packet[100] = if is_still { 0 } else { frame_index as u8 };
+                response.extend(packet);
+            }
+        }
+    }
+    response
+}
+
+#[test]
+fn origin_that_restarts_its_timestamps_repeats_no_frame() {
+    let responses = [0..40, 25..70, 69..90, 90..110, 50..130]
+        .map(|range| build_restamped_response(range, false));
+    let output = join_responses(&responses.each_ref().map(Vec::as_slice));
+    let frame_indices = Vec::from_iter(output.chunks(PACKET_SIZE).map(|packet| packet[100]));
+    assert_eq!(
+        frame_indices,
+        Vec::from_iter((0..130).flat_map(|index| [index; 4]))
+    );
+}
+
+/// Returns the count of output frames. The first response has the frames 1 to 39.
+fn join_still_responses(second_indices: Range<u64>) -> usize {
+    let [first, second] =
+        [0..40, second_indices].map(|range| build_restamped_response(range, true));
+    join_responses(&[&first[4 * PACKET_SIZE..], &second]).len() / (4 * PACKET_SIZE)
+}
+
+#[test]
+fn still_picture_with_restarted_timestamps_loses_no_frame() {
+    assert_eq!(join_still_responses(40..70), 69);
+}
+
+/// Known issue: in a still picture with restarted timestamps, nothing shows the size of an overlap.
+#[test]
+#[should_panic(expected = "frames were repeated")]
+fn still_picture_with_restarted_timestamps_repeats_no_frame() {
+    assert_eq!(join_still_responses(30..70), 69, "frames were repeated");
 }

@@ -3,7 +3,7 @@ use std::time::{Duration, Instant};
 use proofcast_media::{DEMO_CLIP, Pacer, split_packets};
 
 use crate::fixtures::{
-    AUDIO_PID, VIDEO_PID, build_delta_frame, build_pcr_packet, build_timed_packet,
+    AUDIO_PID, VIDEO_PID, build_delta_frame, build_packet, build_pcr_packet, build_timed_packet,
 };
 
 const TICKS_PER_FRAME: u64 = 3600;
@@ -206,4 +206,15 @@ fn audio_after_the_last_frame_does_not_slow_a_loop() {
     ]
     .concat();
     assert_total_seconds(&play_file(&clip.repeat(10)), 110.0);
+}
+
+#[test]
+fn short_last_audio_packet_does_not_slow_a_loop() {
+    let mut clip = Vec::new();
+    for index in 0..=20 {
+        clip.extend(build_timed_packet(AUDIO_PID, index * 36_000));
+        let packet_count = if index < 20 { 15 } else { 3 };
+        clip.extend(build_packet(AUDIO_PID, false, &[], &[]).repeat(packet_count));
+    }
+    assert_total_seconds(&play_file(&clip.repeat(10)), 81.0);
 }

@@ -430,3 +430,52 @@ fn start_codes_in_slice_data_add_no_parameter_sets_to_the_output() {
         assert!(!output.is_empty() && source.ends_with(&output));
     }
 }
+
+#[test]
+fn startup_header_prevents_a_start_in_mid_gop_when_every_pat_is_lost() {
+    let (mut replay, mut segmenter) = (Replay::new(1_000), Segmenter::default());
+    segmenter.push(
+        &[build_video_tables(H264), build_keyframe(0)].concat(),
+        replay.now,
+    );
+    replay
+        .buffer
+        .apply_startup_header(&segmenter.poll_startup_header().unwrap());
+    let mut gate = replay.buffer.create_gate();
+    (0..8 * 25).for_each(|index| replay.push(&build_delta_frame(index)));
+    replay.assert_start_at_next_keyframe(&mut gate);
+}
+
+/// Known issue: without a startup header, 3 s without a PAT look like a stream that has no tables.
+#[test]
+#[should_panic(expected = "the output began in mid-GOP")]
+fn viewer_without_a_startup_header_awaits_a_keyframe_when_every_pat_is_lost() {
+    let mut replay = Replay::new(1_000);
+    let mut gate = replay.buffer.create_gate();
+    (0..4 * 25).for_each(|index| replay.push(&build_delta_frame(index)));
+    assert!(
+        replay.read_all(&mut gate).is_empty(),
+        "the output began in mid-GOP"
+    );
+}
+
+/// Known issue: for 30 s after its only keyframe, intra refresh without recovery points looks like a long GOP.
+#[test]
+#[should_panic(expected = "the viewer awaits a keyframe")]
+fn early_viewer_awaits_no_keyframe_in_video_that_has_only_one() {
+    let tables = build_video_tables(H264);
+    let units: [&[u8]; 3] = [&[0x67, 100, 0, 31, 0xac], &[0x68, 0xee], &[0x41, 0x9a]];
+    let interval = [tables.clone(), build_frame(VIDEO_PID, 0, &units)].concat();
+    let (mut replay, mut segmenter) = (Replay::new(1_000), Segmenter::default());
+    segmenter.push(&[tables, build_keyframe(0)].concat(), replay.now);
+    (1..20 * 25).for_each(|index| segmenter.push(&interval, replay.now + FRAME_INTERVAL * index));
+    replay
+        .buffer
+        .apply_startup_header(&segmenter.poll_startup_header().unwrap());
+    let mut gate = replay.buffer.create_gate();
+    (0..5 * 25).for_each(|_| replay.push(&interval));
+    assert!(
+        !replay.read_all(&mut gate).is_empty(),
+        "the viewer awaits a keyframe"
+    );
+}

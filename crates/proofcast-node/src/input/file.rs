@@ -5,7 +5,7 @@ use std::io::{self, Read, Seek};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use proofcast_media::{Framer, Pacer, split_packets};
+use proofcast_media::{FormatError, Framer, Pacer, split_packets};
 
 use super::sink::PacketSink;
 use super::{InputError, Source, paced};
@@ -33,7 +33,10 @@ pub(super) fn open_source(path: PathBuf, is_looping: bool) -> Result<Source, Inp
 /// Opening a named pipe blocks until it has a writer, so looping waits for the next writer.
 fn forward_pipe(path: &Path, is_looping: bool, sink: &mut PacketSink) -> Result<(), InputError> {
     while !sink.is_closed() {
-        paced::forward_live(File::open(path).map_err(describe_error(path))?, sink)?;
+        match paced::forward_live(File::open(path).map_err(describe_error(path))?, sink) {
+            Err(InputError::Format(FormatError::Empty)) if is_looping => {}
+            result => result?,
+        }
         if !is_looping {
             break;
         }

@@ -35,8 +35,10 @@ const LOG_EMERG: c_int = 0;
 #[derive(Clone, Copy)]
 pub(super) enum SocketOption {
     ReceiveBlocking = 2,
-    ReceiveTimeoutMs = 14,
+    FlowWindowPacketCount = 4,
+    ReceiveBufferSize = 6,
     ReuseAddress = 15,
+    BufferedPacketCount = 20,
     LatencyMs = 23,
     Passphrase = 26,
     KeySize = 27,
@@ -50,6 +52,21 @@ pub(super) enum SocketOption {
 /// A socket's handle, without its ownership.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) struct SocketId(c_int);
+
+/// `SRT_MSGCTRL`.
+#[repr(C)]
+#[derive(Default)]
+struct MessageControl {
+    flags: c_int,
+    ttl_ms: c_int,
+    is_in_order: c_int,
+    boundary: c_int,
+    source_time_us: i64,
+    sequence_number: i32,
+    message_number: i32,
+    group_data: *mut c_void,
+    group_data_size: usize,
+}
 
 /// `srt_listen_callback_fn`.
 type ListenCallback =
@@ -93,7 +110,7 @@ declare_functions! {
     srt_accept(c_int, *mut c_void, *mut c_int) -> c_int;
     srt_connect(c_int, *const c_void, c_int) -> c_int;
     srt_getsockstate(c_int) -> c_int;
-    srt_recvmsg(c_int, *mut c_char, c_int) -> c_int;
+    srt_recvmsg2(c_int, *mut c_char, c_int, *mut MessageControl) -> c_int;
     srt_close(c_int) -> c_int;
     srt_getlasterror(*mut c_int) -> c_int;
     srt_getlasterror_str() -> *const c_char;
@@ -182,6 +199,11 @@ impl SrtSocket {
     pub(super) fn query_latency(&self) -> io::Result<Duration> {
         let latency_ms = self.query_integer_option(SocketOption::LatencyMs)?;
         Ok(Duration::from_millis(latency_ms.unsigned_abs().into()))
+    }
+
+    /// Returns the count of received packets that have not been read, also after the peer has closed.
+    pub(super) fn count_buffered_packets(&self) -> io::Result<c_int> {
+        self.query_integer_option(SocketOption::BufferedPacketCount)
     }
 
     /// Returns whether the key exchange under the passphrase has succeeded.
@@ -300,13 +322,17 @@ impl SrtSocket {
         }
     }
 
-    /// Receives one message and returns its size.
-    pub(super) fn receive(&self, buffer: &mut [u8]) -> io::Result<usize> {
+    /// Receives one message and returns its size and its 31-bit sequence number.
+    pub(super) fn receive(&self, buffer: &mut [u8]) -> io::Result<(usize, i32)> {
         let Self { library, handle } = *self;
         let capacity = c_int::try_from(buffer.len()).map_err(io::Error::other)?;
-        // SAFETY: the pointer and capacity describe `buffer`.
-        let result = unsafe { (library.srt_recvmsg)(handle, buffer.as_mut_ptr().cast(), capacity) };
-        usize::try_from(library.check_result(result)?).map_err(io::Error::other)
+        let mut control = MessageControl::default();
+        // SAFETY: the pointer and capacity describe `buffer`, and `control` has the layout of srt.h.
+        let result = unsafe {
+            (library.srt_recvmsg2)(handle, buffer.as_mut_ptr().cast(), capacity, &mut control)
+        };
+        let size = usize::try_from(library.check_result(result)?).map_err(io::Error::other)?;
+        Ok((size, control.sequence_number))
     }
 
     /// # Safety

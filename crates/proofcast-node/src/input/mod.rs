@@ -8,11 +8,14 @@ mod file;
 mod http;
 mod libsrt;
 mod paced;
+mod rtp_paths;
 mod sender_filter;
 mod sink;
 mod srt;
 mod srt_listener;
+mod timeout_reader;
 mod udp;
+mod udp_feed;
 mod url;
 
 use std::io;
@@ -71,6 +74,8 @@ pub enum InputError {
     MissingLibsrt,
     #[error("the SRT passphrase has {0} bytes; it must have 10 to 79")]
     PassphraseLength(usize),
+    #[error("{}", http::describe_invalid_proxy(.0))]
+    InvalidProxy(&'static str),
     #[error(transparent)]
     Format(#[from] FormatError),
     #[error("cannot read the input: {0}")]
@@ -88,7 +93,7 @@ pub fn open_input(url: &InputUrl) -> Result<Input, InputError> {
     let (source, owns_port): (Source, _) = match url.kind().clone() {
         InputKind::Udp(options) => (udp::open_source(options)?, true),
         InputKind::Srt(options) => (srt::open_source(options)?, true),
-        InputKind::Http(url) => (http::open_source(url), false),
+        InputKind::Http(url) => (http::open_source(url)?, false),
         InputKind::File { path, is_looping } => (file::open_source(path, is_looping)?, false),
         InputKind::Stdin => (
             Box::new(|sink| paced::forward_live(io::stdin(), sink)),

@@ -8,6 +8,7 @@ use proofcast_media::{Framer, PACKET_SIZE, Pacer, split_packets};
 
 use super::InputError;
 use super::sink::PacketSink;
+use super::timeout_reader::TimeoutReader;
 
 /// How far a pipe or an HTTP response may run ahead of real time. A live encoder stays within
 /// this and is never delayed, while `cat FILE` is slowed to real time.
@@ -20,7 +21,11 @@ const MIN_SLEEP: Duration = Duration::from_millis(5);
 pub(super) const READ_SIZE: usize = 32 * PACKET_SIZE;
 
 /// Forwards a stream that may be live or recorded.
-pub(super) fn forward_live(reader: impl Read, sink: &mut PacketSink) -> Result<(), InputError> {
+pub(super) fn forward_live(
+    reader: impl Read + Send + 'static,
+    sink: &mut PacketSink,
+) -> Result<(), InputError> {
+    let reader = TimeoutReader::start(reader).map_err(InputError::Io)?;
     forward_stream(reader, &mut Pacer::new(LIVE_MAX_LEAD), sink)
 }
 
@@ -30,14 +35,20 @@ pub(super) fn forward_stream(
     pacer: &mut Pacer,
     sink: &mut PacketSink,
 ) -> Result<(), InputError> {
-    let mut framer = Framer::default();
+    let mut framer = Framer::with_lookahead();
     let mut buffer = [0; READ_SIZE];
     while !sink.is_closed() {
-        let size = match reader.read(&mut buffer) {
+        let result = reader.read(&mut buffer);
+        if !matches!(result, Ok(1..)) {
+            send_when_due(&framer.flush(), pacer, sink);
+        }
+        let size = match result {
             Ok(0) if sink.has_sent_packets() => break,
             Ok(0) => return Ok(framer.finish()?),
             Ok(size) => size,
-            Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+            Err(error) if matches!(error.kind(), ErrorKind::Interrupted | ErrorKind::TimedOut) => {
+                continue;
+            }
             Err(error) => return Err(InputError::Io(error)),
         };
         match framer.push(&buffer[..size]) {
@@ -63,7 +74,7 @@ pub(super) fn send_when_due(packets: &Bytes, pacer: &mut Pacer, sink: &mut Packe
         }
     }
     sink.send_packets(packets.slice(sent_size..));
-    if pacer.is_clock_missing() {
+    if !packets.is_empty() && pacer.is_clock_missing() {
         sink.log_warning("the feed has no PCR, PTS or DTS that advances, so it cannot be paced");
     }
 }

@@ -13,8 +13,8 @@ const SENDER_TIMEOUT: Duration = Duration::from_millis(400);
 /// A sender that was replaced during a stall is selected again once it has run for this long.
 const RECOVERY_DURATION: Duration = Duration::from_secs(1);
 
-/// Exceeds the full datagrams that 20 Mb/s has in [`SENDER_TIMEOUT`].
-const MAX_QUEUE_LENGTH: usize = 1_024;
+/// Bounds the memory of the held datagrams, in bytes. It exceeds a burst that fills the socket buffer.
+pub(super) const MAX_QUEUE_SIZE: usize = 16 * 1024 * 1024;
 
 #[derive(Default)]
 pub(super) struct SenderFilter {
@@ -22,12 +22,19 @@ pub(super) struct SenderFilter {
     /// The sender that has delivered most, while it is not the current one.
     replaced: Option<Sender>,
     queue: VecDeque<ReceivedDatagram>,
+    queue_size: usize,
 }
 
 pub(super) struct ReceivedDatagram {
     pub sender: SocketAddr,
     pub received_at: Instant,
     pub bytes: Vec<u8>,
+}
+
+impl ReceivedDatagram {
+    pub fn get_memory_size(&self) -> usize {
+        size_of::<Self>() + self.bytes.len()
+    }
 }
 
 pub(super) enum FilterOutcome {
@@ -51,6 +58,23 @@ impl SenderFilter {
         Some(self.current.as_ref()?.address)
     }
 
+    /// Continues the current sender's stream from `address`.
+    pub fn set_current_address(&mut self, address: SocketAddr) {
+        self.replaced.take_if(|sender| sender.address == address);
+        if let Some(current) = &mut self.current {
+            current.address = address;
+        }
+    }
+
+    pub fn get_last_delivery_time(&self) -> Option<Instant> {
+        Some(self.current.as_ref()?.last_received_at)
+    }
+
+    pub fn has_sender_timed_out(&self, now: Instant) -> bool {
+        (self.current.as_ref())
+            .is_none_or(|current| now - current.last_received_at >= SENDER_TIMEOUT)
+    }
+
     pub fn push_datagram(&mut self, datagram: ReceivedDatagram) {
         let recovered = self.replaced.take_if(|sender| {
             if sender.address == datagram.sender {
@@ -60,6 +84,7 @@ impl SenderFilter {
                 && datagram.received_at - sender.resumed_at >= RECOVERY_DURATION
         });
         self.current = recovered.or(self.current.take());
+        self.queue_size += datagram.get_memory_size();
         self.queue.push_back(datagram);
     }
 
@@ -72,18 +97,24 @@ impl SenderFilter {
             .filter(|current| current.address != sender)
         {
             let current_sender = current.address;
-            if self.queue.len() > MAX_QUEUE_LENGTH || self.queue.back()?.sender == current_sender {
-                self.queue.pop_front();
+            if self.queue_size > MAX_QUEUE_SIZE || self.queue.back()?.sender == current_sender {
+                self.pop_datagram();
                 return Some(FilterOutcome::Rejected {
                     sender,
                     current_sender,
                 });
             }
-            if now - current.last_received_at < SENDER_TIMEOUT {
+            if !self.has_sender_timed_out(now) {
                 return None;
             }
         }
-        self.queue.pop_front().map(FilterOutcome::Accepted)
+        self.pop_datagram().map(FilterOutcome::Accepted)
+    }
+
+    fn pop_datagram(&mut self) -> Option<ReceivedDatagram> {
+        let datagram = self.queue.pop_front()?;
+        self.queue_size -= datagram.get_memory_size();
+        Some(datagram)
     }
 
     /// Selects the sender of an accepted `datagram` that contained packets. Foreign data selects none.

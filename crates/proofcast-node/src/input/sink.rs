@@ -1,11 +1,13 @@
 //! The source thread's end of an input.
 
+use std::collections::HashMap;
 use std::fmt::Display;
 use std::net::SocketAddr;
+use std::panic::Location;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use proofcast_media::DatagramFramer;
+use proofcast_media::{DatagramFramer, FormatError};
 use tokio::sync::mpsc;
 
 use super::InputError;
@@ -16,7 +18,7 @@ pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The delay between connection attempts. It is constant, since viewers lose every second of it.
 pub(super) const RECONNECT_DELAY: Duration = Duration::from_millis(500);
 
-/// The least time between two warnings, so that a remote sender cannot flood the log.
+/// The least time between two warnings of one kind, so that a remote sender cannot flood the log.
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The rejected callers that are logged in one [`WARNING_INTERVAL`].
@@ -28,7 +30,7 @@ pub(super) struct PacketSink {
     redacted_url: String,
     sender: mpsc::Sender<Result<Bytes, InputError>>,
     has_sent_packets: bool,
-    last_warning_time: Option<Instant>,
+    last_warning_times: HashMap<&'static Location<'static>, Instant>,
     rejection_interval_start: Instant,
     rejection_count: u32,
 }
@@ -42,7 +44,7 @@ impl PacketSink {
             redacted_url,
             sender,
             has_sent_packets: false,
-            last_warning_time: None,
+            last_warning_times: HashMap::new(),
             rejection_interval_start: Instant::now(),
             rejection_count: 0,
         }
@@ -56,19 +58,20 @@ impl PacketSink {
         }
     }
 
-    /// `datagram` is `None` after a [`POLL_INTERVAL`] without one. Returns whether packets were sent.
+    /// Sends the packets that `framer` has returned as `result`, and logs what it has removed or missed.
     ///
     /// Foreign data is only logged, because a stray sender must not be able to end a broadcast.
-    pub(super) fn send_datagram(
+    pub(super) fn send_framed(
         &mut self,
-        datagram: Option<&[u8]>,
+        result: Result<Bytes, FormatError>,
         framer: &mut DatagramFramer,
-    ) -> bool {
-        let result = match datagram {
-            Some(datagram) => framer.push(datagram, Instant::now()),
-            None => framer.handle_timeout(Instant::now()),
-        };
-        let has_packets = result.as_ref().is_ok_and(|packets| !packets.is_empty());
+    ) {
+        if let count @ 1.. = framer.take_lost_datagram_count() {
+            self.log_warning(format_args!("{count} RTP datagrams were lost or late"));
+        }
+        if framer.take_duplicate_count() > 0 {
+            self.log_warning("dropped a duplicate datagram");
+        }
         match result {
             Ok(packets) => {
                 self.log_discarded_bytes(framer.take_discarded_byte_count());
@@ -76,7 +79,6 @@ impl PacketSink {
             }
             Err(error) => self.log_warning(error),
         }
-        has_packets
     }
 
     pub(super) fn send_error(self, error: InputError) {
@@ -95,12 +97,14 @@ impl PacketSink {
         tracing::info!(input = %self.redacted_url, "input connected");
     }
 
+    /// Each call site has its own limit, so that a frequent warning hides no other.
+    #[track_caller]
     pub(super) fn log_warning(&mut self, message: impl Display) {
-        if self
-            .last_warning_time
+        let call_site = Location::caller();
+        if (self.last_warning_times.get(call_site))
             .is_none_or(|time| time.elapsed() >= WARNING_INTERVAL)
         {
-            self.last_warning_time = Some(Instant::now());
+            self.last_warning_times.insert(call_site, Instant::now());
             tracing::warn!(input = %self.redacted_url, "{message}");
         }
     }

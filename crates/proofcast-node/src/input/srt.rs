@@ -23,6 +23,24 @@ const ACTIVITY_WINDOW: Duration = Duration::from_millis(500);
 /// A message in live mode fits one Ethernet frame.
 const MAX_MESSAGE_SIZE: usize = 1500;
 
+/// The wait of a connection without a due message. A blocking receive would discard a message if
+/// the peer closed meanwhile.
+const RECEIVE_INTERVAL: Duration = Duration::from_millis(2);
+
+/// The time beyond the latency for which a packet may stay in the receive buffer.
+const LATENCY_MARGIN: Duration = Duration::from_secs(1);
+
+/// The packets per second of 20 Mb/s in messages of 188 bytes.
+const MAX_PACKET_RATE: f64 = 13_300.0;
+
+/// The limits of the receive buffer in packets: 34 s and 138 s of full messages at 20 Mb/s. The
+/// minimum allows for a latency that the encoder requests. An unused entry takes 32 bytes.
+const MIN_BUFFER_CAPACITY: i32 = 65_536;
+const MAX_BUFFER_CAPACITY: i32 = 262_144;
+
+/// The bytes that `SRTO_RCVBUF` counts for each packet.
+const BUFFER_ENTRY_SIZE: i32 = 1_472;
+
 /// SRT 1.3.0. With an older peer, libsrt connects and delivers media before it compares passphrases.
 const MIN_SECURE_PEER_VERSION: i32 = 0x01_03_00;
 
@@ -98,9 +116,11 @@ fn serve_callers(endpoint: &Endpoint, listener: &mut SrtListener, sink: &mut Pac
         let window_start = Instant::now();
         match current
             .as_mut()
-            .map(|connection| (connection.forward_window(sink), connection.latency))
+            .map(|connection| (connection.forward_window(sink), &*connection))
         {
-            Some((Ok(1..), latency)) => {
+            Some((Ok(_), connection)) if connection.drain_deadline.is_some() => continue,
+            Some((Ok(0), connection)) if connection.buffered_count > 0 => continue,
+            Some((Ok(1..), &Connection { latency, .. })) => {
                 // libsrt delivers a dead encoder's buffered data for another `latency`.
                 if let Some(caller) =
                     waiting.take_if(|caller| window_start > caller.start_time + latency)
@@ -152,10 +172,24 @@ impl Endpoint {
         Ok(())
     }
 
+    /// Returns the size of the receive buffer in packets. It holds each packet for the whole latency.
+    fn compute_buffer_capacity(&self) -> i32 {
+        let latency = Duration::from_millis(self.options.latency_ms.unwrap_or(0).into());
+        let packet_count = (latency + LATENCY_MARGIN).as_secs_f64() * MAX_PACKET_RATE;
+        (packet_count as i32).clamp(MIN_BUFFER_CAPACITY, MAX_BUFFER_CAPACITY)
+    }
+
     /// Creates a non-blocking socket. Accepted sockets inherit a listener's options.
     fn create_socket(&self) -> io::Result<SrtSocket> {
         let socket = self.library.create_socket()?;
         socket.set_integer_option(SocketOption::ReceiveBlocking, 0)?;
+        // libsrt limits the buffer to the flow window, so that is set first.
+        let capacity = self.compute_buffer_capacity();
+        socket.set_integer_option(SocketOption::FlowWindowPacketCount, capacity)?;
+        socket.set_integer_option(
+            SocketOption::ReceiveBufferSize,
+            capacity * BUFFER_ENTRY_SIZE,
+        )?;
         if let Some(passphrase) = &self.passphrase {
             socket.set_string_option(SocketOption::Passphrase, passphrase)?;
             socket.set_integer_option(SocketOption::MinPeerVersion, MIN_SECURE_PEER_VERSION)?;
@@ -182,6 +216,12 @@ struct Connection {
     framer: DatagramFramer,
     latency: Duration,
     start_time: Instant,
+    buffer_capacity: i32,
+    /// The packets that are known to wait for their delivery time.
+    buffered_count: i32,
+    last_sequence_number: Option<i32>,
+    /// Set once the connection has ended. Every buffered packet is due before this time.
+    drain_deadline: Option<Instant>,
 }
 
 impl Connection {
@@ -192,39 +232,81 @@ impl Connection {
             let cause = "the connection is not secured by the passphrase";
             return Err(io::Error::new(ErrorKind::PermissionDenied, cause));
         }
-        socket.set_integer_option(SocketOption::ReceiveBlocking, 1)?;
-        socket.set_integer_option(
-            SocketOption::ReceiveTimeoutMs,
-            POLL_INTERVAL.as_millis() as i32,
-        )?;
         Ok(Self {
             latency: socket.query_latency()?,
             start_time: Instant::now(),
+            buffer_capacity: endpoint.compute_buffer_capacity(),
+            buffered_count: 0,
+            last_sequence_number: None,
+            drain_deadline: None,
             socket,
             peer_address,
             framer: DatagramFramer::default(),
         })
     }
 
-    /// Forwards messages for one [`ACTIVITY_WINDOW`] and returns their count.
+    /// Forwards messages for one [`ACTIVITY_WINDOW`] and returns their count. Fails once the
+    /// connection has ended and its buffered messages have been forwarded.
     fn forward_window(&mut self, sink: &mut PacketSink) -> io::Result<usize> {
         let deadline = Instant::now() + ACTIVITY_WINDOW;
         let mut buffer = [0; MAX_MESSAGE_SIZE];
         let mut message_count = 0;
         while Instant::now() < deadline && !sink.is_closed() {
             match self.socket.receive(&mut buffer) {
-                Ok(0) => return Err(ErrorKind::ConnectionAborted.into()),
-                Ok(size) => {
+                Ok((0, _)) => self.wait_for_message(ErrorKind::ConnectionAborted.into(), sink)?,
+                Ok((size, sequence_number)) => {
                     message_count += 1;
-                    sink.send_datagram(Some(&buffer[..size]), &mut self.framer);
+                    self.record_message(sequence_number, sink);
+                    let result = self.framer.push(&buffer[..size], Instant::now());
+                    sink.send_framed(result, &mut self.framer);
                 }
-                Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                    sink.send_datagram(None, &mut self.framer);
-                }
-                Err(error) => return Err(error),
+                Err(error) => self.wait_for_message(error, sink)?,
             }
         }
         Ok(message_count)
+    }
+
+    fn record_message(&mut self, sequence_number: i32, sink: &mut PacketSink) {
+        self.buffered_count = (self.buffered_count - 1).max(0);
+        if let Some(previous) = self.last_sequence_number.replace(sequence_number)
+            && let step @ 2.. = sequence_number.wrapping_sub(previous) & i32::MAX
+        {
+            sink.log_warning(format_args!("{} SRT packets were lost or late", step - 1));
+        }
+    }
+
+    /// Handles the `error` of a receive, and returns it if no message can follow. libsrt reports the
+    /// end of a connection whenever no message is due, but still delivers each buffered one on time.
+    fn wait_for_message(&mut self, error: io::Error, sink: &mut PacketSink) -> io::Result<()> {
+        let now = Instant::now();
+        let buffered_count = self.socket.count_buffered_packets().ok();
+        self.buffered_count = buffered_count.unwrap_or(self.buffered_count);
+        if self.buffered_count > self.buffer_capacity / 16 * 15 {
+            sink.log_warning(format_args!(
+                "the SRT receive buffer of {} packets is too small for the latency of {:?}; \
+                 lower the latency, or set it as `latency_ms` of this input",
+                self.buffer_capacity, self.latency
+            ));
+        }
+        if error.kind() != ErrorKind::WouldBlock {
+            let deadline = *self
+                .drain_deadline
+                .get_or_insert(now + self.latency + LATENCY_MARGIN);
+            if buffered_count.unwrap_or(0) == 0 || now >= deadline {
+                // No datagram can follow, so each of the framer's timeouts may expire.
+                sink.send_framed(
+                    self.framer.handle_timeout(now + LATENCY_MARGIN),
+                    &mut self.framer,
+                );
+                if let count @ 1.. = self.buffered_count {
+                    sink.log_warning(format_args!("libsrt discarded the last {count} packets"));
+                }
+                return Err(error);
+            }
+        }
+        sink.send_framed(self.framer.handle_timeout(now), &mut self.framer);
+        thread::sleep(RECEIVE_INTERVAL);
+        Ok(())
     }
 }
 

@@ -2,20 +2,23 @@
 
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use proofcast_media::DatagramFramer;
 use socket2::{Domain, Socket, Type};
 
 use super::allow_list::AllowList;
-use super::sender_filter::{FilterOutcome, ReceivedDatagram, SenderFilter};
+use super::sender_filter::ReceivedDatagram;
 use super::sink::{POLL_INTERVAL, PacketSink};
+use super::udp_feed::{FeedEvent, UdpFeed};
 use super::{InputError, Source, resolve_input_address};
 use crate::host_port::HostPort;
 use crate::network::buffers::SocketBuffer;
 
 /// Holds the burst that an encoder flushes after a stall of 20 s at 3 Mb/s.
 const REQUESTED_BUFFER_SIZE: usize = 7 * 1024 * 1024;
+
+/// The silence after which a multicast group is joined again.
+const REJOIN_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, PartialEq, Eq)]
 pub(super) struct UdpOptions {
@@ -35,52 +38,63 @@ pub(super) fn open_source(options: UdpOptions) -> Result<Source, InputError> {
     let socket =
         bind_socket(address, &options).map_err(|cause| InputError::Bind { address, cause })?;
     Ok(Box::new(move |sink| {
-        forward_datagrams(&socket, &options.allow_list, sink)
+        forward_datagrams(&socket, address, &options, sink)
     }))
 }
 
 fn forward_datagrams(
     socket: &UdpSocket,
-    allow_list: &AllowList,
+    address: SocketAddr,
+    options: &UdpOptions,
     sink: &mut PacketSink,
 ) -> Result<(), InputError> {
-    let (mut framer, mut filter) = (DatagramFramer::default(), SenderFilter::default());
+    let mut feed = UdpFeed::default();
     let mut buffer = vec![0; usize::from(u16::MAX)];
+    let (mut _membership, mut rejoin_time) = (None, Instant::now() + REJOIN_INTERVAL);
     while !sink.is_closed() {
-        match socket.recv_from(&mut buffer) {
-            Ok((size, sender)) if allow_list.is_allowed(sender.ip()) => {
-                let bytes = buffer[..size].to_vec();
-                // One RTP stream may arrive by redundant paths, whose duplicates the framer removes.
-                let rtp_sender = filter
-                    .current_sender()
-                    .filter(|_| framer.is_current_rtp_stream(&bytes));
-                filter.push_datagram(ReceivedDatagram {
-                    sender: rtp_sender.unwrap_or(sender),
+        let datagram = match socket.recv_from(&mut buffer) {
+            Ok((size, sender)) if options.allow_list.is_allowed(sender.ip()) => {
+                Some(ReceivedDatagram {
+                    sender,
                     received_at: Instant::now(),
-                    bytes,
-                });
+                    bytes: buffer[..size].to_vec(),
+                })
             }
             Ok((_, sender)) => {
                 sink.log_warning(format_args!(
                     "ignored a datagram from {sender}, which is not in `allow`"
                 ));
-                sink.send_datagram(None, &mut framer);
+                None
             }
-            Err(error) if is_transient(&error) => _ = sink.send_datagram(None, &mut framer),
+            Err(error) if is_transient(&error) => None,
             Err(error) => return Err(InputError::Io(error)),
+        };
+        let now = Instant::now();
+        if datagram.is_some() {
+            rejoin_time = now + REJOIN_INTERVAL;
+        } else if address.ip().is_multicast() && now >= rejoin_time {
+            rejoin_time = now + REJOIN_INTERVAL;
+            match create_membership(address, options) {
+                Ok(socket) => _membership = Some(socket),
+                Err(error) => sink.log_warning(format_args!(
+                    "cannot join the multicast group again: {error}; retrying"
+                )),
+            }
         }
-        while let Some(outcome) = filter.poll_outcome(Instant::now()) {
-            match outcome {
-                FilterOutcome::Accepted(datagram) => {
-                    if sink.send_datagram(Some(&datagram.bytes), &mut framer) {
-                        filter.record_delivery(&datagram);
-                    }
-                }
-                FilterOutcome::Rejected {
+        for event in feed.handle_datagram(datagram, now) {
+            match event {
+                FeedEvent::Framed(result) => sink.send_framed(result, &mut feed.framer),
+                FeedEvent::Rejected {
                     sender,
                     current_sender,
                 } => sink.log_warning(format_args!(
                     "ignored a datagram from {sender}, because {current_sender} is sending the feed"
+                )),
+                FeedEvent::SenderChanged {
+                    sender,
+                    previous_sender,
+                } => sink.log_warning(format_args!(
+                    "the feed now comes from {sender}, because {previous_sender} is silent"
                 )),
             }
         }
@@ -113,12 +127,27 @@ fn bind_socket(mut address: SocketAddr, options: &UdpOptions) -> io::Result<UdpS
         address.set_scope_id(options.interface_index);
     }
     socket.bind(&address.into())?;
-    match group {
-        Some(IpAddr::V4(group)) => join_ipv4_group(&socket, group, options)?,
-        Some(IpAddr::V6(group)) => socket.join_multicast_v6(&group, options.interface_index)?,
-        None => {}
+    if let Some(group) = group {
+        join_group(&socket, group, options)?;
     }
     Ok(socket.into())
+}
+
+/// Returns a socket that only keeps this host in the group at `address`.
+///
+/// A membership ends with its interface, but still counts toward its socket's limit of 20. Linux
+/// delivers a group to every socket that is bound to it, so the receiving socket need not be replaced.
+fn create_membership(address: SocketAddr, options: &UdpOptions) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+    join_group(&socket, address.ip(), options)?;
+    Ok(socket)
+}
+
+fn join_group(socket: &Socket, group: IpAddr, options: &UdpOptions) -> io::Result<()> {
+    match group {
+        IpAddr::V4(group) => join_ipv4_group(socket, group, options),
+        IpAddr::V6(group) => socket.join_multicast_v6(&group, options.interface_index),
+    }
 }
 
 fn join_ipv4_group(socket: &Socket, group: Ipv4Addr, options: &UdpOptions) -> io::Result<()> {

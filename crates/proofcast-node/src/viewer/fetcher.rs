@@ -5,12 +5,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hyper::StatusCode;
-use hyper_util::client::proxy::matcher::Matcher;
 use proofcast_proto::cache::CdnUrl;
 use proofcast_viewer::FetchId;
 use tokio::task::JoinSet;
 
 use super::cache_client::{CacheClient, FetchError};
+use crate::proxy_variables::create_https_matcher;
 
 /// A failing cache is retried many times a minute, but logged only this often.
 const FAILURE_LOG_INTERVAL: Duration = Duration::from_secs(60);
@@ -28,7 +28,9 @@ pub(super) struct Fetcher {
 impl Fetcher {
     pub(super) fn new(cdn_url: Option<CdnUrl>) -> Self {
         let client = cdn_url
-            .map(|url| CacheClient::new(url, &Matcher::from_env()))
+            .map(|url| {
+                CacheClient::new(url, &create_https_matcher(|name| std::env::var(name).ok()))
+            })
             .transpose()
             .unwrap_or_else(|error| {
                 tracing::warn!("cannot use the HTTP cache: {error}");

@@ -27,6 +27,17 @@ pub fn spawn_sender(format: &str, url: &str) -> Child {
     create_command().args(arguments).spawn().unwrap()
 }
 
+/// Sends its stdin to `url` unchanged, in messages of one packet.
+pub fn spawn_forwarder(url: &str) -> Child {
+    let arguments =
+        "-f data -raw_packet_size 188 -probesize 32 -i - -map 0 -c copy -flush_packets 1 -f data";
+    create_command()
+        .args(arguments.split(' '))
+        .arg(url)
+        .spawn()
+        .unwrap()
+}
+
 /// Returns the bytes with which a sender of format `mpegts` begins.
 pub async fn remux_clip() -> Vec<u8> {
     run_ffmpeg("-i - -c copy -f mpegts -", proofcast_media::DEMO_CLIP).await

@@ -166,3 +166,53 @@ async fn digest_credentials_follow_a_redirect_only_within_their_origin() {
     assert!(!head.contains("authorization"), "{head}");
     assert_receives(&mut input, BODY).await;
 }
+
+/// Padding has no anchor, so only the offset can show where such a recording continues.
+fn build_padding(packet_count: u8) -> Vec<u8> {
+    Vec::from_iter(
+        (0..packet_count).flat_map(|index| [&[0x47, 0x1f, 0xff, 0x10][..], &[index; 184]].concat()),
+    )
+}
+
+#[tokio::test]
+async fn recording_keeps_its_offset_across_failed_requests_and_a_stall() {
+    let (listener, mut input) = open_origin("").await;
+    let (body, size) = (build_padding(60), 60 * PACKET_SIZE);
+    let head = format!("200 OK\r\nAccept-Ranges: bytes\r\nContent-Length: {size}");
+    answer_request(&listener, &head, &body[..5000]).await;
+    accept_request(&listener).await;
+    answer_request(&listener, "503 Service Unavailable", b"").await;
+    answer_request(&listener, "200 OK\r\nContent-Length: 6", b"<html>").await;
+    let mut open_requests = Vec::new();
+    for (start, end) in [(5000, 8000), (8000, size)] {
+        let head = format!(
+            "206 Partial Content\r\nContent-Range: bytes {start}-{}/{size}\r\nContent-Length: {}",
+            size - 1,
+            size - start
+        );
+        let request = answer_request(&listener, &head, &body[start..end]).await;
+        assert!(
+            request.head.contains(&format!("range: bytes={start}-\r\n")),
+            "{}",
+            request.head
+        );
+        open_requests.push(request);
+    }
+    assert!(receive_bytes(&mut input, usize::MAX).await == body);
+}
+
+#[tokio::test]
+async fn recording_without_ranges_continues_unless_it_has_changed() {
+    let body = build_padding(61);
+    let (original, changed) = (&body[..60 * PACKET_SIZE], &body[PACKET_SIZE..]);
+    for (second_body, expected) in [
+        (original, original),
+        (changed, &[&original[..20 * PACKET_SIZE], changed].concat()),
+    ] {
+        let (listener, mut input) = open_origin("").await;
+        let head = format!("200 OK\r\nContent-Length: {}", original.len());
+        answer_request(&listener, &head, &original[..20 * PACKET_SIZE + 50]).await;
+        answer_request(&listener, &head, second_body).await;
+        assert!(receive_bytes(&mut input, usize::MAX).await == expected);
+    }
+}

@@ -1,4 +1,9 @@
-use crate::ffmpeg::{SECOND_SIZE, remux_clip, spawn_sender};
+use std::time::Duration;
+
+use proofcast_media::{DEMO_CLIP, PACKET_SIZE};
+use tokio::io::AsyncWriteExt;
+
+use crate::ffmpeg::{SECOND_SIZE, remux_clip, spawn_forwarder, spawn_sender};
 use crate::support::*;
 
 const PASSPHRASE: &str = "passphrase=correct-horse";
@@ -70,4 +75,37 @@ async fn caller_connects_whenever_the_encoder_listens() {
         receive_until_match(&mut input, expected).await;
         sender.kill().await.unwrap();
     }
+}
+
+/// Sends up to 4,000 packets a second, and closes the connection 1 s after the last.
+async fn send_and_close(port: u16, packets: &[u8]) {
+    let mut sender = spawn_forwarder(&format!("srt://127.0.0.1:{port}?linger=30"));
+    let mut stdin = sender.stdin.take().unwrap();
+    for bytes in packets.chunks(20 * PACKET_SIZE) {
+        await_with_timeout(stdin.write_all(bytes)).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    drop(stdin);
+    assert!(await_with_timeout(sender.wait()).await.unwrap().success());
+}
+
+#[tokio::test]
+async fn packets_that_are_buffered_at_a_close_precede_those_of_the_next_caller() {
+    let (mut input, port) = open_listener("srt://127.0.0.1:PORT?mode=listener&latency_ms=4000");
+    let expected = &DEMO_CLIP[..4 * SECOND_SIZE];
+    for packets in expected.chunks(2 * SECOND_SIZE) {
+        send_and_close(port, packets).await;
+    }
+    assert_receives(&mut input, expected).await;
+}
+
+#[tokio::test]
+async fn latency_may_span_more_packets_than_the_default_buffer_of_libsrt() {
+    let (mut input, port) = open_listener("srt://127.0.0.1:PORT?mode=listener&latency_ms=8000");
+    let expected = &DEMO_CLIP.repeat(3)[..12_000 * PACKET_SIZE];
+    tokio::join!(
+        send_and_close(port, expected),
+        assert_receives(&mut input, expected)
+    );
 }

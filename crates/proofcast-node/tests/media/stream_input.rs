@@ -16,7 +16,7 @@ fn write_file(directory: &TempDir, name: &str, content: &[u8]) -> PathBuf {
     path
 }
 
-fn open_pipe(directory: &TempDir, content: Vec<u8>) -> Input {
+fn create_pipe(directory: &TempDir) -> PathBuf {
     let path = directory.path().join("pipe");
     assert!(
         std::process::Command::new("mkfifo")
@@ -25,6 +25,11 @@ fn open_pipe(directory: &TempDir, content: Vec<u8>) -> Input {
             .unwrap()
             .success()
     );
+    path
+}
+
+fn open_pipe(directory: &TempDir, content: Vec<u8>) -> Input {
+    let path = create_pipe(directory);
     let input = open_input(&InputUrl::from_path(&path, false)).unwrap();
     std::thread::spawn(move || std::fs::write(path, content));
     input
@@ -100,4 +105,29 @@ async fn unusable_file_is_refused_when_opened() {
             .to_string();
         assert!(message.contains(expected), "{message}");
     }
+}
+
+#[tokio::test]
+async fn looping_pipe_outlasts_a_first_writer_without_data() {
+    let directory = TempDir::new().unwrap();
+    let (path, packets) = (create_pipe(&directory), &DEMO_CLIP[..20 * PACKET_SIZE]);
+    let mut input = open_input(&InputUrl::from_path(&path, true)).unwrap();
+    std::fs::write(&path, b"").unwrap();
+    let result = tokio::time::timeout(Duration::from_secs(1), input.receive()).await;
+    assert!(result.is_err(), "{result:?}");
+    std::thread::spawn(move || std::fs::write(path, packets));
+    assert_receives(&mut input, packets).await;
+}
+
+#[tokio::test]
+async fn damaged_packet_at_the_end_of_a_file_read_is_dropped() {
+    let directory = TempDir::new().unwrap();
+    let (head, tail) = DEMO_CLIP[..200 * PACKET_SIZE].split_at(31 * PACKET_SIZE);
+    let path = write_file(
+        &directory,
+        "damaged.ts",
+        &[head, &tail[..99], &tail[100..]].concat(),
+    );
+    let mut input = open_input(&InputUrl::from_path(path, false)).unwrap();
+    assert!(receive_bytes(&mut input, usize::MAX).await == [head, &tail[PACKET_SIZE..]].concat());
 }

@@ -21,10 +21,18 @@ struct BlockedProcess {
 
 impl BlockedProcess {
     fn spawn(broadcast: &LocalBroadcast, arguments: &str) -> Result<Self> {
+        Self::spawn_in_mode(broadcast, arguments, false)
+    }
+
+    fn spawn_in_mode(
+        broadcast: &LocalBroadcast,
+        arguments: &str,
+        is_nonblocking: bool,
+    ) -> Result<Self> {
         let (log_reader, mut writer) = UnixStream::pair()?;
         writer.set_nonblocking(true)?;
         while writer.write(&[b'\n'; 1_024]).is_ok() {}
-        writer.set_nonblocking(false)?;
+        writer.set_nonblocking(is_nonblocking)?;
         let mut command = broadcast.build_command(&format!("{arguments} --exit-on-stdin-close"));
         command.stdin(Stdio::piped()).stdout(Stdio::piped());
         let child = command.stderr(OwnedFd::from(writer)).spawn()?;
@@ -88,5 +96,16 @@ fn error_of_an_exit_is_written_once_the_log_is_read() -> Result<()> {
     viewer.log_reader.read_to_string(&mut log)?;
     assert!(log.trim().starts_with("error: "), "{}", log.trim());
     assert_eq!(viewer.child.wait()?.code(), Some(1));
+    Ok(())
+}
+
+#[test]
+fn full_nonblocking_log_loses_no_line() -> Result<()> {
+    let broadcast = create_broadcast(1)?;
+    let mut viewer = BlockedProcess::spawn_in_mode(&broadcast, "watch absent.link", true)?;
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    let mut log = String::new();
+    viewer.log_reader.read_to_string(&mut log)?;
+    assert!(log.trim().starts_with("error: "), "{}", log.trim());
     Ok(())
 }

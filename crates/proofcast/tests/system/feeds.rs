@@ -1,7 +1,9 @@
 //! Encoders, their URLs and their logs, with real processes.
 
-use std::io::Read;
+use std::io::{Read, Write};
 use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::process::Command;
 
 use anyhow::Result;
@@ -198,5 +200,47 @@ fn errors_quote_no_secret() -> Result<()> {
         let log = process.read_log();
         assert!(log.contains("error") && !log.contains("secret"), "{log}");
     }
+    Ok(())
+}
+
+fn build_splitter_command(broadcast: &LocalBroadcast, input: &str) -> Command {
+    let splitter = &broadcast.splitters[0];
+    broadcast.build_command(&format!(
+        "splitter --config splitter.toml --listen {} --admin {} --input {input}",
+        splitter.listen_address, splitter.admin_address
+    ))
+}
+
+#[test]
+fn splitter_waits_for_a_nonblocking_stdin() -> Result<()> {
+    let broadcast = create_broadcast(1)?;
+    let (reader, mut writer) = UnixStream::pair()?;
+    reader.set_nonblocking(true)?;
+    let mut command = build_splitter_command(&broadcast, "-");
+    let splitter = Process::spawn(
+        command.stdin(OwnedFd::from(reader)),
+        broadcast.get_path("splitter.log"),
+    )?;
+    splitter.wait_for_log("active in")?;
+    writer.write_all(&DEMO_CLIP[..300 * PACKET_SIZE])?;
+    broadcast.splitters[0].wait_for_status("the splitter ingests the feed", |status| {
+        status.group.counters.ingested_byte_count > 0
+    })
+}
+
+#[test]
+fn socks_proxy_is_refused_at_the_start() -> Result<()> {
+    let (broadcast, address) = (create_broadcast(1)?, allocate_address()?);
+    let mut command = build_splitter_command(&broadcast, &format!("http://{address}/live.ts"));
+    command
+        .env_clear()
+        .env("ALL_PROXY", format!("socks5://user:secret@{address}"));
+    let mut splitter = Process::spawn(&mut command, broadcast.get_path("splitter.log"))?;
+    assert_eq!(splitter.wait_for_exit()?, Some(1));
+    let log = splitter.read_log();
+    assert!(
+        log.contains("ALL_PROXY") && !log.contains("secret"),
+        "{log}"
+    );
     Ok(())
 }

@@ -7,8 +7,10 @@ use http_auth::{PasswordClient, PasswordParams, basic};
 use percent_encoding::percent_decode_str;
 use ureq::http::{HeaderMap, Response, StatusCode, header};
 use ureq::tls::{RootCerts, TlsConfig};
-use ureq::{Agent, Body, Proxy};
+use ureq::{Agent, Body, Proxy, ProxyProtocol};
 use url::{Position, Url};
+
+use crate::proxy_variables::{create_matcher, find_variable};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -35,7 +37,7 @@ pub(super) enum HttpError {
     Status(StatusCode),
     #[error("the URL or the target of its redirect is invalid")]
     InvalidUrl,
-    #[error("the environment variable {0} is not a valid proxy URL")]
+    #[error("{}", super::describe_invalid_proxy(.0))]
     InvalidProxy(&'static str),
     #[error("the origin redirected more than {MAX_REDIRECT_COUNT} times")]
     TooManyRedirects,
@@ -211,21 +213,26 @@ impl Credentials {
 }
 
 /// Returns the proxy for the scheme of `url`. ureq would apply any one variable to both schemes.
-fn select_proxy(
+pub(super) fn select_proxy(
     url: &Url,
     read_variable: impl Fn(&str) -> Option<String>,
 ) -> Result<Option<Proxy>, HttpError> {
     let uri = url.as_str().parse().or(Err(HttpError::InvalidUrl))?;
-    if Proxy::try_from_env().is_some_and(|proxy| proxy.is_no_proxy(&uri)) {
+    // In `NO_PROXY`, only the matcher knows prefix lengths and subdomains, and only ureq knows `10.*`.
+    let matcher = create_matcher("http://proxy.invalid", &read_variable);
+    if matcher.intercept(&uri).is_none()
+        || Proxy::try_from_env().is_some_and(|proxy| proxy.is_no_proxy(&uri))
+    {
         return Ok(None);
     }
     let names = match url.scheme() {
         "https" => ["https_proxy", "HTTPS_PROXY", "all_proxy", "ALL_PROXY"],
         _ => ["http_proxy", "HTTP_PROXY", "all_proxy", "ALL_PROXY"],
     };
-    let proxy = names.into_iter().find_map(|name| {
-        let value = read_variable(name).filter(|value| !value.is_empty())?;
-        Some(Proxy::new(&value).or(Err(HttpError::InvalidProxy(name))))
+    let proxy = find_variable(&names, read_variable).map(|(name, value)| {
+        (Proxy::new(&value).ok())
+            .filter(|proxy| matches!(proxy.protocol(), ProxyProtocol::Http | ProxyProtocol::Https))
+            .ok_or(HttpError::InvalidProxy(name))
     });
     proxy.transpose()
 }
@@ -257,6 +264,27 @@ mod tests {
                     .is_some()
             });
             assert_eq!(has_proxy, expected, "{variable}");
+        }
+    }
+
+    #[test]
+    fn socks_proxy_is_an_error_unless_no_proxy_exempts_the_host() {
+        let read_variable = |name: &str| match name {
+            "ALL_PROXY" => Some("socks5://proxy.example".into()),
+            "no_proxy" => Some("192.0.2.0/25, a.example,2001:db8::/32".into()),
+            _ => Some(String::new()),
+        };
+        let select_for_host =
+            |host| select_proxy(&format!("http://{host}/").parse().unwrap(), read_variable);
+        for host in ["192.0.2.7:81", "a.example", "b.a.example", "[2001:db8::1]"] {
+            assert!(matches!(select_for_host(host), Ok(None)), "{host}");
+        }
+        for host in ["192.0.2.200", "ba.example"] {
+            let result = select_for_host(host);
+            assert!(
+                matches!(result, Err(HttpError::InvalidProxy("ALL_PROXY"))),
+                "{host}"
+            );
         }
     }
 

@@ -6,6 +6,7 @@
 
 mod client;
 mod read_ahead;
+mod recording;
 mod transfer;
 
 use std::collections::BTreeMap;
@@ -16,9 +17,10 @@ use bytes::Bytes;
 use proofcast_media::{FeedHistory, FormatError, Framer, OverlapFilter};
 use url::Url;
 
-use self::client::HttpError;
+use self::client::{HttpError, select_proxy};
 use self::read_ahead::ReadAheadQueue;
-use self::transfer::{BodyKind, Transfer, TransferEvent};
+use self::recording::{Recording, ResponseStart};
+use self::transfer::{Transfer, TransferEvent};
 use super::sink::{POLL_INTERVAL, PacketSink, RECONNECT_DELAY};
 use super::{InputError, Source};
 
@@ -32,11 +34,22 @@ const FIRST_PACKET_TIMEOUT: Duration = Duration::from_secs(15);
 /// An origin sends its buffer faster than this. A longer repeat is a replay, and is passed on.
 const OVERLAP_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub(super) fn open_source(url: Url) -> Source {
-    Box::new(move |sink| {
+pub(super) fn open_source(url: Url) -> Result<Source, InputError> {
+    if let Err(HttpError::InvalidProxy(name)) = select_proxy(&url, |name| std::env::var(name).ok())
+    {
+        return Err(InputError::InvalidProxy(name));
+    }
+    Ok(Box::new(move |sink| {
         let queue = ReadAheadQueue::start(sink.clone()).map_err(InputError::Io)?;
         Downloader::new(url, sink, queue).run()
-    })
+    }))
+}
+
+pub(super) fn describe_invalid_proxy(variable_name: &str) -> String {
+    format!(
+        "the environment variable {variable_name} is not an http:// or https:// proxy URL \
+         (SOCKS is not supported); change it, or list the origin in NO_PROXY"
+    )
 }
 
 /// Keeps a request open, and passes each packet on once. Of several open requests, the first that
@@ -52,12 +65,16 @@ struct Downloader<'a> {
     request_count: u64,
     earliest_request_time: Instant,
     history: FeedHistory,
+    /// The state of the request in use when it ended, if it was reading a recording.
+    interrupted_recording: Option<(Recording, Framer)>,
     has_forwarded_packets: bool,
     is_recording_complete: bool,
 }
 
 struct Request {
     _transfer: Transfer,
+    /// Until the response starts, this and `framer` are those of the recording to continue.
+    recording: Option<Recording>,
     framer: Framer,
     filter: OverlapFilter,
     first_packet_time: Option<Instant>,
@@ -78,6 +95,7 @@ impl<'a> Downloader<'a> {
             request_count: 0,
             earliest_request_time: Instant::now(),
             history: FeedHistory::default(),
+            interrupted_recording: None,
             has_forwarded_packets: false,
             is_recording_complete: false,
         }
@@ -89,9 +107,10 @@ impl<'a> Downloader<'a> {
                 self.send_request()?;
             }
             match self.event_receiver.recv_timeout(POLL_INTERVAL) {
+                Ok((index, TransferEvent::Start(start))) => self.handle_start(index, start),
                 Ok((index, TransferEvent::Data(data))) => self.handle_data(index, &data)?,
                 Ok((index, TransferEvent::End(result))) => self.handle_end(index, result)?,
-                Err(_timeout) => {}
+                Err(_timeout) => self.flush_framers(),
             }
         }
         Ok(())
@@ -117,9 +136,19 @@ impl<'a> Downloader<'a> {
         }
         let (index, sender) = (self.request_count, self.event_sender.clone());
         let send_event = move |event| sender.send((index, event)).is_ok();
+        let in_use = self
+            .requests
+            .values()
+            .find(|request| request.has_new_packets);
+        let (recording, framer) = match in_use {
+            Some(request) => request.copy_recording_state().unzip(),
+            None => self.interrupted_recording.clone().unzip(),
+        };
         let request = Request {
-            _transfer: Transfer::start(self.url.clone(), send_event).map_err(InputError::Io)?,
-            framer: Framer::default(),
+            _transfer: Transfer::start(self.url.clone(), recording.clone(), send_event)
+                .map_err(InputError::Io)?,
+            recording,
+            framer: framer.unwrap_or_default(),
             filter: OverlapFilter::new(self.history.clone()),
             first_packet_time: None,
             last_activity_time: Instant::now(),
@@ -131,11 +160,47 @@ impl<'a> Downloader<'a> {
         Ok(())
     }
 
+    fn handle_start(&mut self, index: u64, start: ResponseStart) {
+        let Some(request) = self.requests.get_mut(&index) else {
+            return;
+        };
+        match start {
+            ResponseStart::Continuation => {
+                request.filter = OverlapFilter::new(FeedHistory::default())
+            }
+            ResponseStart::NewResource(recording) => {
+                request.framer = Framer::with_lookahead();
+                if std::mem::replace(&mut request.recording, recording).is_some() {
+                    (self.sink).log_warning("the response does not continue the interrupted one");
+                }
+            }
+        }
+    }
+
+    /// Passes on the last packet before a pause, which no header follows.
+    fn flush_framers(&mut self) {
+        for index in Vec::from_iter(self.requests.keys().copied()) {
+            if let Some(mut request) = self.requests.remove(&index) {
+                self.flush_framer(&mut request);
+                self.requests.insert(index, request);
+            }
+        }
+    }
+
+    fn flush_framer(&mut self, request: &mut Request) {
+        let packets = request.framer.flush();
+        let packets = request.remove_overlap(packets);
+        self.forward_packets(request, packets);
+    }
+
     /// Foreign data is an error only before the input's first packet.
     fn handle_data(&mut self, index: u64, data: &[u8]) -> Result<(), InputError> {
         let Some(mut request) = self.requests.remove(&index) else {
             return Ok(());
         };
+        if let Some(recording) = &mut request.recording {
+            recording.record_data(data);
+        }
         let packets = match request.framer.push(data) {
             Err(error) if !self.has_forwarded_packets => return Err(error.into()),
             result => result
@@ -154,20 +219,20 @@ impl<'a> Downloader<'a> {
     }
 
     /// A complete response with a `Content-Length` is a recording, and ends the input.
-    fn handle_end(
-        &mut self,
-        index: u64,
-        result: Result<BodyKind, HttpError>,
-    ) -> Result<(), InputError> {
+    fn handle_end(&mut self, index: u64, result: Result<(), HttpError>) -> Result<(), InputError> {
         let Some(mut request) = self.requests.remove(&index) else {
             return Ok(());
         };
+        self.flush_framer(&mut request);
         let packets = request.filter.flush();
         self.forward_packets(&mut request, packets);
+        if request.has_new_packets {
+            self.interrupted_recording = request.copy_recording_state();
+        }
         let cause = match (result, request.framer.finish()) {
             (Err(error), _) => error.to_string(),
             // An error page also has a length, but no packets.
-            (Ok(BodyKind::Recording), Ok(())) => {
+            (Ok(()), Ok(())) if request.recording.is_some() => {
                 self.is_recording_complete = true;
                 return Ok(());
             }
@@ -200,6 +265,10 @@ impl<'a> Downloader<'a> {
 }
 
 impl Request {
+    fn copy_recording_state(&self) -> Option<(Recording, Framer)> {
+        Some((self.recording.clone()?, self.framer.clone()))
+    }
+
     fn is_silent(&self) -> bool {
         let timeout = if self.has_new_packets {
             IDLE_TIMEOUT

@@ -3,11 +3,10 @@
 use std::io::{self, ErrorKind, Read};
 use std::thread;
 
-use ureq::Body;
-use ureq::http::{HeaderMap, HeaderValue, Response, StatusCode, header};
 use url::Url;
 
 use super::client::{Client, HttpError};
+use super::recording::{Recording, ResponseStart, open_body};
 use crate::input::paced::READ_SIZE;
 
 /// A request in progress. Dropping it closes the connection.
@@ -16,21 +15,19 @@ pub(super) struct Transfer {
 }
 
 pub(super) enum TransferEvent {
+    /// Precedes the first byte.
+    Start(ResponseStart),
+    /// Empty for bytes that precede the offset at which a recording continues.
     Data(Vec<u8>),
-    End(Result<BodyKind, HttpError>),
-}
-
-#[derive(Clone, Copy)]
-pub(super) enum BodyKind {
-    Live,
-    /// It has a `Content-Length`.
-    Recording,
+    End(Result<(), HttpError>),
 }
 
 impl Transfer {
+    /// Continues `recording`, if the origin still has it.
     /// `send_event` returns whether the transfer is to continue.
     pub(super) fn start(
         url: Url,
+        recording: Option<Recording>,
         send_event: impl Fn(TransferEvent) -> bool + Send + 'static,
     ) -> io::Result<Self> {
         let client = Client::new(url);
@@ -40,9 +37,7 @@ impl Transfer {
         thread::Builder::new()
             .name("input request".into())
             .spawn(move || {
-                let result = read_resource(&client, |data| {
-                    send_event(TransferEvent::Data(data.to_vec()))
-                });
+                let result = read_resource(&client, recording.as_ref(), &send_event);
                 send_event(TransferEvent::End(result))
             })?;
         Ok(transfer)
@@ -55,61 +50,27 @@ impl Drop for Transfer {
     }
 }
 
-/// Continues an interrupted recording with a range request, if the origin supports those.
 fn read_resource(
     client: &Client,
-    send_data: impl Fn(&[u8]) -> bool,
-) -> Result<BodyKind, HttpError> {
-    let (head, body) = client.send_request(&HeaderMap::new())?.into_parts();
-    let size = body.content_length().filter(|&size| size > 0);
-    let mut reader = body.into_reader();
-    let (mut offset, mut response_offset) = (0, 0);
+    recording: Option<&Recording>,
+    send_event: impl Fn(TransferEvent) -> bool,
+) -> Result<(), HttpError> {
+    let mut body = open_body(client, recording)?;
     let mut buffer = [0; READ_SIZE];
-    loop {
-        match reader.read(&mut buffer) {
-            Ok(read_size) if read_size > 0 && send_data(&buffer[..read_size]) => {
-                offset += read_size as u64
+    let mut is_open = send_event(TransferEvent::Start(body.start));
+    while is_open {
+        match body.reader.read(&mut buffer) {
+            Ok(0) => break,
+            Ok(size) => {
+                let skipped_size = body.repeated_size.min(size as u64);
+                body.repeated_size -= skipped_size;
+                is_open = send_event(TransferEvent::Data(
+                    buffer[skipped_size as usize..size].to_vec(),
+                ));
             }
-            Ok(_) => return Ok(size.map_or(BodyKind::Live, |_| BodyKind::Recording)),
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
-            Err(error) => {
-                let response = size
-                    .filter(|_| offset > response_offset)
-                    .and_then(|size| request_remainder(client, &head.headers, offset, size));
-                reader = response
-                    .ok_or(HttpError::Read(error))?
-                    .into_body()
-                    .into_reader();
-                response_offset = offset;
-            }
+            Err(error) => return Err(HttpError::Read(error)),
         }
     }
-}
-
-/// Returns a response with the bytes from `offset` on, of the resource that `first_headers` describe.
-fn request_remainder(
-    client: &Client,
-    first_headers: &HeaderMap,
-    offset: u64,
-    size: u64,
-) -> Option<Response<Body>> {
-    if first_headers.get(header::ACCEPT_RANGES)? != "bytes" {
-        return None;
-    }
-    let mut headers = HeaderMap::new();
-    headers.insert(
-        header::RANGE,
-        HeaderValue::try_from(format!("bytes={offset}-")).ok()?,
-    );
-    let response = client.send_request(&headers).ok()?;
-    let is_unchanged = [header::ETAG, header::LAST_MODIFIED].iter().all(|name| {
-        response
-            .headers()
-            .get(name)
-            .is_none_or(|value| first_headers.get(name) == Some(value))
-    });
-    let is_remainder = response.status() == StatusCode::PARTIAL_CONTENT
-        && *response.headers().get(header::CONTENT_RANGE)?
-            == format!("bytes {offset}-{}/{size}", size - 1);
-    (is_unchanged && is_remainder).then_some(response)
+    Ok(())
 }

@@ -1,0 +1,19 @@
+# A stalled reader of stdout kept `watch` running after the match
+
+A lead of a model tester.
+
+## Cause
+
+Only the HTTP outputs had a timeout after the end of the stream.
+
+## Fix
+
+After the end, a write to stdout that blocks for 20 s ends the output with a warning. A slow reader that makes progress still gets every byte.
+
+## Test
+
+`stalled_consumer_does_not_outlast_the_stream`.
+
+## Cost
+
+A player that stays paused for 20 s after the match misses its end, as an HTTP player does.

@@ -1,0 +1,32 @@
+# Duplicated UDP datagrams were relayed twice
+
+Found by a model tester (`udp_duplicate_datagrams`). The video had decoding errors, and nothing was logged.
+
+## Cause
+
+Only RTP had a check for duplicates.
+
+## Fix
+
+Invariant: a feed without continuity errors loses nothing. `DuplicateFilter` holds a datagram that repeats recent bytes until a new one of the same PID arrives,
+and drops it if the counters continue as if it had not come. An immediate repeat that breaks the counters is dropped at once. Only repeats for 100 ms are a loop.
+
+## Failed attempts and what remains
+
+The seeds showed three faults of the first versions.
+
+| Rule | Fault |
+|---|---|
+| Only a datagram of one packet can be a legal duplicate | A repetitive feed lost data. A repeated counter now counts as legal anywhere. |
+| A datagram is new if its bytes are | A loop that is divided differently has new datagrams of old packets. Packets now decide. |
+| A counter break at the start of a frame is a splice | Duplicates with a delay of 16 datagrams passed. Only filler is now excused. |
+
+A duplicate still passes if it cannot be told from legal data: one packet of each PID twice in a row, padding, a delayed copy inside a loop under 5 s or before a pause, or counters that fit by chance.
+
+## Test
+
+`tests/streams/duplicates.rs`: 300 seeds each for duplicates, repetitive feeds and loops.
+
+## Cost
+
+Filler and the first seam of a short loop wait up to 150 ms. Each packet is hashed twice.
