@@ -93,6 +93,7 @@ fn write_cache_seeds(certificate: &EpochCertificate, manifest: &[u8]) -> io::Res
         chunks: Vec::new(),
     };
     let document = LiveDocument {
+        extension: Default::default(),
         certificate: certificate.clone(),
         match_number: Default::default(),
         issued_at_unix_s: 0,

@@ -25,13 +25,10 @@ JOBS_PER_CORE = 2
 
 # Their triggers depend on timing or on a hash, so they pass now and then.
 INTERMITTENT_NAMES = {
-    "cache_viewer_misses_end",
     "demotion_lost_on_account_rejoin",
-    "drained_group_listed_as_stale",
     "ipv6_tab_failover",
     "rejected_welcome_counts_as_viewer",
     "rejected_welcome_hides_its_reason",
-    "report_peak_after_pause",
     "separate_encoder_freezes_new_viewer",
     "takeover_during_join_skips_media",
 }

@@ -2,9 +2,12 @@
 
 use proofcast_proto::{AccountId, Epoch, MatchNumber, PublicKey, Revocation, Time};
 use proofcast_splitter::{
-    Ban, BanHolder, BanKey, DurableRecord, HolderState, MatchState, StoreEvent,
+    Ban, BanHolder, BanKey, CommandEffect, CommandLog, DatedCommand, DurableRecord, HolderState,
+    MatchState, StoreEvent,
 };
-use proofcast_store::{ArchivedBan, BanRecord, Record, Store, StoreError, SyncOutput};
+use proofcast_store::{
+    ArchivedBan, BanRecord, CommandKind, CommandRecord, Record, Store, StoreError, SyncOutput,
+};
 
 /// The state machine takes about 1 ms for this many bans.
 const BAN_BATCH_SIZE: usize = 4_096;
@@ -80,6 +83,20 @@ pub fn write_record(store: &mut dyn Store, record: DurableRecord) -> Result<(), 
     encode_record(record, unix_time.as_millis() as u64).write_to(store)
 }
 
+/// Stores `state` as the result of the operator's latest command.
+pub fn write_match_command(store: &mut dyn Store, state: MatchState) -> Result<(), StoreError> {
+    let mut log = CommandLog::default();
+    for record in read_state_records(store)? {
+        if let DurableRecord::Command(command) = record {
+            log.insert_command(command);
+        }
+    }
+    let unix_time = crate::clock::get_unix_time(std::time::SystemTime::now());
+    let command = log.create_command(CommandEffect::Match(state), unix_time.as_millis() as u64);
+    write_record(store, DurableRecord::Command(command))?;
+    write_record(store, DurableRecord::Match(state))
+}
+
 /// `unix_ms` becomes the time of a ban that has none.
 pub fn encode_record(record: DurableRecord, unix_ms: u64) -> Record {
     match record {
@@ -90,6 +107,22 @@ pub fn encode_record(record: DurableRecord, unix_ms: u64) -> Record {
             has_ended: state.has_ended,
         },
         DurableRecord::Epoch(epoch) => Record::Epoch(epoch.0),
+        DurableRecord::Command(DatedCommand { unix_ms, effect }) => {
+            let kind = match effect {
+                CommandEffect::Match(MatchState { number, has_ended }) => CommandKind::Match {
+                    number: number.0,
+                    has_ended,
+                },
+                CommandEffect::Drain {
+                    group_hash,
+                    is_draining,
+                } => CommandKind::Drain {
+                    group_hash,
+                    is_draining,
+                },
+            };
+            Record::Command(CommandRecord { unix_ms, kind })
+        }
         DurableRecord::BanHolder(holder) => Record::BanHolder {
             group_hash: holder.group_hash,
             host_hash: holder.host_hash,
@@ -133,6 +166,22 @@ pub fn decode_record(record: &Record) -> Option<DurableRecord> {
             state: *HolderState::ALL.get(state as usize)?,
             is_own: is_own == 1,
         }),
+        &Record::Command(CommandRecord { unix_ms, kind }) => {
+            let effect = match kind {
+                CommandKind::Match { number, has_ended } => CommandEffect::Match(MatchState {
+                    number: MatchNumber(number),
+                    has_ended,
+                }),
+                CommandKind::Drain {
+                    group_hash,
+                    is_draining,
+                } => CommandEffect::Drain {
+                    group_hash,
+                    is_draining,
+                },
+            };
+            DurableRecord::Command(DatedCommand { unix_ms, effect })
+        }
         Record::EpochLead { .. } => return None,
     })
 }

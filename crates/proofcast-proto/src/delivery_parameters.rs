@@ -7,7 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::millis;
 
-/// Less than the time for which a viewer retains a block.
+/// Covers the start point of a new viewer.
+const MIN_BLOCK_RETENTION: Duration = millis(4_500);
+
+/// Less than [`MIN_BLOCK_RETENTION`].
 const MAX_RECEIPT_WINDOW: Duration = millis(3_000);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -46,6 +49,11 @@ impl DeliveryParameters {
 
     pub fn block_interval(&self) -> Duration {
         millis(self.block_interval_ms.into())
+    }
+
+    /// Returns for how long after its seal splitters and viewers serve a block.
+    pub fn get_block_retention(&self) -> Duration {
+        self.play_deadline().max(MIN_BLOCK_RETENTION)
     }
 
     /// Returns for how long after its seal a block is reported in receipts and redispatched.

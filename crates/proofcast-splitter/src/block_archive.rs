@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofcast_proto::{BlockId, Epoch, SealedBlock, Time, millis};
-
-const BLOCK_RETENTION: Duration = millis(4_500);
+use proofcast_proto::{BlockId, DeliveryParameters, Epoch, SealedBlock, Time, millis};
 
 /// Viewers keep blocks long enough to serve a start point of this age.
 const MAX_START_POINT_AGE: Duration = millis(2_500);
@@ -22,9 +20,11 @@ const DELIVERY_TIME: Duration = millis(450);
 /// lacks uplink.
 pub const INCOMPLETE_BLOCK_DELIVERY_TIME: Duration = millis(750);
 
-/// Each block with its seal time on the local clock.
-#[derive(Default)]
-pub struct BlockArchive(BTreeMap<BlockId, (Arc<SealedBlock>, Time)>);
+pub struct BlockArchive {
+    /// Each block with its seal time on the local clock.
+    blocks: BTreeMap<BlockId, (Arc<SealedBlock>, Time)>,
+    retention: Duration,
+}
 
 /// Where a joining viewer's playback begins.
 #[derive(Clone, Copy)]
@@ -39,13 +39,20 @@ pub enum StartRule {
 }
 
 impl BlockArchive {
+    pub fn new(delivery: DeliveryParameters) -> Self {
+        Self {
+            blocks: BTreeMap::new(),
+            retention: delivery.get_block_retention(),
+        }
+    }
+
     pub fn insert_block(&mut self, block: Arc<SealedBlock>, sealed_at: Time) {
-        (self.0).retain(|_, (_, other_at)| sealed_at - *other_at <= BLOCK_RETENTION);
-        self.0.insert(block.header.block, (block, sealed_at));
+        (self.blocks).retain(|_, (_, other_at)| sealed_at - *other_at <= self.retention);
+        self.blocks.insert(block.header.block, (block, sealed_at));
     }
 
     pub fn get_block(&self, id: BlockId) -> Option<&Arc<SealedBlock>> {
-        self.0.get(&id).map(|(block, _)| block)
+        self.blocks.get(&id).map(|(block, _)| block)
     }
 
     /// Returns the position of the first block of `epoch` that a successor would have to send again.
@@ -97,6 +104,6 @@ impl BlockArchive {
 
     pub fn list_blocks(&self, epoch: Epoch) -> impl Iterator<Item = &SealedBlock> {
         let ids = BlockId::new(epoch, 0)..=BlockId::new(epoch, BlockId::MAX_SEQUENCE);
-        self.0.range(ids).map(|(_, (block, _))| &**block)
+        self.blocks.range(ids).map(|(_, (block, _))| &**block)
     }
 }

@@ -13,6 +13,7 @@ use proofcast_proto::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::command_log::DatedCommand;
 use crate::match_tracker::MatchState;
 
 /// From this process's own feed.
@@ -194,6 +195,8 @@ pub enum Publication {
     LiveDocument {
         lineage: Epoch,
         next_block: Option<BlockId>,
+        /// Whether it also answers the viewers that ask for the document of any lineage.
+        serves_any_lineage: bool,
         body: Bytes,
     },
 }
@@ -209,6 +212,8 @@ pub enum DurableRecord {
     Epoch(Epoch),
     /// Goes only to the spool and the store.
     BanHolder(BanHolder),
+    /// Processes exchange it in a message of its own, which earlier releases ignore.
+    Command(DatedCommand),
 }
 
 /// Whether one host of a group may hold a ban which the store lacks. A host's greatest record counts.

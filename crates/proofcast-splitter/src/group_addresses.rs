@@ -1,10 +1,13 @@
 //! The current addresses at which viewers reach the processes of a group.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 pub struct GroupAddresses {
     /// By server index. The list of a process whose name has never resolved is empty.
     servers: Vec<Vec<SocketAddr>>,
+    /// The processes whose addresses are those that they have reported themselves.
+    reported_indices: BTreeSet<usize>,
     own_index: usize,
     version: AddressVersion,
 }
@@ -25,6 +28,7 @@ impl GroupAddresses {
         Self {
             servers,
             own_index,
+            reported_indices: BTreeSet::new(),
             version: AddressVersion::default(),
         }
     }
@@ -33,8 +37,21 @@ impl GroupAddresses {
         self.version
     }
 
+    /// Takes the `addresses` that a process has for itself, unless its name has resolved here.
+    pub fn handle_reported_addresses(&mut self, server_index: usize, addresses: Vec<SocketAddr>) {
+        if self.reported_indices.contains(&server_index)
+            || self.servers.get(server_index).is_some_and(Vec::is_empty)
+        {
+            self.replace_addresses(server_index, addresses);
+            self.reported_indices.insert(server_index);
+        }
+    }
+
     /// Ignores an empty list, so a process keeps its last known addresses.
     pub fn replace_addresses(&mut self, server_index: usize, addresses: Vec<SocketAddr>) {
+        if !addresses.is_empty() {
+            self.reported_indices.remove(&server_index);
+        }
         if let Some(known_addresses) = self.servers.get_mut(server_index)
             && !addresses.is_empty()
             && addresses != *known_addresses

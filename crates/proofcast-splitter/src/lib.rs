@@ -5,6 +5,7 @@
 mod admission;
 mod block_archive;
 mod cluster;
+mod command_log;
 mod config;
 mod coordinator;
 mod delivery_config;
@@ -33,6 +34,7 @@ mod test_support;
 mod tick;
 
 pub use crate::admission::{compute_team_index, decode_group_status, get_address_prefix};
+pub use crate::command_log::{CommandEffect, CommandLog, DatedCommand};
 pub use crate::config::{ConfigError, Limits, MAX_STREAM_KBPS, SplitterConfig, TicketVerifier};
 pub use crate::delivery_config::DeliveryConfig;
 pub use crate::durable::BanSet;

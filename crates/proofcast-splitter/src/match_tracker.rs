@@ -4,7 +4,13 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use proofcast_proto::wire::MatchTimes;
 use proofcast_proto::{MatchNumber, Time, millis};
+
+use crate::command_log::CommandLog;
+
+/// Four polls of the store. After that the match may have ended unnoticed.
+const CONFIRMATION_LIFETIME: Duration = millis(1_000);
 
 /// Exceeds the longest interval between two joins of a viewer that reaches no splitter.
 const LATE_REPORT_WINDOW: Duration = millis(60_000);
@@ -24,6 +30,8 @@ pub struct MatchTracker {
     play_deadline: Duration,
     /// When this process last learned that a match had ended.
     ended_at: Option<Time>,
+    /// When the store was last read.
+    confirmed_at: Option<Time>,
     /// The position at which the ended match stops, and when it was selected.
     end: Option<(u64, Time)>,
 }
@@ -62,6 +70,12 @@ impl MatchState {
         }
     }
 
+    /// Returns the latest match that has ended, if any has.
+    pub fn get_last_ended_match(self) -> Option<MatchNumber> {
+        let number = self.number.0.saturating_sub((!self.has_ended).into());
+        (number > 0).then_some(MatchNumber(number))
+    }
+
     pub fn has_match_ended(self, number: MatchNumber) -> bool {
         (number, true) <= (self.number, self.has_ended)
     }
@@ -73,12 +87,39 @@ impl MatchTracker {
             state: MatchState::default(),
             play_deadline,
             ended_at: None,
+            confirmed_at: None,
             end: None,
         }
     }
 
     pub fn state(&self) -> MatchState {
         self.state
+    }
+
+    pub fn record_store_read(&mut self, read_at: Time) {
+        self.confirmed_at = Some(read_at);
+    }
+
+    pub fn get_times(
+        &self,
+        now: Time,
+        unix_time_s: Option<u64>,
+        commands: &CommandLog,
+    ) -> MatchTimes {
+        let previous_end_unix_ms = (self.state.get_last_ended_match())
+            .filter(|_| !self.state.has_ended)
+            .and_then(|number| {
+                commands.find_match_time(MatchState {
+                    number,
+                    has_ended: true,
+                })
+            });
+        MatchTimes {
+            unconfirmed_at_unix_ms: unix_time_s
+                .filter(|_| self.confirmed_at < Some(now - CONFIRMATION_LIFETIME))
+                .map(|seconds| seconds.saturating_mul(1_000)),
+            running_match: previous_end_unix_ms.map(|unix_ms| (self.state.number, unix_ms)),
+        }
     }
 
     /// Returns the match, if any, whose viewers may report seconds although they missed its end.

@@ -1,5 +1,6 @@
 //! What the processes of a group tell each other.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,9 +10,11 @@ use serde::{Deserialize, Serialize};
 use proofcast_proto::{Epoch, EpochCertificate, Fingerprint, PeerId, Slot, Time};
 
 use crate::admission::DebtRecord;
+use crate::command_log::DatedCommand;
 use crate::epoch_range::EpochRange;
 use crate::event::{Ban, DurableRecord};
 use crate::ingest::{FeedReport, PacketBatch};
+use crate::match_tracker::MatchState;
 use crate::record::MemberRecord;
 use crate::status::ProcessState;
 
@@ -30,6 +33,10 @@ pub enum ServerMessage {
         update: Update,
     },
     Media(MediaMessage),
+    /// Also goes to the other groups, so that one which is cut off from the store follows the matches.
+    Commands(MatchState, Vec<DatedCommand>),
+    /// Where viewers reach the sender, for a receiver that cannot resolve its name.
+    OwnAddresses(Vec<SocketAddr>),
 }
 
 #[derive(Serialize, Deserialize)]

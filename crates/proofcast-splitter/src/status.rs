@@ -49,6 +49,12 @@ pub struct SplitterStatus {
     /// Whether this active splitter hears no viewer, while viewers tell other groups that it has failed them.
     #[serde(default)]
     pub is_unreachable: bool,
+    /// The part of `viewer_count` whose pings are overdue at this active splitter.
+    #[serde(default)]
+    pub silent_viewer_count: usize,
+    /// The part of `viewer_count` that still plays the end of an earlier match than `group.match`.
+    #[serde(default)]
+    pub previous_match_viewer_count: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,6 +126,9 @@ pub struct StaleGroup {
     /// The time since its record changed, or `None` if it has not since this process started.
     pub record_age_ms: Option<u64>,
     pub last_status: GroupStatus,
+    /// Whether this process's config lists the group. The driver sets it.
+    #[serde(default)]
+    pub is_configured: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

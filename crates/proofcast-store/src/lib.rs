@@ -10,6 +10,7 @@
 mod archive;
 mod ban;
 #[cfg(feature = "backends")]
+mod command;
 mod config;
 mod epoch_floor;
 mod error;
@@ -26,9 +27,10 @@ mod sqlite;
 mod store;
 mod synchronizer;
 
-#[cfg(feature = "backends")]
 pub use archive::BanArchive;
 pub use ban::{ArchivedBan, BanCursor, BanKey, BanRecord, Id, LogEntry, MAX_PROOF_SIZE};
+#[cfg(feature = "backends")]
+pub use command::{CommandKind, CommandRecord};
 #[cfg(feature = "backends")]
 pub use config::{StoreConfig, open_existing_store, open_store};
 pub use epoch_floor::create_epoch_lead;
@@ -38,7 +40,7 @@ pub use etcd::segment;
 pub use memory::{Fault, MemoryBackup, MemoryStore};
 pub use record::{Record, read_state_records};
 #[cfg(feature = "backends")]
-pub use spool::Spool;
+pub use spool::{Spool, append_checksum, remove_checksum};
 #[cfg(feature = "fuzzing")]
 pub use spool::{decode_line, encode_line};
 pub use store::{BAN_PAGE_SIZE, GroupRecord, NewestBans, Scope, Store, Table};

@@ -2,10 +2,11 @@
 
 use data_encoding::HEXLOWER;
 
+use crate::command::{CommandRecord, read_commands};
 use crate::{BanRecord, Store, StoreError, Table};
 
 /// Lists a whole table. etcd takes a signed limit.
-const NO_LIMIT: usize = i32::MAX as usize;
+pub(crate) const NO_LIMIT: usize = i32::MAX as usize;
 
 /// What a splitter spools, and writes back to a store that has lost it.
 ///
@@ -34,6 +35,7 @@ pub enum Record {
         /// The version, the state and whether the host wrote the record. The greatest value counts.
         value: [u64; 3],
     },
+    Command(CommandRecord),
 }
 
 /// State records, of which none implies another.
@@ -42,7 +44,7 @@ pub(crate) struct StateSet(Vec<Record>);
 
 impl Record {
     /// Adds the record to `store`. No write can undo a concurrent one, except that of
-    /// [`Self::BanHolder`], which the next synchronization repeats.
+    /// [`Self::BanHolder`] or [`Self::Command`], which the next synchronization repeats.
     pub fn write_to(&self, store: &mut dyn Store) -> Result<(), StoreError> {
         match self {
             Self::Ban(ban) => store.insert_bans(std::slice::from_ref(ban)),
@@ -54,6 +56,7 @@ impl Record {
                 store.put_record(Table::Matches, &format_match_key(*number, *has_ended), &[])?;
                 store.trim_records(Table::Matches, 1)
             }
+            Self::Command(command) => command.write_to(store),
             Self::Epoch(epoch) => store.reserve_epoch(epoch.saturating_sub(1)).map(drop),
             Self::EpochLead { end_unix_s } => {
                 store.put_record(Table::EpochLeads, &format!("{end_unix_s:010}"), &[])?;
@@ -103,6 +106,7 @@ impl Record {
                     value: other_value,
                 },
             ) => (group_hash, host_hash) == (other_group, other_host) && value >= other_value,
+            (Self::Command(command), Self::Command(other)) => command.implies(*other),
             _ => self == other,
         }
     }
@@ -128,6 +132,7 @@ pub fn read_state_records(store: &mut dyn Store) -> Result<Vec<Record>, StoreErr
     for (_, text) in store.list_records(Table::BanHolders, "", NO_LIMIT)? {
         records.extend(str::from_utf8(&text).ok().and_then(parse_ban_holder));
     }
+    records.extend(read_commands(store)?.into_iter().map(Record::Command));
     let epoch = store.get_epoch_counter()?;
     records.extend((epoch > 0).then_some(Record::Epoch(epoch)));
     Ok(records)

@@ -20,7 +20,7 @@ use tempfile::NamedTempFile;
 
 use crate::record::{StateSet, format_ban_holder, parse_ban_holder};
 use crate::reserve::{RESERVE_EXTENSION, ReserveFile};
-use crate::{BanArchive, BanRecord, Id, Record, Scope};
+use crate::{BanArchive, BanRecord, CommandRecord, Id, Record, Scope};
 
 // Each holds a format version, so that a release neither reads nor removes another version's files.
 const BAN_EXTENSION: &str = "bans1";
@@ -29,6 +29,7 @@ const MATCH_EXTENSION: &str = "match1";
 const EPOCH_EXTENSION: &str = "epoch1";
 const EPOCH_LEAD_EXTENSION: &str = "lead1";
 const BAN_HOLDERS_EXTENSION: &str = "holders2";
+const COMMAND_EXTENSION: &str = "command1";
 const QUARANTINE_EXTENSION: &str = "quarantine1";
 
 /// Follows the number of a match that has ended.
@@ -133,6 +134,12 @@ impl Spool {
     /// Returns the archive in this spool's directories.
     pub fn open_archive(&self) -> BanArchive {
         BanArchive::new(self.broadcaster_id, self.directories.clone())
+    }
+
+    /// Returns the directories for this stream's report records, in order of preference.
+    pub fn list_report_directories(&self) -> Vec<PathBuf> {
+        let name = format!("reports1{}", self.stream_suffix);
+        Vec::from_iter(self.directories.iter().map(|path| path.join(&name)))
     }
 
     /// Allocates the space for the bans that are written while the disk is full, unless it exists.
@@ -343,6 +350,9 @@ impl Spool {
                 let text = format_ban_holder(*group_hash, *host_hash, *value);
                 format!("{text}{stream}.{BAN_HOLDERS_EXTENSION}")
             }
+            Record::Command(command) => {
+                format!("{}{stream}.{COMMAND_EXTENSION}", command.format_text())
+            }
             Record::EpochLead { end_unix_s } => {
                 format!("{end_unix_s}{stream}.{EPOCH_LEAD_EXTENSION}")
             }
@@ -360,6 +370,7 @@ impl Spool {
             },
             EPOCH_EXTENSION => Record::Epoch(value.parse().ok()?),
             BAN_HOLDERS_EXTENSION => parse_ban_holder(value)?,
+            COMMAND_EXTENSION => Record::Command(CommandRecord::parse_text(value)?),
             EPOCH_LEAD_EXTENSION => Record::EpochLead {
                 end_unix_s: value.parse().ok()?,
             },
@@ -453,12 +464,13 @@ fn log_failure<T>(path: &Path, result: io::Result<T>) -> Option<T> {
     result.inspect_err(log_error).ok()
 }
 
-fn append_checksum(body: &[u8]) -> Vec<u8> {
+/// Returns the content of a spool file for `body`.
+pub fn append_checksum(body: &[u8]) -> Vec<u8> {
     [body, &Sha256::digest(body)[..CHECKSUM_SIZE]].concat()
 }
 
 /// Returns `None` if the checksum is wrong.
-fn remove_checksum(bytes: &[u8]) -> Option<&[u8]> {
+pub fn remove_checksum(bytes: &[u8]) -> Option<&[u8]> {
     let (body, checksum) = bytes.split_last_chunk::<CHECKSUM_SIZE>()?;
     Sha256::digest(body).starts_with(checksum).then_some(body)
 }

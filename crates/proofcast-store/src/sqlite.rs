@@ -157,7 +157,11 @@ impl SqliteStore {
     /// Returns the files with records of `table`. The first takes the writes and has the newest values.
     fn select_databases(&self, table: Table) -> Vec<&Database> {
         match table {
-            Table::BanHolders | Table::EpochLeads | Table::Matches | Table::Revocations => {
+            Table::BanHolders
+            | Table::Commands
+            | Table::EpochLeads
+            | Table::Matches
+            | Table::Revocations => {
                 vec![&self.main]
             }
             Table::Reports => vec![&self.reports, &self.main],

@@ -137,6 +137,7 @@ impl From<Id> for Scope {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Table {
     BanHolders,
+    Commands,
     EpochLeads,
     Matches,
     Reports,
@@ -148,6 +149,7 @@ impl Table {
     pub fn name(self) -> &'static str {
         match self {
             Self::BanHolders => "ban_holders",
+            Self::Commands => "commands",
             Self::EpochLeads => "epoch_leads",
             Self::Matches => "matches",
             Self::Reports => "reports",

@@ -19,6 +19,9 @@ const POLL_INTERVAL: Duration = millis(2_000);
 /// After this long without a block, the viewer accepts the live document of any lineage.
 const LINEAGE_TIMEOUT: Duration = millis(3_000);
 
+/// A request can wait for seconds at a paused origin, so a stalled viewer sends further ones meanwhile.
+const MAX_LIVE_REQUEST_COUNT: usize = 4;
+
 /// The previous, current and next period of the current epoch and of two predecessors.
 const MAX_KEY_COUNT: usize = 9;
 
@@ -40,9 +43,11 @@ pub(crate) struct CacheClient {
     /// Encrypted bodies that arrived before the first keys, each with its arrival time.
     deferred_responses: VecDeque<(FetchId, Bytes, Time)>,
     blocks: BTreeMap<BlockId, BlockRecord>,
-    /// Set after a failed request for the live document.
-    live_retry_token: Option<u32>,
-    live_requested_at: Option<Time>,
+    /// Set after a failed request for the live document of the own lineage, and for that of any.
+    live_retry_tokens: [Option<u32>; 2],
+    last_live_request: Option<(Time, CachePath)>,
+    /// Whether the last live document has asked the viewer to follow another group.
+    is_evacuating: bool,
     block_received_at: Option<Time>,
 }
 
@@ -75,8 +80,9 @@ impl CacheClient {
             keys: VecDeque::new(),
             deferred_responses: VecDeque::new(),
             blocks: BTreeMap::new(),
-            live_retry_token: None,
-            live_requested_at: None,
+            live_retry_tokens: [None; 2],
+            last_live_request: None,
+            is_evacuating: false,
             block_received_at: None,
         }
     }
@@ -90,7 +96,22 @@ impl CacheClient {
         }
     }
 
+    pub fn set_evacuating(&mut self, is_evacuating: bool) {
+        self.is_evacuating = is_evacuating;
+    }
+
+    /// Makes the next request for `block` use a new alias.
+    pub fn record_failure(&mut self, block: BlockId) {
+        self.record_mut(block).failure_count += 1;
+    }
+
     pub fn create_block_request(&mut self, fetch: BlockFetch) -> ViewerEvent {
+        // Under the same path, the cache would queue a repetition behind the fetch that has stalled.
+        if (self.requests.values())
+            .any(|request| matches!(request, Request::Block(other) if *other == fetch))
+        {
+            self.record_failure(fetch.block);
+        }
         let retry_token = self.select_retry_token(fetch.block);
         ViewerEvent::Fetch {
             path: CachePath::Block(fetch.block).to_retry_path(self.stream, retry_token),
@@ -105,27 +126,34 @@ impl CacheClient {
             self.block_received_at
                 .is_some_and(|time| now - time < duration)
         };
-        let interval = if has_block_within(STALLED_POLL_INTERVAL) {
-            POLL_INTERVAL
-        } else {
-            STALLED_POLL_INTERVAL
+        let is_stalled = self.is_evacuating || !has_block_within(STALLED_POLL_INTERVAL);
+        let interval = match is_stalled {
+            true => STALLED_POLL_INTERVAL,
+            false => POLL_INTERVAL,
         };
-        let is_outstanding = self
-            .requests
-            .values()
-            .any(|request| matches!(request, Request::LiveDocument(_)));
-        if is_outstanding
-            || self
-                .live_requested_at
-                .is_some_and(|time| now - time < interval)
-        {
+        let (requested_at, last_path) = self.last_live_request.unzip();
+        // The two documents alternate, because no other group may be available.
+        let needs_other_lineage = (self.is_evacuating || !has_block_within(LINEAGE_TIMEOUT))
+            && last_path != Some(CachePath::Live);
+        let outstanding =
+            Vec::from_iter(self.requests.values().filter_map(|request| match request {
+                Request::LiveDocument(path) => Some(*path),
+                Request::Block(_) => None,
+            }));
+        let path = lineage
+            .filter(|_| !needs_other_lineage || outstanding.contains(&CachePath::Live))
+            .map_or(CachePath::Live, CachePath::LiveOfLineage);
+        let max_count = match is_stalled && lineage.is_some() {
+            true => MAX_LIVE_REQUEST_COUNT,
+            false => 1,
+        };
+        if outstanding.len() >= max_count || requested_at > Some(now - interval) {
             return None;
         }
-        let lineage = lineage.filter(|_| has_block_within(LINEAGE_TIMEOUT));
-        self.live_requested_at = Some(now);
-        let path = lineage.map_or(CachePath::Live, CachePath::LiveOfLineage);
+        self.last_live_request = Some((now, path));
+        let retry_token = self.live_retry_tokens[usize::from(path == CachePath::Live)];
         Some(ViewerEvent::Fetch {
-            path: path.to_retry_path(self.stream, self.live_retry_token),
+            path: path.to_retry_path(self.stream, retry_token),
             range: None,
             request: self.insert_request(Request::LiveDocument(path)),
         })
@@ -166,15 +194,15 @@ impl CacheClient {
                 let contents =
                     body.and_then(|body| fetch.decode_response(self.stream, &body, key).ok());
                 if contents.is_none() {
-                    self.record_mut(fetch.block).failure_count += 1;
+                    self.record_failure(fetch.block);
                 }
                 Some(CacheResponse::Block(fetch, contents))
             }
             Request::LiveDocument(path) => {
-                let index = (self.live_retry_token)
-                    .map_or(0, |token| token.wrapping_add(1) % LIVE_ALIAS_COUNT);
+                let retry_token = &mut self.live_retry_tokens[usize::from(path == CachePath::Live)];
+                let index = retry_token.map_or(0, |token| token.wrapping_add(1) % LIVE_ALIAS_COUNT);
                 let token = (unix_time_s as u32).wrapping_mul(LIVE_ALIAS_COUNT) + index;
-                self.live_retry_token = body.is_none().then_some(token);
+                *retry_token = body.is_none().then_some(token);
                 Some(CacheResponse::LiveDocument(path, body?))
             }
         }
@@ -196,6 +224,7 @@ impl CacheClient {
         self.requests.clear();
         self.blocks.clear();
         self.block_received_at = None;
+        self.is_evacuating = false;
     }
 
     /// Viewers in the same state select the same token, so the cache still merges their requests.
@@ -313,6 +342,18 @@ mod tests {
         let paths = list_paths(0);
         assert_eq!(paths, list_paths(0));
         assert!(paths[0] != paths[1] && paths[1] != paths[2] && paths[1] != list_paths(1)[1]);
+    }
+
+    #[test]
+    fn unanswered_live_request_delays_no_further_poll() {
+        let mut client = CacheClient::new(get_stream());
+        client.record_manifest(Time::ZERO, &verify_manifest(&create_block(0, 0)));
+        let request_times_ms = (400..3_000).step_by(100).filter(|time_ms| {
+            client
+                .poll_live_request(get_time(*time_ms), Some(Epoch(1)))
+                .is_some()
+        });
+        assert_eq!(Vec::from_iter(request_times_ms), [400, 800, 1_200, 1_600]);
     }
 
     #[test]

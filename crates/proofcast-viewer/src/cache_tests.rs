@@ -34,6 +34,7 @@ fn encode_block(sequence: u32) -> Bytes {
 fn encode_live_document(time_ms: u64) -> Bytes {
     let next_sequence = (time_ms / BLOCK_INTERVAL_MS) as u32 + 1;
     let document = LiveDocument {
+        extension: Default::default(),
         certificate: create_epoch_start(1).certificate,
         match_number: MatchNumber(1),
         issued_at_unix_s: UNIX_TIME_S,
@@ -223,4 +224,38 @@ fn held_media_plays_after_a_temporary_refusal_or_the_timeout() {
         assert_eq!(run.early_status.state, expected_state);
         assert_eq!(run.played_sequences, Vec::from_iter(0..BLOCK_COUNT));
     }
+}
+
+#[test]
+fn viewer_gets_past_a_stored_corrupt_body() {
+    let alter_body = |path: &str, body: Option<Bytes>| {
+        let mut bytes = body?.to_vec();
+        if path.ends_with("/40.block.bin") {
+            *bytes.last_mut()? ^= 1;
+        }
+        Some(bytes.into())
+    };
+    let run = run_script(alter_body, None, UNIX_TIME_S);
+    assert_eq!(run.played_sequences, Vec::from_iter(0..BLOCK_COUNT));
+    assert_eq!(run.final_status.counters.skipped_chunk_count, 0);
+}
+
+#[test]
+fn postdated_live_document_needs_the_answer_of_a_splitter() {
+    let unix_time_s = UNIX_TIME_S - LiveDocument::MAX_AGE_S - 1;
+    for reply in [None, Some(&[Refusal::AtCapacity.into()][..])] {
+        let run = run_script(|_, body| body, reply, unix_time_s);
+        assert_eq!(run.played_sequences.is_empty(), reply.is_none());
+    }
+}
+
+/// See journal/cache-replay.md.
+#[test]
+#[should_panic(expected = "SEC-9")]
+fn cache_cannot_replay_the_last_30_s_to_a_viewer_without_a_splitter() {
+    let run = run_script(|_, body| body, None, UNIX_TIME_S + LiveDocument::MAX_AGE_S);
+    assert!(
+        run.played_sequences.is_empty(),
+        "SEC-9: an ended match plays"
+    );
 }

@@ -343,7 +343,7 @@ impl Viewer {
         }
         self.session.advance_search(now, &mut self.random);
         self.session
-            .maintain_media_connections(now, self.media.requests().count_media_connections());
+            .maintain_media_connections(now, self.media.requests().count_media_connections(now));
         self.route_session_events(now);
         let paths = self.session.paths();
         if let (None, Some(cache)) = (paths, &mut self.cache) {
@@ -471,6 +471,9 @@ impl Viewer {
                             .as_mut()
                             .map(|cache| cache.create_block_request(fetch)),
                     );
+                }
+                PipelineEvent::FetchRejected(block) => {
+                    (self.cache.iter_mut()).for_each(|cache| cache.record_failure(block))
                 }
                 PipelineEvent::PingRequested(urgency) => self.session.request_ping(urgency),
             }
@@ -616,8 +619,15 @@ impl ViewerProtocol for Viewer {
             Some(CacheResponse::LiveDocument(path, body)) => {
                 let revocations = self.session.epochs().revocations();
                 if let Ok(live) = VerifiedLiveDocument::verify(&body, revocations, unix_time_s) {
-                    self.session
-                        .handle_live_document(now, &live, path == CachePath::Live);
+                    if (self.session).handle_live_document(
+                        now,
+                        unix_time_s,
+                        &live,
+                        path == CachePath::Live,
+                    ) && let Some(cache) = &mut self.cache
+                    {
+                        cache.set_evacuating(live.extension.is_evacuating);
+                    }
                     self.route_session_events(now);
                 }
             }

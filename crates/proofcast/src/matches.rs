@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use proofcast_node::records::{read_match_state, write_record};
-use proofcast_splitter::{DurableRecord, MatchState, decode_group_status};
+use proofcast_node::records::{read_match_state, write_match_command};
+use proofcast_node::report::has_final_figures;
+use proofcast_splitter::{MatchState, decode_group_status};
 use proofcast_store::Store;
 
 use crate::stream_arguments::StreamArguments;
@@ -17,6 +18,9 @@ pub const GROUP_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Exceeds two complete end sequences at the longest play deadline.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A splitter writes its figures once a second.
+const FINAL_FIGURES_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -39,11 +43,13 @@ fn start_match(store: &mut dyn Store) -> anyhow::Result<()> {
     let state = read_match_state(store)?;
     if !state.has_ended {
         ensure_stream_exists(store).context("no match has ended, and the first needs no start")?;
+        // After a restore of the store, the splitters may know that this match has ended.
+        write_match_command(store, state)?;
         println!("match {} has already started", state.number.0);
         return Ok(());
     }
     let state = state.into_started();
-    write_record(store, DurableRecord::Match(state))?;
+    write_match_command(store, state)?;
     println!("match {} has started", state.number.0);
     Ok(())
 }
@@ -51,7 +57,7 @@ fn start_match(store: &mut dyn Store) -> anyhow::Result<()> {
 fn end_match(store: &mut dyn Store) -> anyhow::Result<()> {
     ensure_stream_exists(store)?;
     let state = read_match_state(store)?.into_ended();
-    write_record(store, DurableRecord::Match(state))?;
+    write_match_command(store, state)?;
     println!("match {} has ended", state.number.0);
     wait_for_groups(store, state).context("the end is stored, but not every group has confirmed it")
 }
@@ -101,8 +107,15 @@ fn wait_for_groups(store: &mut dyn Store, state: MatchState) -> anyhow::Result<(
         );
         std::thread::sleep(POLL_INTERVAL);
     }
+    let confirmed_at = Instant::now();
     for (name, (record, _)) in &groups {
         if is_confirmation(record) {
+            // A group of an earlier release does not mark its last figures.
+            while confirmed_at.elapsed() < FINAL_FIGURES_TIMEOUT
+                && !has_final_figures(store, state.number, name)?
+            {
+                std::thread::sleep(POLL_INTERVAL);
+            }
             println!("group {name:?}: all viewers have left");
         } else {
             println!("group {name:?}: not running, or cut off from the store");

@@ -117,6 +117,7 @@ async fn run_splitter(
     let origin_counters = origin.as_ref().map(|origin| origin.counters().clone());
     let key = options.config.certificate.subject;
     info!("release {}, splitter key {key}", env!("CARGO_PKG_VERSION"));
+    let report_directories = options.spool.list_report_directories();
     let mut driver = SplitterDriver::new(SystemNetwork, options)?;
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     proofcast_node::heap::spawn_heap_trimmer({
@@ -145,7 +146,11 @@ async fn run_splitter(
         store: admin_store,
         origin_counters,
     }));
-    let recorder = RecorderThread::spawn(config.open_store()?, driver.subscribe_status());
+    let recorder = RecorderThread::spawn(
+        config.open_store()?,
+        report_directories,
+        driver.subscribe_status(),
+    );
     let result = driver.run(input, shutdown, log_event).await;
     recorder.stop_recording().await;
     Ok(result?)

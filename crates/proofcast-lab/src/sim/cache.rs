@@ -35,6 +35,7 @@ pub(super) struct Cache {
 
 struct Entry {
     path: CachePath,
+    serves_any_lineage: bool,
     origin: Node,
     /// Emptied once no peer can read it.
     body: Bytes,
@@ -57,6 +58,13 @@ impl Cache {
     }
 
     pub fn insert_publication(&self, now: Time, origin: Node, publication: Publication) {
+        let serves_any_lineage = matches!(
+            publication,
+            Publication::LiveDocument {
+                serves_any_lineage: true,
+                ..
+            }
+        );
         let (path, body) = match publication {
             Publication::Block { certificate, block } => (
                 CachePath::Block(block.header.block),
@@ -79,6 +87,7 @@ impl Cache {
             Entry {
                 path,
                 origin,
+                serves_any_lineage,
                 body,
                 filled_byte_count: 0,
             },
@@ -97,11 +106,7 @@ impl Cache {
         let mut entries = lock_mutex(&self.entries);
         let (_, entry) =
             (entries.range_mut((now - retention, 0)..=(now, usize::MAX))).rfind(|(_, entry)| {
-                entry.path == path
-                    || matches!(
-                        (path, entry.path),
-                        (CachePath::Live, CachePath::LiveOfLineage(_))
-                    )
+                entry.path == path || (path == CachePath::Live && entry.serves_any_lineage)
             })?;
         entry.filled_byte_count = entry.body.len() as u64;
         Some(entry.body.clone())

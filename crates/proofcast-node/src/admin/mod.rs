@@ -10,21 +10,27 @@ mod tests;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get, post};
 use axum::{Json, Router, middleware};
-use proofcast_splitter::{Readiness, SplitterRole, SplitterStatus};
+use proofcast_splitter::{Readiness, SplitterRole, SplitterStatus, decode_group_status};
 use proofcast_store::Store;
 use tokio::net::TcpListener;
 use tokio::sync::{Mutex, watch};
 
 use self::access::{AccessPolicy, MIN_TOKEN_LENGTH};
 pub use self::bans::BanSummary;
+use self::bans::{SharedStore, query_store};
 use crate::http_server::serve_http;
 use crate::origin::OriginCounters;
+
+/// A drain is answered once the store has it, or after this long, by when the spool has.
+const DRAIN_WRITE_TIMEOUT: Duration = Duration::from_millis(500);
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// A bound admin port. Binding is separate from serving so that a splitter fails before it starts.
 pub struct AdminServer {
@@ -109,11 +115,11 @@ impl AdminServer {
             .route("/api/status", get(get_status))
             .route(
                 "/api/drain",
-                build_drain_route(context.is_draining.clone(), true),
+                build_drain_route(context.is_draining.clone(), store.clone(), true),
             )
             .route(
                 "/api/undrain",
-                build_drain_route(context.is_draining, false),
+                build_drain_route(context.is_draining, store.clone(), false),
             )
             .merge(bans::build_router(store.clone()))
             .merge(report::build_router(store))
@@ -189,6 +195,7 @@ fn build_asset_route<S: Clone + Send + Sync + 'static>(
 
 fn build_drain_route(
     sender: watch::Sender<bool>,
+    store: SharedStore,
     is_draining: bool,
 ) -> MethodRouter<watch::Receiver<SplitterStatus>> {
     post(move |State(status): StatusState| async move {
@@ -198,8 +205,24 @@ fn build_drain_route(
             return Err((StatusCode::CONFLICT, message));
         }
         sender.send_replace(is_draining);
+        let group_name = status.borrow().group.name.clone();
+        let write = wait_for_stored_drain(store, &group_name, is_draining);
+        let _ = tokio::time::timeout(DRAIN_WRITE_TIMEOUT, write).await;
         Ok(Json(serde_json::json!({ "is_draining": is_draining })))
     })
+}
+
+async fn wait_for_stored_drain(store: SharedStore, group_name: &str, is_draining: bool) {
+    loop {
+        tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+        let groups = query_store(store.clone(), |store| Ok(store.list_groups()?)).await;
+        if (groups.iter().flatten())
+            .filter_map(|group| decode_group_status(&group.record))
+            .any(|status| status.name == group_name && status.is_draining == is_draining)
+        {
+            return;
+        }
+    }
 }
 
 async fn add_security_headers(response: Response) -> impl IntoResponse {

@@ -422,10 +422,11 @@ fn dashboard_alerts_on_the_faults_of_every_group() {
     let mut west = build_group("west", 9);
     (west.stream_idle_ms, west.splitters[1].state) = (Some(15_000), None);
     status.other_groups = vec![west];
-    status.stale_groups = [("north", Some(20_000)), ("south", None)]
+    status.stale_groups = [("north", Some(20_000)), ("south", None), ("listed", None)]
         .map(|(name, record_age_ms)| StaleGroup {
             record_age_ms,
             last_status: build_group(name, 100),
+            is_configured: name == "listed",
         })
         .to_vec();
     assert_dashboard(
@@ -438,6 +439,7 @@ fn dashboard_alerts_on_the_faults_of_every_group() {
             "Group east: no standby is ready to take over.",
             "Group west: the stream has had no media for 15 s.",
             "Group west: splitter west:2 is unreachable.",
+            "Group listed: no splitter has reported since this one started.",
             "Group north: no splitter has reported for 20 s.",
             ">silent for 7 s<",
             ">no feed<",

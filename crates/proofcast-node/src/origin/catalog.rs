@@ -38,6 +38,7 @@ pub(super) enum Lookup {
 struct LiveEdge {
     lineage: Epoch,
     next_block: Option<BlockId>,
+    serves_any_lineage: bool,
     body: Bytes,
     published_at: Instant,
 }
@@ -62,6 +63,7 @@ impl Catalog {
             }
             Publication::LiveDocument {
                 lineage,
+                serves_any_lineage,
                 next_block,
                 body,
             } => {
@@ -69,6 +71,7 @@ impl Catalog {
                     lineage,
                     next_block,
                     body,
+                    serves_any_lineage,
                     published_at: now,
                 });
             }
@@ -100,7 +103,7 @@ impl Catalog {
             }
             // Only members have the keys, and they need no live document.
             _ if self.key_schedule.is_some() => Lookup::Missing,
-            (CachePath::Live, _) => Lookup::Found(edge.body.clone()),
+            (CachePath::Live, _) if edge.serves_any_lineage => Lookup::Found(edge.body.clone()),
             (CachePath::LiveOfLineage(lineage), _) if lineage == edge.lineage => {
                 Lookup::Found(edge.body.clone())
             }

@@ -39,6 +39,7 @@ fn publish_block(service: &OriginService, sequence: u32) {
     service.apply_update(OriginUpdate::Publication(Publication::LiveDocument {
         lineage: EPOCH,
         next_block: Some(header.block.get_next()),
+        serves_any_lineage: true,
         body: Bytes::from("live"),
     }));
 }

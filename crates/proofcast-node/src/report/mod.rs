@@ -2,9 +2,12 @@
 
 mod record;
 mod recorder;
+mod spool;
 mod summary;
 #[cfg(test)]
 mod tests;
+mod writer;
 
+pub use self::record::has_final_figures;
 pub use self::recorder::RecorderThread;
 pub use self::summary::{Figures, MatchReport, TimelineEntry};

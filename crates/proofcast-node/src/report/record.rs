@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::AddAssign;
 
+use data_encoding::HEXLOWER;
 use proofcast_proto::MatchNumber;
 use proofcast_proto::wire::{decode_message, encode_message};
 use proofcast_store::{Store, StoreError, Table};
@@ -63,6 +64,35 @@ impl Record {
         )
     }
 
+    /// A group writes a record without samples under this key, after its last figures of the match.
+    pub fn format_final_key(number: MatchNumber, group_name: &str) -> String {
+        format!(
+            "{}final/{}",
+            format_prefix(number),
+            HEXLOWER.encode(group_name.as_bytes())
+        )
+    }
+
+    /// Returns whether `bytes` has figures that `stored_bytes`, another version of the record, lacks.
+    pub fn is_later_version(bytes: &[u8], stored_bytes: Option<&[u8]>) -> bool {
+        // Every update adds a sample or raises a count.
+        let get_version = |bytes| {
+            let samples = Self::decode(bytes)?.samples;
+            let sums = samples.iter().map(|Sample { counts, .. }| {
+                [
+                    counts.active_ms,
+                    counts.viewer_second_count,
+                    counts.sent_byte_count,
+                ]
+                .map(u128::from)
+                .iter()
+                .sum::<u128>()
+            });
+            Some((samples.len(), sums.sum::<u128>()))
+        };
+        get_version(bytes) > stored_bytes.and_then(get_version)
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let sources = Vec::from_iter(self.samples.iter().map(|sample| &sample.counts.sources));
         encode_message(&(FORMAT_VERSION, self, sources)).into()
@@ -82,22 +112,43 @@ impl Record {
 }
 
 pub fn read_records(store: &mut dyn Store, number: MatchNumber) -> Result<Vec<Record>, StoreError> {
-    let (prefix, mut records) = (format_prefix(number), Vec::new());
-    let mut previous_key = prefix.clone();
+    let prefix = format_prefix(number);
+    let rows = read_rows(store, &prefix, |key| key.starts_with(&prefix))?;
+    Result::from_iter(rows.iter().map(|(key, bytes)| {
+        Record::decode(bytes).ok_or_else(|| {
+            StoreError::Corrupt(format!(
+                "report record {key:?} is not in format version 1 or {FORMAT_VERSION}"
+            ))
+        })
+    }))
+}
+
+/// Returns whether the group has stored its last figures of the match `number`.
+pub fn has_final_figures(
+    store: &mut dyn Store,
+    number: MatchNumber,
+    group_name: &str,
+) -> Result<bool, StoreError> {
+    let prefix = Record::format_final_key(number, "");
+    let rows = read_rows(store, &prefix, |key| key.starts_with(&prefix))?;
+    Ok(rows.contains_key(&Record::format_final_key(number, group_name)))
+}
+
+/// Returns the encoded records after `previous_key`, up to the first whose key fails `is_included`.
+pub fn read_rows(
+    store: &mut dyn Store,
+    previous_key: &str,
+    is_included: impl Fn(&str) -> bool,
+) -> Result<BTreeMap<String, Vec<u8>>, StoreError> {
+    let mut rows = BTreeMap::<String, Vec<u8>>::new();
     loop {
-        let mut page = store.list_records(Table::Reports, &previous_key, PAGE_SIZE)?;
-        page.retain(|(key, _)| key.starts_with(&prefix));
+        let previous_key = rows.keys().next_back().map_or(previous_key, String::as_str);
+        let mut page = store.list_records(Table::Reports, previous_key, PAGE_SIZE)?;
+        page.retain(|(key, _)| is_included(key));
         let is_last = page.len() < PAGE_SIZE;
-        for (key, bytes) in page {
-            records.push(Record::decode(&bytes).ok_or_else(|| {
-                StoreError::Corrupt(format!(
-                    "report record {key:?} is not in format version 1 or {FORMAT_VERSION}"
-                ))
-            })?);
-            previous_key = key;
-        }
+        rows.extend(page);
         if is_last {
-            return Ok(records);
+            return Ok(rows);
         }
     }
 }

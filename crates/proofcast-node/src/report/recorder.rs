@@ -1,36 +1,37 @@
 //! Turns a splitter's status into report records.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant, SystemTime};
 
 use proofcast_proto::MatchNumber;
 use proofcast_splitter::{SplitterCounters, SplitterRole, SplitterStatus};
-use proofcast_store::{Store, StoreError, Table};
+use proofcast_store::Store;
 use tokio::sync::{oneshot, watch};
 
 use super::record::{Counts, Record, SAMPLE_INTERVAL_S, Sample, SourceCounts};
+use super::spool::ReportSpool;
+use super::writer::{RecordUpdate, RecordWriter};
+use crate::clock::get_unix_time;
 
 /// A crash loses the figures of this long.
 const WRITE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A backup of a SQLite store during a match lacks the figures of this long. Each checkpoint takes the
-/// lock that bans need, so it does not follow every write.
-const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
-
 /// Bounds by how much an unavailable store delays the exit.
 const FINAL_WRITE_TIMEOUT: Duration = Duration::from_millis(500);
-
-/// Per stream: about 40 MB, or 1,600 hours of one group.
-const MAX_STORED_RECORD_COUNT: usize = 20_000;
-
-/// Outlasts an outage of the store of one day.
-const MAX_UNWRITTEN_RECORD_COUNT: usize = 288;
 
 /// Media counts as flowing for this long after a block with any.
 const MAX_STREAM_IDLE_MS: u64 = 1_000;
 
-/// Runs a [`Recorder`] on its own thread, so that its writes never delay a ban.
+/// Viewers move to another group once their splitter has been silent for this long.
+const MIN_PAUSE_DURATION: Duration = Duration::from_secs(3);
+
+/// The pings that were queued during a pause make their senders count for up to this long after it.
+const MAX_PING_LIFETIME: Duration = Duration::from_secs(4);
+
+/// Samples the status on one thread and writes to the store on another, so that neither a ban nor a
+/// sample waits for those writes.
 pub struct RecorderThread {
     stop_sender: mpsc::Sender<()>,
     completion: oneshot::Receiver<()>,
@@ -41,41 +42,37 @@ pub(super) struct Recorder {
     previous_status: SplitterStatus,
     /// The latest match that has had media.
     live_match: Option<MatchNumber>,
-    /// By key: the newest record, and older ones that await their last write.
-    records: BTreeMap<String, Record>,
-    has_changes: bool,
-    needs_trim: bool,
-    /// Whether the store may have records that no checkpoint covers.
-    needs_checkpoint: bool,
-    /// The time until the next checkpoint is due.
-    checkpoint_delay: Duration,
+    /// The latest match whose last figures have been recorded.
+    finished_match: Option<MatchNumber>,
+    /// The match that still had members when the current one became known.
+    previous_match: Option<MatchNumber>,
+    /// The key and the newest record of each of the last two matches.
+    records: BTreeMap<MatchNumber, (String, Record)>,
+    /// For how much longer the audience is unknown after a pause.
+    audience_delay: Duration,
 }
 
 impl RecorderThread {
-    pub fn spawn(mut store: Box<dyn Store>, status: watch::Receiver<SplitterStatus>) -> Self {
+    /// `spool_directories` are in order of preference.
+    pub fn spawn(
+        mut store: Box<dyn Store>,
+        spool_directories: Vec<PathBuf>,
+        status: watch::Receiver<SplitterStatus>,
+    ) -> Self {
         let (stop_sender, stop_receiver) = mpsc::channel();
+        let (update_sender, updates) = mpsc::channel();
         let (completion_sender, completion) = oneshot::channel();
+        let spool = ReportSpool::new(spool_directories);
+        let mut writer = RecordWriter::new(spool.clone());
+        std::thread::spawn(move || sample_status(status, &spool, &stop_receiver, &update_sender));
         std::thread::spawn(move || {
-            let mut recorder = Recorder::new(rand::random());
-            let (mut sampled_at, mut is_running, mut is_failing) = (Instant::now(), true, false);
-            while is_running {
-                // Sampling at whole seconds gives every process the same interval boundaries.
-                let timeout = WRITE_INTERVAL
-                    - Duration::new(
-                        0,
-                        crate::clock::get_unix_time(SystemTime::now()).subsec_nanos(),
-                    );
-                is_running = stop_receiver.recv_timeout(timeout) == Err(RecvTimeoutError::Timeout);
-                let elapsed = std::mem::replace(&mut sampled_at, Instant::now()).elapsed();
-                recorder.record_status(
-                    crate::clock::get_unix_time(SystemTime::now()).as_secs(),
-                    elapsed,
-                    status.borrow().clone(),
-                );
-                if !is_running {
-                    recorder.checkpoint_delay = Duration::ZERO;
-                }
-                let result = recorder.write_records(&mut *store);
+            let mut is_failing = false;
+            while let Ok(update) = updates.recv() {
+                writer.queue_update(update);
+                updates
+                    .try_iter()
+                    .for_each(|update| writer.queue_update(update));
+                let result = writer.write_records(&mut *store);
                 if !is_failing && let Err(error) = &result {
                     tracing::warn!("cannot write the match's figures, retrying: {error}");
                 }
@@ -96,33 +93,102 @@ impl RecorderThread {
     }
 }
 
+fn sample_status(
+    mut status: watch::Receiver<SplitterStatus>,
+    spool: &ReportSpool,
+    stop_receiver: &mpsc::Receiver<()>,
+    updates: &mpsc::Sender<RecordUpdate>,
+) {
+    let mut recorder = Recorder::new(rand::random());
+    let (mut sampled_at, mut is_running, mut is_failing) = (Instant::now(), true, false);
+    while is_running {
+        // Sampling at whole seconds gives every process the same interval boundaries.
+        let timeout =
+            WRITE_INTERVAL - Duration::new(0, get_unix_time(SystemTime::now()).subsec_nanos());
+        is_running = stop_receiver.recv_timeout(timeout) == Err(RecvTimeoutError::Timeout);
+        // A stall of the main thread alone counts as a pause too.
+        if is_running && status.has_changed().is_ok_and(|has_changed| !has_changed) {
+            continue;
+        }
+        let elapsed = std::mem::replace(&mut sampled_at, Instant::now()).elapsed();
+        let current = status.borrow_and_update().clone();
+        let mut update =
+            recorder.record_status(get_unix_time(SystemTime::now()).as_secs(), elapsed, current);
+        update.is_continuing &= is_running;
+        let records = update.records.clone();
+        let _ = updates.send(update);
+        for (key, bytes) in records {
+            let result = spool.write_record(&key, &bytes);
+            if !is_failing && let Err(error) = &result {
+                tracing::warn!("cannot keep a local copy of the match's figures: {error}");
+            }
+            is_failing = result.is_err();
+        }
+    }
+}
+
 impl Recorder {
     pub fn new(process_id: u64) -> Self {
         Self {
             process_id,
             previous_status: SplitterStatus::default(),
             live_match: None,
+            finished_match: None,
+            previous_match: None,
             records: BTreeMap::new(),
-            has_changes: false,
-            needs_trim: false,
-            needs_checkpoint: true,
-            checkpoint_delay: Duration::ZERO,
+            audience_delay: Duration::ZERO,
         }
     }
 
     /// Records the changes during `elapsed`. A standby, and a splitter between matches, records nothing.
-    pub fn record_status(&mut self, unix_s: u64, elapsed: Duration, status: SplitterStatus) {
+    pub fn record_status(
+        &mut self,
+        unix_s: u64,
+        elapsed: Duration,
+        status: SplitterStatus,
+    ) -> RecordUpdate {
         let previous = std::mem::replace(&mut self.previous_status, status.clone());
         let (group, state) = (&status.group, status.group.match_state);
-        // Only the active splitter of a running match has further figures to wait for.
-        let is_continuing = status.role == SplitterRole::Active
-            && !state.has_ended
-            && self.live_match == Some(state.number);
-        self.checkpoint_delay = match is_continuing {
-            true => self.checkpoint_delay.saturating_sub(elapsed),
-            false => Duration::ZERO,
+        let is_active = status.role == SplitterRole::Active;
+        let mut update = RecordUpdate {
+            records: BTreeMap::new(),
+            elapsed,
+            is_continuing: is_active && !state.has_ended && self.live_match == Some(state.number),
         };
-        let counts = count_changes(&previous, &status, elapsed);
+        self.audience_delay = match elapsed >= MIN_PAUSE_DURATION {
+            true => MAX_PING_LIFETIME,
+            false => self.audience_delay.saturating_sub(elapsed),
+        };
+        let active_ms = match is_active && self.audience_delay.is_zero() {
+            true => elapsed.as_millis() as u64,
+            false => 0,
+        };
+        let mut audience =
+            (status.viewer_count).saturating_sub(status.silent_viewer_count + group.monitor_count);
+        let mut counts = count_changes(&previous, &status);
+
+        // The counters do not tell the matches apart. A new viewer's first 3 s do not count, so nearly
+        // all seconds are those of the earlier match while that has members.
+        let mut had_earlier_members = previous.previous_match_viewer_count > 0;
+        if previous.group.match_state.number < state.number {
+            self.previous_match =
+                Some(previous.group.match_state.number).filter(|_| previous.viewer_count > 0);
+            had_earlier_members = true;
+        }
+        if is_active
+            && (had_earlier_members || status.previous_match_viewer_count > 0)
+            && let Some(number) = self.previous_match
+        {
+            let later_count = status.viewer_count - status.previous_match_viewer_count;
+            let earlier_counts = Counts {
+                active_ms,
+                audience_ms: active_ms * audience.saturating_sub(later_count) as u64,
+                ..std::mem::take(&mut counts)
+            };
+            audience = audience.min(later_count);
+            (update.records).extend([self.add_counts(number, &group.name, unix_s, earlier_counts)]);
+        }
+
         let is_flowing = !state.has_ended
             && (group.stream_idle_ms).is_some_and(|idle_ms| idle_ms <= MAX_STREAM_IDLE_MS);
         if is_flowing || counts.viewer_second_count > 0 {
@@ -132,75 +198,59 @@ impl Recorder {
             status.role == SplitterRole::Active && (is_flowing || status.viewer_count > 0)
         });
         // Viewers that missed the end of the match report their last seconds without being admitted.
-        if self.live_match != Some(state.number) || !(is_serving || counts.viewer_second_count > 0)
+        if self.live_match == Some(state.number) && (is_serving || counts.viewer_second_count > 0) {
+            (counts.active_ms, counts.audience_ms) = (active_ms, active_ms * audience as u64);
+            (update.records).extend([self.add_counts(state.number, &group.name, unix_s, counts)]);
+        }
+        if is_active
+            && state.has_ended
+            && status.viewer_count == 0
+            && self.finished_match.replace(state.number) != Some(state.number)
         {
-            return;
+            let key = Record::format_final_key(state.number, &group.name);
+            update.records.insert(key, Record::default().encode());
         }
+        update
+    }
 
-        let key = Record::format_key(state.number, unix_s, self.process_id);
-        if (self.records.last_key_value()).is_some_and(|(newest_key, _)| key < *newest_key) {
-            // The clock was set back, and `key` may name a record that is already complete.
-            return self.add_counts_to_newest_record(unix_s, counts);
-        }
-        self.records.entry(key).or_insert_with(|| {
-            self.needs_trim = true;
-            Record {
-                group_name: group.name.clone(),
-                samples: Vec::new(),
-            }
-        });
-        if self.records.len() > MAX_UNWRITTEN_RECORD_COUNT {
+    /// Returns the key and the encoding of the record that has changed.
+    fn add_counts(
+        &mut self,
+        number: MatchNumber,
+        group_name: &str,
+        unix_s: u64,
+        counts: Counts,
+    ) -> (String, Vec<u8>) {
+        if self.records.len() > 2 {
             self.records.pop_first();
         }
-        self.add_counts_to_newest_record(unix_s, counts);
-    }
-
-    pub fn write_records(&mut self, store: &mut dyn Store) -> Result<(), StoreError> {
-        while self.has_changes
-            && let Some((key, record)) = self.records.first_key_value()
-        {
-            store.put_record(Table::Reports, key, &record.encode())?;
-            self.needs_checkpoint = true;
-            self.has_changes = self.records.len() > 1;
-            if self.has_changes {
-                self.records.pop_first();
-            }
+        let (key, record) = self.records.entry(number).or_default();
+        // After the clock was set back, the current key may name a record that is already complete.
+        let current_key = Record::format_key(number, unix_s, self.process_id);
+        if current_key > *key {
+            *key = current_key;
+            *record = Record {
+                group_name: group_name.to_owned(),
+                samples: Vec::new(),
+            };
         }
-        if self.needs_checkpoint && (self.needs_trim || self.checkpoint_delay.is_zero()) {
-            store.checkpoint_reports()?;
-            (self.needs_checkpoint, self.checkpoint_delay) = (false, CHECKPOINT_INTERVAL);
-        }
-        if self.needs_trim {
-            store.trim_records(Table::Reports, MAX_STORED_RECORD_COUNT)?;
-            self.needs_trim = false;
-        }
-        Ok(())
-    }
-
-    fn add_counts_to_newest_record(&mut self, unix_s: u64, counts: Counts) {
         let start_unix_s = unix_s - unix_s % SAMPLE_INTERVAL_S;
-        if let Some(record) = self.records.values_mut().next_back() {
-            match record.samples.last_mut() {
-                Some(sample) if sample.start_unix_s == start_unix_s => sample.counts += counts,
-                _ => record.samples.push(Sample {
-                    start_unix_s,
-                    counts,
-                }),
-            }
-            self.has_changes = true;
+        match record.samples.last_mut() {
+            Some(sample) if sample.start_unix_s == start_unix_s => sample.counts += counts,
+            _ => record.samples.push(Sample {
+                start_unix_s,
+                counts,
+            }),
         }
+        (key.clone(), record.encode())
     }
 }
 
-fn count_changes(previous: &SplitterStatus, current: &SplitterStatus, elapsed: Duration) -> Counts {
+/// Leaves the audience and its duration at 0.
+fn count_changes(previous: &SplitterStatus, current: &SplitterStatus) -> Counts {
     let get_increase = |read_counter: fn(&SplitterCounters) -> u64| {
         read_counter(&current.group.counters) - read_counter(&previous.group.counters)
     };
-    let active_ms = match current.role {
-        SplitterRole::Active => elapsed.as_millis() as u64,
-        SplitterRole::Standby => 0,
-    };
-    let audience = current.viewer_count - current.group.monitor_count;
     let previous_seconds = &previous.group.counters.viewer_seconds_by_path;
     let seconds_by_path =
         (current.group.counters.viewer_seconds_by_path.iter()).map(|(path, count)| {
@@ -210,8 +260,8 @@ fn count_changes(previous: &SplitterStatus, current: &SplitterStatus, elapsed: D
             )
         });
     Counts {
-        active_ms,
-        audience_ms: active_ms * audience as u64,
+        active_ms: 0,
+        audience_ms: 0,
         viewer_second_count: get_increase(|counters| counters.viewer_millisecond_count / 1_000),
         errored_second_count: get_increase(|counters| counters.errored_viewer_second_count),
         due_byte_count: get_increase(|counters| counters.due_media_byte_count),

@@ -6,10 +6,14 @@ use proofcast_splitter::{SplitterRole, SplitterStatus};
 use proofcast_store::{Fault, MemoryStore, Store, Table};
 
 use super::recorder::Recorder;
-use super::{Figures, MatchReport};
+use super::spool::ReportSpool;
+use super::writer::RecordWriter;
+use super::{Figures, MatchReport, has_final_figures};
 
 struct Process {
     recorder: Recorder,
+    spool: ReportSpool,
+    writer: RecordWriter,
     status: SplitterStatus,
 }
 
@@ -23,7 +27,36 @@ impl Process {
         status.group.name = group_name.to_owned();
         status.group.stream_idle_ms = Some(0);
         let recorder = Recorder::new(rand::random());
-        Self { recorder, status }
+        let writer = RecordWriter::new(ReportSpool::default());
+        Self {
+            recorder,
+            spool: ReportSpool::default(),
+            writer,
+            status,
+        }
+    }
+
+    fn with_spool(self, directory: &std::path::Path) -> Self {
+        let spool = ReportSpool::new(vec![directory.to_owned()]);
+        let writer = RecordWriter::new(spool.clone());
+        Self {
+            spool,
+            writer,
+            ..self
+        }
+    }
+
+    fn record_sample(&mut self, store: &mut MemoryStore, unix_s: u64, elapsed_s: u64) {
+        let update = (self.recorder).record_status(
+            unix_s,
+            Duration::from_secs(elapsed_s),
+            self.status.clone(),
+        );
+        for (key, bytes) in &update.records {
+            self.spool.write_record(key, bytes).unwrap();
+        }
+        self.writer.queue_update(update);
+        let _ = self.writer.write_records(store);
     }
 
     fn run_seconds(&mut self, store: &mut MemoryStore, unix_seconds: Range<u64>) {
@@ -32,8 +65,7 @@ impl Process {
             counters.viewer_millisecond_count += 1_000 * self.status.viewer_count as u64;
             counters.due_media_byte_count += 4 * self.status.viewer_count as u64;
             counters.sent_datagram_byte_count += self.status.viewer_count as u64;
-            (self.recorder).record_status(unix_s, Duration::from_secs(1), self.status.clone());
-            let _ = self.recorder.write_records(store);
+            self.record_sample(store, unix_s, 1);
         }
     }
 }
@@ -166,5 +198,87 @@ fn seconds_that_are_reported_after_the_end_are_recorded() {
     assert_eq!(
         read_report(store, 1).unwrap().totals.errored_second_count,
         30
+    );
+}
+
+#[test]
+fn viewers_that_move_during_a_pause_count_once() {
+    for (paused_at, pause_s) in
+        (20..30).flat_map(|time| (4..30).map(move |pause_s| (time, pause_s)))
+    {
+        let (store, resumed_at) = (&mut MemoryStore::new(), paused_at + pause_s);
+        let (mut main, mut east) = (Process::new("main", 600), Process::new("east", 0));
+        main.run_seconds(store, 0..paused_at);
+        east.run_seconds(store, 0..paused_at + 3);
+        east.status.viewer_count = 600;
+        east.run_seconds(store, paused_at + 3..80);
+        main.record_sample(store, resumed_at, pause_s + 1);
+        // The queued pings count for 3 s, and the members time out later.
+        main.run_seconds(store, resumed_at + 1..resumed_at + 4);
+        main.status.silent_viewer_count = 600;
+        main.run_seconds(store, resumed_at + 4..80);
+        let peak = read_report(store, 1).unwrap().totals.peak_viewer_count;
+        assert_eq!(peak, Some(600), "{pause_s} s from {paused_at}");
+    }
+}
+
+#[test]
+fn members_that_outlast_the_next_start_count_in_their_own_match() {
+    let (store, mut process) = (&mut MemoryStore::new(), Process::new("main", 30));
+    process.run_seconds(store, 0..20);
+    process.status.group.match_state.number = MatchNumber(2);
+    process.status.previous_match_viewer_count = 30;
+    process.run_seconds(store, 20..25);
+    (
+        process.status.viewer_count,
+        process.status.previous_match_viewer_count,
+    ) = (0, 0);
+    process.status.group.counters.viewer_millisecond_count += 7_000;
+    process.run_seconds(store, 25..40);
+    let figures = [1, 2].map(|number| {
+        let totals = read_report(store, number).unwrap().totals;
+        (totals.peak_viewer_count, totals.viewer_second_count)
+    });
+    assert_eq!(figures, [(Some(30), 757), (Some(0), 0)]);
+}
+
+#[test]
+fn figures_are_final_only_once_the_last_sample_is_stored() {
+    let (store, mut process) = (&mut MemoryStore::new(), Process::new("main", 3));
+    process.run_seconds(store, 0..5);
+    process.status.group.match_state.has_ended = true;
+    for (unix_s, viewer_count) in [(5, 3), (6, 0)] {
+        process.status.viewer_count = viewer_count;
+        process.status.group.counters.sent_datagram_byte_count += 100;
+        process.record_sample(store, unix_s, 1);
+        let results =
+            ["main", "east"].map(|name| has_final_figures(store, MatchNumber(1), name).unwrap());
+        assert_eq!(results, [viewer_count == 0, false]);
+    }
+    assert_eq!(read_report(store, 1).unwrap().totals.sent_byte_count, 215);
+}
+
+#[test]
+fn figures_outlast_a_stop_in_a_store_outage_and_a_restore() {
+    let (store, directory) = (&mut MemoryStore::new(), tempfile::tempdir().unwrap());
+    let create_process = || Process::new("main", 1).with_spool(directory.path());
+    let mut process = create_process();
+    process.run_seconds(store, 280..290);
+    store.set_fault(Some(Fault::Down));
+    for start_s in (300..3_000).step_by(300) {
+        process.run_seconds(store, start_s - 10..start_s);
+    }
+    store.set_fault(None);
+    let mut process = create_process();
+    process.run_seconds(store, 3_000..3_010);
+    assert_eq!(
+        read_report(store, 1).unwrap().totals.viewer_second_count,
+        110
+    );
+    store.restore_backup(&Default::default());
+    process.run_seconds(store, 3_010..3_020);
+    assert_eq!(
+        read_report(store, 1).unwrap().totals.viewer_second_count,
+        120
     );
 }

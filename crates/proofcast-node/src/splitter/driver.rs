@@ -75,6 +75,8 @@ pub struct SplitterDriver {
     /// Of this group.
     server_count: usize,
     next_keepalive_at: Time,
+    /// As the config lists them.
+    other_group_names: Vec<String>,
     next_catch_up_warning_at: Time,
     feed_warnings: FeedWarnings,
     refusal_log: RefusalLog,
@@ -188,6 +190,9 @@ impl SplitterDriver {
             .map_err(convert_error("UDP"))?;
         let shards = ShardPool::spawn(&config, clock, sockets, &options.shard_runtimes);
 
+        let other_group_names = Vec::from_iter(
+            (options.other_group_servers.iter()).map(|server| server.group_name.clone()),
+        );
         let mut tasks = JoinSet::new();
         let (updates, server_updates) = UpdateSender::new();
         let server_links = Arc::new(ServerLinks {
@@ -255,6 +260,7 @@ impl SplitterDriver {
             next_status_at: clock.now(),
             server_count: config.servers.len(),
             next_keepalive_at: clock.now(),
+            other_group_names,
             next_catch_up_warning_at: clock.now() + CATCH_UP_WARNING_DELAY,
             feed_warnings: FeedWarnings::default(),
             refusal_log: RefusalLog::default(),
@@ -423,7 +429,10 @@ impl SplitterDriver {
             );
             let unix_ms = crate::clock::get_unix_time((self.get_wall_time)()).as_millis() as u64;
             (self.coordinator).handle_command(now, Command::SetWallClock { unix_ms });
-            let status = self.coordinator.get_status(now);
+            let mut status = self.coordinator.get_status(now);
+            for group in &mut status.stale_groups {
+                group.is_configured = self.other_group_names.contains(&group.last_status.name);
+            }
             if now >= self.next_catch_up_warning_at
                 && let Some(warning) = status.describe_awaited_splitters()
             {

@@ -157,6 +157,7 @@ impl<P: ViewerProtocol, N: Network> ViewerDriver<P, N> {
         NetworkFailures {
             connection_error: self.connection_error.as_deref(),
             cache_error: self.fetcher.last_error(),
+            cache_lacks_stream: self.fetcher.lacks_stream(),
             ..NetworkFailures::default()
         }
     }

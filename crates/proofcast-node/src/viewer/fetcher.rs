@@ -15,6 +15,9 @@ use crate::proxy_variables::create_https_matcher;
 /// A failing cache is retried many times a minute, but logged only this often.
 const FAILURE_LOG_INTERVAL: Duration = Duration::from_secs(60);
 
+/// A single status 404 is normal, as for the block after an epoch's last, and so are those of a takeover.
+const NOT_FOUND_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// Dropping it cancels its requests.
 pub(super) struct Fetcher {
     /// Without one, every request fails at once.
@@ -23,6 +26,8 @@ pub(super) struct Fetcher {
     failure_logged_at: Option<Instant>,
     /// `None` once a later request has succeeded.
     last_error: Option<String>,
+    /// The times of the first and the last response since the last success that had status 404.
+    not_found_times: Option<Range<Instant>>,
 }
 
 impl Fetcher {
@@ -41,11 +46,18 @@ impl Fetcher {
             tasks: JoinSet::new(),
             failure_logged_at: None,
             last_error: None,
+            not_found_times: None,
         }
     }
 
     pub(super) fn last_error(&self) -> Option<&str> {
         self.last_error.as_deref()
+    }
+
+    /// Returns whether the cache has lacked every requested body for [`NOT_FOUND_TIMEOUT`].
+    pub(super) fn lacks_stream(&self) -> bool {
+        (self.not_found_times.as_ref())
+            .is_some_and(|times| times.end - times.start >= NOT_FOUND_TIMEOUT)
     }
 
     pub(super) fn start_fetch(
@@ -75,6 +87,7 @@ impl Fetcher {
         while let Some(outcome) = self.tasks.join_next().await {
             if let Ok((request, result)) = outcome {
                 self.last_error = None;
+                self.not_found_times.take_if(|_| result.is_ok());
                 return (
                     request,
                     result.inspect_err(|error| self.record_failure(error)).ok(),
@@ -84,9 +97,10 @@ impl Fetcher {
         std::future::pending().await
     }
 
-    /// Status 404 is normal for the block after an epoch's last.
     fn record_failure(&mut self, error: &FetchError) {
         if matches!(error, FetchError::Status(StatusCode::NOT_FOUND)) {
+            let now = Instant::now();
+            self.not_found_times.get_or_insert(now..now).end = now;
             return;
         }
         self.last_error = Some(error.to_string());

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use proofcast_proto::Time;
 use proofcast_proto::wire::Refusal;
-use proofcast_viewer::{ViewerEvent, ViewerStatus};
+use proofcast_viewer::{ViewerEvent, ViewerState, ViewerStatus};
 
 /// An ordinary start takes less, so it logs no warning.
 const LOG_DELAY: Duration = Duration::from_secs(5);
@@ -28,6 +28,8 @@ pub(super) struct NetworkFailures<'a> {
     pub connection_error: Option<&'a str>,
     /// Of the last request to the HTTP cache.
     pub cache_error: Option<&'a str>,
+    /// Whether the HTTP cache has lately answered only with status 404.
+    pub cache_lacks_stream: bool,
 }
 
 impl ProblemReporter {
@@ -70,6 +72,16 @@ impl ProblemReporter {
         let counters = &status.counters;
         Some(match failures.cache_error {
             Some(error) => format!("{cause}; the HTTP cache fails: {error}"),
+            // No origin publishes between matches, and a ticketed stream has no live document.
+            None if failures.cache_lacks_stream
+                && !matches!(
+                    self.refusal,
+                    Some(Refusal::NoMatch | Refusal::InvalidTicket(_))
+                )
+                && status.state == ViewerState::Connecting =>
+            {
+                format!("{cause}; the HTTP cache answers every request with status 404")
+            }
             None if counters.cache_byte_count > 0 && counters.fetched_chunk_count == 0 => {
                 format!(
                     "{cause}; the HTTP cache has sent nothing that is genuine and current by this computer's clock"
@@ -82,8 +94,6 @@ impl ProblemReporter {
 
 #[cfg(test)]
 mod tests {
-    use proofcast_viewer::ViewerState;
-
     use super::*;
 
     #[test]
@@ -104,6 +114,8 @@ mod tests {
         assert_problem(&reporter, &status, failures, "timed out");
         status.counters.cache_byte_count = 1;
         assert_problem(&reporter, &status, failures, "nothing that is genuine");
+        failures.cache_lacks_stream = true;
+        assert_problem(&reporter, &status, failures, "status 404");
         status.state = ViewerState::Waiting;
         assert_problem(&reporter, &status, failures, "has not started");
         status.state = ViewerState::Watching;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::BodyError;
 use crate::keys::Domain;
-use crate::wire::{Malformed, Reader, decode_message, encode_message};
+use crate::wire::{Malformed, MatchTimes, Reader, decode_extended_message, encode_message};
 use crate::{
     BlockId, DeliveryParameters, EpochCertificate, MatchNumber, RevocationList, SecretKey,
     Signature, StreamId, Time, VerifiedEpoch,
@@ -35,6 +35,16 @@ pub struct LiveDocument {
     pub next_block: BlockId,
     /// Set once the match has ended: it stops before this position.
     pub end_position: Option<u64>,
+    /// It follows the other fields, where earlier releases ignore it.
+    #[serde(skip)]
+    pub extension: LiveExtension,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LiveExtension {
+    /// Whether the group is drained or lacks the stream, so that its viewers should follow another.
+    pub is_evacuating: bool,
+    pub match_times: MatchTimes,
 }
 
 /// A recent live document signed by its epoch's key. Only verification constructs it.
@@ -51,9 +61,14 @@ impl LiveDocument {
 
     /// Returns the body. `epoch_key` must be the key in `certificate`.
     pub fn sign(&self, stream: StreamId, epoch_key: &SecretKey) -> Bytes {
-        let fields = encode_message(self);
+        let fields = encode_message(&(self, self.extension));
         let signature = epoch_key.sign(&Domain::Live.encode_statement(stream, &[&fields]));
         [&MAGIC[..], signature.as_bytes(), &fields].concat().into()
+    }
+
+    /// Returns whether the local clock `unix_time_s` is so far behind that it does not bound a replay.
+    pub fn is_postdated(&self, unix_time_s: u64) -> bool {
+        self.issued_at_unix_s.saturating_sub(unix_time_s) > Self::MAX_AGE_S
     }
 
     fn is_consistent(&self) -> bool {
@@ -79,7 +94,11 @@ impl VerifiedLiveDocument {
             }
             Ok((Signature::read(reader)?, reader.read_remainder()))
         })?;
-        let document: LiveDocument = decode_message(fields)?;
+        let (document, extension) = decode_extended_message(fields)?;
+        let document = LiveDocument {
+            extension,
+            ..document
+        };
         let epoch = revocations.verify_epoch(&document.certificate)?;
         let statement = Domain::Live.encode_statement(epoch.stream(), &[fields]);
         document.certificate.key.verify(&statement, &signature)?;

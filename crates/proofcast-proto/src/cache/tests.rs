@@ -50,6 +50,7 @@ fn derive_key(epoch_key_seed: u8, sequence: u32) -> BlockKey {
 
 fn sign_document(epoch: &VerifiedEpoch) -> Bytes {
     let document = LiveDocument {
+        extension: Default::default(),
         certificate: epoch.certificate().clone(),
         match_number: MatchNumber(1),
         issued_at_unix_s: ISSUED_AT_UNIX_S,

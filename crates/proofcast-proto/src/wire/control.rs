@@ -71,6 +71,8 @@ pub enum SplitterMessage {
     WaitingPass(WaitingPass),
     /// Precedes the welcome if the join ends with a [`super::JoinNonce`].
     WelcomeSignature(WelcomeSignature),
+    /// Precedes the answer to a join.
+    MatchTimes(MatchTimes),
 }
 
 /// A message on the [`crate::ControlStream`] from the active splitter to a viewer.
@@ -106,6 +108,17 @@ pub enum Notice {
     BlockKeys(BlockKeyPair),
     /// What the neighbor in this slot sent as [`MemberMessage::Signalling`].
     Signalling(Slot, Bytes),
+    /// Precedes [`Self::MatchEnd`] if a later match runs.
+    MatchTimes(MatchTimes),
+}
+
+/// Corrects the match number that a viewer got from a splitter which was cut off from the store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MatchTimes {
+    /// The sender's wall time, if it has not read the store lately and so may name an ended match.
+    pub unconfirmed_at_unix_ms: Option<u64>,
+    /// The running match, and the Unix time in milliseconds at which its predecessor was ended.
+    pub running_match: Option<(MatchNumber, u64)>,
 }
 
 impl Notice {
@@ -188,7 +201,7 @@ pub struct Join {
     pub max_peer_count: Option<u16>,
 }
 
-/// What a viewer that is already watching holds.
+/// What a viewer that is already watching holds. One without a session sets only `match_number`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Resume {
     pub match_number: MatchNumber,

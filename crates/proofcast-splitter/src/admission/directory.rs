@@ -49,7 +49,12 @@ pub struct Directory {
     own_entry: Option<Entry>,
     /// Whether the operator has drained this group. `None` until a command, the leader or the store says.
     is_draining: Option<bool>,
+    has_drain_command: bool,
+    /// As of the active splitter's last heartbeat.
+    is_leader_draining: Option<bool>,
     has_stream: bool,
+    /// Since when this group has had no stream, while any other has.
+    stream_elsewhere_since: Option<Time>,
     /// Since when this group has had no stream, while one that can take viewers has.
     stream_missing_since: Option<Time>,
     /// When another group last passed on a viewer's report that this group had failed it.
@@ -107,6 +112,9 @@ impl Directory {
             own_entry: None,
             is_draining: None,
             has_stream: false,
+            has_drain_command: false,
+            is_leader_draining: None,
+            stream_elsewhere_since: None,
             stream_missing_since: None,
             failure_reported_at: None,
             address_version: AddressVersion::default(),
@@ -125,6 +133,19 @@ impl Directory {
     /// Returns whether it sends its members to the others too.
     pub fn is_evacuating(&self, now: Time) -> bool {
         self.is_draining() || self.has_lacked_stream_for(now, EVACUATION_TIMEOUT)
+    }
+
+    /// Returns whether viewers without a session should follow another group. They need no vacancy there.
+    pub fn is_evacuating_cache_viewers(&self, now: Time) -> bool {
+        let has_target = (self.list_live_groups(now))
+            .any(|status| !status.is_draining && is_streaming(status.stream_idle_ms));
+        (self.is_draining() && (has_target || !self.has_stream))
+            || (self.stream_elsewhere_since).is_some_and(|time| now - time >= EVACUATION_TIMEOUT)
+    }
+
+    /// Returns whether a viewer without a session should start with this group's blocks.
+    pub fn accepts_cache_viewers(&self, now: Time) -> bool {
+        self.stream_elsewhere_since.is_none() && !self.is_evacuating_cache_viewers(now)
     }
 
     /// Returns whether viewers have told other groups that this one failed them, after it last heard
@@ -173,15 +194,16 @@ impl Directory {
             .map(|entry| &entry.record.status)
     }
 
-    /// Leaves out the groups that were drained, which is how an operator removes one.
+    /// Leaves out the groups that were drained, which is how an operator removes one. The last record of
+    /// such a group can still count viewers, because it is up to [`PUBLISH_INTERVAL`] older than the stop.
     pub fn list_stale_groups(&self, now: Time) -> impl Iterator<Item = StaleGroup> {
-        let is_drained = |status: &GroupStatus| status.is_draining && status.viewer_count == 0;
         self.groups
             .values()
-            .filter(move |entry| !entry.is_live(now) && !is_drained(&entry.record.status))
+            .filter(move |entry| !entry.is_live(now) && !entry.record.status.is_draining)
             .map(move |entry| StaleGroup {
                 record_age_ms: entry.changed_at.map(|time| (now - time).as_millis() as u64),
                 last_status: entry.record.status.clone(),
+                is_configured: false,
             })
     }
 
@@ -235,11 +257,29 @@ impl Directory {
 
     pub fn set_draining(&mut self, is_draining: bool) {
         self.is_draining = Some(is_draining);
+        self.has_drain_command = true;
+    }
+
+    /// A heartbeat can predate a command, so only a change of `is_draining` overrides one. An
+    /// earlier release announces a drain in no other way.
+    pub fn handle_leader_draining(&mut self, is_draining: bool) {
+        let previous = self.is_leader_draining.replace(is_draining);
+        if !self.has_drain_command || previous == Some(!is_draining) {
+            self.is_draining = Some(is_draining);
+        }
     }
 
     /// Runs once per tick. `stream_idle_ms` is the time since this process last sealed media, if it ever has.
     pub fn compare_streams(&mut self, now: Time, is_active: bool, stream_idle_ms: Option<u64>) {
         self.has_stream = is_streaming(stream_idle_ms);
+        // In an outage of the store the last records count.
+        let is_elsewhere = !self.has_stream
+            && self.groups.values().any(|entry| {
+                entry.record.has_stream()
+                    && (entry.is_live(now) || (entry.changed_at.is_some() && !self.is_current(now)))
+            });
+        self.stream_elsewhere_since =
+            is_elsewhere.then(|| self.stream_elsewhere_since.unwrap_or(now));
         let is_missing = is_active
             && !self.has_stream
             && self.list_redirect_targets(now).any(GroupRecord::has_stream);

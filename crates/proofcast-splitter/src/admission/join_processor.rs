@@ -211,6 +211,10 @@ impl JoinProcessor {
         let (reply, outcome) = match (result, conditions.service) {
             (Ok(session), _) => {
                 let Join { resume, played, .. } = request.join;
+                // This process may have missed the start of the match that the viewer plays.
+                if let Some(resume) = &resume {
+                    membership.raise_match_number(session, resume.match_number);
+                }
                 (
                     None,
                     Some(JoinOutcome::Accepted(AcceptedJoin {

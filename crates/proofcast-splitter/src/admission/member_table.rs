@@ -1,12 +1,12 @@
 //! Every member of the group, by team and by each key that finds one.
 
 use crate::record::SessionMap;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::IpAddr;
 
 use std::time::Duration;
 
-use proofcast_proto::{AccountId, PeerId, SessionId, Slot, Time, millis};
+use proofcast_proto::{AccountId, MatchNumber, PeerId, SessionId, Slot, Time, millis};
 
 use super::departure_log::DepartureLog;
 use super::prefix_table::PrefixTable;
@@ -34,6 +34,8 @@ pub struct MemberTable {
     peer_sessions: HashMap<PeerId, SessionId>,
     account_sessions: HashMap<AccountId, Vec<SessionId>>,
     prefixes: PrefixTable,
+    /// The member count of each match that has any.
+    match_counts: BTreeMap<MatchNumber, usize>,
     departures: DepartureLog,
 }
 
@@ -103,6 +105,14 @@ impl MemberTable {
 
     pub fn count_monitors(&self) -> usize {
         self.teams.iter().map(TeamRecords::monitor_count).sum()
+    }
+
+    /// Counts the members of the matches that precede `number`.
+    pub fn count_members_before(&self, number: MatchNumber) -> usize {
+        self.match_counts
+            .range(..number)
+            .map(|(_, count)| count)
+            .sum()
     }
 
     pub fn get_location(&self, session: SessionId) -> Option<Location> {
@@ -190,6 +200,7 @@ impl MemberTable {
     /// The team must exist, and the slot, the session and the identity must be unused.
     pub fn insert_record(&mut self, now: Time, location: Location, record: MemberRecord) {
         self.locations.insert(record.session, location);
+        *self.match_counts.entry(record.match_number).or_default() += 1;
         self.peer_sessions.insert(record.peer_id, record.session);
         if let Some(account) = record.account {
             self.account_sessions
@@ -217,6 +228,9 @@ impl MemberTable {
             && let Some(count @ 2..) = team.prefix_counts.remove(&prefix)
         {
             team.prefix_counts.insert(prefix, count - 1);
+        }
+        if let Some(count @ 2..) = self.match_counts.remove(&record.match_number) {
+            self.match_counts.insert(record.match_number, count - 1);
         }
         team.monitor_count -= usize::from(record.is_monitor);
         team.unreplicated_slots.insert(location.slot);
@@ -250,6 +264,24 @@ impl MemberTable {
         team.unreplicated_slots.insert(location.slot);
         if let Some((record, _)) = team.records.get_mut(location.slot) {
             record.state = state;
+        }
+    }
+
+    /// Has no effect unless `match_number` is later than the member's.
+    pub fn raise_match_number(&mut self, session: SessionId, match_number: MatchNumber) {
+        if (self.get_record(session)).is_some_and(|record| record.match_number < match_number)
+            && let Some(location) = self.get_location(session)
+            && let Some(entered_at) = self.get_entry_time(location)
+            && let Some(record) = self.take_record(session)
+        {
+            self.insert_record(
+                entered_at,
+                location,
+                MemberRecord {
+                    match_number,
+                    ..record
+                },
+            );
         }
     }
 

@@ -7,7 +7,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use proofcast_proto::wire::{Refusal, Resume, SplitterMessage, Welcome};
+use proofcast_proto::wire::{MatchTimes, Refusal, Resume, SplitterMessage, Welcome};
 use proofcast_proto::{ConnectionId, MatchNumber, SessionId, Time};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
@@ -60,6 +60,7 @@ pub struct MaintenanceInput<'a> {
     /// When this process last became active or resumed from a pause.
     pub resumed_at: Time,
     pub match_state: MatchState,
+    pub match_times: MatchTimes,
     /// For the members of a match that has ended.
     pub end_phase: Option<EndPhase>,
     pub addresses: &'a GroupAddresses,
@@ -277,6 +278,10 @@ impl Membership {
         address
             .inspect(|address| self.notices.insert_member(session, *address, None))
             .is_some()
+    }
+
+    pub fn raise_match_number(&mut self, session: SessionId, match_number: MatchNumber) {
+        self.members.raise_match_number(session, match_number);
     }
 
     pub fn handle_state_changed(&mut self, session: SessionId, state: MemberState) {
@@ -518,11 +523,14 @@ impl Membership {
         outbox: &mut Outbox,
     ) -> bool {
         let session = record.session;
-        match input
-            .end_phase
-            .filter(|_| input.match_state.has_match_ended(record.match_number))
-        {
+        // A member can claim any later match, so that does not keep it in its team between matches.
+        let has_ended =
+            input.match_state.has_ended || input.match_state.has_match_ended(record.match_number);
+        match input.end_phase.filter(|_| has_ended) {
             Some(EndPhase::Announcing { position }) => {
+                if input.match_times.running_match.is_some() {
+                    outbox.send_notice(session, Notice::MatchTimes(input.match_times));
+                }
                 outbox.send_notice(session, Notice::MatchEnd { position })
             }
             Some(EndPhase::Removing) => {

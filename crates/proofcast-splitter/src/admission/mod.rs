@@ -21,14 +21,15 @@ mod source_address;
 mod tests;
 
 use proofcast_proto::wire::Notice;
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use proofcast_proto::wire::{
-    JoinDigest, Refusal, SplitterMessage, ViewerMessage, Welcome, decode_message,
+    JoinDigest, MatchTimes, Refusal, SplitterMessage, ViewerMessage, Welcome, decode_message,
 };
 use proofcast_proto::{
-    Accusation, ConnectionId, MatchNumber, Proof, Revocation, SessionId, Time, TimerTable, millis,
+    Accusation, ConnectionId, Proof, Revocation, SessionId, Time, TimerTable, millis,
 };
 
 pub use self::bans::DebtRecord;
@@ -45,8 +46,9 @@ use self::membership::{MaintenanceInput, Membership};
 pub use self::placement::compute_team_index;
 pub use self::shard_lags::ShardLags;
 pub use self::source_address::{SourceAddress, get_address_prefix};
+use crate::command_log::{CommandEffect, CommandLog, DatedCommand};
 use crate::config::SplitterConfig;
-use crate::durable::{RecordInput, RecordOutput, RecordSet, TrustPolicy};
+use crate::durable::{RecordInput, RecordOutput, RecordSet, TrustPolicy, hash_name};
 use crate::event::{ConnectionEvent, DurableRecord, SplitterEvent};
 use crate::group_addresses::GroupAddresses;
 use crate::match_tracker::{MatchState, MatchTracker, SealProgress};
@@ -70,6 +72,10 @@ pub struct Admission {
     directory: Directory,
     addresses: GroupAddresses,
     matches: MatchTracker,
+    commands: CommandLog,
+    group_hash: u64,
+    /// The processes of this and the other groups to which a link has been open.
+    linked_server_indices: BTreeSet<usize>,
     timers: TimerTable<Timer>,
     is_active: bool,
     shard_lags: ShardLags,
@@ -91,7 +97,14 @@ pub enum AdmissionInput {
         unix_ms: u64,
     },
     GroupRecord(bytes::Bytes),
+    /// From the operator.
     Draining(bool),
+    /// From another process of any group.
+    Commands(MatchState, Vec<DatedCommand>),
+    ServerReported {
+        server_index: usize,
+        addresses: Vec<SocketAddr>,
+    },
     ServerResolved {
         server_index: usize,
         addresses: Vec<SocketAddr>,
@@ -107,6 +120,7 @@ pub enum AdmissionInput {
     StreamIdleTime(Option<u64>),
     /// From the active splitter to a standby.
     OpenTeamCount(usize),
+    LeaderDraining(bool),
     TeamCount(usize),
     TeamUpdate(TeamUpdate),
 }
@@ -133,6 +147,9 @@ impl Admission {
             addresses: GroupAddresses::new(config.servers.clone(), config.server_index),
             matches: MatchTracker::new(config.delivery.parameters().play_deadline()),
             timers,
+            commands: CommandLog::default(),
+            group_hash: hash_name(&config.group_name),
+            linked_server_indices: BTreeSet::new(),
             is_active: false,
             shard_lags: ShardLags::default(),
             viewer_connected_at: None,
@@ -167,6 +184,10 @@ impl Admission {
         self.matches.state()
     }
 
+    pub fn get_match_times(&self, now: Time) -> MatchTimes {
+        (self.matches).get_times(now, self.trust().unix_time_s(), &self.commands)
+    }
+
     /// Returns whether viewers fail to reach this active splitter, which last got a ping at `member_heard_at`.
     pub fn is_unreachable(&self, now: Time, member_heard_at: Option<Time>) -> bool {
         let viewer_heard_at = member_heard_at.max(self.viewer_connected_at);
@@ -199,7 +220,26 @@ impl Admission {
                     false => membership.disconnect_members(outbox),
                 }
             }
+            AdmissionInput::Record(
+                RecordInput::Record(DurableRecord::Command(command))
+                | RecordInput::Recovered(DurableRecord::Command(command)),
+            ) => self.merge_command(now, command, outbox),
+            AdmissionInput::Commands(state, commands) => {
+                for command in commands {
+                    self.merge_command(now, command, outbox);
+                }
+                self.merge_match_state(now, state, outbox);
+            }
             AdmissionInput::Record(input) => {
+                match input {
+                    RecordInput::ServerConnected(index)
+                    | RecordInput::OtherGroupConnected(index) => {
+                        self.linked_server_indices.insert(index);
+                        self.send_commands([index], outbox);
+                    }
+                    RecordInput::Loaded { read_at } => self.confirm_match(now, read_at, outbox),
+                    _ => {}
+                }
                 if let RecordInput::ServerConnected(server_index) = input {
                     self.enforcer.send_debts(now, server_index, outbox);
                 }
@@ -211,9 +251,27 @@ impl Admission {
             AdmissionInput::UnixTime { seconds } => self.records.set_unix_time(seconds),
             AdmissionInput::GroupRecord(record) => self.directory.handle_record(now, &record),
             AdmissionInput::Draining(is_draining) => {
-                self.directory.set_draining(is_draining);
+                let effect = CommandEffect::Drain {
+                    group_hash: self.group_hash,
+                    is_draining,
+                };
+                let unix_ms = self
+                    .trust()
+                    .unix_time_s()
+                    .unwrap_or(0)
+                    .saturating_mul(1_000);
+                self.merge_command(now, self.commands.create_command(effect, unix_ms), outbox);
+            }
+            AdmissionInput::LeaderDraining(is_draining) => {
+                self.directory.handle_leader_draining(is_draining);
                 self.timers.set_deadline(Timer::Publish, now);
             }
+            AdmissionInput::ServerReported {
+                server_index,
+                addresses,
+            } => self
+                .addresses
+                .handle_reported_addresses(server_index, addresses),
             AdmissionInput::ServerResolved {
                 server_index,
                 addresses,
@@ -296,9 +354,12 @@ impl Admission {
                 for revocation in self.trust().revocations().list_revocations() {
                     outbox.send_control(id, SplitterMessage::Revocation(revocation));
                 }
-                let MatchState { number, has_ended } = self.match_state();
-                if let ended @ 1.. = number.0.saturating_sub((!has_ended).into()) {
-                    outbox.send_control(id, SplitterMessage::LastEndedMatch(MatchNumber(ended)));
+                if let Some(number) = self.match_state().get_last_ended_match() {
+                    outbox.send_control(id, SplitterMessage::LastEndedMatch(number));
+                }
+                let match_times = self.get_match_times(now);
+                if match_times != MatchTimes::default() {
+                    outbox.send_control(id, SplitterMessage::MatchTimes(match_times));
                 }
                 self.joins.handle_opened(
                     now,
@@ -386,6 +447,7 @@ impl Admission {
         let input = MaintenanceInput {
             resumed_at,
             match_state,
+            match_times: self.get_match_times(now),
             end_phase: self.matches.poll_end_phase(now, progress),
             addresses: &self.addresses,
             directory: &self.directory,
@@ -451,6 +513,49 @@ impl Admission {
         process(&mut self.joins, conditions, &mut self.membership)
     }
 
+    /// Runs after each read of the store, and carries out a command that a restore has misnumbered.
+    fn confirm_match(&mut self, now: Time, read_at: Time, outbox: &mut Outbox) {
+        self.matches.record_store_read(read_at);
+        if let Some(state) = self.commands.find_superseding_state(self.matches.state()) {
+            let command = self.commands.create_command(CommandEffect::Match(state), 0);
+            self.merge_command(now, command, outbox);
+            self.merge_match_state(now, state, outbox);
+        }
+    }
+
+    fn merge_match_state(&mut self, now: Time, state: MatchState, outbox: &mut Outbox) {
+        (self.records).handle_input(now, RecordInput::Record(DurableRecord::Match(state)));
+        self.drain_records(now, outbox);
+    }
+
+    /// Spools, stores, announces and applies `command`, if it is new.
+    fn merge_command(&mut self, now: Time, command: DatedCommand, outbox: &mut Outbox) {
+        if !self.commands.insert_command(command) {
+            return;
+        }
+        outbox.push_event(SplitterEvent::MergeRecord(DurableRecord::Command(command)));
+        self.send_commands(self.linked_server_indices.iter().copied(), outbox);
+        if let CommandEffect::Drain {
+            group_hash,
+            is_draining,
+        } = command.effect
+            && group_hash == self.group_hash
+        {
+            self.directory.set_draining(is_draining);
+            self.timers.set_deadline(Timer::Publish, now);
+        }
+    }
+
+    fn send_commands(&self, server_indices: impl IntoIterator<Item = usize>, outbox: &mut Outbox) {
+        let (state, commands) = (self.matches.state(), self.commands.commands());
+        if state != MatchState::default() || !commands.is_empty() {
+            outbox.send_to_servers(
+                server_indices,
+                &ServerMessage::Commands(state, commands.to_vec()),
+            );
+        }
+    }
+
     fn drain_records(&mut self, now: Time, outbox: &mut Outbox) {
         while let Some(output) = self.records.poll_output(now) {
             match output {
@@ -494,12 +599,14 @@ impl Admission {
                 }
                 if self.matches.merge_state(now, state) {
                     outbox.push_event(SplitterEvent::MatchChanged(state));
+                    self.send_commands(self.linked_server_indices.iter().copied(), outbox);
                 }
             }
             // It only raises the driver's next reservation.
             DurableRecord::Epoch(_) => {}
             // It only concerns the next start.
             DurableRecord::BanHolder(_) => {}
+            DurableRecord::Command(command) => self.merge_command(now, command, outbox),
         }
     }
 

@@ -89,7 +89,7 @@ impl Coordinator {
         Ok(Self {
             source: MediaSource::new(),
             statistics: SealStatistics::default(),
-            blocks: BlockArchive::default(),
+            blocks: BlockArchive::new(config.delivery.parameters()),
             publisher: Publisher::Disabled,
             cluster: Cluster::new(now, config.clone(), random.random()),
             admission: Admission::new(now, &config, random.random()),
@@ -329,6 +329,9 @@ impl Coordinator {
                 now,
                 AdmissionInput::AbsentCounts(teams.map(|team| team.absent_count).collect()),
             );
+            if !self.cluster.role().is_active() && self.admission.records().is_loaded() {
+                self.advance_publisher(now);
+            }
             self.update_role(now);
             let heartbeats = self.cluster.servers().list_heartbeats(now);
             let input = RecordInput::GroupObserved {
@@ -500,19 +503,16 @@ impl Coordinator {
         };
         self.statistics
             .record_skip(dropped_byte_count, self.cluster.takeover_count() > 0);
-        self.statistics.record_block(
-            now,
-            block.media.len(),
-            self.admission.members().member_count(),
-        );
+        let viewer_count = self.create_view(now).count_audience();
+        self.statistics
+            .record_block(now, block.media.len(), viewer_count);
         self.outbox.push_event(SplitterEvent::BlockSealed {
             block: block.header.block,
             manifest: block.manifest.clone(),
         });
         let block = Arc::new(block);
         self.blocks.insert_block(block.clone(), now);
-        let sealed_by = now + self.config.delivery.parameters().play_deadline();
-        (self.publisher).record_seal(now, self.admission.match_state(), sealed_by);
+        self.advance_publisher(now);
         let publications = (self.publisher).create_publications(self.create_view(now), &block);
         if !matches!(self.publisher, Publisher::Disabled) {
             // For one cache's fetch of the block.
@@ -520,7 +520,13 @@ impl Coordinator {
         }
         self.outbox.push_publications(publications);
         self.outbox.send_to_shard(ShardInput::DispatchBlock(block));
-        self.cluster.send_updates(timeline, &mut self.outbox);
+        self.cluster
+            .send_updates(self.source.ingest().timeline(), &mut self.outbox);
+    }
+
+    fn advance_publisher(&mut self, now: Time) {
+        let sealed_by = now + self.config.delivery.parameters().play_deadline();
+        (self.publisher).advance_phase(now, self.admission.match_state(), sealed_by);
     }
 
     fn handle_other_group(&mut self, now: Time, server_index: usize, event: ServerEvent) {
@@ -529,18 +535,20 @@ impl Coordinator {
                 self.update_records(now, RecordInput::OtherGroupConnected(server_index))
             }
             ServerEvent::Message { key: sender, bytes } => {
-                if !self.admission.trust().revocations().contains_key(sender)
-                    && let Ok(ServerMessage::Record(mut message)) = decode_message(bytes)
-                {
-                    message.read_ban_times(bytes);
-                    self.update_records(
-                        now,
-                        RecordInput::Message {
-                            server_index,
-                            sender,
-                            message,
-                        },
-                    );
+                let records = self.admission.records();
+                match decode_message(bytes) {
+                    _ if records.trust().revocations().contains_key(sender) => {}
+                    Ok(ServerMessage::Record(mut message)) => {
+                        message.read_ban_times(bytes);
+                        let message = ServerMessage::Record(message);
+                        self.handle_server_message(now, server_index, sender, message);
+                    }
+                    Ok(message @ ServerMessage::Commands(..))
+                        if !records.may_be_revoked(sender) =>
+                    {
+                        self.handle_server_message(now, server_index, sender, message)
+                    }
+                    _ => {}
                 }
             }
             _ => {}
@@ -573,7 +581,10 @@ impl Coordinator {
             false
         } else {
             self.cluster.record_message(server_index, sender, id)
-                || matches!(message, ServerMessage::Debts(_))
+                || matches!(
+                    message,
+                    ServerMessage::Debts(_) | ServerMessage::Commands(..)
+                )
         };
         // Records and debts commute, so an overtaken one counts. `RecordSet` judges a record's sender.
         if is_accepted || matches!(message, ServerMessage::Record(_)) {
@@ -601,6 +612,16 @@ impl Coordinator {
                 },
             ),
             ServerMessage::Debts(debts) => self.update_admission(now, AdmissionInput::Debts(debts)),
+            ServerMessage::Commands(state, commands) => {
+                self.update_admission(now, AdmissionInput::Commands(state, commands))
+            }
+            ServerMessage::OwnAddresses(addresses) => self.update_admission(
+                now,
+                AdmissionInput::ServerReported {
+                    server_index,
+                    addresses,
+                },
+            ),
             ServerMessage::Update {
                 epoch,
                 sequence,
@@ -651,7 +672,7 @@ impl Coordinator {
         if let Some(leader) = self.cluster.handle_heartbeat(now, server_index, heartbeat) {
             for input in [
                 AdmissionInput::OpenTeamCount(leader.open_team_count),
-                AdmissionInput::Draining(leader.is_draining),
+                AdmissionInput::LeaderDraining(leader.is_draining),
             ] {
                 self.update_admission(now, input);
             }
@@ -682,6 +703,9 @@ impl Coordinator {
         {
             let message = MediaMessage::StartupHeader(self.source.create_startup_header());
             self.outbox.send_to_group(&ServerMessage::Media(message));
+            let addresses = self.admission.addresses().own_addresses().to_vec();
+            self.outbox
+                .send_to_group(&ServerMessage::OwnAddresses(addresses));
         }
         self.cluster
             .send_updates(self.source.ingest().timeline(), &mut self.outbox);
@@ -737,6 +761,8 @@ impl Coordinator {
             }
         }
         self.adopt_leader_blocks(now);
+        let sealed_by = now + self.config.delivery.parameters().play_deadline();
+        (self.publisher).handle_activation(self.admission.match_state(), sealed_by);
         self.source.expect_feeds(now, self.cluster.servers());
         self.cluster.become_active(
             now,
@@ -781,9 +807,8 @@ impl Coordinator {
         };
         let since = now - self.config.delivery.parameters().play_deadline();
         for (block, sealed_at) in self.source.adopt_blocks(self.config.stream, standby, since) {
-            let (block, state) = (Arc::new(block), self.admission.match_state());
-            let publication =
-                (self.publisher).create_adopted_publication(state, standby.epoch(), &block);
+            let block = Arc::new(block);
+            let publication = (self.publisher).create_adopted_publication(standby.epoch(), &block);
             self.outbox.push_publications(publication);
             self.outbox
                 .send_to_shard(ShardInput::ArchiveBlock { block, sealed_at });

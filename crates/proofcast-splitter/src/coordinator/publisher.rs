@@ -1,14 +1,19 @@
 //! Decides which blocks and live documents go to the HTTP origin.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use proofcast_proto::cache::LiveDocument;
-use proofcast_proto::{MatchNumber, SealedBlock, Time, VerifiedEpoch};
+use proofcast_proto::cache::{LiveDocument, LiveExtension};
+use proofcast_proto::{MatchNumber, SealedBlock, Time, VerifiedEpoch, millis};
 
 use super::view::CoordinatorView;
 use crate::block_archive::StartRule;
 use crate::event::Publication;
 use crate::match_tracker::MatchState;
+
+/// No block is published for this long after a match. That is more blocks than a viewer requests
+/// ahead, so it finds those of the next match only through a live document, which names that match.
+const MATCH_GAP: Duration = millis(4_000);
 
 /// A splitter seals its feed between matches too. Those blocks are not published.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -17,27 +22,57 @@ pub enum Publisher {
     Disabled,
     Idle,
     Publishing(MatchNumber),
-    /// The match has ended. The media that arrived before its end is sealed by `sealed_by`.
+    /// The match has ended. The media that arrived before its end is sealed by `sealed_by`, which is
+    /// `None` if this process has none of it.
     Ending {
         number: MatchNumber,
-        sealed_by: Time,
+        sealed_by: Option<Time>,
     },
-    /// The latest block is the last of the match.
-    Ended(MatchNumber),
+    /// The match stops after the latest block. `has_media` says whether that block belongs to it.
+    Ended {
+        number: MatchNumber,
+        has_media: bool,
+    },
+    /// See [`MATCH_GAP`].
+    Paused {
+        number: MatchNumber,
+        until: Time,
+    },
 }
 
 impl Publisher {
-    /// Call it for each sealed block, before [`Self::create_publications`]. `sealed_by` is when
-    /// the media that arrives at `now` is sealed at the latest.
-    pub fn record_seal(&mut self, now: Time, state: MatchState, sealed_by: Time) {
+    /// The active splitter calls it for each sealed block, before [`Self::create_publications`], and
+    /// a standby on each tick. `sealed_by` is when the media that arrives at `now` is sealed at the latest.
+    pub fn advance_phase(&mut self, now: Time, state: MatchState, sealed_by: Time) {
         *self = match *self {
-            Self::Disabled => Self::Disabled,
-            _ if !state.has_ended => Self::Publishing(state.number),
-            Self::Publishing(number) => Self::Ending { number, sealed_by },
-            Self::Ending { number, sealed_by } if now >= sealed_by => Self::Ended(number),
-            ending @ Self::Ending { .. } => ending,
-            Self::Idle | Self::Ended(_) => Self::Idle,
+            Self::Idle if !state.has_ended => Self::Publishing(state.number),
+            Self::Publishing(number) if state.has_match_ended(number) => Self::Ending {
+                number,
+                sealed_by: Some(sealed_by),
+            },
+            Self::Ending { number, sealed_by } if Some(now) >= sealed_by => Self::Ended {
+                number,
+                has_media: sealed_by.is_some(),
+            },
+            Self::Ended { number, .. } => Self::Paused {
+                number,
+                until: now + MATCH_GAP,
+            },
+            Self::Paused { until, .. } if now >= until => Self::Idle,
+            unchanged => unchanged,
         };
+    }
+
+    /// A new active splitter repeats the end, because its predecessor may not have published it.
+    pub fn handle_activation(&mut self, state: MatchState, sealed_by: Time) {
+        let (number, sealed_by) = match *self {
+            Self::Ending { number, .. }
+            | Self::Ended { number, .. }
+            | Self::Paused { number, .. } => (number, Some(sealed_by)),
+            Self::Idle if state.has_ended => (state.number, None),
+            _ => return,
+        };
+        *self = Self::Ending { number, sealed_by };
     }
 
     /// Returns the publications of `block`, which this process has just sealed.
@@ -46,11 +81,13 @@ impl Publisher {
         view: CoordinatorView,
         block: &Arc<SealedBlock>,
     ) -> Vec<Publication> {
-        let (match_number, is_last) = match self {
-            Self::Disabled | Self::Idle => return Vec::new(),
-            Self::Publishing(number) | Self::Ending { number, .. } => (number, false),
-            Self::Ended(number) => (number, true),
+        let (match_number, is_last, has_media) = match self {
+            Self::Disabled | Self::Idle | Self::Paused { .. } => return Vec::new(),
+            Self::Publishing(number) | Self::Ending { number, .. } => (number, false, true),
+            Self::Ended { number, has_media } => (number, true, has_media),
         };
+        let directory = view.admission.directory();
+        let is_running = matches!(self, Self::Publishing(_));
         let (now, Some(active)) = (view.now, view.cluster.role().as_active()) else {
             return Vec::new();
         };
@@ -74,25 +111,30 @@ impl Publisher {
             startup_header: view.source.create_startup_header(),
             next_block: active.next_block(),
             end_position: is_last.then(|| active.next_position()),
-        };
-        vec![
-            create_block_publication(active.epoch(), block),
-            Publication::LiveDocument {
-                lineage: active.lineage(),
-                next_block: (!is_last).then_some(document.next_block),
-                body: document.sign(view.config.stream, active.key()),
+            extension: LiveExtension {
+                is_evacuating: is_running && directory.is_evacuating_cache_viewers(now),
+                match_times: view.admission.get_match_times(now),
             },
-        ]
+        };
+        let live_publication = Publication::LiveDocument {
+            lineage: active.lineage(),
+            next_block: (!is_last).then_some(document.next_block),
+            // The last document starts no playback, and ends the viewers of a lineage that has died.
+            serves_any_lineage: is_last || (is_running && directory.accepts_cache_viewers(now)),
+            body: document.sign(view.config.stream, active.key()),
+        };
+        let block_publication = has_media.then(|| create_block_publication(active.epoch(), block));
+        Vec::from_iter(block_publication.into_iter().chain([live_publication]))
     }
 
     /// Returns the publication of a predecessor's `block`.
     pub fn create_adopted_publication(
         self,
-        state: MatchState,
         epoch: &VerifiedEpoch,
         block: &Arc<SealedBlock>,
     ) -> Option<Publication> {
-        (self != Self::Disabled && !state.has_ended).then(|| create_block_publication(epoch, block))
+        (!matches!(self, Self::Disabled | Self::Idle))
+            .then(|| create_block_publication(epoch, block))
     }
 }
 
@@ -114,18 +156,27 @@ mod tests {
         let (mut publisher, number) = (Publisher::Idle, MatchNumber(1));
         let ending = Publisher::Ending {
             number,
-            sealed_by: Time::ZERO + millis(4_000),
+            sealed_by: Some(Time::ZERO + millis(4_000)),
         };
+        let until = Time::ZERO + millis(8_001);
         for (time_ms, has_ended, expected) in [
             (0, true, Publisher::Idle),
             (1_000, false, Publisher::Publishing(number)),
             (2_000, true, ending),
             (3_999, true, ending),
-            (4_000, true, Publisher::Ended(number)),
-            (4_001, true, Publisher::Idle),
+            (
+                4_000,
+                true,
+                Publisher::Ended {
+                    number,
+                    has_media: true,
+                },
+            ),
+            (4_001, true, Publisher::Paused { number, until }),
+            (8_001, true, Publisher::Idle),
         ] {
             let now = Time::ZERO + millis(time_ms);
-            publisher.record_seal(now, MatchState { number, has_ended }, now + millis(2_000));
+            publisher.advance_phase(now, MatchState { number, has_ended }, now + millis(2_000));
             assert_eq!(publisher, expected, "at {time_ms} ms");
         }
     }

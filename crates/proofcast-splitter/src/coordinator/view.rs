@@ -245,6 +245,18 @@ impl CoordinatorView<'_> {
             stale_groups: directory.list_stale_groups(self.now).collect(),
             is_directory_current: directory.is_current(self.now),
             is_unreachable,
+            silent_viewer_count: members.member_count() - self.count_audience(),
+            previous_match_viewer_count: members
+                .count_members_before(self.admission.match_state().number),
+        }
+    }
+
+    /// Counts the members, without those that may have crashed or moved to another group.
+    pub fn count_audience(self) -> usize {
+        let member_count = self.admission.members().member_count();
+        match self.cluster.role().is_active() {
+            true => member_count.min(self.shard.follower_count),
+            false => member_count,
         }
     }
 

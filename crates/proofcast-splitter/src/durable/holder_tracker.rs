@@ -186,7 +186,7 @@ fn is_holder(record: Option<BanHolder>) -> bool {
     record.is_some_and(|record| record.state >= HolderState::Running)
 }
 
-fn hash_name(name: &str) -> u64 {
+pub fn hash_name(name: &str) -> u64 {
     let hash = blake3::hash(name.as_bytes());
     u64::from_be_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
 }

@@ -29,6 +29,7 @@ pub use self::ban_set::BanSet;
 use self::catch_up::CatchUp;
 use self::expulsion_timer::ExpulsionTimer;
 use self::holder_tracker::HolderTracker;
+pub use self::holder_tracker::hash_name;
 use self::quarantine::Quarantine;
 use self::recent_bans::{RecentBans, select_recent_keys};
 pub use self::trust::TrustPolicy;
@@ -346,7 +347,7 @@ impl RecordSet {
             DurableRecord::Revocation(revocation) => self.trust.insert_revocation(*revocation),
             DurableRecord::Match(state) => raise_maximum(&mut self.match_state, *state),
             DurableRecord::Epoch(epoch) => raise_maximum(&mut self.highest_epoch, *epoch),
-            DurableRecord::BanHolder(_) => false,
+            DurableRecord::BanHolder(_) | DurableRecord::Command(_) => false,
         }
     }
 

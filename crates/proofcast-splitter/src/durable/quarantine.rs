@@ -39,7 +39,7 @@ impl Quarantine {
                 }
                 (DurableRecord::Ban(ban), proven)
             }
-            DurableRecord::BanHolder(_) => return None,
+            DurableRecord::BanHolder(_) | DurableRecord::Command(_) => return None,
             DurableRecord::Match(_) | DurableRecord::Epoch(_) => (record, None),
         };
         self.insert_record(sender, held);

@@ -137,7 +137,7 @@ impl Shard {
                 CERTIFICATES_PER_SECOND / count as f64,
                 CERTIFICATE_BURST,
             ),
-            blocks: BlockArchive::default(),
+            blocks: BlockArchive::new(config.delivery.parameters()),
             fallback: FallbackServer::new(now, config),
             direct_chunk_count: 0,
             transmitter: Transmitter::new(limits.uplink_kbps),

@@ -171,6 +171,20 @@ mod tests {
         }
     }
 
+    /// See journal/unverifiable-playback-reports.md.
+    #[test]
+    #[should_panic(expected = "WRONG-11")]
+    fn identity_adds_no_more_errored_seconds_than_have_passed() {
+        let mut ledger = PlaybackLedger::default();
+        for step in 0..=100 {
+            submit_report(&mut ledger, step * 1_000, 1, step as u16);
+        }
+        assert!(
+            ledger.errored_second_count() <= 100,
+            "WRONG-11: false seconds count"
+        );
+    }
+
     #[test]
     fn identity_that_floods_and_rejoins_adds_one_burst_and_twice_real_time() {
         let mut ledger = PlaybackLedger::default();

@@ -124,7 +124,7 @@ fn bounded_member_and_the_others_learn_of_each_other_only_as_neighbors() {
 
 #[test]
 fn withholding_relays_are_demoted_and_their_chunks_go_through_the_others() {
-    let (mut team, mut blocks) = (create_team(20), BlockArchive::default());
+    let (mut team, mut blocks) = (create_team(20), BlockArchive::new(Default::default()));
     let block = create_block(0, 48, 8);
     let turns = list_chunk_turns(&send_block(&mut team));
     let delivered_turns = turns.iter().filter(|(relay, _)| *relay >= 8);
@@ -169,7 +169,7 @@ fn liveness_check_asks_three_times_and_counts_the_members_that_never_answer() {
         .step_by(10)
         .map(|time_ms| START + millis(time_ms))
     {
-        team.handle_tick(now, &BlockArchive::default());
+        team.handle_tick(now, &BlockArchive::new(Default::default()));
         send_ping(&mut team, now, 0, true);
         for output in drain_outputs(&mut team) {
             if let TeamOutput::Signal {

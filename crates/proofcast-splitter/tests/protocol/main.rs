@@ -10,6 +10,7 @@ mod hostile_gateway;
 mod known_faults;
 mod leadership;
 mod manipulation;
+mod match_schedules;
 mod matches;
 mod membership;
 mod mutation;

@@ -74,8 +74,10 @@ impl StateReplica {
         for record in (self.known.records().iter()).filter(|record| !self.stored.implies(record)) {
             record.write_to(store)?;
             // These kinds are first written here.
-            output.is_restore_detected |=
-                !matches!(record, Record::EpochLead { .. } | Record::BanHolder { .. });
+            output.is_restore_detected |= !matches!(
+                record,
+                Record::EpochLead { .. } | Record::BanHolder { .. } | Record::Command(_)
+            );
         }
         Ok(())
     }

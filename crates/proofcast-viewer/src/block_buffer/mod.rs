@@ -10,9 +10,6 @@ use proofcast_proto::{
     StreamId, Time, VerifiedChunk, VerifiedManifest, create_mask, erasure, millis,
 };
 
-/// A played block is kept for this long after its seal, to serve a new viewer's start point.
-const RETENTION: Duration = millis(4_500);
-
 /// The most blocks that a gap can add. Older ones are past their deadline at any supported bitrate.
 const MAX_GAP_LENGTH: u64 = 128;
 
@@ -33,6 +30,8 @@ pub(crate) struct BlockBuffer {
     undecoded_blocks: Vec<BlockId>,
     /// The manifests and data chunks of every block whose manifest has arrived.
     content_count: u64,
+    /// A played block is kept for this long after its seal, for teammates that lack it.
+    retention: Duration,
 }
 
 /// Only [`BlockBuffer`] changes a block.
@@ -53,7 +52,12 @@ impl BlockBuffer {
             blocks: BTreeMap::new(),
             undecoded_blocks: Vec::new(),
             content_count: 0,
+            retention: DeliveryParameters::default().get_block_retention(),
         }
+    }
+
+    pub fn set_retention(&mut self, retention: Duration) {
+        self.retention = retention;
     }
 
     pub fn clear(&mut self) {
@@ -267,7 +271,7 @@ impl BlockBuffer {
     pub fn remove_expired(&mut self, now: Time, first_unplayed: BlockId) {
         while let Some(entry) = self.blocks.first_entry()
             && *entry.key() < first_unplayed
-            && now - entry.get().sealed_at > RETENTION
+            && now - entry.get().sealed_at > self.retention
         {
             entry.remove();
         }

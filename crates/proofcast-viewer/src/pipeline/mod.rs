@@ -50,6 +50,8 @@ pub(crate) enum PipelineEvent {
     ForgeryDetected(Box<Forgery>),
     PingRequested(PingUrgency),
     FetchRequested(BlockFetch),
+    /// The cache has sent well-formed contents of this block that are not genuine.
+    FetchRejected(BlockId),
 }
 
 impl MediaPipeline {
@@ -302,6 +304,9 @@ impl MediaPipeline {
         self.release_chunks(view, id, new_mask);
         self.advance_playout(view);
         self.counters.failed_fetch_count += u64::from(!is_valid);
+        if !is_valid && content_count.is_some() {
+            self.events.push_back(PipelineEvent::FetchRejected(id));
+        }
         self.requests.finish_fetch(
             view,
             &self.blocks,
@@ -335,6 +340,8 @@ impl MediaPipeline {
     ) -> Vec<OutgoingSignal> {
         let now = view.now;
         self.relay.set_uplink(uplink_kbps);
+        self.blocks
+            .set_retention(view.delivery.get_block_retention());
 
         let overdue = self.verifier.check_overdue_chunks(view, &self.blocks);
         for forgery in overdue.forgeries {

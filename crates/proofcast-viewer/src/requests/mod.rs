@@ -62,6 +62,8 @@ pub(crate) struct RequestScheduler {
 
     /// It grows with each timeout on a connection, because each one carries little on a lossy link.
     connection_count: usize,
+    /// The deadline of the latest block that the cache has failed or delayed.
+    cache_failure_deadline: Option<Time>,
     request_count: u64,
     failed_request_count: u64,
 }
@@ -86,6 +88,7 @@ impl RequestScheduler {
             has_late_block: false,
 
             connection_count: MAX_MEDIA_CONNECTION_COUNT / 2,
+            cache_failure_deadline: None,
             request_count: 0,
             failed_request_count: 0,
         }
@@ -104,8 +107,8 @@ impl RequestScheduler {
     }
 
     /// Returns how many connections to the splitter a viewer without UDP needs.
-    pub fn count_media_connections(&self) -> usize {
-        if self.has_reliable_cache() {
+    pub fn count_media_connections(&self, now: Time) -> usize {
+        if self.has_reliable_cache() && self.cache_failure_deadline < Some(now) {
             0
         } else {
             self.connection_count
@@ -313,6 +316,13 @@ impl RequestScheduler {
                     policy.uses_cache,
                     policy.uses_splitter,
                 ) = (false, false, false);
+            }
+            if demand.is_sealed
+                && (self.requests.get_block(demand.id))
+                    .is_some_and(|block| block.get_retry_time(Source::Cache).is_some())
+            {
+                self.cache_failure_deadline =
+                    self.cache_failure_deadline.max(Some(demand.deadline));
             }
             is_stream_stalled |= !demand.is_sealed && retry_at.is_some();
             self.has_late_block |= demand.is_sealed

@@ -290,3 +290,22 @@ fn open_request_occupies_the_window_of_a_narrow_downlink_until_it_expires() {
     });
     assert!(chunk_counts.sum::<usize>() < DATA_COUNT);
 }
+
+#[test]
+fn viewer_without_udp_asks_the_splitter_for_a_block_that_the_cache_delays() {
+    let mut harness = Harness::new(DeliveryMode::Mesh, 0, DATA_COUNT);
+    harness.scheduler = RequestScheduler::new(Time::ZERO, true, true);
+    harness.path.is_tunneled = true;
+    let request_age_ms = (0..2_000).step_by(20).find(|age_ms| {
+        // The cache supplies the other blocks in time.
+        (harness.scheduler.sources.record_mut(Source::Cache)).record_outcome(1.0);
+        let count = (harness.scheduler).count_media_connections(get_time(SEALED_AT_MS + age_ms));
+        harness.connections = Vec::from_iter((0..count as u64).map(ConnectionId));
+        (harness.poll_requests(*age_ms).iter())
+            .any(|(source, _)| matches!(source, Source::Connection(_)))
+    });
+    assert!(
+        request_age_ms.is_some_and(|age_ms| age_ms < 1_500),
+        "{request_age_ms:?}"
+    );
+}

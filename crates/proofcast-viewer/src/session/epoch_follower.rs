@@ -223,6 +223,15 @@ impl EpochFollower {
         self.epochs.set_unix_time(unix_time_s);
     }
 
+    /// Returns the match of the cache's stream, if the viewer follows one.
+    pub fn get_cached_match(&self) -> Option<MatchNumber> {
+        Some(self.cached?.match_number)
+    }
+
+    pub fn is_current_lineage(&self, offered: &EpochCertificate) -> bool {
+        self.get_epoch_of_lineage(offered).is_some()
+    }
+
     pub fn record_ended_match(&mut self, number: MatchNumber) {
         self.last_ended_match = self.last_ended_match.max(Some(number));
     }

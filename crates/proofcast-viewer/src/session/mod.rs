@@ -7,6 +7,7 @@ mod events;
 mod media_connections;
 mod mtu_probe;
 mod paths;
+mod played_match;
 mod ticket_renewal;
 mod welcome_verifier;
 
@@ -19,8 +20,8 @@ use rand::rngs::StdRng;
 
 use proofcast_proto::cache::VerifiedLiveDocument;
 use proofcast_proto::wire::{
-    Datagram, EpochStart, Join, Message, Notice, Pong, Refusal, ReportHalf, Signal,
-    SplitterMessage, ViewerMessage, Welcome, decode_message, encode_message,
+    Datagram, EpochStart, Join, MatchTimes, Message, Notice, Pong, Refusal, ReportHalf, Resume,
+    Signal, SplitterMessage, ViewerMessage, Welcome, decode_message, encode_message,
 };
 use proofcast_proto::{
     Certificate, ConnectionId, DatagramOutcome, DeliveryParameters, Epoch, PROTOCOL_VERSION,
@@ -40,6 +41,7 @@ use epoch_follower::EpochFollower;
 pub(crate) use events::{ResumeState, SessionEvent};
 use media_connections::MediaConnections;
 pub(crate) use paths::{PingReport, SplitterPaths};
+use played_match::PlayedMatch;
 use ticket_renewal::TicketRenewal;
 use welcome_verifier::WelcomeVerifier;
 
@@ -67,6 +69,7 @@ pub(crate) struct SplitterSession {
     /// `None` before the first admission and after the session has stopped.
     paths: Option<SplitterPaths>,
     follower: EpochFollower,
+    played_match: PlayedMatch,
     channel: ControlChannel,
     stop_reason: Option<StopReason>,
     /// Whether an active splitter has answered a join.
@@ -100,6 +103,7 @@ impl SplitterSession {
             is_fallback_refused: false,
             paths: None,
             follower: EpochFollower::new(config),
+            played_match: PlayedMatch::default(),
             channel: ControlChannel::default(),
             stop_reason: None,
             has_join_answer: false,
@@ -196,9 +200,14 @@ impl SplitterSession {
             ticket: self.ticket.clone(),
             max_peer_count: self.max_peer_count,
             played: resume.played.take().map(Box::new),
-            resume: self
-                .paths()
-                .map(|paths| Box::new(paths.create_resume(resume, self.channel.stream_id()))),
+            resume: self.played_match.number().map(|match_number| {
+                let session = (self.paths())
+                    .map(|paths| paths.create_resume(resume, self.channel.stream_id()));
+                Box::new(Resume {
+                    match_number,
+                    ..session.unwrap_or_default()
+                })
+            }),
         };
         let mut message = encode_message(&(
             self.ticket_renewal.create_join_message(join),
@@ -228,6 +237,7 @@ impl SplitterSession {
     /// Stops waiting for a splitter's word on the cache's stream.
     pub fn finish_cache_check(&mut self) {
         if !std::mem::replace(&mut self.is_cache_check_finished, true) {
+            (self.played_match).assign_number(self.follower.get_cached_match());
             self.push_event(SessionEvent::CacheCheckFinished);
         }
     }
@@ -291,19 +301,44 @@ impl SplitterSession {
         }
     }
 
-    /// Starts or follows the stream, unless the viewer has a session.
+    /// Starts, follows or ends the stream, unless the viewer has a session. Returns whether it follows `live`.
     pub fn handle_live_document(
         &mut self,
         now: Time,
+        unix_time_s: u64,
         live: &VerifiedLiveDocument,
         accepts_any_lineage: bool,
-    ) {
-        if self.paths.is_none() {
-            let events = self
-                .follower
-                .follow_live_document(now, live, accepts_any_lineage);
-            self.push_events(events);
+    ) -> bool {
+        // A splitter's answer rules out a replay, where a clock that is behind cannot.
+        if self.paths.is_some() || (live.is_postdated(unix_time_s) && !self.has_join_answer) {
+            return false;
         }
+        self.handle_match_times(now, live.extension.match_times);
+        if self.played_match.precedes(live.match_number) {
+            self.end_playback();
+            return false;
+        }
+        if self.played_match.follows(live.match_number) {
+            return false;
+        }
+        let is_last = live.end_position.is_some();
+        if is_last
+            && self.played_match.number().is_some()
+            && !self.follower.is_current_lineage(&live.certificate)
+        {
+            self.end_match(None);
+        }
+        let may_change_lineage = accepts_any_lineage && !self.played_match.has_ended();
+        let events = (self.follower).follow_live_document(now, live, may_change_lineage);
+        let is_followed = !events.is_empty();
+        if is_followed && is_last {
+            self.played_match.mark_ended();
+        }
+        if self.is_cache_check_finished {
+            (self.played_match).assign_number(self.follower.get_cached_match());
+        }
+        self.push_events(events);
+        is_followed
     }
 
     /// Sends the pings that are due, and searches for another splitter if the active one is silent.
@@ -523,7 +558,7 @@ impl SplitterSession {
                 }
                 if refusal == Refusal::MatchEnded {
                     // Blocks that have arrived, or that teammates still relay, are played first.
-                    return self.update_stream(StreamUpdate::MatchEnd { position: None });
+                    return self.end_match(None);
                 }
                 if refusal == Refusal::NoMatch {
                     self.update_stream(StreamUpdate::StreamState { has_started: false });
@@ -531,13 +566,14 @@ impl SplitterSession {
                 self.handle_refusal(now, refusal);
             }
             SplitterMessage::Revocation(revocation) if self.insert_revocation(revocation) => {
-                self.check_cached_stream()
+                self.check_cached_stream(now)
             }
-            // A match that ends later was live for this viewer, which plays it to its end.
-            SplitterMessage::LastEndedMatch(number) if !self.has_join_answer => {
+            // A viewer that plays a match names it in its join, and the answer says whether it has ended.
+            SplitterMessage::LastEndedMatch(number) if self.played_match.number().is_none() => {
                 self.follower.record_ended_match(number);
-                self.check_cached_stream();
+                self.check_cached_stream(now);
             }
+            SplitterMessage::MatchTimes(times) => self.handle_match_times(now, times),
             SplitterMessage::WaitingPass(pass) => self.ticket_renewal.set_waiting_pass(pass),
             SplitterMessage::WelcomeSignature(signature) => {
                 if let Some(verifier) = &mut self.welcome_verifier {
@@ -548,11 +584,47 @@ impl SplitterSession {
         }
     }
 
-    fn check_cached_stream(&mut self) {
+    fn check_cached_stream(&mut self, now: Time) {
         if self.follower.is_cached_stream_invalid() {
-            let event = self.follower.reject_cached_stream();
-            self.push_events(event);
+            self.reject_cached_stream(now);
         }
+    }
+
+    /// The holder of a revoked key may have named any match.
+    fn reject_cached_stream(&mut self, now: Time) {
+        if let Some(event) = self.follower.reject_cached_stream() {
+            self.push_event(event);
+            if std::mem::take(&mut self.played_match).number().is_some() {
+                self.restart_join(now);
+            }
+        }
+    }
+
+    fn handle_match_times(&mut self, now: Time, times: MatchTimes) {
+        if self.played_match.handle_times(times) {
+            self.restart_join(now);
+        }
+    }
+
+    /// Joins again, and ignores the answers to the joins that have named another match.
+    fn restart_join(&mut self, now: Time) {
+        self.connector.close_all();
+        self.reconnect_control(now);
+    }
+
+    /// Returns whether the splitter lists the session under an earlier match than the viewer plays.
+    fn is_session_misnumbered(&self) -> bool {
+        (self.paths()).is_some_and(|paths| self.played_match.follows(paths.match_number()))
+    }
+
+    fn end_match(&mut self, position: Option<u64>) {
+        self.played_match.mark_ended();
+        self.update_stream(StreamUpdate::MatchEnd { position });
+    }
+
+    /// Ends the match at once, because any further media may be that of the next.
+    fn end_playback(&mut self) {
+        self.end_match(Some(0));
     }
 
     /// Returns whether `revocation` is valid and new.
@@ -582,7 +654,8 @@ impl SplitterSession {
         self.reconnect_control(now);
         let has_replaced_itself =
             refusal == Some(Refusal::Replaced) && self.connector.may_replace_itself(now);
-        if let Some(refusal) = refusal.filter(|_| !has_replaced_itself) {
+        let is_other_match = refusal == Some(Refusal::MatchEnded) && self.is_session_misnumbered();
+        if let Some(refusal) = refusal.filter(|_| !has_replaced_itself && !is_other_match) {
             self.handle_refusal(now, refusal);
         }
     }
@@ -606,6 +679,16 @@ impl SplitterSession {
         let Some(accepted) = self.follower.check_welcome(welcome) else {
             return self.reject_welcome(now, connection, welcome);
         };
+        if self.played_match.precedes(welcome.match_number) {
+            self.end_playback();
+        }
+        // A group that has missed the end would supply the next match.
+        if self.is_cache_check_finished
+            && self.played_match.has_ended()
+            && !accepted.continues_stream()
+        {
+            return self.connector.abandon_join(now, connection, &[]);
+        }
         if self.paths().map(SplitterPaths::session_id) != Some(welcome.session) {
             self.end_admission();
             self.channel = ControlChannel::new(&welcome.session_key);
@@ -620,9 +703,9 @@ impl SplitterSession {
         paths.handle_welcome(now, address, welcome);
         self.ticket_renewal.handle_admission();
         if !self.is_cache_check_finished && !accepted.continues_stream() {
-            let event = self.follower.reject_cached_stream();
-            self.push_events(event);
+            self.reject_cached_stream(now);
         }
+        self.played_match.assign_number(Some(welcome.match_number));
         self.has_join_answer = true;
         self.finish_cache_check();
         self.push_event(SessionEvent::Admitted);
@@ -693,9 +776,12 @@ impl SplitterSession {
             Notice::Standbys(addresses) => paths.replace_standbys(now, &addresses),
             Notice::OtherGroups(addresses) => self.connector.replace_other_groups(addresses),
             Notice::Redirect(addresses) => self.connector.start_search(now, addresses, false),
-            Notice::MatchEnd { position } => self.update_stream(StreamUpdate::MatchEnd {
-                position: Some(position),
-            }),
+            Notice::MatchTimes(times) => self.handle_match_times(now, times),
+            Notice::MatchEnd { position } => {
+                if !self.is_session_misnumbered() {
+                    self.end_match(Some(position));
+                }
+            }
             Notice::Revocation(revocation) => _ = self.handle_revocation(now, revocation, random),
             Notice::BlockKeys(keys) => self.push_event(SessionEvent::BlockKeys(keys)),
             Notice::Signalling(slot, payload) => {

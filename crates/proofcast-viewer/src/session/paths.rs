@@ -172,7 +172,12 @@ impl SplitterPaths {
             self.timers
                 .set_deadline(Timer::UdpTimeout, now + UDP_TIMEOUT);
         }
-        self.route = welcome.route;
+        (self.route, self.match_number) = (welcome.route, welcome.match_number);
+    }
+
+    /// The match under which the splitter lists the session.
+    pub fn match_number(&self) -> MatchNumber {
+        self.match_number
     }
 
     /// A new standby is pinged at once, which opens the viewer's NAT for its probes and its takeover.

@@ -76,6 +76,12 @@ fn nginx_fetches_each_block_once_and_follows_a_failover() -> Result<()> {
         "public, max-age=60, immutable"
     );
     assert_eq!(response.headers()["access-control-allow-origin"], "*");
+    let response = nginx.send_request(
+        CachePath::Block(live.next_block),
+        &[("Range", "bytes=999999-")],
+    )?;
+    assert_eq!(response.status(), 416);
+    assert!((response.headers().get_all("cache-control").iter()).any(|value| value == "no-store"));
     assert_eq!(
         count_served_bodies(&harness.splitters[0])? - initial_count,
         BLOCK_COUNT

@@ -24,7 +24,7 @@ export const hasStream = (group) => isFlowing(group.stream_idle_ms);
 
 const isFlowing = (idleMs) => idleMs !== null && idleMs <= STALL_THRESHOLD_MS;
 const formatSeconds = (durationMs) => `${Math.round(durationMs / 1000)} s`;
-const isExpectedToRun = ({ record_age_ms, last_status }) => record_age_ms !== null && !last_status.is_draining;
+const isExpectedToRun = ({ record_age_ms, is_configured }) => record_age_ms !== null || is_configured;
 const hasActiveSplitter = (group) => group.splitters.some(({ state }) => state?.role === "active");
 
 /** Unlike `standby_count`, it includes the process that reports. */
@@ -66,8 +66,9 @@ export function listAlerts(status, droppingGroupNames) {
   }
   for (const name of droppingGroupNames) addGroupAlert(name, ["critical", "part of the feed was dropped"]);
   for (const { record_age_ms, last_status } of status.stale_groups.filter(isExpectedToRun)) {
+    const period = record_age_ms === null ? "since this one started" : `for ${formatSeconds(record_age_ms)}`;
     const alert = status.is_directory_current
-      ? ["critical", `no splitter has reported for ${formatSeconds(record_age_ms)}`]
+      ? ["critical", `no splitter has reported ${period}`]
       : ["warning", "its state is unknown, because the store’s directory is not being updated"];
     addGroupAlert(last_status.name, alert);
   }

@@ -1,0 +1,60 @@
+//! The one match that a viewer plays, whether from a session or from a cache.
+
+use proofcast_proto::MatchNumber;
+use proofcast_proto::wire::MatchTimes;
+
+#[derive(Default)]
+pub(super) struct PlayedMatch {
+    /// `None` until a splitter admits the viewer, or the media of its cache is released.
+    number: Option<MatchNumber>,
+    /// A wall time of a splitter at which `number` was not set yet.
+    unassigned_at_unix_ms: Option<u64>,
+    has_ended: bool,
+}
+
+impl PlayedMatch {
+    pub fn number(&self) -> Option<MatchNumber> {
+        self.number
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.has_ended
+    }
+
+    /// Returns whether `other` is a later match, which shows that the played one has ended.
+    pub fn precedes(&self, other: MatchNumber) -> bool {
+        self.number.is_some_and(|number| number < other)
+    }
+
+    /// Returns whether `other` is an earlier match, whose end does not concern the viewer.
+    pub fn follows(&self, other: MatchNumber) -> bool {
+        self.number > Some(other)
+    }
+
+    /// Has no effect once a number is set.
+    pub fn assign_number(&mut self, number: Option<MatchNumber>) {
+        self.number = self.number.or(number);
+    }
+
+    pub fn mark_ended(&mut self) {
+        self.has_ended = true;
+    }
+
+    /// Returns whether the number has changed, because it was that of a match which had ended before
+    /// the viewer got it.
+    pub fn handle_times(&mut self, times: MatchTimes) -> bool {
+        if self.number.is_none() {
+            self.unassigned_at_unix_ms =
+                self.unassigned_at_unix_ms.max(times.unconfirmed_at_unix_ms);
+        }
+        let corrected = times
+            .running_match
+            .filter(|&(number, previous_end_unix_ms)| {
+                !self.has_ended
+                    && self.precedes(number)
+                    && self.unassigned_at_unix_ms > Some(previous_end_unix_ms)
+            });
+        self.number = corrected.map(|(number, _)| number).or(self.number);
+        corrected.is_some()
+    }
+}
