@@ -22,4 +22,4 @@ Rejected: sending the age of the end, which the viewer compares with its own upt
 
 ## Cost
 
-Three appended message variants, and one more read in each poll of the store. The command's clock is compared with the splitter's, but only for viewers that were admitted in an outage. One that began within 2 s of the end may still end.
+Three appended message variants, and one more read in each poll of the store. The command's clock is compared with the splitter's, but only for viewers that were admitted in an outage. One that began within 2 s of the end may still end. So does one that was admitted between matches, if its group learns of the end before the next start (seed 294); the schedule allows that.

@@ -97,9 +97,10 @@ pub enum Command {
     SetDraining(bool),
     /// Starts [`SplitterEvent::Publish`], for a process with an HTTP origin.
     EnablePublications,
-    /// Sets the wall time against which certificates expire, and with which live documents are dated.
+    /// Sets the wall time against which certificates expire.
     SetUnixTime { seconds: u64 },
-    /// Sets the clock that dates new bans. Without it, the driver dates them.
+    /// Sets the clock that dates bans, commands and live documents. Without it, the driver dates the
+    /// bans, and [`Self::SetUnixTime`] the others.
     SetWallClock { unix_ms: u64 },
 }
 

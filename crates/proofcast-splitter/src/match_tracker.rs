@@ -28,12 +28,18 @@ pub struct MatchState {
 pub struct MatchTracker {
     state: MatchState,
     play_deadline: Duration,
-    /// When this process last learned that a match had ended.
-    ended_at: Option<Time>,
     /// When the store was last read.
     confirmed_at: Option<Time>,
-    /// The position at which the ended match stops, and when it was selected.
-    end: Option<(u64, Time)>,
+    /// Oldest first. Each applies to the members that no earlier one covers.
+    ends: Vec<MatchEnd>,
+}
+
+struct MatchEnd {
+    /// The state that ended the match, and when this process learned it.
+    state: MatchState,
+    learned_at: Time,
+    /// The position at which the match stops, and when it was selected.
+    position: Option<(u64, Time)>,
 }
 
 /// How far the active splitter has sealed.
@@ -86,9 +92,8 @@ impl MatchTracker {
         Self {
             state: MatchState::default(),
             play_deadline,
-            ended_at: None,
             confirmed_at: None,
-            end: None,
+            ends: Vec::new(),
         }
     }
 
@@ -100,12 +105,7 @@ impl MatchTracker {
         self.confirmed_at = Some(read_at);
     }
 
-    pub fn get_times(
-        &self,
-        now: Time,
-        unix_time_s: Option<u64>,
-        commands: &CommandLog,
-    ) -> MatchTimes {
+    pub fn get_times(&self, now: Time, unix_ms: Option<u64>, commands: &CommandLog) -> MatchTimes {
         let previous_end_unix_ms = (self.state.get_last_ended_match())
             .filter(|_| !self.state.has_ended)
             .and_then(|number| {
@@ -115,16 +115,15 @@ impl MatchTracker {
                 })
             });
         MatchTimes {
-            unconfirmed_at_unix_ms: unix_time_s
-                .filter(|_| self.confirmed_at < Some(now - CONFIRMATION_LIFETIME))
-                .map(|seconds| seconds.saturating_mul(1_000)),
+            unconfirmed_at_unix_ms: unix_ms
+                .filter(|_| self.confirmed_at < Some(now - CONFIRMATION_LIFETIME)),
             running_match: previous_end_unix_ms.map(|unix_ms| (self.state.number, unix_ms)),
         }
     }
 
     /// Returns the match, if any, whose viewers may report seconds although they missed its end.
     pub fn get_late_report_match(&self, now: Time) -> Option<MatchNumber> {
-        (self.state.has_ended && now - self.ended_at? < LATE_REPORT_WINDOW)
+        (self.state.has_ended && now - self.ends.last()?.learned_at < LATE_REPORT_WINDOW)
             .then_some(self.state.number)
     }
 
@@ -134,26 +133,54 @@ impl MatchTracker {
             return false;
         }
         if state.has_ended || !self.state.has_ended {
-            self.ended_at = Some(now);
+            self.ends.push(MatchEnd {
+                state,
+                learned_at: now,
+                position: None,
+            });
         }
         self.state = state;
         true
     }
 
+    /// Returns the phase of each end with the state that caused it, oldest first.
+    pub fn poll_end_phases(
+        &mut self,
+        now: Time,
+        progress: SealProgress,
+    ) -> Vec<(MatchState, EndPhase)> {
+        let phases = Vec::from_iter(
+            (self.ends.iter_mut())
+                .map(|end| (end.state, end.poll_phase(now, self.play_deadline, progress))),
+        );
+        let last_removal_index = phases
+            .iter()
+            .rposition(|(_, phase)| *phase == EndPhase::Removing);
+        self.ends.drain(..last_removal_index.unwrap_or(0));
+        phases
+    }
+}
+
+impl MatchEnd {
     /// Each byte is sealed within the play deadline of its arrival, and played within as long again.
     /// A takeover restarts the phases, because the successor may have a backlog.
-    pub fn poll_end_phase(&mut self, now: Time, progress: SealProgress) -> Option<EndPhase> {
-        let sealed_at = self.ended_at?.max(progress.active_since) + self.play_deadline;
+    fn poll_phase(
+        &mut self,
+        now: Time,
+        play_deadline: Duration,
+        progress: SealProgress,
+    ) -> EndPhase {
+        let sealed_at = self.learned_at.max(progress.active_since) + play_deadline;
         if now < sealed_at {
-            return Some(EndPhase::Sealing);
+            return EndPhase::Sealing;
         }
-        self.end
+        self.position
             .take_if(|(_, selected_at)| *selected_at < sealed_at);
-        let (position, selected_at) = *self.end.get_or_insert((progress.next_position, now));
-        if now - selected_at < self.play_deadline + REMOVAL_MARGIN {
-            Some(EndPhase::Announcing { position })
+        let (position, selected_at) = *self.position.get_or_insert((progress.next_position, now));
+        if now - selected_at < play_deadline + REMOVAL_MARGIN {
+            EndPhase::Announcing { position }
         } else {
-            Some(EndPhase::Removing)
+            EndPhase::Removing
         }
     }
 }
@@ -191,14 +218,14 @@ mod tests {
             (9_500, 3_500, Removing),
         ] {
             let [now, active_since] = [time_ms, active_since_ms].map(|ms| Time::ZERO + millis(ms));
-            let phase = tracker.poll_end_phase(
+            let phases = tracker.poll_end_phases(
                 now,
                 SealProgress {
                     active_since,
                     next_position: time_ms,
                 },
             );
-            assert_eq!(phase, Some(expected), "at {time_ms} ms");
+            assert_eq!(phases, [(tracker.state(), expected)], "at {time_ms} ms");
         }
     }
 }

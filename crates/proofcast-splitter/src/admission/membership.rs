@@ -61,8 +61,8 @@ pub struct MaintenanceInput<'a> {
     pub resumed_at: Time,
     pub match_state: MatchState,
     pub match_times: MatchTimes,
-    /// For the members of a match that has ended.
-    pub end_phase: Option<EndPhase>,
+    /// For the members of the matches that each state has ended, oldest first.
+    pub end_phases: &'a [(MatchState, EndPhase)],
     pub addresses: &'a GroupAddresses,
     pub directory: &'a Directory,
 }
@@ -524,9 +524,13 @@ impl Membership {
     ) -> bool {
         let session = record.session;
         // A member can claim any later match, so that does not keep it in its team between matches.
-        let has_ended =
-            input.match_state.has_ended || input.match_state.has_match_ended(record.match_number);
-        match input.end_phase.filter(|_| has_ended) {
+        let end = (input.end_phases.iter())
+            .find(|(state, _)| state.has_match_ended(record.match_number))
+            .or(input
+                .end_phases
+                .last()
+                .filter(|_| input.match_state.has_ended));
+        match end.map(|(_, phase)| *phase) {
             Some(EndPhase::Announcing { position }) => {
                 if input.match_times.running_match.is_some() {
                     outbox.send_notice(session, Notice::MatchTimes(input.match_times));

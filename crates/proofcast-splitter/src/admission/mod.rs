@@ -185,7 +185,7 @@ impl Admission {
     }
 
     pub fn get_match_times(&self, now: Time) -> MatchTimes {
-        (self.matches).get_times(now, self.trust().unix_time_s(), &self.commands)
+        (self.matches).get_times(now, self.records.get_unix_ms(now), &self.commands)
     }
 
     /// Returns whether viewers fail to reach this active splitter, which last got a ping at `member_heard_at`.
@@ -255,11 +255,7 @@ impl Admission {
                     group_hash: self.group_hash,
                     is_draining,
                 };
-                let unix_ms = self
-                    .trust()
-                    .unix_time_s()
-                    .unwrap_or(0)
-                    .saturating_mul(1_000);
+                let unix_ms = self.records.get_unix_ms(now).unwrap_or(0);
                 self.merge_command(now, self.commands.create_command(effect, unix_ms), outbox);
             }
             AdmissionInput::LeaderDraining(is_draining) => {
@@ -448,7 +444,7 @@ impl Admission {
             resumed_at,
             match_state,
             match_times: self.get_match_times(now),
-            end_phase: self.matches.poll_end_phase(now, progress),
+            end_phases: &self.matches.poll_end_phases(now, progress),
             addresses: &self.addresses,
             directory: &self.directory,
         };

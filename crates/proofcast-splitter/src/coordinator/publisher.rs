@@ -101,7 +101,7 @@ impl Publisher {
         let document = LiveDocument {
             certificate: active.epoch().certificate().clone(),
             match_number,
-            issued_at_unix_s: view.admission.trust().unix_time_s().unwrap_or(0),
+            issued_at_unix_s: view.admission.records().get_unix_ms(now).unwrap_or(0) / 1_000,
             issued_at: now,
             delivery: view.config.delivery.parameters(),
             first_block: active.first_block(),

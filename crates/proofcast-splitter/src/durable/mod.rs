@@ -215,6 +215,19 @@ impl RecordSet {
         self.trust.set_unix_time(unix_time_s);
     }
 
+    /// Returns the wall time. Unlike that against which certificates expire, it follows a forward step.
+    pub fn get_unix_ms(&self, now: Time) -> Option<u64> {
+        (self.read_wall_clock(now)).or(self
+            .trust
+            .unix_time_s()
+            .map(|seconds| seconds.saturating_mul(1_000)))
+    }
+
+    fn read_wall_clock(&self, now: Time) -> Option<u64> {
+        self.wall_clock
+            .map(|(set_at, unix_ms)| unix_ms + (now - set_at).as_millis() as u64)
+    }
+
     pub fn set_wall_clock(&mut self, now: Time, unix_ms: u64) {
         self.wall_clock = Some((now, unix_ms));
     }
@@ -222,8 +235,7 @@ impl RecordSet {
     pub fn handle_input(&mut self, now: Time, input: RecordInput) {
         match input {
             RecordInput::Proven(mut ban) => {
-                ban.banned_at_unix_ms = (self.wall_clock)
-                    .map(|(set_at, unix_ms)| unix_ms + (now - set_at).as_millis() as u64);
+                ban.banned_at_unix_ms = self.read_wall_clock(now);
                 self.add_pending_ban(now, ban)
             }
             RecordInput::Record(DurableRecord::BanHolder(record)) => {

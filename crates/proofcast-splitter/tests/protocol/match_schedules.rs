@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use proofcast_proto::cache::{BlockObject, CachePath};
+use proofcast_proto::cache::{BlockObject, CachePath, VerifiedLiveDocument};
 use proofcast_proto::wire::{Message, Signal};
 use proofcast_proto::*;
 use proofcast_splitter::{
@@ -289,6 +289,7 @@ fn run_schedule(seed: u64) {
     let (mut random, is_one_group) = (StdRng::seed_from_u64(seed), seed.is_multiple_of(2));
     let (mut broadcast, has_outages) = (Broadcast::start(seed, is_one_group), seed % 4 >= 2);
     let (mut end_times, mut start_times) = (Vec::new(), Vec::new());
+    let mut last_started_at = Time::ZERO;
     for step in 0..24 {
         let now = broadcast.network.now;
         match if step < 5 {
@@ -302,6 +303,7 @@ fn run_schedule(seed: u64) {
             }
             3..7 => {
                 broadcast.toggle_match();
+                last_started_at = now;
                 end_times.extend(broadcast.match_state.has_ended.then_some(now));
             }
             7 => {
@@ -317,6 +319,7 @@ fn run_schedule(seed: u64) {
         broadcast.run_for(random.random_range(POLL_INTERVAL_MS..2_500));
     }
     if broadcast.match_state.has_ended {
+        last_started_at = broadcast.network.now;
         broadcast.toggle_match();
     }
     broadcast.resume_viewers();
@@ -330,10 +333,12 @@ fn run_schedule(seed: u64) {
         let context = format!(
             "seed {seed}, viewer {index} from {started_at:?}, media {played_times:?}, ends {end_times:?}"
         );
-        // A splitter notices the loss of the store after 1 s, and its clock has whole seconds.
-        if end_times
-            .iter()
-            .all(|time| *time + millis(2_000) < started_at)
+        // A splitter notices the loss of the store after 1 s, and its clock has whole seconds. One that
+        // admits a viewer between matches ends it, if it learns of the end before the next start.
+        if (!has_outages || started_at >= last_started_at)
+            && end_times
+                .iter()
+                .all(|time| *time + millis(2_000) < started_at)
         {
             assert_eq!(state, ViewerState::Watching, "{context}");
         }
@@ -463,6 +468,49 @@ fn cache_viewer_leaves_a_group_that_is_drained_or_has_no_feed() {
         broadcast.run_for(1_000);
         assert!(broadcast.network.now - broadcast.played_times[&index].1 < millis(500));
     }
+}
+
+#[test]
+fn live_documents_follow_a_forward_step_of_the_clock() {
+    let mut network = create_network(1, true);
+    let seconds = START_UNIX_MS / 1_000;
+    for command in [
+        Command::SetUnixTime {
+            seconds: seconds - 60,
+        },
+        Command::SetWallClock {
+            unix_ms: START_UNIX_MS,
+        },
+    ] {
+        network.splitters[0].handle_command(network.now, command);
+    }
+    network.run_for(3_000);
+    let body = network
+        .splitter_events
+        .iter()
+        .find_map(|event| match event {
+            SplitterEvent::Publish(Publication::LiveDocument { body, .. }) => Some(body),
+            _ => None,
+        });
+    VerifiedLiveDocument::verify(
+        body.unwrap(),
+        &RevocationList::new(network.stream),
+        seconds + 3,
+    )
+    .unwrap();
+}
+
+#[test]
+fn second_end_does_not_postpone_the_first() {
+    let mut broadcast = Broadcast::start(1, true);
+    let index = broadcast.add_viewer(true);
+    broadcast.run_for(3_000);
+    let ended_at = broadcast.network.now;
+    for duration_ms in [500, 1_300, 8_000] {
+        broadcast.toggle_match();
+        broadcast.run_for(duration_ms);
+    }
+    assert!(broadcast.played_times[&index].1 - ended_at < millis(2_500));
 }
 
 #[test]

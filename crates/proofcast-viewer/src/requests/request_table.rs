@@ -1,7 +1,7 @@
 //! The requests that await their replies.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeToInclusive;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use proofcast_proto::{BlockId, ContentSet, Time};
@@ -63,10 +63,7 @@ impl RequestTable {
             .flat_map(BlockRequests::list_open_requests)
     }
 
-    pub fn list_open_sources(
-        &self,
-        ids: RangeToInclusive<BlockId>,
-    ) -> impl Iterator<Item = Source> {
+    pub fn list_open_sources(&self, ids: RangeInclusive<BlockId>) -> impl Iterator<Item = Source> {
         (self
             .blocks
             .range(ids)

@@ -2,7 +2,9 @@
 
 use rand::Rng;
 
-use proofcast_proto::{ContentSet, MAX_BLOCK_CHUNKS, STRIPE_SIZE, create_mask, iterate_mask};
+use proofcast_proto::{
+    BlockId, ContentSet, MAX_BLOCK_CHUNKS, STRIPE_SIZE, create_mask, iterate_mask,
+};
 
 use super::demand::{Demand, RequestView};
 use super::policy::Policy;
@@ -285,10 +287,11 @@ impl Selector<'_> {
     }
 
     /// Counts the open fetches that precede one more for `demand`, so later blocks never delay it.
+    /// Nor do those of an earlier epoch, which can wait for seconds at an origin that has failed.
     fn count_fetches(&self, demand: &Demand, selected: &[(Source, ContentSet, bool)]) -> usize {
         let sources = self
             .requests
-            .list_open_sources(..=demand.id)
+            .list_open_sources(BlockId::new(demand.id.epoch(), 0)..=demand.id)
             .chain(selected.iter().map(|(source, ..)| *source));
         sources.filter(|source| *source == Source::Cache).count()
     }

@@ -292,6 +292,22 @@ fn open_request_occupies_the_window_of_a_narrow_downlink_until_it_expires() {
 }
 
 #[test]
+fn unanswered_fetches_of_a_failed_splitter_do_not_delay_those_of_its_successor() {
+    let mut harness = Harness::new(DeliveryMode::Mesh, 0, 0);
+    harness.scheduler = RequestScheduler::new(Time::ZERO, true, true);
+    harness.path.is_tunneled = true;
+    let fetch_count = (0..1_500)
+        .step_by(20)
+        .flat_map(|age_ms| harness.poll_all_requests(age_ms))
+        .count();
+    assert_eq!(fetch_count, 6);
+    let block = create_epoch_start(2).first_block;
+    (harness.fixture.blocks).expect_block(block, get_time(SEALED_AT_MS + 1_400), millis(170));
+    let expected = OutgoingRequest::Fetch(BlockFetch::for_whole_block(block));
+    assert!(harness.poll_all_requests(1_500).contains(&expected));
+}
+
+#[test]
 fn viewer_without_udp_asks_the_splitter_for_a_block_that_the_cache_delays() {
     let mut harness = Harness::new(DeliveryMode::Mesh, 0, DATA_COUNT);
     harness.scheduler = RequestScheduler::new(Time::ZERO, true, true);
