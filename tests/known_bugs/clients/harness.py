@@ -218,28 +218,6 @@ def fetch_url(port, path, headers=None, method="GET"):
     return response
 
 
-def start_tcp_server(handle_connection, port=None):
-    """Call `handle_connection(connection)` on a thread for each client; return the listener."""
-    listener = socket.create_server(("127.0.0.1", port or allocate_port()))
-
-    def serve_connection(connection):
-        with connection:
-            try:
-                handle_connection(connection)
-            except OSError:
-                pass  # The client closed the connection.
-
-    def accept_connections():
-        try:
-            while True:
-                start_thread(serve_connection, listener.accept()[0])
-        except OSError:
-            pass  # The listener was closed.
-
-    start_thread(accept_connections)
-    return listener
-
-
 class Viewer:
     """Runs `proofcast watch --output -`, and records the output and its arrival times."""
 
@@ -312,13 +290,6 @@ class Broadcast:
         self.config.write_text(text)
         self.link = (self.directory / "stream.link").read_text().strip()
 
-    def define_groups(self, groups):
-        """Replace the single group. `groups` has one list of splitter indices for each group."""
-        addresses = [[f"127.0.0.1:{self.ports[index]}" for index in group] for group in groups]
-        lines = "\n".join(f"group{index} = {json.dumps(group)}" for index, group in enumerate(addresses))
-        self.config.write_text(re.sub(r"(?m)^main = .*$", lines, self.config.read_text()))
-        self.link = self.run_command("link").stdout.strip()
-
     def __enter__(self):
         return self
 
@@ -378,45 +349,3 @@ class Broadcast:
 
         assert wait_until(is_listening, 10), self.read_log("nginx")
         return process
-
-    def start_cache(self):
-        """Start nginx with deploy/nginx/proofcast.conf of PROOFCAST_SOURCE, by default the working directory."""
-        config = Path(os.environ.get("PROOFCAST_SOURCE", "."), "deploy/nginx/proofcast.conf").resolve()
-        (self.directory / "proofcast").mkdir(exist_ok=True)
-        origins = "".join(
-            f"server 127.0.0.1:{port}; server 127.0.0.1:{port} backup max_fails=0;" for port in self.origin_ports
-        )
-        storage = "proxy_cache_path bodies keys_zone=proofcast_bodies:4m inactive=20s max_size=256m use_temp_path=off;"
-        for name, text in [
-            ("listen", f"listen 127.0.0.1:{self.cache_port};"),
-            ("origins", origins),
-            ("storage", storage),
-        ]:
-            (self.directory / f"proofcast/{name}.conf").write_text(text)
-        return self.start_nginx(f'include "{config.resolve()}";', self.cache_port)
-
-    def create_cache_only_link(self):
-        """Return the link as it works on a network that reaches the cache and no splitter."""
-        return re.sub(r"(?<=proofcast://)[^/]+", f"127.0.0.1:{allocate_port()}", self.link)
-
-
-def start_origin_proxy(broadcast):
-    """Serve the cache port as docs/cache.md prescribes: try the next origin on status 404 or an error."""
-
-    def handle_connection(connection):
-        reader = connection.makefile("rb")
-        while request_line := reader.readline():
-            while reader.readline().strip():
-                pass
-            status, body = 502, b""
-            for port in broadcast.origin_ports:
-                try:
-                    response = fetch_url(port, request_line.split()[1].decode())
-                except (OSError, HTTPException):
-                    continue
-                status, body = response.status, response.body
-                if status != 404:
-                    break
-            connection.sendall(b"HTTP/1.1 %d X\r\nContent-Length: %d\r\n\r\n" % (status, len(body)) + body)
-
-    return start_tcp_server(handle_connection, broadcast.cache_port)

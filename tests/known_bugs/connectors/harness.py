@@ -218,28 +218,6 @@ def fetch_url(port, path, headers=None, method="GET"):
     return response
 
 
-def start_tcp_server(handle_connection, port=None):
-    """Call `handle_connection(connection)` on a thread for each client; return the listener."""
-    listener = socket.create_server(("127.0.0.1", port or allocate_port()))
-
-    def serve_connection(connection):
-        with connection:
-            try:
-                handle_connection(connection)
-            except OSError:
-                pass  # The client closed the connection.
-
-    def accept_connections():
-        try:
-            while True:
-                start_thread(serve_connection, listener.accept()[0])
-        except OSError:
-            pass  # The listener was closed.
-
-    start_thread(accept_connections)
-    return listener
-
-
 class Viewer:
     """Runs `proofcast watch --output -`, and records the output and its arrival times."""
 
@@ -371,23 +349,3 @@ class Broadcast:
 
         assert wait_until(is_listening, 10), self.read_log("nginx")
         return process
-
-    def start_cache(self):
-        """Start nginx with deploy/nginx/proofcast.conf of PROOFCAST_SOURCE, by default the working directory."""
-        config = Path(os.environ.get("PROOFCAST_SOURCE", "."), "deploy/nginx/proofcast.conf").resolve()
-        (self.directory / "proofcast").mkdir(exist_ok=True)
-        origins = "".join(
-            f"server 127.0.0.1:{port}; server 127.0.0.1:{port} backup max_fails=0;" for port in self.origin_ports
-        )
-        storage = "proxy_cache_path bodies keys_zone=proofcast_bodies:4m inactive=20s max_size=256m use_temp_path=off;"
-        for name, text in [
-            ("listen", f"listen 127.0.0.1:{self.cache_port};"),
-            ("origins", origins),
-            ("storage", storage),
-        ]:
-            (self.directory / f"proofcast/{name}.conf").write_text(text)
-        return self.start_nginx(f'include "{config.resolve()}";', self.cache_port)
-
-    def create_cache_only_link(self):
-        """Return the link as it works on a network that reaches the cache and no splitter."""
-        return re.sub(r"(?<=proofcast://)[^/]+", f"127.0.0.1:{allocate_port()}", self.link)

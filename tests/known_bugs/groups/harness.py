@@ -474,54 +474,8 @@ def list_joined_ports(process):
     return [int(port) for port in re.findall(r"joined .*:(\d+)", process.read_log())]
 
 
-def block_ports(name, ports, verdict="drop"):
-    """Apply `verdict` to TCP and UDP packets from or to `ports`, until unblock_ports(name)."""
-    port_set = "{ " + ", ".join(map(str, ports)) + " }"
-    rules = "".join(f"meta l4proto {{ tcp, udp }} th {field} {port_set} {verdict}; " for field in ("dport", "sport"))
-    LOCAL.run_shell(f"nft 'table inet {name} {{ chain input {{ type filter hook input priority 0; {rules} }}; }}'")
-
-
 def unblock_ports(name):
     LOCAL.run_shell(f"nft delete table inet {name}")
-
-
-def start_etcd(broadcast):
-    """Make one etcd member the store. Each splitter gets its own `store_port`, so that it can be cut off alone.
-
-    Call it after the last change of the config and before start_splitters()."""
-    ports = [allocate_port() for _ in range(len(broadcast.splitters) + 1)]
-    urls, peer_url = ",".join(f"http://{LOOPBACK}:{port}" for port in ports), f"http://{LOOPBACK}:{allocate_port()}"
-    etcd = broadcast.create_process(
-        "etcd",
-        [
-            "etcd",
-            "--data-dir",
-            broadcast.directory / "etcd",
-            "--listen-client-urls",
-            urls,
-            "--advertise-client-urls",
-            urls,
-            "--listen-peer-urls",
-            peer_url,
-            "--initial-advertise-peer-urls",
-            peer_url,
-            "--initial-cluster",
-            f"default={peer_url}",
-        ],
-        ports[0],
-    ).start_child()
-    require_condition(lambda: etcd.send_request("/health")[0] == 200, 30, "/health of etcd")
-    config = broadcast.config_path.read_text()
-
-    def write_config(path, port):
-        path.write_text(re.sub(r"(?m)^url = .*$", f'url = "etcd://{LOOPBACK}:{port}"', config))
-
-    write_config(broadcast.config_path, ports[0])
-    for splitter, port in zip(broadcast.splitters, ports[1:]):
-        path, splitter.store_port = splitter.log_path.with_suffix(".toml"), port
-        write_config(path, port)
-        splitter.command[splitter.command.index("--config") + 1] = str(path)
-    return etcd
 
 
 def set_draining(splitter, is_draining, observer):
