@@ -29,8 +29,6 @@ INTERMITTENT_NAMES = {
     "ipv6_tab_failover",
     "rejected_welcome_counts_as_viewer",
     "rejected_welcome_hides_its_reason",
-    "separate_encoder_freezes_new_viewer",
-    "takeover_during_join_skips_media",
 }
 
 # The PID namespace ends every process of a script with it.

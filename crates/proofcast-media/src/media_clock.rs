@@ -57,7 +57,9 @@ pub(crate) struct MediaClock {
     measured_packet_index: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
 pub(crate) enum ClockId {
     Pcr(u16),
     Timestamp(u16),

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use crate::media_clock::{ClockId, subtract_ticks};
 use crate::packet::Packet;
 use crate::pes::PesHeader;
 
 /// One sample of a PID's PCR, or of its decoding time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Timestamp {
     clock: ClockId,
     ticks: u64,

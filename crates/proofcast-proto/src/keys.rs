@@ -94,6 +94,7 @@ pub(crate) enum Domain {
     Live = 9,
     Join = 10,
     Welcome = 11,
+    StreamHistory = 12,
 }
 
 impl SecretKey {

@@ -45,6 +45,8 @@ pub enum MediaMessage {
     StartupHeader(StartupHeader),
     PayloadRequest(Vec<Fingerprint>),
     PayloadReply(Bytes),
+    /// The active splitter's own feed, while that has packets which the timeline still lacks.
+    HeldFeedReport(FeedReport),
 }
 
 /// How the processes of a group exchange their durable records.

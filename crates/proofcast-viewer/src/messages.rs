@@ -73,13 +73,20 @@ pub(crate) enum Submission {
 }
 
 /// What the active splitter has reported about the stream.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) enum StreamUpdate {
     /// Block numbers and positions are unrelated to those before.
     LineageStarted {
         start_block: BlockId,
         /// Converts a position of the previous lineage, if known.
         position_offset: Option<i64>,
+    },
+    /// A successor whose epoch begins at `first_block` has admitted the viewer without a played position,
+    /// and has selected `start_block`, which was sealed at `sealed_at`.
+    StartBlockSelected {
+        first_block: BlockId,
+        start_block: BlockId,
+        sealed_at: Time,
     },
     /// Every block before `block` exists, and `block` is sealed at about `sealed_at`.
     BlockExpected {
@@ -90,6 +97,11 @@ pub(crate) enum StreamUpdate {
     BlockUnsealed {
         block: BlockId,
         unsealed_at: Time,
+    },
+    /// What the stream of `epoch` had before the join.
+    StreamHistory {
+        epoch: proofcast_proto::Epoch,
+        history: Box<proofcast_proto::wire::StreamHistory>,
     },
     /// Whether the splitter has sealed any media.
     StreamState {

@@ -73,6 +73,8 @@ pub enum SplitterMessage {
     WelcomeSignature(WelcomeSignature),
     /// Precedes the answer to a join.
     MatchTimes(MatchTimes),
+    /// Follows a welcome, once the stream has media.
+    StreamHistory(super::SignedStreamHistory),
 }
 
 /// A message on the [`crate::ControlStream`] from the active splitter to a viewer.

@@ -1,10 +1,11 @@
 //! This process's media: its timeline, and the exchange of feeds with the group's other processes.
 
 use proofcast_media::StartupHeader;
-use proofcast_proto::{SealedBlock, StreamId, Time};
+use proofcast_proto::wire::{SignedStreamHistory, StreamHistory};
+use proofcast_proto::{BlockId, SealedBlock, StreamId, Time};
 
-use crate::cluster::{ServerTable, Standby};
-use crate::ingest::{Ingest, PacketBatch};
+use crate::cluster::{ActiveEpoch, ServerTable, Standby};
+use crate::ingest::{Ingest, PacketBatch, sample_history};
 use crate::outbox::Outbox;
 use crate::rate_meter::RateMeter;
 use crate::server_message::{MediaMessage, ServerMessage};
@@ -17,6 +18,8 @@ pub struct MediaSource {
     feed_meter: RateMeter,
     ingested_byte_count: u64,
     repaired_byte_count: u64,
+    /// The result of [`Self::sign_history`], which stays valid until this block is sealed.
+    cached_history: Option<(BlockId, Option<SignedStreamHistory>)>,
 }
 
 impl MediaSource {
@@ -28,6 +31,7 @@ impl MediaSource {
             feed_meter: RateMeter::default(),
             ingested_byte_count: 0,
             repaired_byte_count: 0,
+            cached_history: None,
         }
     }
 
@@ -55,6 +59,18 @@ impl MediaSource {
         header
     }
 
+    /// Returns the timeline's history for a new viewer, unless it is empty.
+    pub fn sign_history(&mut self, active: &ActiveEpoch) -> Option<SignedStreamHistory> {
+        (self.cached_history).take_if(|(block, _)| *block != active.next_block());
+        let (_, history) = self.cached_history.get_or_insert_with(|| {
+            let history = sample_history(self.ingest.timeline().packets());
+            let signed = (history != StreamHistory::default())
+                .then(|| history.sign(active.epoch().stream(), active.key()));
+            (active.next_block(), signed)
+        });
+        history.clone()
+    }
+
     pub fn handle_media(&mut self, now: Time, packets: &bytes::Bytes, is_start_point: bool) {
         self.ingested_byte_count += packets.len() as u64;
         self.feed_meter.record_bytes(now, packets.len());
@@ -76,6 +92,7 @@ impl MediaSource {
             MediaMessage::FeedReport(report) => {
                 self.ingest.handle_feed_report(now, server_index, report)
             }
+            MediaMessage::HeldFeedReport(report) => self.ingest.handle_held_report(now, report),
             MediaMessage::StartupHeader(header) => self.shared_header.merge(&header),
             MediaMessage::PayloadRequest(fingerprints) => {
                 let reply =
@@ -108,6 +125,17 @@ impl MediaSource {
         }
     }
 
+    /// Reports the packets that the active splitter holds back to its standbys.
+    pub fn send_held_report(&mut self, now: Time, outbox: &mut Outbox) {
+        if let Some(report) = self.ingest.poll_held_report(now) {
+            outbox.send_to_group(&ServerMessage::Media(MediaMessage::HeldFeedReport(report)));
+        }
+    }
+
+    pub fn restart_held_reports(&mut self) {
+        self.ingest.restart_held_reports();
+    }
+
     pub fn extend_timeline(&mut self, now: Time) {
         self.repaired_byte_count += self.ingest.extend_timeline(now);
     }
@@ -116,8 +144,10 @@ impl MediaSource {
         self.ingest.become_replica(is_new_lineage);
     }
 
-    /// Notes at a takeover which processes are about to report copies of the stream.
+    /// Notes at a takeover which processes are about to report copies of the stream, and that the
+    /// predecessor reports no more.
     pub fn expect_feeds(&mut self, now: Time, servers: &ServerTable) {
+        self.ingest.adopt_held_packets();
         for (server_index, heartbeat) in servers.list_heartbeats(now) {
             if heartbeat.candidacy.has_stream_copy {
                 self.ingest.expect_feed(now, server_index);

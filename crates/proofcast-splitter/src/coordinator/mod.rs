@@ -17,7 +17,7 @@ use rand::rngs::StdRng;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofcast_proto::wire::{decode_extended_message, decode_message};
+use proofcast_proto::wire::{SplitterMessage, decode_extended_message, decode_message};
 use proofcast_proto::{ConnectionId, Epoch, PublicKey, Time, TimerTable, VerifiedEpoch, millis};
 use rand::Rng;
 
@@ -249,6 +249,7 @@ impl Coordinator {
                 self.handle_other_group(now, server_index, event)
             }
             ServerEvent::Opened => {
+                self.source.restart_held_reports();
                 self.update_records(now, RecordInput::ServerConnected(server_index))
             }
             ServerEvent::Resolved(addresses) => self.update_admission(
@@ -430,7 +431,14 @@ impl Coordinator {
                     if let Some(message) = self.create_view(now).sign_welcome(&join, &welcome) {
                         self.outbox.send_control(join.connection.id, message);
                     }
+                    let connection = join.connection.id;
                     self.admission.send_welcome(join, welcome, &mut self.outbox);
+                    if let Some(active) = self.cluster.role().as_active()
+                        && let Some(history) = self.source.sign_history(active)
+                    {
+                        (self.outbox)
+                            .send_control(connection, SplitterMessage::StreamHistory(history));
+                    }
                 }
             }
         }
@@ -633,6 +641,8 @@ impl Coordinator {
             }
             ServerMessage::Media(MediaMessage::FeedReport(_))
                 if !self.cluster.role().is_active() => {}
+            ServerMessage::Media(MediaMessage::HeldFeedReport(_))
+                if self.cluster.role().is_active() => {}
             ServerMessage::Media(message) => {
                 self.source
                     .handle_message(now, server_index, message, &mut self.outbox)
@@ -696,6 +706,9 @@ impl Coordinator {
             (self.cluster).send_beacons(now, local, self.admission.addresses(), &mut self.outbox);
             self.cluster
                 .send_feed_report(now, self.source.ingest(), &mut self.outbox);
+            if self.cluster.role().is_active() {
+                self.source.send_held_report(now, &mut self.outbox);
+            }
         }
         if self
             .timers
@@ -727,6 +740,7 @@ impl Coordinator {
                 members.create_snapshot(index)
             })
         {
+            self.source.restart_held_reports();
             self.update_records(now, RecordInput::ServerConnected(server_index));
         }
     }

@@ -3,12 +3,13 @@
 use std::cmp::Ordering;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::packet_log::{Boundary, LoggedPacket, PacketBatch, PacketLog};
 use super::timeline_lock::{Skew, TimelineLock};
 use super::{ARRIVAL_JITTER, FEED_TIMEOUT, MAX_REPAIR_LAG, REPORTER_TIMEOUT};
-use proofcast_proto::{ClockOffset, Time, millis};
+use proofcast_proto::{ClockOffset, Fingerprint, Time, millis};
 
 /// A first report starts this long before the lock's position, so that the recipient can lock too.
 const REPORT_OVERLAP: Duration = millis(1_500);
@@ -24,6 +25,8 @@ pub struct FeedBuffer {
     usual_silence: Duration,
     /// `None` for this process's own feed.
     reporter: Option<Reporter>,
+    /// The first packet whose payload [`Self::resolve_payloads`] has not found.
+    unresolved_index: u64,
 }
 
 /// The standby that reports a feed.
@@ -133,6 +136,35 @@ impl FeedBuffer {
 
     pub fn update_lock(&mut self, timeline: &PacketLog) {
         self.lock.update(&self.packets, timeline);
+    }
+
+    /// Gives the packets after the lock their payloads, up to the first that `find_payload` lacks.
+    /// Returns the next ones that it lacks.
+    pub fn resolve_payloads(
+        &mut self,
+        find_payload: impl Fn(Fingerprint) -> Option<Bytes>,
+    ) -> Vec<Fingerprint> {
+        let mut index =
+            (self.unresolved_index.max(self.lock.feed_index())).max(self.packets.start_index());
+        while let Some(packet) = self.packets.get_packet(index)
+            && let Some(payload) = find_payload(packet.summary.fingerprint)
+        {
+            self.packets.set_payload(index, payload);
+            index += 1;
+        }
+        self.unresolved_index = index;
+        (self
+            .packets
+            .iterate_from(index)
+            .take(MAX_LOOKAHEAD_PACKET_COUNT))
+        .map(|(_, packet)| packet.summary.fingerprint)
+        .filter(|fingerprint| find_payload(*fingerprint).is_none())
+        .collect()
+    }
+
+    /// Removes the packets from the first one whose payload is unresolved.
+    pub fn remove_unresolved_packets(&mut self) {
+        (self.packets).truncate(self.unresolved_index.max(self.lock.feed_index()));
     }
 
     /// Reports the packets from `cursor` on, and advances it. It is `None` before the first report.

@@ -1,5 +1,6 @@
 //! The ingests of a group, which exchange reports, batches and payloads without delay.
 
+use proofcast_proto::wire::{decode_message, encode_message};
 use proofcast_proto::{PACKET_SIZE, Time, millis};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -178,10 +179,7 @@ fn takeover_between_lossy_feeds_never_moves_backward() {
     }
 }
 
-/// Known bug: for 10 s after a loss, the active splitter holds the only copy of the packets that wait
-/// for the cross-check with a lagging standby.
 #[test]
-#[should_panic(expected = "held packets were lost")]
 fn takeover_loses_no_packet_that_waited_for_the_cross_check() {
     let get_number = |index: usize, step: u64| {
         let number = step.checked_sub(*[0, 150].get(index)?)?;
@@ -193,6 +191,39 @@ fn takeover_loses_no_packet_that_waited_for_the_cross_check() {
     group.run_until(1_500, get_number);
     assert!(group.output.contains(&502) && group.output.contains(&1_000));
     assert!(group.output.contains(&802), "held packets were lost");
+}
+
+#[test]
+fn takeover_keeps_every_packet_that_the_active_splitter_held_back() {
+    let seed_count =
+        std::env::var("PROOFCAST_SEED_COUNT").map_or(40, |count| count.parse().unwrap());
+    for seed in 0..seed_count {
+        let mut random = StdRng::seed_from_u64(seed);
+        let (lag, stop_step) = (
+            random.random_range(30..210_u64),
+            random.random_range(650..2_500_u64),
+        );
+        // The active splitter has received the standby's lost packets before it stops.
+        let loss_end = stop_step - random.random_range(20..lag).min(stop_step - 600);
+        let losses = [530, loss_end].map(|end| end - random.random_range(1..16)..end);
+        let get_number = |index: usize, step: u64| {
+            let number = step.checked_sub(*[0, lag].get(index)?)?;
+            (!losses[index].contains(&number)).then_some(number)
+        };
+        let mut group = Group::new();
+        group.run_until(stop_step, get_number);
+        group.take_over();
+        group.run_until(stop_step + 1_500, get_number);
+        let gap = group.output.windows(2).find(|pair| pair[0] + 1 != pair[1]);
+        assert_eq!(
+            gap, None,
+            "seed {seed}, lag {lag}, stop at {stop_step}, losses {losses:?}"
+        );
+        assert!(
+            group.output.len() as u64 + lag + 50 > group.step,
+            "seed {seed}"
+        );
+    }
 }
 
 impl Group {
@@ -238,6 +269,7 @@ impl Group {
         self.replicate_timeline(self.active_index + 1);
         self.active_index += 1;
         let (now, successor) = (self.get_time(), &mut self.ingests[self.active_index]);
+        successor.adopt_held_packets();
         successor.expect_feed(now, 2);
         self.sealer = BlockSealer::new(self.output.len() as u64, successor.timeline(), now);
         (self.connected_step, self.report_cursors) = (self.step + 70, [None; 3]);
@@ -250,11 +282,16 @@ impl Group {
     }
 
     fn exchange_messages(&mut self, now: Time) {
+        let held_report = (self.ingests[self.active_index].poll_held_report(now))
+            .map(|report| encode_message(&report));
         for index in self.active_index + 1..3 {
             if self.silent_index == Some(index) {
                 continue;
             }
             self.replicate_timeline(index);
+            if let Some(report) = &held_report {
+                self.ingests[index].handle_held_report(now, decode_message(report).unwrap());
+            }
             let report =
                 self.ingests[index].create_feed_report(now, &mut self.report_cursors[index]);
             self.ingests[self.active_index].handle_feed_report(now, index, report);

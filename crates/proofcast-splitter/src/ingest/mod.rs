@@ -3,13 +3,14 @@
 //! Each standby reports summaries of its feed to the active splitter, which locks every feed to the
 //! timeline and appends from the best one. A feed fault therefore changes the source and not the
 //! role. Standbys replicate the timeline and lock their own feeds to it, so a successor knows where
-//! to continue before any failure.
+//! to continue before any failure. They also copy the packets that the active splitter holds back.
 
 mod block_sealer;
 mod block_search;
 mod feed_buffer;
 #[cfg(test)]
 mod group_tests;
+mod history_sampler;
 mod loss_detector;
 mod packet_log;
 mod payload_fetcher;
@@ -30,6 +31,7 @@ pub use self::block_search::KnownBlock;
 use self::block_search::find_block;
 use self::feed_buffer::FeedBuffer;
 pub use self::feed_buffer::FeedReport;
+pub use self::history_sampler::sample_history;
 use self::loss_detector::LossDetector;
 use self::packet_log::{Boundary, LoggedPacket, PacketSummary};
 pub use self::packet_log::{PacketBatch, RETENTION};
@@ -60,6 +62,9 @@ const INITIAL_BACKLOG: Duration = millis(2_500);
 /// Payloads of the timeline are fetched back to this age, which covers what a successor sends again.
 const PAYLOAD_WINDOW: Duration = millis(1_200);
 
+/// Reports of the own feed continue this long after a packet was last held, because a first one is large.
+const HELD_REPORT_DURATION: Duration = millis(2_000);
+
 pub struct Ingest {
     feeds: Feeds,
     loss_detector: LossDetector,
@@ -71,6 +76,10 @@ pub struct Ingest {
     selector: SourceSelector,
     fetcher: PayloadFetcher,
     progress: Progress,
+    /// When the own feed last had a packet that was held back from the timeline.
+    held_at: Option<Time>,
+    /// The first packet of the own feed that has not been reported to the standbys.
+    held_report_cursor: Option<u64>,
 }
 
 /// Why the timeline was last extended no further.
@@ -110,6 +119,8 @@ impl Ingest {
             selector: SourceSelector::default(),
             fetcher: PayloadFetcher::default(),
             progress: Progress::Waiting,
+            held_at: None,
+            held_report_cursor: None,
         }
     }
 
@@ -148,17 +159,51 @@ impl Ingest {
     }
 
     pub fn handle_feed_report(&mut self, now: Time, server_index: usize, report: FeedReport) {
-        let source = Source::Server(server_index);
-        if report.is_first() {
-            self.feeds.insert(source, FeedBuffer::default());
-        }
-        let Some(feed) = self.feeds.get_mut(&source) else {
+        let Some(feed) = self.apply_report(now, Source::Server(server_index), report) else {
             return;
         };
-        feed.apply_report(now, report);
         // A standby whose feed falters gets the packets at once, because a crash would lose them.
         if feed.is_overdue(now) && !self.is_waiting() {
             self.progress = Progress::Waiting;
+        }
+    }
+
+    /// Returns the active splitter's next report to its standbys, while the timeline is behind its own
+    /// feed. It would otherwise have the only copy of those packets.
+    pub fn poll_held_report(&mut self, now: Time) -> Option<FeedReport> {
+        let feed = &self.feeds[&Source::Own];
+        let next = feed.packets().get_packet(feed.lock().feed_index());
+        if self.is_waiting()
+            && self.skew().is_some()
+            && next.is_some_and(|packet| now - packet.time > ARRIVAL_JITTER)
+        {
+            self.held_at = Some(now);
+        }
+        if now - self.held_at? >= HELD_REPORT_DURATION {
+            self.restart_held_reports();
+            return None;
+        }
+        Some(feed.create_report(now, &mut self.held_report_cursor))
+    }
+
+    /// Notes that a standby may have missed a result of [`Self::poll_held_report`].
+    pub fn restart_held_reports(&mut self) {
+        self.held_report_cursor = None;
+    }
+
+    pub fn handle_held_report(&mut self, now: Time, report: FeedReport) {
+        self.apply_report(now, Source::Predecessor, report);
+    }
+
+    /// Keeps at a takeover only those of the predecessor's held packets whose payloads are here.
+    pub fn adopt_held_packets(&mut self) {
+        self.update_locks();
+        self.resolve_held_payloads();
+        if let Some(mut feed) = self.feeds.remove(&Source::Predecessor)
+            && feed.lock().skew().is_some()
+        {
+            feed.remove_unresolved_packets();
+            self.feeds.insert(Source::Predecessor, feed);
         }
     }
 
@@ -196,9 +241,16 @@ impl Ingest {
 
     /// Runs once per tick in every role. Returns the payloads to fetch.
     pub fn handle_tick(&mut self, now: Time) -> Vec<PayloadRequest> {
-        (self.feeds).retain(|_, feed| now - feed.get_known_until(now) < MAX_SKEW);
+        self.feeds.retain(|source, feed| {
+            let max_age = match source {
+                Source::Predecessor => RETENTION,
+                _ => MAX_SKEW,
+            };
+            now - feed.get_known_until(now) < max_age
+        });
         self.update_locks();
-        let missing = self.resolve_payloads(now);
+        let mut missing = self.resolve_payloads(now);
+        missing.extend(self.resolve_held_payloads());
         let mut requests = (self.fetcher).request_missing_payloads(now, &self.feeds, &missing);
         if let Progress::Fetching {
             server_index,
@@ -239,7 +291,10 @@ impl Ingest {
 
     /// Prepares to replicate another process's timeline, which has other positions if `is_new_lineage`.
     pub fn become_replica(&mut self, is_new_lineage: bool) {
-        self.feeds.retain(|source, _| *source == Source::Own);
+        self.feeds.retain(|source, _| {
+            *source == Source::Own || (*source == Source::Predecessor && !is_new_lineage)
+        });
+        (self.held_at, self.held_report_cursor) = (None, None);
         (self.selector, self.progress) = (SourceSelector::default(), Progress::Waiting);
         if is_new_lineage {
             (self.timeline, self.sealed_end) = Default::default();
@@ -307,6 +362,7 @@ impl Ingest {
             match (self.append_packet(&selection), selection.source) {
                 (Some(is_repair), _) => repaired_count += u64::from(is_repair),
                 (None, Source::Own) => break Progress::Waiting,
+                (None, Source::Predecessor) => _ = self.feeds.remove(&Source::Predecessor),
                 (None, Source::Server(server_index)) => {
                     let since = match self.progress {
                         Progress::Fetching {
@@ -404,6 +460,32 @@ impl Ingest {
         let feed = self.own_feed();
         feed.lock().get_doubt_at_end(self.timeline.packets())?;
         Some(feed.packets().end_index() - feed.lock().feed_index())
+    }
+
+    /// Returns the feed of `source`, unless its first report is missing.
+    fn apply_report(
+        &mut self,
+        now: Time,
+        source: Source,
+        report: FeedReport,
+    ) -> Option<&FeedBuffer> {
+        if report.is_first() {
+            self.feeds.insert(source, FeedBuffer::default());
+        }
+        let feed = self.feeds.get_mut(&source)?;
+        feed.apply_report(now, report);
+        Some(feed)
+    }
+
+    /// Returns the next payloads that the copy of the active splitter's held packets lacks.
+    fn resolve_held_payloads(&mut self) -> Vec<Fingerprint> {
+        let Some(mut feed) = self.feeds.remove(&Source::Predecessor) else {
+            return Vec::new();
+        };
+        let missing = feed
+            .resolve_payloads(|fingerprint| self.fetcher.find_payload(&self.feeds, fingerprint));
+        self.feeds.insert(Source::Predecessor, feed);
+        missing
     }
 
     fn update_locks(&mut self) {
@@ -512,7 +594,9 @@ impl Ingest {
     fn is_payload_expected(&self, now: Time) -> bool {
         (self.timeline.list_unresolved_packets()).any(|(index, packet)| {
             self.selector.is_report_awaited(now, &self.feeds)
-                || (self.feeds.values()).any(|feed| feed.may_supply_payload(now, index, packet))
+                || self.feeds.iter().any(|(source, feed)| {
+                    *source != Source::Predecessor && feed.may_supply_payload(now, index, packet)
+                })
         })
     }
 }

@@ -40,6 +40,8 @@ const CATCH_UP_FACTOR: f64 = 1.125;
 pub enum Source {
     Own,
     Server(usize),
+    /// The packets that an active splitter has held back, as its standby or successor has copied them.
+    Predecessor,
 }
 
 pub type Feeds = BTreeMap<Source, FeedBuffer>;
@@ -160,7 +162,7 @@ impl SourceSelector {
         };
         if let Some(limit) = self.get_wait_limit(now, &best, due_at - end_time, is_single_copy)
             && let Some((awaited, _)) = feeds.iter().find(|(other, feed)| {
-                **other != source
+                ![source, Source::Predecessor].contains(other)
                     && !has_answered(**other)
                     && limit.allows_wait(now, feed, end_time..due_at)
             })

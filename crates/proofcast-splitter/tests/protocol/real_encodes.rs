@@ -185,6 +185,25 @@ fn successor_with_a_separate_encoder_resumes_at_its_live_edge() {
 }
 
 #[test]
+fn new_viewer_does_not_wait_for_a_separate_encoder_with_lower_timestamps() {
+    // In the second case they precede the first encoder's start.
+    for (offset_s, join_delay_ms) in [(5, 9_000), (8, 0)] {
+        let clip = encode_clip(
+            BARS,
+            &format!("-output_ts_offset {offset_s}"),
+            CLIP_DURATION_S,
+        );
+        let mut broadcast = Broadcast::start([&clip, &CLIPS[0].1], [0, 0], 0);
+        broadcast.run_for(join_delay_ms);
+        broadcast.network.restart_viewer(0);
+        broadcast.run_for(600);
+        broadcast.network.active_index = 1;
+        broadcast.run_for(4_000);
+        broadcast.assert_one_discontinuity(500 + MAX_TAKEOVER_STALL_MS);
+    }
+}
+
+#[test]
 fn standby_with_a_leading_feed_is_not_ready_until_the_timeline_reaches_its_first_packet() {
     let mut broadcast = Broadcast::new([&CLIPS[0].1; 2], [4_000, 0], 0);
     broadcast.feeds[1].loss_ratio = 1.0;

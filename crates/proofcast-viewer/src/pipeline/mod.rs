@@ -202,6 +202,24 @@ impl MediaPipeline {
                 self.remove_expired_blocks(now);
                 self.playout.start_at(now, start_block, position_offset);
             }
+            // The predecessor's blocks may have begun to play since the join was sent.
+            StreamUpdate::StartBlockSelected {
+                first_block,
+                start_block,
+                sealed_at,
+            } if self.playout.has_position() => {
+                let block_count = start_block
+                    .sequence()
+                    .saturating_sub(first_block.sequence());
+                let duration = view.delivery.block_interval() * block_count;
+                self.expect_block(view, first_block, sealed_at - duration);
+            }
+            StreamUpdate::StartBlockSelected { start_block, .. } => {
+                self.playout.start_at(now, start_block, None)
+            }
+            StreamUpdate::StreamHistory { epoch, history } => {
+                self.playout.set_history(epoch, *history)
+            }
             StreamUpdate::BlockExpected { block, sealed_at } => {
                 self.expect_block(view, block, sealed_at)
             }

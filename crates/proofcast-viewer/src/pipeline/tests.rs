@@ -76,3 +76,35 @@ fn new_teammate_inherits_neither_the_mute_nor_the_offer_nor_the_quota_usage_of_i
         assert_eq!(is_served(&mut pipeline, slot), is_reused);
     }
 }
+
+#[test]
+fn viewer_that_began_to_play_during_its_second_join_continues_at_the_first_block_of_the_successor()
+{
+    for has_played in [false, true] {
+        let (fixture, block) = (Fixture::new(0), create_block(0, 0));
+        let view = fixture.create_view(1_000);
+        let mut pipeline = MediaPipeline::new(view.now, &create_config());
+        pipeline.playout.start_at(Time::ZERO, get_block_id(0), None);
+        pipeline.expect_block(view, get_block_id(0), Time::ZERO);
+        let manifest = block.create_manifest_content(get_stream(), 0);
+        for content in [manifest]
+            .into_iter()
+            .chain(block.chunks)
+            .filter(|_| has_played)
+        {
+            pipeline.handle_content(view, Arrival::from_splitter(view.now, content));
+        }
+        let first_block = create_epoch_start(2).first_block;
+        let start_block = BlockId(first_block.0 + 6);
+        pipeline.handle_update(
+            view,
+            StreamUpdate::StartBlockSelected {
+                first_block,
+                start_block,
+                sealed_at: view.now,
+            },
+        );
+        assert_eq!(pipeline.blocks.get_block(first_block).is_some(), has_played);
+        assert_eq!(pipeline.playout.current_block() < first_block, has_played);
+    }
+}

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use proofcast_media::{Packet, Timestamp, split_packets};
 
-use proofcast_proto::wire::{LANDMARK_INTERVAL, Landmark, MAX_LANDMARK_COUNT};
+use proofcast_proto::wire::{LANDMARK_INTERVAL, Landmark, MAX_LANDMARK_COUNT, StreamHistory};
 use proofcast_proto::{Epoch, Fingerprint, PACKET_SIZE, Time, millis};
 
 use crate::block_buffer::Block;
@@ -40,6 +40,10 @@ pub(super) struct Landmarks {
     last_packet: Option<[u8; PACKET_SIZE]>,
     /// The time of playback so far, without the waits between epochs, in which the stream did not advance.
     played_duration: Duration,
+    /// What preceded the played packets, and the `played_duration` at which it expires.
+    join_history: Option<(StreamHistory, Duration)>,
+    /// Replaces `join_history` once a packet of its epoch has been played.
+    next_join_history: Option<(Epoch, StreamHistory)>,
 }
 
 pub(super) struct PlayedPacket {
@@ -66,6 +70,34 @@ impl Landmarks {
 
     pub fn end_position(&self) -> u64 {
         self.end_position
+    }
+
+    pub fn get_join_history(&self) -> Option<&StreamHistory> {
+        let (history, expiry) = self.join_history.as_ref()?;
+        (self.played_duration < *expiry).then_some(history)
+    }
+
+    /// Returns whether `chunks` have a packet from before the join, or `None` if none is known.
+    pub fn compare_join_landmarks<'a>(
+        &self,
+        chunks: impl Iterator<Item = (u64, &'a [u8])>,
+    ) -> Option<bool> {
+        let landmarks = &self.get_join_history()?.landmarks;
+        let mut fingerprints = chunks
+            .flat_map(|(_, bytes)| split_packets(bytes))
+            .map(Fingerprint::new);
+        (!landmarks.is_empty()).then(|| {
+            fingerprints.any(|fingerprint| {
+                landmarks
+                    .iter()
+                    .any(|known| known.fingerprint == fingerprint)
+            })
+        })
+    }
+
+    pub fn set_join_history(&mut self, epoch: Epoch, history: StreamHistory) {
+        self.next_join_history = Some((epoch, history));
+        self.update_join_history();
     }
 
     /// Yields the landmarks, newest first.
@@ -210,6 +242,7 @@ impl Landmarks {
         self.end_position = position + packets.len() as u64;
         self.end_sealed_at = sealed_at;
         self.last_packet = packets.last_chunk().copied();
+        self.update_join_history();
     }
 
     /// Returns one landmark per [`LANDMARK_INTERVAL`], newest first.
@@ -262,6 +295,15 @@ impl Landmarks {
             end_position: self.end_position,
             landmark_before_gap: has_gap.then_some(self.history[index].fingerprint),
         })
+    }
+
+    fn update_join_history(&mut self) {
+        if let Some((_, mut history)) =
+            (self.next_join_history).take_if(|(epoch, _)| *epoch == self.end_epoch)
+        {
+            (history.landmarks).retain(|landmark| landmark.position < self.end_position);
+            self.join_history = Some((history, self.played_duration + RETENTION));
+        }
     }
 
     fn needs_payload_landmark(&self, sealed_at: Time, position: u64) -> bool {

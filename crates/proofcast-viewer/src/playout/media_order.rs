@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use proofcast_media::Timestamp;
+use proofcast_proto::wire::StreamHistory;
 use proofcast_proto::{Fingerprint, Time, millis};
 
 use super::landmarks::{Landmarks, PlayedPacket, list_positioned_packets};
@@ -12,7 +13,7 @@ use super::landmarks::{Landmarks, PlayedPacket, list_positioned_packets};
 const MAX_LAG: Duration = millis(10_000);
 
 /// The most media time in one block.
-const MAX_BLOCK_SPAN: Duration = millis(300);
+pub(super) const MAX_BLOCK_SPAN: Duration = millis(300);
 
 /// A packet of the new epoch that has a timestamp.
 #[derive(Clone, Copy)]
@@ -102,6 +103,27 @@ pub(super) fn is_other_encoder(landmarks: &Landmarks, packets: &[TimedPacket]) -
                     || (offset < length
                         && length <= MAX_BLOCK_SPAN
                         && !landmarks.has_gap_in(earlier.position..later.position))
+            })
+    })
+}
+
+/// Returns whether `packets` come from another encoder than `history`: on some clock they precede its
+/// start, or replace a sample. `retained` has the packets of their epoch so far.
+pub(super) fn contradicts_history(
+    history: &StreamHistory,
+    packets: &[TimedPacket],
+    retained: &[TimedPacket],
+) -> bool {
+    packets.iter().any(|&TimedPacket { timestamp, .. }| {
+        let precedes_start = history.first_timestamps.iter().any(|first| {
+            first.has_same_clock(timestamp)
+                && *first != timestamp
+                && first.duration_since(timestamp) <= MAX_LAG
+        });
+        precedes_start
+            || history.samples.iter().any(|sample| {
+                sample.covers_timestamp(timestamp)
+                    && (retained.iter()).all(|other| other.fingerprint != sample.fingerprint)
             })
     })
 }

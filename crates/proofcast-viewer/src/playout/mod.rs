@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use proofcast_proto::wire::PlayedPosition;
+use proofcast_proto::wire::{LANDMARK_INTERVAL, PlayedPosition, StreamHistory};
 use proofcast_proto::{
     BlockHeader, BlockId, CHUNK_SIZE, ChunkNumber, Epoch, Fingerprint, Time, VerifiedChunk, millis,
 };
@@ -16,7 +16,10 @@ use proofcast_proto::{
 use crate::block_buffer::{Block, BlockBuffer};
 use crate::epoch_table::EpochTable;
 use landmarks::{Landmarks, TIMESTAMP_TIMEOUT};
-use media_order::{Order, TimedPacket, find_order, is_other_encoder, list_timed_packets};
+use media_order::{
+    MAX_BLOCK_SPAN, Order, TimedPacket, contradicts_history, find_order, is_other_encoder,
+    list_timed_packets,
+};
 
 /// No block is skipped within this time of a join, although its own deadline may have passed.
 const STARTUP_GRACE: Duration = millis(3_000);
@@ -66,9 +69,11 @@ struct EpochEntry {
     epoch: Epoch,
     /// When its first block with media was sealed.
     first_sealed_at: Time,
-    /// The media time of the current run of blocks without a timestamp.
+    /// The media time of the current run of blocks without a timestamp or a landmark.
     untimed_duration: Duration,
     has_discontinuity: bool,
+    /// Whether a block has contradicted what the played stream had before the join.
+    contradicts_history: bool,
 }
 
 /// The search of a new epoch's blocks for the packets that were played after a gap.
@@ -118,6 +123,15 @@ impl Playout {
     /// Keeps the first `position`, because a successor of the splitter may announce a later one.
     pub fn set_end_position(&mut self, position: u64) {
         self.end_position.get_or_insert(position);
+    }
+
+    /// Takes what the stream of `epoch` had before the join.
+    pub fn set_history(&mut self, epoch: Epoch, history: StreamHistory) {
+        self.landmarks.set_join_history(epoch, history);
+    }
+
+    pub fn has_position(&self) -> bool {
+        self.position.is_some()
     }
 
     pub fn current_block(&self) -> BlockId {
@@ -281,10 +295,35 @@ impl Playout {
         let may_differ =
             self.gap_search.is_some() || is_confirmed == Some(false) || header.has_discontinuity;
         match alignment.map(|alignment| alignment.landmark_before_gap) {
+            None if self.may_precede_playback(block, positions.start, may_differ) => {
+                PositionCheck::InsideGap
+            }
             Some(landmark @ Some(_)) => self.search_gap_end(block, landmark),
             None if may_differ => self.search_gap_end(block, None),
             _ => PositionCheck::Playable,
         }
+    }
+
+    /// Returns whether `block`, which starts at `start` and has neither a timestamp nor a played packet,
+    /// may be older than the played packets. `may_differ` is set if its positions are in doubt.
+    fn may_precede_playback(&mut self, block: &Block, start: u64, may_differ: bool) -> bool {
+        let is_jump = self.position < Some(start);
+        let may_precede_join = match self
+            .landmarks
+            .compare_join_landmarks(list_block_chunks(block))
+        {
+            Some(true) => {
+                self.epoch_entry.untimed_duration = Duration::ZERO;
+                self.position = None;
+                true
+            }
+            Some(false) => {
+                (is_jump || may_differ)
+                    && self.epoch_entry.add_untimed_block(block) < LANDMARK_INTERVAL * 2
+            }
+            None => false,
+        };
+        may_precede_join || (is_jump && Some(block.get_produced_at()) < self.played_sealed_at)
     }
 
     /// Sets the position to the first packet of `block`, which spans `positions`, that is known to follow
@@ -297,7 +336,13 @@ impl Playout {
         is_contradicted: bool,
     ) -> PositionCheck {
         let packets = list_timed_packets(list_block_chunks(block));
-        let is_comparable = !is_other_encoder(&self.landmarks, &packets);
+        self.epoch_entry.contradicts_history |=
+            self.landmarks.get_join_history().is_some_and(|history| {
+                let retained = list_timed_packets(list_chunks(blocks, self.block));
+                contradicts_history(history, &packets, &retained)
+            });
+        let is_comparable =
+            !self.epoch_entry.contradicts_history && !is_other_encoder(&self.landmarks, &packets);
         let orders = Vec::from_iter(packets.iter().map(|packet| match is_comparable {
             true => (
                 packet.position,
@@ -324,9 +369,7 @@ impl Playout {
             return PositionCheck::Playable;
         }
         if orders.is_empty() {
-            self.epoch_entry.untimed_duration +=
-                (block.sealed_at() - block.get_produced_at()).max(MIN_BLOCK_SPAN);
-            if self.epoch_entry.untimed_duration < TIMESTAMP_TIMEOUT {
+            if self.epoch_entry.add_untimed_block(block) < TIMESTAMP_TIMEOUT {
                 return PositionCheck::InsideGap;
             }
         } else {
@@ -429,8 +472,8 @@ impl Playout {
         let skipped_size = start.saturating_sub(self.position.unwrap_or(start));
         output.skipped_chunk_count += skipped_size.div_ceil(CHUNK_SIZE as u64);
         let has_uncounted_gap = std::mem::take(&mut self.has_uncounted_gap);
-        let is_discontinuous = self.played_sealed_at.is_some()
-            && (header.has_discontinuity || self.position.is_none() || has_uncounted_gap);
+        let is_discontinuous = header.has_discontinuity
+            || (self.played_sealed_at.is_some() && (self.position.is_none() || has_uncounted_gap));
         if is_discontinuous || skipped_size > 0 {
             self.landmarks.record_gap();
         }
@@ -467,6 +510,15 @@ impl Playout {
     fn move_to(&mut self, block: BlockId) {
         self.block = block;
         self.index = 0;
+    }
+}
+
+impl EpochEntry {
+    /// Returns the new `untimed_duration`.
+    fn add_untimed_block(&mut self, block: &Block) -> Duration {
+        self.untimed_duration +=
+            (block.sealed_at() - block.get_produced_at()).clamp(MIN_BLOCK_SPAN, MAX_BLOCK_SPAN);
+        self.untimed_duration
     }
 }
 

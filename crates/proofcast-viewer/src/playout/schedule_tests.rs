@@ -187,8 +187,6 @@ impl Schedule {
         let played = Vec::from_iter(output.chunks.into_iter().flat_map(|chunk| chunk.bytes));
         let context = format!("seed {}, block {:?}", self.seed, header.block);
         assert!(media.ends_with(&played), "{context}");
-        // The discontinuity of the first block may precede the output, so it is not counted.
-        let is_first_block = self.played_number.is_none();
         let mut gap_count = 0;
         for &number in &numbers[numbers.len() - played.len() / PACKET_SIZE..] {
             let previous = self.played_number.replace(number).unwrap_or(number - 1);
@@ -199,10 +197,7 @@ impl Schedule {
             gap_count += usize::from(number > previous + 1);
         }
         let is_counted = output.skipped_chunk_count + output.discontinuity_count > 0;
-        assert!(
-            gap_count == 0 || is_counted || is_first_block,
-            "{context}: uncounted gap"
-        );
+        assert!(gap_count == 0 || is_counted, "{context}: uncounted gap");
         gap_count
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use proofcast_media::StartupHeader;
 use proofcast_proto::cache::VerifiedLiveDocument;
-use proofcast_proto::wire::{EpochStart, Signal, Welcome};
+use proofcast_proto::wire::{EpochStart, Signal, SignedStreamHistory, Welcome};
 use proofcast_proto::{
     BlockId, DeliveryParameters, Epoch, EpochCertificate, MatchNumber, PublicKey, Revocation, Time,
     VerifiedEpoch, millis,
@@ -122,16 +122,30 @@ impl EpochFollower {
         }
         if predecessor != Some(verified.number()) {
             events.push(self.begin_epoch(now, verified, start.into(), start.sent_at));
-            events.push(expect_block(
-                welcome.start_block,
-                now - (start.sent_at - welcome.start_block_sealed_at),
-            ));
+            let sealed_at = now - (start.sent_at - welcome.start_block_sealed_at);
+            if predecessor.is_some() && position_offset.is_none() {
+                events.push(SessionEvent::Stream(StreamUpdate::StartBlockSelected {
+                    first_block: start.first_block,
+                    start_block: welcome.start_block,
+                    sealed_at,
+                }));
+            }
+            events.push(expect_block(welcome.start_block, sealed_at));
             events.push(expect_block(
                 welcome.next_block,
                 now + self.delivery.block_interval() / 2,
             ));
         }
         events
+    }
+
+    /// Returns `None` unless the current epoch has signed `history`.
+    pub fn verify_history(&self, history: &SignedStreamHistory) -> Option<SessionEvent> {
+        let epoch = self.epochs.current()?;
+        Some(SessionEvent::Stream(StreamUpdate::StreamHistory {
+            epoch: epoch.number(),
+            history: Box::new(history.verify(epoch)?),
+        }))
     }
 
     /// Returns `None` unless `start` is genuine, and of a later epoch of the current lineage.

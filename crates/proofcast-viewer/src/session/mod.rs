@@ -264,6 +264,9 @@ impl SplitterSession {
                 self.request_ping(PingUrgency::Immediate);
             }
             SplitterMessage::Refusal(refusal) => self.handle_removal(now, Some(refusal)),
+            SplitterMessage::StreamHistory(history) => {
+                self.push_events(self.follower.verify_history(&history))
+            }
             _ => {}
         }
     }
