@@ -12,7 +12,7 @@ its group in the store for 2 s. A third exceeds the hostile share, also where on
 **Two regressions of that rule.** A crash with only cache viewers was taken over after 1.9 s, which dropped media and failed `nginx_fetches_each_block_once_and_follows_a_failover`.
 A refused connection now suffices in a group without members, although a firewall that rejects looks the same. A model tester then showed that a splitter that had lost its feed
 but kept the store was never replaced. A record that shows a stopped stream now holds back no standby whose feed runs.
-`live_record_delays_no_takeover_from_a_splitter_without_its_process_or_its_feed` covers both. A minority site still gets no takeover (`minority_site_gets_no_takeover`).
+`live_record_delays_no_takeover_from_a_splitter_without_its_process_or_its_feed` covers both. A third regression has [its own file](minority-site-gets-no-takeover.md).
 
 **Test.** `partitions::random_partitions_spare_unaffected_viewers_and_end_with_all_playing`.
 

@@ -25,7 +25,6 @@ JOBS_PER_CORE = 2
 
 # Their triggers depend on timing or on a hash, so they pass now and then.
 INTERMITTENT_NAMES = {
-    "demotion_lost_on_account_rejoin",
     "ipv6_tab_failover",
     "rejected_welcome_counts_as_viewer",
     "rejected_welcome_hides_its_reason",

@@ -7,6 +7,7 @@ use crate::team::RelayScore;
 use proofcast_proto::ControlStreamId;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use proofcast_proto::wire::{AccountSeal, DatagramCounts, EpochStart, Notice, Refusal, Resume};
@@ -94,6 +95,8 @@ pub enum MemberInput {
     },
     /// The score of its earlier session, so that a rejoin clears no demotion.
     RestorePenalty(Box<RelayScore>),
+    /// Its account has opened this further session. The answer, if any, is [`ShardOutput::PenaltyCopied`].
+    CopyPenalty(SessionId),
     /// A datagram that arrived on the member's control connection, or on one of its media connections.
     Tunnel(ConnectionId, Bytes),
 
@@ -112,6 +115,8 @@ pub enum ShardOutput {
         placement_hash: u64,
         penalty: Option<Box<RelayScore>>,
     },
+    /// The score with which this new session of an account starts.
+    PenaltyCopied(SessionId, Box<RelayScore>),
     Transfer(Box<MemberTransfer>),
     /// A new, genuine beacon of the leader with this epoch.
     Beacon(Epoch),
@@ -139,8 +144,8 @@ pub struct Activation {
     pub own_addresses: Vec<SocketAddr>,
     /// Members that ignored the failure detector's probes.
     pub silent_sessions: Vec<SessionId>,
-    /// Whether the predecessor may still serve most members, behind a partition.
-    pub may_be_isolated: bool,
+    /// After this time, the takeover is announced only to members that join or have answered.
+    pub announcement_duration: Option<Duration>,
 }
 
 /// An unchecked report against a forger.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use proofcast_proto::{Epoch, EpochCertificate, Fingerprint, PeerId, Slot, Time};
 
-use crate::admission::DebtRecord;
+use crate::admission::{AccountMessage, DebtRecord};
 use crate::command_log::DatedCommand;
 use crate::epoch_range::EpochRange;
 use crate::event::{Ban, DurableRecord};
@@ -37,6 +37,8 @@ pub enum ServerMessage {
     Commands(MatchState, Vec<DatedCommand>),
     /// Where viewers reach the sender, for a receiver that cannot resolve its name.
     OwnAddresses(Vec<SocketAddr>),
+    /// Between groups.
+    Account(AccountMessage),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -57,6 +57,8 @@ struct ScheduleBuilder {
     active_lag_s: f64,
     /// The share of the viewers in [`REMOTE_CLASSES`].
     remote_share: f64,
+    /// Whether the fault separates two sites that both keep their feeds.
+    has_two_fed_sites: bool,
 }
 
 impl ScheduleBuilder {
@@ -76,6 +78,7 @@ impl ScheduleBuilder {
             feed_skew_s: 0.0,
             active_lag_s: 0.0,
             remote_share: 0.2,
+            has_two_fed_sites: false,
             random,
         }
     }
@@ -145,6 +148,10 @@ impl ScheduleBuilder {
             fault.viewers = Selector::Class(main.into());
             self.scenario.faults.push(fault);
         }
+        let is_feed_cut = self.scenario.faults.iter().any(|fault| {
+            matches!(&fault.kind, FaultKind::HostPartition(partition) if partition.cuts_feed)
+        });
+        self.has_two_fed_sites = !is_feed_cut;
         if self.random.random_bool(0.4) {
             // Only the viewers of the remote site outlast it and know its epoch.
             let kind = FaultKind::HostCrash { host_index: 1 };
@@ -203,6 +210,12 @@ impl ScheduleBuilder {
 
     fn build_scenario(mut self) -> Scenario {
         self.add_viewers();
+        if self.has_two_fed_sites && self.scenario.population.initial_honest_count > 0 {
+            // Each site's splitter serves its viewers, however few they are.
+            let max_ms = (MAX_FAILOVER_STALL_S + self.feed_skew_s) * 1e3;
+            self.add_limit(Metric::PlaybackStallMaxMs, max_ms, self.start_s, &[])
+                .end_s = Some(self.end_s);
+        }
         let recovered_at_s = self.end_s + RECOVERY_S + self.feed_skew_s;
         self.limit_stalls(MAX_USUAL_STALL_S, recovered_at_s, &[]);
         let mut scenario = self.scenario;

@@ -1,5 +1,6 @@
 //! Runs a scaled-down copy of every file under scenarios/.
 
+use std::collections::BTreeSet;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
@@ -29,13 +30,13 @@ const PROMISED_MAXIMA: [(Metric, f64); 9] = [
     (Metric::FailoverLatencyMaxMs, 3000.0),
 ];
 
-/// The metrics that are not asserted, by file or directory.
+/// The expected failures. Each metric must be out of bounds in its file.
 const EXCEPTIONS: [(&str, Metric); 3] = [
-    // The flush exceeds the downlinks, which puts the file outside the envelope.
+    // MISS-4: the flush exceeds the downlinks, which puts the file outside the envelope.
     ("limits/long_flushed_stall.toml", Metric::OnTimeRatio),
     // The file requires a full team's offload, and one copy for 20 viewers already costs more.
     ("saturated_splitter.toml", Metric::OffloadRatio),
-    // Some forgers sign only a number that the failed splitter never issues, so no manifest can
+    // SEC-2: some forgers sign only a number that the failed splitter never issues, so no manifest can
     // prove the forgery. The file fails in the same way at full size.
     (
         "independent/single_victim_unsolicited.toml",
@@ -92,14 +93,16 @@ fn list_violations(path: &Path, report: &Report) -> Vec<String> {
     let failed_criteria = (report.criteria.iter())
         .filter(|result| result.fails_run())
         .map(|result| result.criterion.metric);
-    let is_excepted = |metric: Metric| {
+    let failed = BTreeSet::from_iter(broken_promises.chain(failed_criteria));
+    let expected = BTreeSet::from_iter(
         (EXCEPTIONS.into_iter())
-            .any(|(prefix, excepted)| excepted == metric && has_prefix(path, prefix))
-    };
-    broken_promises
-        .chain(failed_criteria)
-        .filter(|metric| !is_excepted(*metric))
-        .map(Metric::get_name)
+            .filter_map(|(prefix, metric)| has_prefix(path, prefix).then_some(metric)),
+    );
+    (failed.difference(&expected).map(|metric| metric.get_name()))
+        .chain(
+            (expected.difference(&failed))
+                .map(|metric| format!("{} passed unexpectedly", metric.get_name())),
+        )
         .chain(report.partial_reasons.iter().cloned())
         .collect()
 }

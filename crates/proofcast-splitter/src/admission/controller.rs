@@ -70,7 +70,7 @@ pub struct Applicant {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Joiner {
     Member {
-        placement_hash: u64,
+        session: SessionId,
         has_udp: bool,
     },
     /// Any new viewer of a prefix to which the limits on prefixes apply.
@@ -167,9 +167,7 @@ impl AdmissionController {
             if let Some(location) = location
                 && !(conditions.shard_lags.is_stalled(location.team_index)
                     && service == Service::Everyone
-                    && self
-                        .check_credentials(request, conditions.unix_time_s)
-                        .is_ok())
+                    && self.check_credentials(request, conditions).is_ok())
             {
                 check_condition(
                     !conditions.shard_lags.is_overloaded(location.team_index),
@@ -197,7 +195,7 @@ impl AdmissionController {
         let applicant = match request.applicant {
             Some(applicant) => applicant,
             None => {
-                let mut applicant = self.check_credentials(request, conditions.unix_time_s)?;
+                let mut applicant = self.check_credentials(request, conditions)?;
                 let JoinConditions {
                     directory,
                     has_vacancy,
@@ -241,12 +239,12 @@ impl AdmissionController {
     pub fn identify_joiner(
         &self,
         request: &JoinRequest,
-        unix_time_s: u64,
+        conditions: JoinConditions,
         members: &MemberTable,
     ) -> Option<Joiner> {
         if let Some(record) = members.find_record(request.connection.peer_id) {
             return Some(Joiner::Member {
-                placement_hash: record.placement_hash,
+                session: record.session,
                 has_udp: record.state.address.is_some(),
             });
         }
@@ -254,27 +252,32 @@ impl AdmissionController {
             source,
             placement_hash,
             ..
-        } = self.check_credentials(request, unix_time_s).ok()?;
+        } = self.check_credentials(request, conditions).ok()?;
         Some(source.map_or(Joiner::Other { placement_hash }, |source| {
             Joiner::Prefix(source.prefix())
         }))
     }
 
-    /// Returns a pass for a viewer that waits for a match with a valid ticket or pass.
+    /// Checks the credentials of a viewer that waits for a match, and returns its pass if it has a ticket.
     pub fn issue_waiting_pass(
         &self,
         request: &JoinRequest,
-        unix_time_s: u64,
-    ) -> Option<WaitingPass> {
-        let peer_id = request.connection.peer_id;
-        let account = self.find_account(request, unix_time_s).ok()??;
-        Some(WaitingPass::issue(
-            self.stream,
-            &self.placement_secret,
-            peer_id,
-            account,
-            unix_time_s,
-        ))
+        conditions: JoinConditions,
+    ) -> Result<Option<WaitingPass>, Refusal> {
+        let Applicant {
+            peer_id, account, ..
+        } = self.check_credentials(request, conditions)?;
+        conditions.bans.check_viewer(peer_id, account)?;
+        Ok(account.map(|account| {
+            WaitingPass::issue(
+                self.stream,
+                &self.placement_secret,
+                peer_id,
+                account,
+                conditions.match_state.into_started().number,
+                conditions.unix_time_s,
+            )
+        }))
     }
 
     /// Returns whether the reports of a viewer that missed the end count. It needs what an admission needs.
@@ -289,9 +292,7 @@ impl AdmissionController {
             && self
                 .take_prefix_token(conditions.now, request.connection, members)
                 .is_ok()
-            && self
-                .check_credentials(request, conditions.unix_time_s)
-                .is_ok()
+            && self.check_credentials(request, conditions).is_ok()
     }
 
     pub fn record_admission(&mut self, now: Time, applicant: Applicant) {
@@ -311,7 +312,7 @@ impl AdmissionController {
     fn check_credentials(
         &self,
         request: &JoinRequest,
-        unix_time_s: u64,
+        conditions: JoinConditions,
     ) -> Result<Applicant, Refusal> {
         let JoinRequest {
             connection, join, ..
@@ -325,7 +326,7 @@ impl AdmissionController {
                 check_condition(is_valid, Refusal::InvalidCredential)?;
                 None
             }
-            None => (self.find_account(request, unix_time_s)).map_err(Refusal::InvalidTicket)?,
+            None => (self.find_account(request, conditions)).map_err(Refusal::InvalidTicket)?,
         };
         Ok(Applicant {
             peer_id,
@@ -343,7 +344,7 @@ impl AdmissionController {
     fn find_account(
         &self,
         request: &JoinRequest,
-        unix_time_s: u64,
+        conditions: JoinConditions,
     ) -> Result<Option<AccountId>, TicketError> {
         let Some(verify_ticket) = &self.ticket_verifier else {
             return Ok(None);
@@ -353,7 +354,14 @@ impl AdmissionController {
         let ticket = request.join.ticket.as_deref().ok_or(TicketError::Missing);
         let account = ticket.and_then(verify_ticket.as_ref()).or_else(|error| {
             pass.and_then(|pass| {
-                pass.verify(self.stream, &self.placement_secret, peer_id, unix_time_s)
+                let match_number = conditions.match_state.into_started().number;
+                pass.verify(
+                    self.stream,
+                    &self.placement_secret,
+                    peer_id,
+                    match_number,
+                    conditions.unix_time_s,
+                )
             })
             .ok_or(error)
         })?;

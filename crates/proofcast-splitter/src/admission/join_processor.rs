@@ -226,11 +226,8 @@ impl JoinProcessor {
                 )
             }
             (Err(Refusal::NotActive), Service::Standby { active_index }) => {
-                let joiner = (self.controller).identify_joiner(
-                    &request,
-                    conditions.unix_time_s,
-                    membership.members(),
-                );
+                let joiner =
+                    (self.controller).identify_joiner(&request, conditions, membership.members());
                 let address = active_index.and_then(|index| {
                     conditions
                         .addresses
@@ -247,13 +244,11 @@ impl JoinProcessor {
                 (reply, Some(JoinOutcome::NotActive(joiner)))
             }
             (Err(Refusal::NoMatch), _) => {
-                if let Some(pass) = self
-                    .controller
-                    .issue_waiting_pass(&request, conditions.unix_time_s)
-                {
+                let result = self.controller.issue_waiting_pass(&request, conditions);
+                if let Ok(Some(pass)) = result {
                     outbox.send_control(connection.id, SplitterMessage::WaitingPass(pass));
                 }
-                (Some(Refusal::NoMatch.into()), None)
+                (Some(result.err().unwrap_or(Refusal::NoMatch).into()), None)
             }
             (Err(Refusal::MatchEnded), _) => {
                 if self

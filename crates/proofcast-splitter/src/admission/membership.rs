@@ -3,12 +3,13 @@
 use super::notice_table::NoticeTable;
 use proofcast_proto::millis;
 use proofcast_proto::wire::Notice;
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
 use proofcast_proto::wire::{MatchTimes, Refusal, Resume, SplitterMessage, Welcome};
-use proofcast_proto::{ConnectionId, MatchNumber, SessionId, Time};
+use proofcast_proto::{AccountId, ConnectionId, MatchNumber, PeerId, SessionId, Time};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
@@ -20,6 +21,7 @@ use super::member_table::MemberTable;
 use super::monitor_balance::{Coverage, plan_monitor_moves};
 use super::placement::{Assignment, Placement};
 use super::redirect_limiter::RedirectLimiter;
+use super::remote_sessions::{AccountMessage, AccountQuery, RemoteSessions};
 use super::shard_lags::ShardLags;
 use crate::config::{MAX_TEAM_COUNT, SplitterConfig};
 use crate::event::SplitterEvent;
@@ -28,7 +30,7 @@ use crate::match_tracker::{EndPhase, MatchState};
 use crate::message::{MemberInput, ShardInput};
 use crate::outbox::Outbox;
 use crate::record::{Location, MemberRecord, MemberState, PrefixOrdinal};
-use crate::server_message::TeamUpdate;
+use crate::server_message::{ServerMessage, TeamUpdate};
 use crate::tick::VISITS_PER_TEAM_AND_TICK;
 
 /// A household's devices. With more, one account could hold a large share of a team.
@@ -51,6 +53,7 @@ pub struct Membership {
     notices: NoticeTable,
     placement: Placement,
     redirects: RedirectLimiter,
+    remote_sessions: RemoteSessions,
     random: StdRng,
 }
 
@@ -75,6 +78,7 @@ impl Membership {
             notices: NoticeTable::default(),
             placement: Placement::new(config),
             redirects: RedirectLimiter::default(),
+            remote_sessions: RemoteSessions::default(),
             random: StdRng::from_seed(seed),
         }
     }
@@ -89,6 +93,10 @@ impl Membership {
 
     pub fn placement(&self) -> &Placement {
         &self.placement
+    }
+
+    pub fn remote_sessions_mut(&mut self) -> &mut RemoteSessions {
+        &mut self.remote_sessions
     }
 
     /// Gives `applicant` a new session, in place of any that its identity has. With `may_evict`, a
@@ -131,7 +139,8 @@ impl Membership {
                 outbox,
             );
         }
-        if self.members.list_account_sessions(account).len() >= MAX_SESSIONS_PER_ACCOUNT {
+        if self.is_account_full(now, account, peer_id) {
+            self.remote_sessions.queue_query(account, None);
             return Err(Refusal::RateLimited);
         }
         self.resize_teams(self.members.member_count() + 1, outbox);
@@ -179,6 +188,15 @@ impl Membership {
         }
         let team_index = self.vacate_slot(now, assignment, outbox);
         self.insert_member(now, self.find_free_location(team_index), record, outbox);
+        self.remote_sessions.queue_query(account, Some(session));
+        for other in self
+            .members
+            .list_account_sessions(account)
+            .iter()
+            .filter(|other| **other != session)
+        {
+            outbox.update_member(*other, MemberInput::CopyPenalty(session));
+        }
         outbox.push_event(SplitterEvent::Admitted {
             peer_id,
             team_index,
@@ -202,6 +220,41 @@ impl Membership {
                 outbox.send_control(connection, refusal.into());
             }
             self.close_connection(connection, outbox);
+        }
+    }
+
+    /// Takes a message of another group's process, while this one is active.
+    pub fn handle_account_message(
+        &mut self,
+        now: Time,
+        server_index: usize,
+        message: AccountMessage,
+        outbox: &mut Outbox,
+    ) {
+        match message {
+            AccountMessage::Queries(queries) => {
+                let answers = Vec::from_iter(queries.into_iter().filter_map(|query| {
+                    let peer_ids = Vec::from_iter(self.list_account_peers(Some(query.account)));
+                    // A refusal may rest on an earlier answer, which an empty one withdraws.
+                    (!peer_ids.is_empty() || query.session.is_none()).then_some((query, peer_ids))
+                }));
+                if !answers.is_empty() {
+                    let message = ServerMessage::Account(AccountMessage::Answers(answers));
+                    outbox.send_to_servers([server_index], &message);
+                }
+            }
+            AccountMessage::Answers(answers) => {
+                for (AccountQuery { account, session }, peer_ids) in answers {
+                    self.remote_sessions
+                        .record_answer(now, server_index, account, peer_ids);
+                    if let Some(record) =
+                        session.and_then(|session| self.members.get_record(session))
+                        && self.is_account_full(now, record.account, record.peer_id)
+                    {
+                        self.remove_member(now, record.session, Some(Refusal::RateLimited), outbox);
+                    }
+                }
+            }
         }
     }
 
@@ -415,6 +468,19 @@ impl Membership {
         for (session, index) in sessions.into_iter().zip(destinations) {
             outbox.send_notice(session, Notice::Redirect(addresses[index].to_vec()));
         }
+    }
+
+    fn list_account_peers(&self, account: Option<AccountId>) -> impl Iterator<Item = PeerId> {
+        (self.members.list_account_sessions(account).iter())
+            .filter_map(|session| Some(self.members.get_record(*session)?.peer_id))
+    }
+
+    /// Returns whether identities other than `peer_id` hold all sessions of `account`, in any groups.
+    fn is_account_full(&self, now: Time, account: Option<AccountId>, peer_id: PeerId) -> bool {
+        let peer_ids =
+            (self.list_account_peers(account)).chain(self.remote_sessions.list_peers(now, account));
+        BTreeSet::from_iter(peer_ids.filter(|other| *other != peer_id)).len()
+            >= MAX_SESSIONS_PER_ACCOUNT
     }
 
     /// Removes a member for a viewer from `prefix`, and returns the index of the team that it was in.

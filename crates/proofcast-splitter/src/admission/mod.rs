@@ -15,6 +15,7 @@ mod notice_table;
 mod placement;
 mod prefix_table;
 mod redirect_limiter;
+mod remote_sessions;
 mod shard_lags;
 mod source_address;
 #[cfg(test)]
@@ -44,6 +45,7 @@ pub use self::join_processor::{AcceptedJoin, JoinOutcome};
 pub use self::member_table::MemberTable;
 use self::membership::{MaintenanceInput, Membership};
 pub use self::placement::compute_team_index;
+pub use self::remote_sessions::AccountMessage;
 pub use self::shard_lags::ShardLags;
 pub use self::source_address::{SourceAddress, get_address_prefix};
 use crate::command_log::{CommandEffect, CommandLog, DatedCommand};
@@ -90,6 +92,8 @@ pub enum AdmissionInput {
     },
     Record(RecordInput),
     Debts(Vec<DebtRecord>),
+    /// From the process of another group with this server index.
+    Account(usize, AccountMessage),
     UnixTime {
         seconds: u64,
     },
@@ -243,6 +247,9 @@ impl Admission {
                 if let RecordInput::ServerConnected(server_index) = input {
                     self.enforcer.send_debts(now, server_index, outbox);
                 }
+                if let RecordInput::OtherGroupConnected(server_index) = input {
+                    membership.remote_sessions_mut().add_server(server_index);
+                }
                 self.records.handle_input(now, input);
                 self.drain_records(now, outbox);
             }
@@ -276,7 +283,11 @@ impl Admission {
             AdmissionInput::StateChanged(..)
             | AdmissionInput::MemberLost(_)
             | AdmissionInput::MemberResumed(_)
+            | AdmissionInput::Account(..)
                 if !self.is_active => {}
+            AdmissionInput::Account(server_index, message) => {
+                membership.handle_account_message(now, server_index, message, outbox)
+            }
             AdmissionInput::StateChanged(session, state) => {
                 membership.handle_state_changed(session, state)
             }
@@ -419,8 +430,10 @@ impl Admission {
             .check_reports(now, conditions, &mut self.records, outbox);
         self.drain_records(now, outbox);
         self.membership.expire_entries(now, outbox);
+        self.membership.remote_sessions_mut().send_queries(outbox);
         if self.timers.poll_periodic(Timer::Prune, now, PRUNE_INTERVAL) {
             self.joins.prune_budgets(now);
+            self.membership.remote_sessions_mut().prune_answers(now);
             self.enforcer.prune_debts(now);
             self.enforcer.prune_reporters(|session| {
                 self.membership.members().get_location(session).is_some()

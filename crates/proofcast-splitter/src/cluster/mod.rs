@@ -41,7 +41,7 @@ pub use self::role::Role;
 pub use self::server_table::ServerTable;
 use self::server_table::Successor;
 pub use self::standby::Standby;
-use crate::admission::Joiner;
+use crate::admission::{Joiner, MemberTable};
 use crate::config::SplitterConfig;
 use crate::event::SplitterEvent;
 use crate::group_addresses::GroupAddresses;
@@ -454,26 +454,28 @@ impl Cluster {
     }
 
     /// Runs failure detection, and returns the epoch under which this process is to become active now.
-    /// `udp_members` yields the members that can be probed.
     pub fn handle_tick(
         &mut self,
         now: Time,
         local: LocalState,
-        udp_members: impl Iterator<Item = SessionId>,
+        members: &MemberTable,
         outbox: &mut Outbox,
     ) -> Option<Epoch> {
         if let Some((minimum, count)) = self.epochs.poll_request(now) {
             outbox.push_event(SplitterEvent::ReserveEpochs { minimum, count });
         }
         self.update_handover(now, outbox);
-        self.reachability.prune_joins(now);
+        self.reachability
+            .prune_joins(now, local.member_count, |session| {
+                members.get_location(session).is_some()
+            });
         let (has_heartbeats, rank) = (
             self.has_leader_heartbeat(now),
             self.get_takeover_rank(now, local),
         );
         let needs_renewal = self.resolve_conflict(now, local) == Some(Resolution::RenewEpoch);
         let is_due = match &mut self.role {
-            Role::Starting => self.is_first_process(now),
+            Role::Starting => self.is_first_process(now, local),
             Role::Active { epoch, .. } => epoch.is_exhausted() || needs_renewal,
             Role::Standby(standby) if standby.is_successor() => rank.is_some(),
             Role::Standby(standby) => {
@@ -485,6 +487,8 @@ impl Cluster {
                 } else {
                     self.resumed_at
                 };
+                let udp_members = (members.list_records())
+                    .filter_map(|record| record.state.address.map(|_| record.session));
                 for session in standby.poll_probes(now, alive_at, udp_members, &mut self.random) {
                     outbox.update_member(session, MemberInput::Probe(standby.epoch().number()));
                 }
@@ -671,10 +675,14 @@ impl Cluster {
         }
     }
 
-    fn is_first_process(&self, now: Time) -> bool {
-        let uptime = now - self.started_at;
-        let is_other_active =
-            self.reachability.is_record_live(now) && !self.reachability.is_active_unreachable(None);
+    fn is_first_process(&self, now: Time, local: LocalState) -> bool {
+        let (uptime, reachability) = (now - self.started_at, &self.reachability);
+        let can_serve_others = !local.is_certificate_expired
+            && (reachability.is_writer_expired()
+                || (reachability.has_stranded_viewer(now) && local.ingest.has_steady_feed(now)));
+        let is_other_active = reachability.is_record_live(now)
+            && !reachability.is_active_unreachable(None)
+            && !can_serve_others;
         let listening_since = (self.reachability.record_first_read_at())
             .map_or(self.resumed_at, |time| time.max(self.resumed_at));
         self.config

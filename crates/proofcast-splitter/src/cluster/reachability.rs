@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use proofcast_proto::{Time, millis};
+use proofcast_proto::{SessionId, Time, millis};
 
 use crate::admission::Joiner;
 use crate::ingest::FEED_TIMEOUT;
-use crate::status::GroupStatus;
+use crate::status::{GroupStatus, Readiness, SplitterRole};
 
 /// The group's record changes every second, and is read four times a second.
 const RECORD_TIMEOUT: Duration = millis(2_000);
@@ -24,6 +24,12 @@ const MIN_RETRY_INTERVAL: Duration = millis(300);
 /// A redirected viewer connects to a reachable splitter within this time.
 const CONNECT_TIMEOUT: Duration = millis(1_000);
 
+/// A member that has lacked the active splitter for this long is *stranded*. A burst of loss is shorter.
+pub const STRANDED_TIMEOUT: Duration = millis(1_000);
+
+/// Exceeds the interval between two joins of a member that has just lost its splitter.
+const MAX_RETRY_INTERVAL: Duration = millis(2_000);
+
 /// Exceeds the longest interval between two joins of a searching viewer.
 const JOIN_LIFETIME: Duration = millis(6_000);
 
@@ -36,6 +42,8 @@ const MAX_JOINER_COUNT: usize = 16_384;
 pub struct ReachabilityMonitor {
     joins: BTreeMap<Joiner, JoinTimes>,
     pruned_at: Option<Time>,
+    /// As of `pruned_at`.
+    member_count: usize,
     report: Option<ServiceReport>,
     record: Option<RecordState>,
 }
@@ -52,6 +60,8 @@ pub struct ServiceReport {
 struct JoinTimes {
     /// The first join since a viewer last connected to the active splitter.
     first_at: Time,
+    /// The first join since a pause of [`MAX_RETRY_INTERVAL`].
+    search_started_at: Time,
     last_at: Time,
 }
 
@@ -63,15 +73,20 @@ struct RecordState {
     answered_join_count: u64,
     join_answered_at: Time,
     has_stream_stopped: bool,
+    is_writer_expired: bool,
 }
 
 impl ReachabilityMonitor {
     pub fn handle_join(&mut self, now: Time, joiner: Joiner) {
         let connected_at = self.report.map(|report| report.viewer_connected_at);
-        let previous = self.joins.get(&joiner).map(|times| times.first_at);
+        let previous = self.joins.get(&joiner);
         if previous.is_some() || self.joins.len() < MAX_JOINER_COUNT {
             let times = JoinTimes {
-                first_at: previous.filter(|_| previous > connected_at).unwrap_or(now),
+                first_at: (previous.filter(|times| Some(times.first_at) > connected_at))
+                    .map_or(now, |times| times.first_at),
+                search_started_at: (previous
+                    .filter(|times| now - times.last_at < MAX_RETRY_INTERVAL))
+                .map_or(now, |times| times.search_started_at),
                 last_at: now,
             };
             self.joins.insert(joiner, times);
@@ -98,9 +113,17 @@ impl ReachabilityMonitor {
             answered_join_count: count,
             join_answered_at: now,
             has_stream_stopped: false,
+            is_writer_expired: false,
         });
         record.last_read_at = now;
         record.has_stream_stopped = status.stream_idle_ms.map(millis) >= Some(FEED_TIMEOUT);
+        record.is_writer_expired = (status
+            .splitters
+            .iter()
+            .filter_map(|process| process.state.as_ref()))
+        .any(|state| {
+            state.role == SplitterRole::Active && state.readiness == Readiness::CertificateExpired
+        });
         if std::mem::replace(&mut record.answered_join_count, count) != count {
             record.join_answered_at = now;
         }
@@ -112,13 +135,22 @@ impl ReachabilityMonitor {
         })
     }
 
-    pub fn prune_joins(&mut self, now: Time) {
-        if self.pruned_at <= Some(now - PRUNE_INTERVAL) {
-            self.pruned_at = Some(now);
+    /// The join of a member is dropped with its session, or it would be subtracted from `member_count` twice.
+    pub fn prune_joins(
+        &mut self,
+        now: Time,
+        member_count: usize,
+        is_member: impl Fn(SessionId) -> bool,
+    ) {
+        if self.pruned_at <= Some(now - PRUNE_INTERVAL) || member_count != self.member_count {
+            (self.pruned_at, self.member_count) = (Some(now), member_count);
             let oldest_at = (self.report)
                 .map(|report| report.viewer_connected_at - CONNECT_TIMEOUT)
                 .max(Some(now - JOIN_LIFETIME));
-            (self.joins).retain(|_, times| Some(times.last_at) > oldest_at);
+            (self.joins).retain(|joiner, times| {
+                Some(times.last_at) > oldest_at
+                    && !matches!(joiner, Joiner::Member { session, .. } if !is_member(*session))
+            });
         }
     }
 
@@ -130,6 +162,11 @@ impl ReachabilityMonitor {
     /// Returns whether the record's writer had a stream, and seals no media now.
     pub fn has_stream_stopped(&self) -> bool {
         self.record.is_some_and(|record| record.has_stream_stopped)
+    }
+
+    /// Returns whether the certificate of the record's writer has expired, so that nobody can connect to it.
+    pub fn is_writer_expired(&self) -> bool {
+        self.record.is_some_and(|record| record.is_writer_expired)
     }
 
     /// Returns whether the store answers, and shows that no process of the group publishes.
@@ -154,33 +191,81 @@ impl ReachabilityMonitor {
             .count()
     }
 
+    /// Returns whether any viewer keeps joining here without reaching the active splitter.
+    pub fn has_stranded_viewer(&self, now: Time) -> bool {
+        let members = self.joins.iter().filter(|(joiner, times)| {
+            matches!(joiner, Joiner::Member { .. })
+                && times.last_at - times.search_started_at >= STRANDED_TIMEOUT
+        });
+        (members.chain(self.list_unserved_joiners()))
+            .any(|(_, times)| now - times.last_at < MAX_RETRY_INTERVAL)
+    }
+
     /// Returns whether more viewers fail to connect to the active splitter than it serves.
     /// `member_count` is `None` unless this process has a current copy of the members.
     pub fn is_active_unreachable(&self, member_count: Option<usize>) -> bool {
-        let Some(report) = (self.report)
-            .filter(|report| report.issued_at - report.viewer_connected_at >= CONNECT_TIMEOUT)
-        else {
-            return false;
-        };
-        let unserved = self.joins.iter().filter(|(joiner, times)| {
-            // Such a member has sent unanswered pings for over a second before its first join.
-            let has_pinged = matches!(joiner, Joiner::Member { has_udp: true, .. });
-            let timeout = if has_pinged {
-                CONNECT_TIMEOUT / 2
-            } else {
-                CONNECT_TIMEOUT
-            };
-            times.first_at > report.viewer_connected_at
-                && report.issued_at - times.first_at >= timeout
-                && times.last_at - times.first_at >= MIN_RETRY_INTERVAL
-        });
+        let viewer_count = self.report.map_or(0, |report| report.viewer_count);
         // A splitter whose replies are lost still hears these members, and counts them.
-        let unserved_member_count = (unserved.clone())
+        let unserved_member_count = (self.list_unserved_joiners())
             .filter(|(joiner, _)| matches!(joiner, Joiner::Member { .. }))
             .count();
         let other_member_count = member_count
-            .unwrap_or(report.viewer_count)
+            .unwrap_or(viewer_count)
             .saturating_sub(unserved_member_count);
-        unserved.count() > report.viewer_count.min(other_member_count)
+        self.list_unserved_joiners().count() > viewer_count.min(other_member_count)
+    }
+
+    /// Yields the viewers that have returned while none connected to the active splitter.
+    fn list_unserved_joiners(&self) -> impl Iterator<Item = (&Joiner, &JoinTimes)> {
+        let report = (self.report)
+            .filter(|report| report.issued_at - report.viewer_connected_at >= CONNECT_TIMEOUT);
+        report.into_iter().flat_map(|report| {
+            self.joins.iter().filter(move |(joiner, times)| {
+                // Such a member has sent unanswered pings for over a second before its first join.
+                let has_pinged = matches!(joiner, Joiner::Member { has_udp: true, .. });
+                let timeout = if has_pinged {
+                    CONNECT_TIMEOUT / 2
+                } else {
+                    CONNECT_TIMEOUT
+                };
+                times.first_at > report.viewer_connected_at
+                    && report.issued_at - times.first_at >= timeout
+                    && times.last_at - times.first_at >= MIN_RETRY_INTERVAL
+            })
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn expired_member_counts_once_against_the_active_splitter() {
+        let (mut monitor, now) = (ReachabilityMonitor::default(), Time::ZERO + millis(9_000));
+        monitor.handle_report(ServiceReport {
+            issued_at: now,
+            viewer_connected_at: Time::ZERO,
+            viewer_count: 1,
+        });
+        let member = Joiner::Member {
+            session: SessionId(1),
+            has_udp: false,
+        };
+        for (joiner, member_count, expected) in [
+            (member, 2, false),
+            (Joiner::Other { placement_hash: 1 }, 1, false),
+            (Joiner::Other { placement_hash: 2 }, 1, true),
+        ] {
+            for age_ms in [2_000, 1_000] {
+                monitor.handle_join(now - millis(age_ms), joiner);
+            }
+            monitor.prune_joins(now, member_count, |_| member_count == 2);
+            assert_eq!(
+                monitor.is_active_unreachable(Some(member_count)),
+                expected,
+                "{joiner:?}"
+            );
+        }
     }
 }

@@ -11,7 +11,7 @@ use proofcast_proto::{SessionId, Time, VerifiedEpoch, millis};
 use super::LocalState;
 use super::failure_detector::{FailureDetector, SILENCE_TIMEOUT};
 use super::leader_progress::LeaderProgress;
-use super::reachability::ReachabilityMonitor;
+use super::reachability::{ReachabilityMonitor, STRANDED_TIMEOUT};
 use super::replicator::Replica;
 use crate::ingest::{FEED_TIMEOUT, FeedReport, FeedState, Ingest, Timeline, convert_to_position};
 use crate::server_message::{ActiveState, Update};
@@ -21,6 +21,10 @@ const REPORT_RESTART_INTERVAL: Duration = millis(250);
 
 /// A member that still runs answers a probe within this time, also over a satellite.
 const MAX_REPLY_DELAY: Duration = millis(2_000);
+
+/// A successor that may be isolated repeats its announcement only this long, which is three copies.
+/// A later one would take members from a working splitter when the partition heals.
+const ISOLATED_ANNOUNCEMENT_DURATION: Duration = millis(400);
 
 /// A process that follows the active splitter of `epoch`, its *leader*.
 pub struct Standby {
@@ -45,7 +49,7 @@ pub struct Standby {
     is_leader_expired: bool,
     /// The members from which the detector's sample was drawn.
     udp_member_count: usize,
-    may_be_isolated: bool,
+    announcement_duration: Option<Duration>,
     /// When the own feed was last found dead.
     feed_missing_at: Option<Time>,
     /// Since when a takeover has been called for.
@@ -69,7 +73,7 @@ impl Standby {
             is_leader_stopped: false,
             is_leader_expired: false,
             udp_member_count: 0,
-            may_be_isolated: false,
+            announcement_duration: None,
             feed_missing_at: None,
             takeover_needed_since: None,
         }
@@ -95,9 +99,9 @@ impl Standby {
         self.is_successor
     }
 
-    /// Whether a takeover rests on a silence that at most half of the members have confirmed.
-    pub fn may_be_isolated(&self) -> bool {
-        self.may_be_isolated && !self.is_successor
+    /// Returns for how long to announce a takeover to members that do not join, if that is limited.
+    pub fn get_announcement_duration(&self) -> Option<Duration> {
+        self.announcement_duration.filter(|_| !self.is_successor)
     }
 
     /// Returns the position at which to continue the stream. Viewers drop the bytes that they have played.
@@ -239,6 +243,16 @@ impl Standby {
         let has_leader_lost_feed = !has_heartbeats
             && reachability.has_stream_stopped()
             && local.ingest.has_steady_feed(now);
+        // Viewers that have lost the leader have begun to search for a successor.
+        let is_search_due = now - self.detector.alive_at() >= STRANDED_TIMEOUT;
+        // However few they are, the viewers on this side of a partition need a splitter.
+        let can_serve_minority = |count| {
+            !has_heartbeats
+                && is_search_due
+                && local.ingest.has_steady_feed(now)
+                && ((count > 0 && self.detector.has_replies())
+                    || reachability.has_stranded_viewer(now))
+        };
         // A third of the members exceeds the hostile share. Fewer must wait for the store to agree.
         // Without members a closed port suffices, because viewers of a cache may be waiting.
         let has_failed = confirmation_count.is_some_and(|count| {
@@ -246,6 +260,7 @@ impl Standby {
                 || has_leader_lost_feed
                 || (self.is_leader_stopped && local.member_count == 0)
                 || !reachability.is_record_live(now)
+                || can_serve_minority(count)
         });
         let is_replica_current = has_heartbeats && self.replica.is_current();
         let is_leader_unusable = self.is_leader_revoked
@@ -254,9 +269,17 @@ impl Standby {
                 && local.ingest.get_feed_state(now) != FeedState::Dead)
             || self.is_leader_starved(now, local.ingest)
             || reachability.is_active_unreachable(is_replica_current.then_some(local.member_count));
-        self.may_be_isolated = !has_heartbeats
+        let may_be_isolated = !has_heartbeats
             && !is_leader_unusable
             && confirmation_count.is_some_and(|count| count * 2 <= local.member_count);
+        // A minority joins by itself, so no announcement need reach the majority at a heal.
+        let is_minority = is_search_due
+            && !has_leader_lost_feed
+            && confirmation_count.is_some_and(|count| count * 3 <= local.member_count);
+        self.announcement_duration = may_be_isolated.then_some(match is_minority {
+            true => Duration::ZERO,
+            false => ISOLATED_ANNOUNCEMENT_DURATION,
+        });
         if (local
             .ingest
             .find_continuation_time(now, self.detector.alive_at()))
@@ -265,9 +288,8 @@ impl Standby {
             self.feed_missing_at = Some(now);
         }
         // A process that has lost the leader, most members, the feed and the store is itself cut off.
-        let is_isolated = self.may_be_isolated
-            && self.has_lost_stream(now)
-            && !reachability.is_record_abandoned(now);
+        let is_isolated =
+            may_be_isolated && self.has_lost_stream(now) && !reachability.is_record_abandoned(now);
         if is_isolated || !(has_failed || is_leader_unusable) {
             self.takeover_needed_since = None;
             return None;

@@ -56,7 +56,7 @@ impl Group {
             // All processes decide before any hears of another's decision.
             for cluster in self.clusters.iter_mut().filter(|_| sender == 0) {
                 if let Some(epoch) =
-                    cluster.handle_tick(now, local, std::iter::empty(), &mut outbox)
+                    cluster.handle_tick(now, local, &MemberTable::default(), &mut outbox)
                 {
                     cluster.become_active(now, epoch, self.ingest.timeline(), &mut outbox);
                 }

@@ -32,7 +32,7 @@ use crate::config::SplitterConfig;
 use crate::durable::RecordInput;
 use crate::event::{Command, ConnectionEvent, FeedEvent, ServerEvent, SplitterEvent, StoreEvent};
 use crate::match_tracker::SealProgress;
-use crate::message::{Activation, ShardInput, ShardOutput, ShardStatus};
+use crate::message::{Activation, MemberInput, ShardInput, ShardOutput, ShardStatus};
 use crate::outbox::Outbox;
 use crate::server_message::{Heartbeat, MediaMessage, ServerMessage, Update};
 use crate::status::SplitterStatus;
@@ -281,6 +281,9 @@ impl Coordinator {
                 placement_hash,
                 penalty,
             } => self.router.handle_removal(now, placement_hash, penalty),
+            ShardOutput::PenaltyCopied(session, score) => self
+                .outbox
+                .update_member(session, MemberInput::RestorePenalty(score)),
             ShardOutput::MemberResumed(session) => {
                 self.update_admission(now, AdmissionInput::MemberResumed(session))
             }
@@ -551,7 +554,7 @@ impl Coordinator {
                         let message = ServerMessage::Record(message);
                         self.handle_server_message(now, server_index, sender, message);
                     }
-                    Ok(message @ ServerMessage::Commands(..))
+                    Ok(message @ (ServerMessage::Commands(..) | ServerMessage::Account(_)))
                         if !records.may_be_revoked(sender) =>
                     {
                         self.handle_server_message(now, server_index, sender, message)
@@ -622,6 +625,9 @@ impl Coordinator {
             ServerMessage::Debts(debts) => self.update_admission(now, AdmissionInput::Debts(debts)),
             ServerMessage::Commands(state, commands) => {
                 self.update_admission(now, AdmissionInput::Commands(state, commands))
+            }
+            ServerMessage::Account(message) => {
+                self.update_admission(now, AdmissionInput::Account(server_index, message))
             }
             ServerMessage::OwnAddresses(addresses) => self.update_admission(
                 now,
@@ -753,11 +759,9 @@ impl Coordinator {
         if let Some(epoch) = self.cluster.poll_new_leader(now, local) {
             return self.become_standby(now, epoch);
         }
-        let udp_members = (self.admission.members().list_records())
-            .filter_map(|record| record.state.address.map(|_| record.session));
-        if let Some(epoch) = self
-            .cluster
-            .handle_tick(now, local, udp_members, &mut self.outbox)
+        if let Some(epoch) =
+            self.cluster
+                .handle_tick(now, local, self.admission.members(), &mut self.outbox)
         {
             self.become_active(now, epoch);
         }
@@ -765,8 +769,8 @@ impl Coordinator {
 
     fn become_active(&mut self, now: Time, epoch: Epoch) {
         let mut silent_sessions = Vec::new();
-        let may_be_isolated =
-            (self.cluster.role().as_standby()).is_some_and(Standby::may_be_isolated);
+        let announcement_duration =
+            (self.cluster.role().as_standby()).and_then(Standby::get_announcement_duration);
         if let Some(standby) = self.cluster.role().as_standby() {
             // The resent blocks have no time for a redispatch, so they avoid members that ignored the probes.
             silent_sessions.extend(standby.detector().list_silent_viewers());
@@ -795,7 +799,7 @@ impl Coordinator {
                 start: active.create_start(now, addresses.select_own_address(None), viewer_count),
                 own_addresses: addresses.own_addresses().to_vec(),
                 silent_sessions,
-                may_be_isolated,
+                announcement_duration,
             })));
         self.update_admission(now, AdmissionInput::RoleChanged { is_active: true });
         self.timers.set_deadline(Timer::Heartbeat, now);

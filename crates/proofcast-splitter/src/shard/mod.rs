@@ -53,10 +53,6 @@ use crate::tick::{TICK_INTERVAL, was_paused};
 
 const STALL_CHECK_INTERVAL: Duration = millis(500);
 
-/// A successor that may be isolated repeats its announcement only this long, which is three copies.
-/// A later one would take members from a working splitter when the partition heals.
-const ISOLATED_ANNOUNCEMENT_DURATION: Duration = millis(400);
-
 /// The epoch certificates of all members that are verified, at two signatures each: about 1% of a
 /// core. One genuine certificate suffices, and the fair share lets it pass a flood.
 const CERTIFICATES_PER_SECOND: f64 = 100.0;
@@ -415,6 +411,12 @@ impl Shard {
                 self.drain_team(team_index);
             }
             MemberInput::RestorePenalty(_) => {}
+            MemberInput::CopyPenalty(new_session) => {
+                let penalty = team.members()[slot].get_penalty();
+                self.outputs.extend(
+                    penalty.map(|score| ShardOutput::PenaltyCopied(new_session, Box::new(score))),
+                );
+            }
             MemberInput::Tunnel(connection, datagram) => {
                 _ = self.receive_datagram(now, Source::Tunnel(id, connection), &datagram)
             }
@@ -467,13 +469,13 @@ impl Shard {
         (self.transmitter).push_removal(now, &mut session, member.state(), refusal);
         self.outputs.push_back(ShardOutput::MemberRemoved {
             placement_hash: session.placement_hash(),
-            penalty: member.into_penalty().map(Box::new),
+            penalty: member.get_penalty().map(Box::new),
         });
     }
 
     fn become_active(&mut self, now: Time, activation: Activation) {
         self.members.announce_takeover(now, &activation);
-        let deadline = (activation.may_be_isolated).then_some(now + ISOLATED_ANNOUNCEMENT_DURATION);
+        let deadline = (activation.announcement_duration).map(|duration| now + duration);
         self.members.sessions.set_announcement_deadline(deadline);
         self.epoch.set_role(ShardRole::Active {
             epoch_key: activation.epoch_key,

@@ -266,12 +266,12 @@ impl Member {
     }
 
     /// Returns the score to keep for a rejoin, unless it is no worse than a new member's.
-    pub fn into_penalty(self) -> Option<RelayScore> {
-        self.score.into_penalty()
+    pub fn get_penalty(&self) -> Option<RelayScore> {
+        self.score.clone().into_penalty()
     }
 
     pub fn restore_penalty(&mut self, score: RelayScore) {
-        self.score = score;
+        self.score.merge_penalty(score);
     }
 
     pub fn enter_team(&mut self, now: Time, nonce: u32, random: &mut impl Rng) {

@@ -24,6 +24,7 @@ const MISS_RATE_GAIN: f64 = 0.15;
 /// A lower miss rate is ordinary loss, and is not kept for a rejoin.
 const MIN_PENALIZED_MISS_RATE: f64 = 0.1;
 
+#[derive(Clone)]
 pub struct RelayScore {
     /// The moving average of the share of reporters that missed a turn.
     miss_rate: f64,
@@ -77,6 +78,13 @@ impl RelayScore {
             self.state = RelayState::Unproven;
         }
         (self.demotion_level > 0 || self.miss_rate >= MIN_PENALIZED_MISS_RATE).then_some(self)
+    }
+
+    /// Takes the penalty of another session of the account or identity, unless the own one is worse.
+    pub fn merge_penalty(&mut self, other: Self) {
+        if (other.demotion_level, other.miss_rate) >= (self.demotion_level, self.miss_rate) {
+            *self = other;
+        }
     }
 
     /// Takes over the active splitter's values.

@@ -342,3 +342,27 @@ fn bounded_neighbors_are_told_of_an_expulsion_that_no_disk_has() {
     let expected = Notice::Expel(vec![create_identity(1).public_key()]);
     assert!((network.datagrams.iter()).any(|datagram| datagram.notices.contains(&expected)));
 }
+
+#[test]
+fn forgery_under_a_replaced_session_is_unread_and_the_next_one_is_proven() {
+    let mut network = Network::start();
+    for (is_replaced, expected) in [
+        (true, DatagramOutcome::Unauthenticated),
+        (false, DatagramOutcome::Forged),
+    ] {
+        let number = network.list_blocks()[1].0.get_chunk_number(0);
+        let burst = network.create_burst(0, ContentKind::Chunk, number, &[1; CHUNK_SIZE]);
+        let bytes = network.seal_message(0, network.get_recipient(1), &burst);
+        if is_replaced {
+            network.restart_viewer(0);
+            network.run_for(1_000);
+        }
+        let outcome =
+            network.deliver_datagram(get_viewer_address(0), get_viewer_address(1), &bytes);
+        network.run_for(500);
+        assert_eq!(
+            (outcome, network.list_banned_peers().is_empty()),
+            (expected, is_replaced)
+        );
+    }
+}

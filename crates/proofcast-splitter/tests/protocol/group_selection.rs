@@ -7,8 +7,8 @@ use bytes::Bytes;
 use proofcast_proto::wire::{Refusal, TicketError};
 use proofcast_proto::{AccountId, MatchNumber};
 use proofcast_splitter::{
-    Command, DurableRecord, Limits, MatchState, SplitterConfig, SplitterEvent, SplitterStatus,
-    StoreEvent,
+    Command, DurableRecord, Limits, MatchState, ServerEvent, SplitterConfig, SplitterEvent,
+    SplitterStatus, StoreEvent,
 };
 use proofcast_viewer::ViewerEvent;
 use rand::rngs::StdRng;
@@ -176,7 +176,9 @@ fn every_viewer_plays_under_random_faults_of_one_group() {
                     groups.network.add_viewers(random.random_range(0..4));
                 }
                 groups.run_for(match faults {
-                    [NoFeed, ..] if is_present => DEAD_FEED_RECOVERY_TIMEOUT_MS,
+                    [NoFeed] | [NoFeed, InboundDrain] if is_present => {
+                        DEAD_FEED_RECOVERY_TIMEOUT_MS
+                    }
                     _ => RECOVERY_TIMEOUT_MS,
                 });
                 assert_eq!(
@@ -380,6 +382,48 @@ fn refusal_of_an_account_sends_no_viewer_to_another_group() {
     groups.network.add_viewers(8);
     groups.run_for(15_000);
     assert_eq!(groups.count_members().iter().sum::<usize>(), 4);
+}
+
+#[test]
+fn account_has_four_sessions_in_all_groups_and_keeps_them_in_a_move() {
+    let mut groups = Groups::start(1, |_, config| {
+        config.ticket_verifier = Some(Arc::new(|_| Ok(AccountId([1; 32]))))
+    });
+    let network = &mut groups.network;
+    (network.has_two_groups, network.drops_server_messages) = (true, false);
+    for splitter in &mut network.splitters {
+        splitter.handle_server(network.now, 1, ServerEvent::Opened);
+    }
+    network.configure_viewer = |index, config| {
+        config.ticket = Some("valid".to_owned());
+        config.splitters = vec![get_splitter_address(usize::from(index >= 3))];
+    };
+    // Without the store, each group admits every viewer that comes to it.
+    groups.has_store = [false; 2];
+    for (added_count, expected) in [(0, [0, 0]), (3, [3, 0]), (1, [3, 1]), (3, [3, 1])] {
+        groups.network.add_viewers(added_count);
+        groups.run_for(4_000);
+        assert_eq!(groups.count_members(), expected);
+    }
+    groups.has_store = [true; 2];
+    groups.set_fault(0, Fault::Drain, true);
+    for _ in 0..20 {
+        assert_eq!(groups.list_idle_viewers(), [4, 5, 6]);
+    }
+    assert_eq!(groups.count_members(), [0, 4]);
+}
+
+#[test]
+fn invalid_ticket_is_refused_between_matches() {
+    let mut groups = Groups::start(1, |_, config| {
+        config.ticket_verifier = Some(Arc::new(|_| Err(TicketError::Expired)))
+    });
+    (0..2).for_each(|index| groups.set_match(index, 1, true));
+    groups.network.configure_viewer = |_, config| config.ticket = Some("expired".to_owned());
+    groups.network.add_viewers(1);
+    groups.run_for(500);
+    let expected = ViewerEvent::Refused(Refusal::InvalidTicket(TicketError::Expired));
+    assert!(groups.network.viewers[0].events.contains(&expected));
 }
 
 #[test]

@@ -10,17 +10,10 @@ use crate::network::Network;
 
 #[test]
 fn standby_replaces_an_active_splitter_whose_certificate_has_expired() {
-    let mut network = Network::create_configured(1, 1, |config| {
-        let expiry = NonZeroU64::new([1_000, 2_000][config.server_index]);
-        let (root, key) = (SecretKey::from_bytes(&[1; 32]), config.key.public_key());
-        config.certificate = Certificate::issue_with_expiry(&root, Role::Splitter, key, expiry);
-    });
-    network.feed_lags = [Some(0); 2];
+    let mut network = create_network_with_expiries();
     network.add_viewers(2);
     for (seconds, expected) in [(999, [Active, Standby]), (1_001, [Standby, Active])] {
-        for splitter in &mut network.splitters {
-            splitter.handle_command(network.now, Command::SetUnixTime { seconds });
-        }
+        set_unix_time(&mut network, seconds);
         network.run_for(3_000);
         assert_eq!(list_roles(&network), expected);
     }
@@ -48,6 +41,35 @@ fn live_record_delays_no_takeover_from_a_splitter_without_its_process_or_its_fee
             expected,
             "has_crashed {has_crashed}, has_feed {has_feed}"
         );
+    }
+}
+
+#[test]
+fn starting_process_does_not_wait_for_an_expired_splitter_whose_links_it_refuses() {
+    let mut network = create_network_with_expiries();
+    network.drops_server_messages = true;
+    network.splitters[0].handle_server(network.now, 1, ServerEvent::Refused);
+    for (seconds, expected) in [(999, Standby), (1_001, Active)] {
+        set_unix_time(&mut network, seconds);
+        run_with_directory(&mut network, 4_000);
+        assert_eq!(list_roles(&network)[1], expected);
+    }
+}
+
+/// The first splitter's certificate expires at 1,000 s, and the second's at 2,000 s.
+fn create_network_with_expiries() -> Network {
+    let mut network = Network::create_configured(1, 1, |config| {
+        let expiry = NonZeroU64::new([1_000, 2_000][config.server_index]);
+        let (root, key) = (SecretKey::from_bytes(&[1; 32]), config.key.public_key());
+        config.certificate = Certificate::issue_with_expiry(&root, Role::Splitter, key, expiry);
+    });
+    network.feed_lags = [Some(0); 2];
+    network
+}
+
+fn set_unix_time(network: &mut Network, seconds: u64) {
+    for splitter in &mut network.splitters {
+        splitter.handle_command(network.now, Command::SetUnixTime { seconds });
     }
 }
 

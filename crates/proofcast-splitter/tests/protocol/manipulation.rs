@@ -36,6 +36,27 @@ fn demoted_relay_is_still_demoted_after_a_rejoin() {
 }
 
 #[test]
+fn further_session_of_a_demoted_account_is_demoted() {
+    let mut network = Network::create_configured(1, 1, |config| {
+        config.ticket_verifier = Some(std::sync::Arc::new(|name| {
+            Ok(proofcast_proto::AccountId::from_name(name))
+        }))
+    });
+    network.feed_lags = [Some(0); 2];
+    network.configure_viewer =
+        |index, config| config.ticket = Some((index % TEAM_SIZE).to_string());
+    network.add_viewers(TEAM_SIZE);
+    network.run_for(3_000);
+    network.is_dropped = |datagram| datagram.is_burst() && datagram.source == get_viewer_address(0);
+    for (added_count, duration_ms, expected) in [(0, 4_000, 1), (2, 1_000, 2)] {
+        network.add_viewers(added_count);
+        network.run_for(duration_ms);
+        let status = network.splitters[0].get_status(network.now);
+        assert_eq!(status.teams[0].demoted_count, expected);
+    }
+}
+
+#[test]
 fn minority_that_claims_unsent_chunks_demotes_nobody() {
     let mut network = Network::start();
     for _ in 0..200 {

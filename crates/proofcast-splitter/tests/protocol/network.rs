@@ -28,6 +28,8 @@ pub const TEAM_SIZE: usize = 12;
 
 pub struct Network {
     pub now: Time,
+    /// How far the splitters' clock is behind `now`.
+    pub splitter_clock_lag: Duration,
     pub stream: StreamId,
     pub splitters: [Splitter; 2],
     pub splitter_keys: [PublicKey; 2],
@@ -42,6 +44,8 @@ pub struct Network {
     pub is_dropped: fn(&SentDatagram) -> bool,
     pub drops_connection_attempts: bool,
     pub drops_server_messages: bool,
+    /// Whether each splitter is a group of its own, so that the other has the server index 1.
+    pub has_two_groups: bool,
     pub drops_commits: bool,
     /// The splitter that exchanges no datagram and accepts no connection.
     pub unreachable_index: Option<usize>,
@@ -148,6 +152,7 @@ impl Network {
         });
         Self {
             now: Time::ZERO,
+            splitter_clock_lag: Duration::ZERO,
             stream,
             splitters,
             splitter_keys: keys.map(|key| key.public_key()),
@@ -159,6 +164,7 @@ impl Network {
             is_dropped: |_| false,
             drops_connection_attempts: false,
             drops_server_messages: false,
+            has_two_groups: false,
             drops_commits: false,
             unreachable_index: None,
             configure_viewer: |_, _| {},
@@ -310,7 +316,7 @@ impl Network {
                 .viewer
                 .handle_datagram(self.now, source, bytes)
         } else if destination == get_splitter_address(index) && index < 2 {
-            self.splitters[index].handle_datagram(self.now, source, bytes)
+            self.splitters[index].handle_datagram(self.now - self.splitter_clock_lag, source, bytes)
         } else {
             DatagramOutcome::Ignored
         }
@@ -399,7 +405,7 @@ impl Network {
     pub fn feed_chunk(&mut self, index: usize, lag: usize) {
         if let Some(chunk) = self.source.rchunks(CHUNK_SIZE).nth(lag) {
             self.splitters[index].handle_feed(
-                self.now,
+                self.now - self.splitter_clock_lag,
                 FeedEvent::Media {
                     packets: Bytes::copy_from_slice(chunk),
                     is_start_point: false,
@@ -435,7 +441,7 @@ impl Network {
     }
 
     fn drive_splitter(&mut self, index: usize) {
-        let (now, mut bytes) = (self.now, Vec::new());
+        let (now, mut bytes) = (self.now - self.splitter_clock_lag, Vec::new());
         self.splitters[index].handle_timeout(now);
         while let Some(destination) = self.splitters[index].poll_transmit(now, &mut bytes) {
             self.transmit_datagram(get_splitter_address(index), destination, &bytes);
@@ -452,16 +458,15 @@ impl Network {
                 SplitterEvent::SendServer {
                     server_index,
                     message,
-                } if !self.drops_server_messages && *server_index < 2 => {
-                    self.splitters[*server_index].handle_server(
+                } if !self.drops_server_messages && *server_index < 2 => self.splitters[1 - index]
+                    .handle_server(
                         now,
-                        index,
+                        if self.has_two_groups { 1 } else { index },
                         ServerEvent::Message {
                             key: self.splitter_keys[index],
                             bytes: message,
                         },
-                    )
-                }
+                    ),
                 SplitterEvent::ReserveEpochs { count, .. } => {
                     self.splitters[index].handle_store(
                         now,
@@ -494,6 +499,7 @@ impl Network {
 
     fn drive_viewer(&mut self, index: usize) {
         let (now, mut bytes) = (self.now, Vec::new());
+        let splitter_now = now - self.splitter_clock_lag;
         self.viewers[index].viewer.handle_timeout(now);
         while let Some(destination) = self.viewers[index].viewer.poll_transmit(now, &mut bytes) {
             self.transmit_datagram(get_viewer_address(index), destination, &bytes);
@@ -509,12 +515,16 @@ impl Network {
                     message,
                 } => {
                     if let Some((splitter, id)) = self.find_connection(index, *connection) {
-                        splitter.handle_connection(now, id, ConnectionEvent::Message(message));
+                        splitter.handle_connection(
+                            splitter_now,
+                            id,
+                            ConnectionEvent::Message(message),
+                        );
                     }
                 }
                 ViewerEvent::Disconnect { connection } => {
                     if let Some((splitter, id)) = self.find_connection(index, *connection) {
-                        splitter.handle_connection(now, id, ConnectionEvent::Closed);
+                        splitter.handle_connection(splitter_now, id, ConnectionEvent::Closed);
                     }
                 }
                 _ => {}
@@ -531,7 +541,7 @@ impl Network {
             let id = ConnectionId(self.connections.len() as u64);
             self.connections.push((index, connection, splitter_index));
             self.splitters[splitter_index].handle_connection(
-                self.now,
+                self.now - self.splitter_clock_lag,
                 id,
                 ConnectionEvent::Opened {
                     address: get_viewer_address(index),

@@ -38,12 +38,18 @@ impl JoinRequest {
     }
 }
 
-/// Decides in a group with one member, and one banned forger whose account is all ones.
 fn decide_join(
     controller: &mut AdmissionController,
     request: &JoinRequest,
     service: Service,
 ) -> Result<Decision, Refusal> {
+    run_in_group(service, |conditions, members| {
+        controller.decide_join(request, conditions, members)
+    })
+}
+
+/// The group has one member, and one banned forger whose account is all ones.
+fn run_in_group<T>(service: Service, action: impl FnOnce(JoinConditions, &MemberTable) -> T) -> T {
     let (config, mut bans, mut members) =
         (create_config(0), BanSet::default(), MemberTable::default());
     let peer_id = MemberRecord::create_numbered(FORGER_NUMBER).peer_id;
@@ -76,7 +82,7 @@ fn decide_join(
         addresses: &GroupAddresses::new(config.servers.clone(), 0),
         directory: &Directory::new(&config),
     };
-    controller.decide_join(request, conditions, &members)
+    action(conditions, &members)
 }
 
 #[test]
@@ -170,11 +176,42 @@ fn waiting_pass_stands_in_only_for_a_ticket_that_is_not_valid() {
     let mut request = JoinRequest::create_numbered(5);
     for (ticket, expected) in [("2", 2), ("expired", 2), ("3", 3), ("expired", 3)] {
         request.join.ticket = Some(ticket.to_owned());
+        request.waiting_pass = run_in_group(Service::Everyone, |conditions, _| {
+            assert_eq!(
+                controller.find_account(&request, conditions),
+                Ok(Some(AccountId([expected; 32])))
+            );
+            controller
+                .issue_waiting_pass(&request, conditions)
+                .unwrap()
+                .map(Box::new)
+        });
+    }
+    for (number, has_ended, unix_time_s, expected) in [
+        (1, false, 86_400, true),
+        (1, true, WaitingPass::LIFETIME_S, true),
+        (1, true, WaitingPass::LIFETIME_S + 1, false),
+        (2, false, 86_400, false),
+    ] {
+        let match_state = MatchState {
+            number: MatchNumber(number),
+            has_ended,
+        };
+        let result = run_in_group(Service::Everyone, |conditions, _| {
+            controller.find_account(
+                &request,
+                JoinConditions {
+                    match_state,
+                    unix_time_s,
+                    ..conditions
+                },
+            )
+        });
         assert_eq!(
-            controller.find_account(&request, 0),
-            Ok(Some(AccountId([expected; 32])))
+            result.is_ok(),
+            expected,
+            "{match_state:?} at {unix_time_s} s"
         );
-        request.waiting_pass = controller.issue_waiting_pass(&request, 0).map(Box::new);
     }
 }
 

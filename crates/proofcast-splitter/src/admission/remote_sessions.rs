@@ -1,0 +1,90 @@
+//! The sessions that accounts have in other groups, so that their limit holds for the whole broadcast.
+//!
+//! A join never waits for another group. It is admitted, the others are asked, and the session ends
+//! if their answers exceed the limit. Sessions count by identity, so one that moves counts once.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::time::Duration;
+
+use proofcast_proto::{AccountId, PeerId, SessionId, Time, millis};
+use serde::{Deserialize, Serialize};
+
+use crate::outbox::Outbox;
+use crate::server_message::ServerMessage;
+
+/// Exceeds two retry delays of a refused viewer, each of whose joins renews the answers.
+const ANSWER_LIFETIME: Duration = millis(12_000);
+
+/// Keeps the answers to one message within [`crate::MAX_SERVER_MESSAGE_SIZE`].
+const MAX_QUERIES_PER_MESSAGE: usize = 2_048;
+
+#[derive(Default)]
+pub struct RemoteSessions {
+    /// The processes of the other groups.
+    server_indices: BTreeSet<usize>,
+    unsent_queries: Vec<AccountQuery>,
+    /// By account and server index: the identities that have a session there, and when it said so.
+    answers: HashMap<AccountId, BTreeMap<usize, (Vec<PeerId>, Time)>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum AccountMessage {
+    Queries(Vec<AccountQuery>),
+    /// With the identities that have a session of the account at the sender.
+    Answers(Vec<(AccountQuery, Vec<PeerId>)>),
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct AccountQuery {
+    pub account: AccountId,
+    /// The session that the sender has admitted, or `None` after a refusal.
+    pub session: Option<SessionId>,
+}
+
+impl RemoteSessions {
+    pub fn add_server(&mut self, server_index: usize) {
+        self.server_indices.insert(server_index);
+    }
+
+    pub fn queue_query(&mut self, account: Option<AccountId>, session: Option<SessionId>) {
+        if let Some(account) = account.filter(|_| !self.server_indices.is_empty()) {
+            self.unsent_queries.push(AccountQuery { account, session });
+        }
+    }
+
+    pub fn send_queries(&mut self, outbox: &mut Outbox) {
+        for queries in std::mem::take(&mut self.unsent_queries).chunks(MAX_QUERIES_PER_MESSAGE) {
+            let message = ServerMessage::Account(AccountMessage::Queries(queries.to_vec()));
+            outbox.send_to_servers(self.server_indices.iter().copied(), &message);
+        }
+    }
+
+    pub fn record_answer(
+        &mut self,
+        now: Time,
+        server_index: usize,
+        account: AccountId,
+        peer_ids: Vec<PeerId>,
+    ) {
+        (self.answers.entry(account).or_default()).insert(server_index, (peer_ids, now));
+    }
+
+    pub fn list_peers(
+        &self,
+        now: Time,
+        account: Option<AccountId>,
+    ) -> impl Iterator<Item = PeerId> {
+        (account
+            .and_then(|account| self.answers.get(&account))
+            .into_iter())
+        .flat_map(BTreeMap::values)
+        .filter(move |(_, answered_at)| now - *answered_at < ANSWER_LIFETIME)
+        .flat_map(|(peer_ids, _)| peer_ids.iter().copied())
+    }
+
+    pub fn prune_answers(&mut self, now: Time) {
+        self.answers.retain(|_, answers| {
+            (answers.values()).any(|(_, answered_at)| now - *answered_at < ANSWER_LIFETIME)
+        });
+    }
+}
