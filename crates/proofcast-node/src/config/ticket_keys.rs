@@ -17,7 +17,7 @@ const RSA_BIT_COUNTS: RangeInclusive<u64> = 2_048..=8_192;
 
 type KeyResult = Result<DecodingKey, String>;
 
-/// Returns every public key in `text`. Of a certificate chain, only the first certificate counts.
+/// Returns every public key in `text`. Of a certificate chain, the issuers' certificates do not count.
 pub(super) fn parse_pem_keys(
     text: &str,
     parse_key: fn(&Pem) -> KeyResult,
@@ -26,12 +26,32 @@ pub(super) fn parse_pem_keys(
         return Err("the file holds a private key".to_owned());
     }
     let blocks = pem::parse_many(text).unwrap_or_default();
-    let (first, others) = blocks.split_first().ok_or("the file is not valid PEM")?;
-    let others = others.iter().filter(|block| block.tag() != "CERTIFICATE");
-    std::iter::once(first)
-        .chain(others)
+    let issuers = Vec::from_iter(
+        (blocks.iter().filter_map(decode_names))
+            .filter_map(|[issuer, subject]| (issuer != subject).then_some(issuer)),
+    );
+    let keys: Vec<_> = (blocks.iter())
+        .filter(|block| decode_names(block).is_none_or(|[_, subject]| !issuers.contains(&subject)))
         .map(parse_key)
-        .collect()
+        .collect::<Result<_, _>>()?;
+    if keys.is_empty() {
+        return Err("the file is not valid PEM".to_owned());
+    }
+    Ok(keys)
+}
+
+/// Returns the issuer and the subject if `block` is a certificate. RFC 5280, section 4.1.
+fn decode_names(block: &Pem) -> Option<[Vec<ASN1Block>; 2]> {
+    let list_sequences = |blocks: Vec<ASN1Block>| {
+        blocks.into_iter().filter_map(|block| match block {
+            ASN1Block::Sequence(_, fields) => Some(fields),
+            _ => None,
+        })
+    };
+    let certificate = list_sequences(from_der(block.contents()).ok()?).next()?;
+    // The algorithm precedes the issuer, and the validity the subject.
+    let mut fields = list_sequences(list_sequences(certificate).next()?);
+    Some([fields.nth(1)?, fields.nth(1)?])
 }
 
 pub(super) fn parse_rsa_key(block: &Pem) -> KeyResult {
@@ -134,6 +154,13 @@ mod tests {
     #[test]
     fn certificates_pkcs1_keys_and_concatenated_keys_are_accepted() {
         assert_eq!(count_keys(&["RS256", "rsa-pkcs1"], parse_rsa_key), Ok(2));
-        assert_eq!(count_keys(&["p256-certificate"; 2], parse_p256_key), Ok(1));
+        assert_eq!(count_keys(&["p256-chain"], parse_p256_key), Ok(1));
+        assert_eq!(
+            count_keys(
+                &["p256-certificate", "p256-chain", "p256-certificate"],
+                parse_p256_key
+            ),
+            Ok(3)
+        );
     }
 }

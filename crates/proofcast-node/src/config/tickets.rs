@@ -9,6 +9,7 @@ use proofcast_proto::AccountId;
 use proofcast_proto::wire::TicketError;
 use proofcast_splitter::TicketVerifier;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 
 use super::ticket_keys::{parse_ed25519_key, parse_p256_key, parse_pem_keys, parse_rsa_key};
 use crate::text_file::read_text_file;
@@ -40,9 +41,25 @@ pub enum TicketAlgorithm {
 #[derive(Deserialize)]
 struct Claims {
     sub: String,
-    /// Typed here because the library skips its check of a malformed `nbf`.
+    /// Typed here because the library skips its check of a malformed `nbf` or `aud`.
     #[serde(rename = "nbf")]
-    _not_before: Option<f64>,
+    not_before: Option<f64>,
+    #[serde(rename = "aud")]
+    _audience: Option<Audience>,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+#[expect(dead_code, reason = "only the type is checked")]
+enum Audience {
+    Single(String),
+    Multiple(Vec<String>),
+}
+
+/// What the library's header type lacks.
+#[derive(Deserialize)]
+struct HeaderExtensions {
+    crit: Option<IgnoredAny>,
 }
 
 impl TicketConfig {
@@ -62,13 +79,17 @@ impl TicketConfig {
             validation.required_spec_claims.insert("aud".to_owned());
         }
         Ok(Arc::new(move |ticket| {
-            jsonwebtoken::decode_header(ticket).map_err(|_| TicketError::Malformed)?;
+            check_header(ticket).ok_or(TicketError::Malformed)?;
             let token = (keys.iter())
                 .map(|key| {
                     jsonwebtoken::decode::<Claims>(ticket, key, &validation).map_err(classify_error)
                 })
                 .find(|result| !matches!(result, Err(TicketError::InvalidSignature)))
                 .unwrap_or(Err(TicketError::InvalidSignature))?;
+            // The library takes a value beyond `u64` for a malformed one.
+            if token.claims.not_before >= Some(u64::MAX as f64) {
+                return Err(TicketError::NotYetValid);
+            }
             match token.claims.sub.as_str() {
                 "" => Err(TicketError::InvalidClaims),
                 name => Ok(AccountId::from_name(name)),
@@ -123,6 +144,16 @@ impl From<TicketAlgorithm> for Algorithm {
             TicketAlgorithm::HS256 => Self::HS256,
         }
     }
+}
+
+/// RFC 7515, section 4.1.11: `crit` lists extensions that a verifier must implement, and this one has none.
+fn check_header(ticket: &str) -> Option<()> {
+    jsonwebtoken::decode_header(ticket).ok()?;
+    let json = data_encoding::BASE64URL_NOPAD
+        .decode(ticket.split('.').next()?.as_bytes())
+        .ok()?;
+    let extensions: HeaderExtensions = serde_json::from_slice(&json).ok()?;
+    extensions.crit.is_none().then_some(())
 }
 
 /// The ticket's header has been parsed, so a JSON error is in its claims.
@@ -187,6 +218,19 @@ mod tests {
             Err(WrongAlgorithm)
         );
         assert_eq!(verify_ticket("a.b.c"), Err(Malformed));
+        let message = [
+            &json!({"alg": "HS256", "crit": ["region"], "region": "eu"}),
+            &claims,
+        ]
+        .map(|part| data_encoding::BASE64URL_NOPAD.encode(part.to_string().as_bytes()))
+        .join(".");
+        let key = EncodingKey::from_secret(SECRET.as_bytes());
+        let signature =
+            jsonwebtoken::crypto::sign(message.as_bytes(), &key, Algorithm::HS256).unwrap();
+        assert_eq!(
+            verify_ticket(&format!("{message}.{signature}")),
+            Err(Malformed)
+        );
         for (name, expected_error) in [
             ("sub", InvalidClaims),
             ("exp", InvalidClaims),
@@ -206,6 +250,8 @@ mod tests {
             ("exp", json!(1), Expired),
             ("exp", json!("never"), InvalidClaims),
             ("nbf", json!(FAR_FUTURE), NotYetValid),
+            ("nbf", json!(1e30), NotYetValid),
+            ("aud", json!([1, "match"]), InvalidClaims),
             ("nbf", json!("later"), InvalidClaims),
             ("iss", json!("other"), WrongIssuer),
             ("aud", json!("shop"), WrongAudience),

@@ -3,6 +3,8 @@
 use proofcast_proto::wire::MAX_TICKET_SIZE;
 use tokio::sync::watch;
 
+use crate::text_file::strip_byte_order_mark;
+
 /// Passes new tickets to a [`super::Playback`], from any thread.
 #[derive(Clone)]
 pub struct TicketRenewer(pub(super) watch::Sender<String>);
@@ -20,9 +22,9 @@ impl TicketRenewer {
     }
 }
 
-/// Returns `text` without surrounding whitespace, if it fits a join message.
+/// Returns `text` without a byte order mark or surrounding whitespace, if it fits a join message.
 pub fn parse_ticket(text: &str) -> Result<String, TicketSizeError> {
-    let ticket = text.trim();
+    let ticket = strip_byte_order_mark(text).trim();
     match ticket.len() {
         1..=MAX_TICKET_SIZE => Ok(ticket.to_owned()),
         size => Err(TicketSizeError(size)),
