@@ -7,6 +7,9 @@ use crate::Time;
 /// How fast the offset may rise: 500 ppm exceeds the drift between any two working clocks.
 const DRIFT_DIVISOR: i64 = 2_000;
 
+/// A process takes one timestamp for a batch of datagrams, so it can precede an arrival by this much.
+const TIMESTAMP_TOLERANCE: Duration = Duration::from_millis(50);
+
 /// The smallest observed difference between arrival and departure timestamps, which is the clock
 /// offset plus the one-way delay of an empty path.
 #[derive(Clone, Copy, Debug, Default)]
@@ -25,6 +28,14 @@ impl ClockOffset {
         });
         self.estimate = Some((offset, received_at));
         Duration::from_micros(sample.abs_diff(offset))
+    }
+
+    /// Discards the estimate if it puts `remote_time` before `earliest_at`, when the request left that
+    /// `remote_time` answers. The other clock has then stood still, as in a suspended machine.
+    pub fn detect_step(&mut self, remote_time: Time, earliest_at: Time) {
+        if self.convert_time(remote_time) + TIMESTAMP_TOLERANCE < earliest_at {
+            self.estimate = None;
+        }
     }
 
     /// Returns when a message that left at `sent_at` would arrive over an empty path.

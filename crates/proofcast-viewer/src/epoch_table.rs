@@ -92,6 +92,13 @@ impl EpochTable {
         Some(clock.convert_time(sent_at))
     }
 
+    /// See [`ClockOffset::detect_step`].
+    pub fn detect_clock_step(&mut self, remote_time: Time, earliest_at: Time) {
+        if let Some(epoch) = self.epochs.front_mut() {
+            epoch.clock.detect_step(remote_time, earliest_at);
+        }
+    }
+
     /// Converts a timestamp of the splitter of epoch `number` to local time.
     pub fn convert_time(&self, number: Epoch, time: Time) -> Option<Time> {
         Some(self.find_epoch(number)?.clock.convert_time(time))

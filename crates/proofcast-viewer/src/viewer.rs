@@ -239,6 +239,9 @@ impl Viewer {
         origin: Origin,
         message: Message,
     ) -> DatagramOutcome {
+        if let Some(content) = message.content() {
+            self.session.record_content(content.payload().len());
+        }
         let outcome = match (origin, source, message) {
             (Origin::Peer(slot), Some(source), Message::Signal(signal)) => {
                 self.handle_peer_signal(now, slot, source, signal)
@@ -455,7 +458,7 @@ impl Viewer {
                 PipelineEvent::Driver(event) => self.events.push_back(event),
                 PipelineEvent::ManifestVerified(manifest) => {
                     (self.reporter).handle_manifest(now, &manifest, self.session.epochs());
-                    self.session.record_manifest(now);
+                    self.session.record_manifest(now, manifest.length());
                     self.cache
                         .iter_mut()
                         .for_each(|cache| cache.record_manifest(now, &manifest));

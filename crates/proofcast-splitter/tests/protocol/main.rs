@@ -15,6 +15,7 @@ mod matches;
 mod membership;
 mod mutation;
 mod network;
+mod path_changes;
 mod real_encodes;
 mod revocation;
 mod robustness;

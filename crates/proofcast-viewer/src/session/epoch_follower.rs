@@ -219,9 +219,11 @@ impl EpochFollower {
     pub fn handle_pong(
         &mut self,
         now: Time,
+        ping_sent_at: Time,
         sent_at: Time,
         next_block: BlockId,
     ) -> Option<SessionEvent> {
+        self.epochs.detect_clock_step(sent_at, ping_sent_at);
         Some(expect_block(
             next_block,
             self.epochs.add_clock_sample(now, sent_at)?,

@@ -395,9 +395,15 @@ impl SplitterSession {
             .for_each(SplitterPaths::ping_all_paths);
     }
 
-    pub fn record_manifest(&mut self, now: Time) {
+    pub fn record_manifest(&mut self, now: Time, block_size: usize) {
         if let Some(paths) = &mut self.paths {
-            paths.record_manifest(now);
+            paths.record_manifest(now, block_size);
+        }
+    }
+
+    pub fn record_content(&mut self, size: usize) {
+        if let Some(paths) = &mut self.paths {
+            paths.record_content(size);
         }
     }
 
@@ -883,7 +889,9 @@ impl SplitterSession {
             if result.is_from_active {
                 let (has_started, unsealed_at) = (pong.has_stream_started, result.ping_sent_at);
                 self.update_stream(StreamUpdate::StreamState { has_started });
-                let event = self.follower.handle_pong(now, pong.received_at, block);
+                let event =
+                    self.follower
+                        .handle_pong(now, result.ping_sent_at, pong.received_at, block);
                 self.push_events(event);
                 self.update_stream(StreamUpdate::BlockUnsealed { block, unsealed_at });
             } else if let Some(notice) = self.follower.create_superseded_notice(block.epoch()) {

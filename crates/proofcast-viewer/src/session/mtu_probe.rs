@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use proofcast_proto::{Time, millis};
+use proofcast_proto::{CHUNK_SIZE, Time, millis};
 
 /// The MTU counts as small after this many unanswered probes, which outlast a burst of loss.
 const MTU_PROBE_COUNT: u32 = 4;
@@ -10,7 +10,15 @@ const MTU_PROBE_COUNT: u32 = 4;
 /// The interval between probes once the MTU counts as small.
 const MTU_REPROBE_INTERVAL: Duration = millis(15_000);
 
+/// After this many manifests without a full chunk, the MTU may have fallen.
+const MISSED_BLOCK_COUNT: u32 = 3;
+
+/// The manifests between two probes while that lasts, as it does for a viewer that a cache feeds.
+const BLOCKS_PER_PROBE: u32 = 32;
+
 pub(super) struct MtuProbe {
+    /// Since the last full chunk of any sender.
+    block_count: u32,
     is_small: Option<bool>,
     unanswered_count: u32,
     /// `None` once a full-size pong has arrived.
@@ -20,6 +28,7 @@ pub(super) struct MtuProbe {
 impl MtuProbe {
     pub fn new(now: Time) -> Self {
         Self {
+            block_count: 0,
             is_small: None,
             unanswered_count: 0,
             next_probe_at: Some(now),
@@ -56,11 +65,28 @@ impl MtuProbe {
         has_failed
     }
 
+    /// Manifests and pongs pass a path that has begun to drop chunks, so nothing else would notice.
+    pub fn record_block(&mut self, now: Time, size: usize) {
+        if size >= CHUNK_SIZE {
+            self.block_count = (self.block_count + 1) % BLOCKS_PER_PROBE;
+            if self.block_count == MISSED_BLOCK_COUNT {
+                self.next_probe_at.get_or_insert(now);
+            }
+        }
+    }
+
+    pub fn record_content(&mut self, size: usize) {
+        if size >= CHUNK_SIZE {
+            self.block_count = 0;
+        }
+    }
+
     pub fn record_padded_pong(&mut self) {
         *self = Self {
             is_small: Some(false),
             unanswered_count: 0,
             next_probe_at: None,
+            ..*self
         };
     }
 }

@@ -311,8 +311,13 @@ impl SplitterPaths {
         seal_datagram(link, origin, destination, needs_split, message, datagram)
     }
 
-    pub fn record_manifest(&mut self, now: Time) {
+    pub fn record_manifest(&mut self, now: Time, block_size: usize) {
         self.manifest_received_at = now;
+        self.mtu.record_block(now, block_size);
+    }
+
+    pub fn record_content(&mut self, size: usize) {
+        self.mtu.record_content(size);
     }
 
     pub fn record_tunneled_datagram(&mut self, now: Time) {
@@ -482,6 +487,9 @@ impl SplitterPaths {
             self.timers.stop_timer(Timer::UdpTimeout);
             self.timers.stop_timer(Timer::TunnelPing);
             let sent_at = pong.received_at + millis(pong.hold_time_ms.into());
+            self.downlink_clock
+                .detect_step(pong.received_at, ping.sent_at);
+            self.uplink_clock.detect_step(now, pong.received_at);
             result.downlink_delay = Some(self.downlink_clock.add_sample(sent_at, now));
             result.uplink_sample = Some(UplinkSample {
                 queue_delay: self.uplink_clock.add_sample(ping.sent_at, pong.received_at),
