@@ -12,6 +12,8 @@ Files, pipes and HTTP hold each packet until the next header, the end, or a paus
 
 ## Failed attempts and what remains
 
+The first version flushed only the HTTP response in use. A silent response under comparison then lost its last packet, which an existing test showed.
+
 A packet has no checksum. Before a pause, a damaged and an intact packet give the same input, so a complete fix would withhold the last packet of every paused feed.
 In a datagram, damage also passes if the sender lost the next header too. Holding every last packet would catch that, but would lose an intact one before each foreign datagram.
 

@@ -16,6 +16,8 @@ They then fill a gap, prove the address a copy, or prove it foreign. Only a prov
 Accepting only proven copies was rejected on paper: a stream that alternates between two addresses has no common datagram.
 So a foreign sender whose very first datagrams fall into a gap of the feed can still fill that gap.
 
+Seed 11 showed that the held datagrams of a sender with a long lead were relayed when the feed ended, although that sender had stopped first. They are now dropped.
+
 ## Test
 
 The seeded schedules in `input/udp_feed/tests.rs`, first `second_program_with_the_same_ssrc_is_never_passed`.

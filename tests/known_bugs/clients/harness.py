@@ -167,22 +167,6 @@ def split_bytes(data, size=DATAGRAM_SIZE):
     return [data[offset : offset + size] for offset in range(0, len(data), size)]
 
 
-def list_indices(data):
-    return [int(digits) for digits in re.findall(rb"IDX(\d{9})", bytes(data))]
-
-
-def check_output(data):
-    """Count the packets that are missing, repeated or out of order between the first and the last."""
-    indices = list_indices(data)
-    unique = set(indices)
-    return {
-        "played": len(indices),
-        "missing": max(unique) - min(unique) + 1 - len(unique) if unique else 0,
-        "repeated": len(indices) - len(unique),
-        "backward_steps": sum(later <= earlier for earlier, later in zip(indices, indices[1:])),
-    }
-
-
 class UdpFeed:
     """Sends the same live feed to each of `ports`. Frames are withheld, not lost, while `is_paused`."""
 

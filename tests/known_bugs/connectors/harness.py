@@ -256,10 +256,6 @@ class Viewer:
     def get_status(self):
         return json.loads(fetch_url(self.http_port, "/api/status").body)
 
-    def get_max_gap_s(self, start_time):
-        times = [start_time, *(value for value in self.arrival_times if value > start_time), time.monotonic()]
-        return round(max(later - earlier for earlier, later in zip(times, times[1:])), 2)
-
 
 class Broadcast:
     """One group in a temporary directory. Exiting the context ends the processes that it started."""
