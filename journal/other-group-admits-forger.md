@@ -23,3 +23,9 @@ Refusing all joins during an outage would make the store a single point of failu
 ## Cost
 
 Two TCP connections for each pair of processes, each with five keepalives a second in both directions. An older splitter rejects the link and logs a warning at each attempt.
+
+## A group that was added during the match
+
+Found by a model tester (`added_group_misses_outage_ban`). The running group's config lacked the new one, so it refused that link and dialed none.
+It now accepts a certified splitter of any other group name, and sends its own bans back on that connection. Dialing the addresses in the directory was rejected, because it has no private addresses.
+The test is `groups::group_added_during_a_match_exchanges_bans_in_both_directions_without_the_store`. The cost is that a mistyped group name no longer draws the warning about differing `groups`.

@@ -220,14 +220,14 @@ pub enum DurableRecord {
 /// Whether one host of a group may hold a ban which the store lacks. A host's greatest record counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct BanHolder {
-    /// Of the group's name.
-    pub group_hash: u64,
     /// Of the host's name.
     pub host_hash: u64,
     pub version: u64,
     pub state: HolderState,
     /// In a spool, whether the host itself wrote the record there.
     pub is_own: bool,
+    /// Of the names of its stream and its group.
+    pub group_hash: u64,
 }
 
 /// From `Running` on, a host may hold a ban. Records store the index in [`Self::ALL`].
@@ -243,16 +243,19 @@ pub enum HolderState {
     LostDisk,
     /// It found the store empty, and has not caught up.
     LostStore,
+    /// A process of another stream or group waits for it to write a new version.
+    Queried,
 }
 
 impl HolderState {
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::NeverStarted,
         Self::Silent,
         Self::Stopped,
         Self::Running,
         Self::LostDisk,
         Self::LostStore,
+        Self::Queried,
     ];
 }
 

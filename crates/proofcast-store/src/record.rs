@@ -105,7 +105,7 @@ impl Record {
                     host_hash: other_host,
                     value: other_value,
                 },
-            ) => (group_hash, host_hash) == (other_group, other_host) && value >= other_value,
+            ) => host_hash == other_host && (value, group_hash) >= (other_value, other_group),
             (Self::Command(command), Self::Command(other)) => command.implies(*other),
             _ => self == other,
         }

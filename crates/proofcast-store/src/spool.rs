@@ -50,7 +50,7 @@ const IS_PARDON: u8 = 2;
 pub struct Spool {
     broadcaster_id: Id,
     directories: Vec<PathBuf>,
-    /// The ID of a named stream after a dot. Streams share only their bans and revocations.
+    /// The ID of a named stream after a dot. Streams share only their bans, ban holders and revocations.
     stream_suffix: String,
     recovered_records: Vec<Record>,
     unwritten_state: StateSet,
@@ -348,7 +348,7 @@ impl Spool {
                 value,
             } => {
                 let text = format_ban_holder(*group_hash, *host_hash, *value);
-                format!("{text}{stream}.{BAN_HOLDERS_EXTENSION}")
+                format!("{text}.{BAN_HOLDERS_EXTENSION}")
             }
             Record::Command(command) => {
                 format!("{}{stream}.{COMMAND_EXTENSION}", command.format_text())

@@ -149,7 +149,7 @@ impl SqliteStore {
 
     fn select_owner(&self, table: Table) -> Id {
         match table {
-            Table::Revocations => self.broadcaster_id,
+            Table::BanHolders | Table::Revocations => self.broadcaster_id,
             _ => self.stream_id,
         }
     }

@@ -136,6 +136,7 @@ impl From<Id> for Scope {
 /// A map of one stream's records, ordered by key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Table {
+    /// All streams of a broadcaster share this one.
     BanHolders,
     Commands,
     EpochLeads,

@@ -209,6 +209,7 @@ impl SplitterDriver {
             group_name: config.group_name,
             own_index: config.server_index,
             other_group_servers: options.other_group_servers,
+            unlisted_hellos: Default::default(),
         });
         for index in 0..server_links.other_group_servers.len() {
             tasks.spawn(server_links.clone().maintain_other_group_link(index));

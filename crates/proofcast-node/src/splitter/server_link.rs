@@ -37,6 +37,9 @@ const LOOKUP_INTERVALS: LookupIntervals = LookupIntervals {
 /// Another group usually gets the bans from the store too, and there can be many such links.
 const OTHER_GROUP_REDIAL_INTERVAL: Duration = Duration::from_millis(500);
 
+/// Bounds the links and queues for groups that were added after this process started.
+const MAX_UNLISTED_COUNT: usize = 256;
+
 /// Holds the snapshot of 200,000 members.
 const MAX_QUEUE_SIZE: usize = 64 * 1024 * 1024;
 
@@ -67,6 +70,8 @@ pub struct ServerLinks<N> {
     pub names: Vec<NameWatcher>,
     /// Their server indices follow those of `names`.
     pub other_group_servers: Vec<OtherGroupServer>,
+    /// The hellos of the other groups' processes that the config lacks. Their server indices come last.
+    pub unlisted_hellos: std::sync::Mutex<Vec<Vec<u8>>>,
 }
 
 /// Adds the tasks that report each change of a public name's addresses to `tasks`, and returns the
@@ -199,6 +204,7 @@ impl<N: Network> ServerLinks<N> {
                 };
                 Some(self.names.len() + self.other_group_servers.iter().position(is_sender)?)
             })
+            .or_else(|| self.assign_unlisted_index(&hello))
         else {
             tracing::warn!(
                 "the splitter on {} is not another member of group {:?}; its `groups` differ from this process's",
@@ -212,8 +218,14 @@ impl<N: Network> ServerLinks<N> {
         if let Some(name) = self.names.get(server_index) {
             name.request_lookup();
         }
-        let (sender, connection) = Connection::new(0);
+        let (sender, connection) = Connection::new(MAX_QUEUE_SIZE);
         let send_keepalives = async {
+            // This process cannot dial an unlisted one, so the driver sends on this link.
+            if server_index >= self.names.len() + self.other_group_servers.len() {
+                self.updates
+                    .send_update(Update::ServerOpened(server_index, sender));
+                return std::future::pending().await;
+            }
             while sender.try_send(bytes::Bytes::new()) {
                 sleep(KEEPALIVE_INTERVAL).await;
             }
@@ -223,10 +235,24 @@ impl<N: Network> ServerLinks<N> {
                 .send_update(Update::ServerMessage(server_index, key, message))
         };
         tokio::select! {
-            () = exchange_until_idle(connection, stream, handle_message) => {}
+            biased;
             () = send_keepalives => {}
+            () = exchange_until_idle(connection, stream, handle_message) => {}
             () = self.tls.trust().wait_for_revocation(key) => {}
         }
+    }
+
+    /// Returns the server index for `hello`, unless it names this group.
+    fn assign_unlisted_index(&self, hello: &[u8]) -> Option<usize> {
+        hello
+            .get(2..)
+            .filter(|name| *name != self.group_name.as_bytes())?;
+        let mut hellos = self.unlisted_hellos.lock().ok()?;
+        if hellos.len() < MAX_UNLISTED_COUNT && !hellos.iter().any(|known| known == hello) {
+            hellos.push(hello.to_vec());
+        }
+        let index = hellos.iter().position(|known| known == hello)?;
+        Some(self.names.len() + self.other_group_servers.len() + index)
     }
 
     /// Returns `Ok` when a link that was open has ended.
@@ -238,8 +264,15 @@ impl<N: Network> ServerLinks<N> {
         self.updates
             .send_update(Update::ServerOpened(server_index, sender));
         tracing::info!("connected to splitter {address}");
+        // Only a process whose config lacks this one answers with more than keepalives.
+        let handle_message = |message: InboundMessage| {
+            if server_index >= self.names.len() && !message.bytes.is_empty() {
+                self.updates
+                    .send_update(Update::ServerMessage(server_index, key, message));
+            }
+        };
         tokio::select! {
-            () = exchange_until_idle(connection, stream, drop) => {}
+            () = exchange_until_idle(connection, stream, handle_message) => {}
             () = self.tls.trust().wait_for_revocation(key) => {}
         }
         Ok(())

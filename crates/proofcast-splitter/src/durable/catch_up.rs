@@ -80,11 +80,10 @@ impl CatchUp {
         revocations: &RevocationList,
     ) {
         if self.deadline.is_none() {
-            let indices = self.other_server_indices.iter().copied();
-            self.awaited_indices = indices
-                .filter(|index| holders.may_hold_bans(*index))
-                .collect();
+            self.awaited_indices = self.other_server_indices.clone();
         }
+        self.awaited_indices
+            .retain(|index| holders.may_hold_bans(*index));
         self.deadline.get_or_insert(now + self.timeout);
         self.update_completion(revocations);
     }

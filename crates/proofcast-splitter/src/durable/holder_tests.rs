@@ -17,6 +17,7 @@ type Records = BTreeMap<u64, BanHolder>;
 struct Site {
     /// The hosts in the config.
     names: String,
+    group_name: String,
     store: Records,
     is_store_down: bool,
     spools: BTreeMap<char, Records>,
@@ -39,6 +40,7 @@ impl Site {
     /// Returns the hosts that the new process waits for without a timeout.
     fn start_host(&mut self, name: char) -> String {
         let mut config = create_config(0);
+        config.group_name = self.group_name.clone();
         config.server_index = self.names.find(name).unwrap();
         config.server_names = self.names.chars().map(String::from).collect();
         config.servers = vec![Vec::new(); self.names.len()];
@@ -285,6 +287,38 @@ fn crashed_host_is_awaited_with_a_copy_of_its_spool_but_not_with_the_same_one() 
         site.kill_hosts("ab");
         assert_eq!(site.start_host('b'), expected);
     }
+}
+
+#[test]
+fn host_that_serves_under_another_name_is_awaited_until_the_store_has_its_bans() {
+    let (mut site, ban) = (Site::new("abc", "ab"), super::tests::create_account_ban());
+    site.stop_host('b');
+    site.group_name = "other".to_owned();
+    assert_eq!(site.start_host('b'), "a");
+    let commit = RecordInput::BansStored {
+        keys: vec![ban.key],
+        has_members: true,
+    };
+    for (input, expected_stale) in [(RecordInput::Proven(ban), true), (commit, false)] {
+        apply_input(
+            &mut site.processes.get_mut(&'a').unwrap().0,
+            Time::ZERO,
+            input,
+        );
+        site.run_tick('a', "", true);
+        site.run_tick('b', "", true);
+        let (set, _) = site.processes.get_mut(&'b').unwrap();
+        set.handle_input(
+            Time::ZERO,
+            RecordInput::Loaded {
+                read_at: Time::ZERO,
+            },
+        );
+        assert_eq!(set.is_stale(Time::ZERO + DAY), expected_stale);
+    }
+    // Its silence on the links of another group says nothing about its bans.
+    site.run_tick('b', "", true);
+    assert_eq!(site.start_host('b'), "a");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 //!
 //! A host that cannot reach the store cannot record that it has made a ban, so every host that could
 //! make one is recorded in advance. Each host has a record of its own, under its name in the config.
+//! Like the bans, the records cover all streams of a root key.
 //! See journal/ban-lapses-after-reboot.md.
 
 use std::collections::BTreeMap;
@@ -31,16 +32,24 @@ struct Host {
     /// Whether this process has recorded the host's current silence. It does so only once, so that
     /// a host which reaches only the store can list itself again.
     is_silence_recorded: bool,
+    /// The version of the first record with [`HolderState::Queried`] that this process wrote.
+    query_version: Option<u64>,
+    /// Whether the host has written a later one, which it does only once the store has its bans.
+    has_answered: bool,
 }
 
 impl HolderTracker {
     pub fn new(config: &SplitterConfig) -> Self {
-        let host_hashes =
-            Vec::from_iter((0..config.servers.len()).map(|index| {
-                hash_name(config.server_names.get(index).unwrap_or(&index.to_string()))
-            }));
+        let host_hashes = Vec::from_iter((0..config.servers.len()).map(|index| {
+            hash_name(
+                config
+                    .server_names
+                    .get(index)
+                    .unwrap_or(&format!("{} {index}", config.group_name)),
+            )
+        }));
         Self {
-            group_hash: hash_name(&config.group_name),
+            group_hash: hash_name(&format!("{} {}", config.stream.name(), config.group_name)),
             own_hash: (host_hashes.get(config.server_index).copied()).unwrap_or_default(),
             hosts: BTreeMap::from_iter(host_hashes.iter().map(|hash| (*hash, Host::default()))),
             host_hashes,
@@ -51,9 +60,13 @@ impl HolderTracker {
     pub fn may_hold_bans(&self, server_index: usize) -> bool {
         let host = &self.hosts[&self.host_hashes[server_index]];
         let may_be_renamed_holder = host.recovered.or(host.first_stored).is_none()
-            && (self.hosts.iter())
-                .any(|(hash, other)| !self.host_hashes.contains(hash) && other.may_hold_bans());
-        self.find_loss().is_some() || host.may_hold_bans() || may_be_renamed_holder
+            && (self.hosts.iter()).any(|(hash, other)| {
+                !self.host_hashes.contains(hash)
+                    && other.is_in_group(self.group_hash)
+                    && other.may_hold_bans()
+            });
+        !host.has_answered
+            && (self.find_loss().is_some() || host.may_hold_bans() || may_be_renamed_holder)
     }
 
     pub fn handle_recovered(&mut self, record: BanHolder) {
@@ -63,9 +76,13 @@ impl HolderTracker {
     }
 
     pub fn handle_stored(&mut self, mut record: BanHolder, is_first_read: bool) {
-        record.is_own = false;
-        if let Some(host) = self.merge_record(record).filter(|_| is_first_read) {
-            host.first_stored.get_or_insert(record);
+        let is_from_host = std::mem::take(&mut record.is_own);
+        if let Some(host) = self.merge_record(record) {
+            host.first_stored = host.first_stored.or(is_first_read.then_some(record));
+            host.has_answered |= is_from_host
+                && host
+                    .query_version
+                    .is_some_and(|version| record.version > version);
         }
     }
 
@@ -75,13 +92,17 @@ impl HolderTracker {
         &mut self,
         is_catching_up: bool,
         is_authoritative: bool,
+        has_pending_bans: bool,
         heard_indices: &[usize],
     ) -> Vec<BanHolder> {
+        if is_catching_up {
+            self.query_hosts();
+        }
         let mut changes = Vec::new();
         let mut hears_new_host = false;
         for (hash, host) in (self.hosts.iter_mut()).filter(|(hash, _)| **hash != self.own_hash) {
             let is_heard = (heard_indices.iter()).any(|index| self.host_hashes[*index] == *hash);
-            let is_silent = is_authoritative && !is_heard;
+            let is_silent = is_authoritative && !is_heard && host.is_in_group(self.group_hash);
             if is_heard && !host.is_heard {
                 hears_new_host = true;
                 changes.extend((!is_holder(host.latest)).then_some((*hash, HolderState::Running)));
@@ -97,10 +118,13 @@ impl HolderTracker {
             self.get_own_state(is_catching_up),
         );
         // The new host may have a copy of this spool. A new version shows it that they share none.
-        if hears_new_host
+        let is_outdated = hears_new_host
             || own.merged.is_none()
-            || own.latest.is_none_or(|record| record.state != own_state)
-        {
+            || own.latest.is_none_or(|record| record.state != own_state);
+        let is_queried = own
+            .latest
+            .is_some_and(|record| record.state == HolderState::Queried);
+        if is_outdated && !(is_queried && has_pending_bans) {
             changes.push((self.own_hash, own_state));
         }
         for (hash, state) in changes {
@@ -122,6 +146,25 @@ impl HolderTracker {
     pub fn create_exit_record(&self, is_catching_up: bool) -> Option<BanHolder> {
         (self.get_own_state(is_catching_up) == HolderState::Running)
             .then(|| self.create_record(self.own_hash, HolderState::Stopped))
+    }
+
+    /// An awaited host that serves another stream or group sends no snapshot, so it answers in the store.
+    fn query_hosts(&mut self) {
+        for index in 0..self.host_hashes.len() {
+            let (hash, is_awaited) = (self.host_hashes[index], self.may_hold_bans(index));
+            if let Some(host) = self.hosts.get_mut(&hash)
+                && is_awaited
+                && hash != self.own_hash
+                && !host.is_in_group(self.group_hash)
+                && host.query_version.is_none()
+                && let Some(record) = &mut host.latest
+                && matches!(record.state, HolderState::Running | HolderState::Queried)
+            {
+                record.version = record.version.saturating_add(1);
+                (record.state, record.is_own) = (HolderState::Queried, false);
+                host.query_version = Some(record.version);
+            }
+        }
     }
 
     fn get_own_state(&self, is_catching_up: bool) -> HolderState {
@@ -160,17 +203,24 @@ impl HolderTracker {
         }
     }
 
-    /// Returns the host of `record`, unless it belongs to another group.
+    /// Returns the host of `record`, unless it is an unknown host of another stream or group.
     fn merge_record(&mut self, record: BanHolder) -> Option<&mut Host> {
-        (record.group_hash == self.group_hash).then(|| {
-            let host = self.hosts.entry(record.host_hash).or_default();
-            host.latest = host.latest.max(Some(record));
-            host
-        })
+        (record.group_hash == self.group_hash || self.hosts.contains_key(&record.host_hash)).then(
+            || {
+                let host = self.hosts.entry(record.host_hash).or_default();
+                host.latest = host.latest.max(Some(record));
+                host
+            },
+        )
     }
 }
 
 impl Host {
+    fn is_in_group(&self, group_hash: u64) -> bool {
+        self.latest
+            .is_none_or(|record| record.group_hash == group_hash)
+    }
+
     fn may_hold_bans(&self) -> bool {
         let (recovered, stored) = (self.recovered, self.first_stored);
         // Its last process used this spool, so its bans have been recovered.

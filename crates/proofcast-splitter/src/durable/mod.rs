@@ -334,9 +334,12 @@ impl RecordSet {
         if self.is_loaded {
             let (is_catching_up, is_authoritative) =
                 (self.is_catching_up(now), is_active && !self.is_stale(now));
-            for record in
-                (self.holders).poll_records(is_catching_up, is_authoritative, heard_indices)
-            {
+            for record in (self.holders).poll_records(
+                is_catching_up,
+                is_authoritative,
+                !self.pending.is_empty(),
+                heard_indices,
+            ) {
                 (self.outputs).push_back(RecordOutput::Merge(DurableRecord::BanHolder(record)));
             }
         }

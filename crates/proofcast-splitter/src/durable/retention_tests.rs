@@ -96,14 +96,18 @@ fn woken_splitter_admits_nobody_until_it_has_the_bans_of_its_pause() {
 /// Returns the bans that a starting process stores, if it gets one of process 0 before `stored_records`.
 fn list_stored_keys(stored_records: Vec<DurableRecord>) -> Vec<BanKey> {
     let mut set = create_set(1);
-    let message = create_input(&create_set(0), 0, create_ban_message(&create_account_ban()));
+    let message = create_input(
+        &create_set(0),
+        0,
+        RecordMessage::PendingBan(create_account_ban()),
+    );
     let inputs = [message]
         .into_iter()
         .chain(stored_records.into_iter().map(RecordInput::Record));
     let outputs =
         (inputs.chain([LOADED])).flat_map(|input| apply_input(&mut set, Time::ZERO, input));
     Vec::from_iter(outputs.filter_map(|output| match output {
-        RecordOutput::Merge(DurableRecord::Ban(ban)) => Some(ban.key),
+        RecordOutput::Commit(ban) | RecordOutput::Merge(DurableRecord::Ban(ban)) => Some(ban.key),
         _ => None,
     }))
 }
@@ -120,7 +124,7 @@ fn proof_under_a_key_that_only_the_store_lists_as_revoked_bans_nobody() {
 /// See journal/peer-listed-twice.md.
 #[test]
 #[should_panic(expected = "WRONG-16: one forgery has two log entries")]
-fn ban_that_arrives_before_the_first_read_of_the_store_has_one_log_entry() {
+fn uncommitted_ban_that_arrives_before_the_first_read_of_the_store_has_one_log_entry() {
     let expected = [create_account_ban().key];
     assert_eq!(
         list_stored_keys(Vec::new()),

@@ -70,7 +70,7 @@ impl EtcdStore {
 
     fn format_table_key(&self, table: Table) -> String {
         match table {
-            Table::Revocations => table.name().to_owned(),
+            Table::BanHolders | Table::Revocations => table.name().to_owned(),
             _ => self.format_stream_key(table.name()),
         }
     }

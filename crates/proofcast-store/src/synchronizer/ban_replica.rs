@@ -9,7 +9,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use super::ban_table::{ArchiveLevel, BanTable};
 use super::proof_cache::ProofCache;
 use super::{ProofReader, SyncOutput};
-use crate::{ArchivedBan, BAN_PAGE_SIZE, BanCursor, BanRecord, LogEntry, Store, StoreError};
+use crate::{
+    ArchivedBan, BAN_PAGE_SIZE, BanCursor, BanKey, BanRecord, Id, LogEntry, Store, StoreError,
+};
 
 /// With the two limits below, keeps a run short enough that a new ban does not wait long.
 const MAX_PAGES_PER_RUN: usize = 8;
@@ -413,7 +415,14 @@ impl BanReplica {
                 output.is_restore_detected = true;
             }
         }
-        for record in std::mem::take(&mut self.unmerged_records) {
+        let account_keys = self.find_account_keys();
+        for mut record in std::mem::take(&mut self.unmerged_records) {
+            if let Some(key) = account_keys
+                .get(&record.peer_id)
+                .filter(|_| record.account.is_none())
+            {
+                record = key.with_proof(record.proof);
+            }
             let index = self.bans.insert_key(record.key());
             let state = self.bans.get_state_mut(index);
             if state.is_in_log && (state.has_logged_proof || record.proof.is_empty()) {
@@ -422,6 +431,27 @@ impl BanReplica {
                 self.queue_write(record);
             }
         }
+    }
+
+    /// Returns the known bans with an account that cover a new unmerged record without one. Such a
+    /// record is only a copy of the proof, and needs no log entry.
+    fn find_account_keys(&self) -> BTreeMap<Id, BanKey> {
+        let peer_ids = BTreeSet::from_iter(
+            (self.unmerged_records.iter())
+                .filter(|record| record.account.is_none() && !record.is_pardon)
+                .filter(|record| self.bans.find_index(record.key()).is_none())
+                .map(|record| record.peer_id),
+        );
+        if peer_ids.is_empty() {
+            return BTreeMap::new();
+        }
+        (0..self.bans.len())
+            .map(|index| self.bans.get_key(index))
+            .filter(|key| {
+                key.account.is_some() && !key.is_pardon && peer_ids.contains(&key.peer_id)
+            })
+            .map(|key| (key.peer_id, key))
+            .collect()
     }
 
     fn report_durable_ban(&mut self, index: usize, output: &mut SyncOutput) {

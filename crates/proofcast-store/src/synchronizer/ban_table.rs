@@ -55,16 +55,15 @@ impl BanTable {
         self.rows.len()
     }
 
+    pub fn find_index(&self, key: BanKey) -> Option<usize> {
+        self.find_by_hash(self.hasher.hash_one(key.id()) as u32, key)
+    }
+
     /// Returns the index of the ban, which may be known already.
     pub fn insert_key(&mut self, key: BanKey) -> usize {
         let hash = self.hasher.hash_one(key.id()) as u32;
-        let known = self
-            .row_indices
-            .find(widen_hash(hash), |&(other_hash, index)| {
-                other_hash == hash && self.get_key(index as usize).id() == key.id()
-            });
-        if let Some(&(_, index)) = known {
-            return index as usize;
+        if let Some(index) = self.find_by_hash(hash, key) {
+            return index;
         }
         let index = u32::try_from(self.len()).expect("2^32 bans exceed any host's memory");
         self.row_indices
@@ -105,6 +104,13 @@ impl BanTable {
 
     pub fn get_state_mut(&mut self, index: usize) -> &mut BanState {
         &mut self.rows[index].state
+    }
+
+    fn find_by_hash(&self, hash: u32, key: BanKey) -> Option<usize> {
+        let (_, index) = (self.row_indices).find(widen_hash(hash), |&(other_hash, index)| {
+            other_hash == hash && self.get_key(index as usize).id() == key.id()
+        })?;
+        Some(*index as usize)
     }
 }
 

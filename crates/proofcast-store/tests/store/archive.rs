@@ -135,6 +135,24 @@ fn damaged_row_costs_only_its_own_ban_and_is_filled_again() {
 }
 
 #[test]
+fn merged_proof_without_an_account_completes_the_stored_ban_and_adds_no_entry() {
+    let ban = build_ban(1);
+    for stored_proof in [ban.proof.clone(), Vec::new()] {
+        let (store, mut synchronizer) = (&mut MemoryStore::new(), Synchronizer::new());
+        store
+            .insert_bans(&[ban.key().with_proof(stored_proof)])
+            .unwrap();
+        synchronizer.merge_record(Record::Ban(BanRecord {
+            account: None,
+            ..ban.clone()
+        }));
+        while synchronizer.run_once(store).has_more_work {}
+        assert_eq!(store.list_all_bans(), [ban.key()]);
+        assert_eq!(store.get_proof(&ban.peer_id), Ok(Some(ban.proof.clone())));
+    }
+}
+
+#[test]
 fn exit_record_is_written_only_after_every_ban() {
     let (store, mut synchronizer) = (&mut MemoryStore::new(), Synchronizer::new());
     let record = Record::BanHolder {

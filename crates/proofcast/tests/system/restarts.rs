@@ -7,7 +7,7 @@ use proofcast_node::config::ConfigFile;
 use proofcast_node::key_file::{KeyKind, generate_key, load_key};
 use proofcast_proto::Revocation;
 
-use crate::harness::{assert_failure, create_broadcast, lock_machine, send_signal};
+use crate::harness::{assert_failure, create_broadcast, edit_config, lock_machine, send_signal};
 
 #[test]
 fn host_serves_alone_after_a_clean_stop_of_its_group_and_beside_a_new_standby() -> Result<()> {
@@ -36,6 +36,22 @@ fn host_that_waits_for_a_crashed_one_is_healthy_only_at_first() -> Result<()> {
     })?;
     broadcast.start_splitter(1)?;
     broadcast.splitters[0].wait_until_healthy()
+}
+
+#[test]
+fn host_waits_for_a_crashed_one_under_a_new_stream_name() -> Result<()> {
+    let _exclusive = lock_machine();
+    let mut broadcast = create_broadcast(2)?;
+    restart_first_host(&mut broadcast, "", Signal::SIGKILL)?;
+    edit_config(&broadcast, "\nstream_name =", "\nstream_name = 'final' #")?;
+    broadcast.start_splitter(0)?;
+    assert_eq!(
+        broadcast.splitters[0]
+            .get_status()?
+            .awaited_splitter_indices,
+        [1]
+    );
+    Ok(())
 }
 
 #[test]
@@ -69,6 +85,10 @@ fn viewer_joins_a_splitter_that_has_loaded_6000_revocations() -> Result<()> {
     broadcast.start_splitter(0)?;
     let viewer = broadcast.spawn_command("watch stream.link --http 127.0.0.1:0")?;
     viewer.wait_for_log("joined")?;
+    // The status is a snapshot that is up to 50 ms old.
+    broadcast.splitters[0].wait_for_status("the status has the admission", |status| {
+        status.group.counters.admission_count > 0
+    })?;
     let status = broadcast.splitters[0].get_status()?;
     assert_eq!(status.get_own_state().revoked_key_count, 6_000);
     assert_eq!(status.group.counters.admission_count, 1);
