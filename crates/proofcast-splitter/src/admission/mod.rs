@@ -248,7 +248,9 @@ impl Admission {
                     self.enforcer.send_debts(now, server_index, outbox);
                 }
                 if let RecordInput::OtherGroupConnected(server_index) = input {
-                    membership.remote_sessions_mut().add_server(server_index);
+                    self.membership
+                        .remote_sessions_mut()
+                        .add_server(server_index);
                 }
                 self.records.handle_input(now, input);
                 self.drain_records(now, outbox);
