@@ -13,3 +13,5 @@ The demo copies the files that the gateway serves, from the gateway's own list.
 ## Test
 
 `package_is_copied_without_the_build_directories_beside_it`
+
+PAGE-1 was also checked with the real `demo` after both builds. `web/test/pages.test.js` opens eight tabs on its page.

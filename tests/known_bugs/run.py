@@ -25,10 +25,7 @@ JOBS_PER_CORE = 2
 
 # Their triggers depend on timing or on a hash, so they pass now and then.
 INTERMITTENT_NAMES = {
-    "ipv6_tab_failover",
     "longer_route_stops_relaying",
-    "rejected_welcome_counts_as_viewer",
-    "rejected_welcome_hides_its_reason",
 }
 
 # The PID namespace ends every process of a script with it.

@@ -51,7 +51,7 @@ export interface Player extends EventTarget {
   /** Whether the viewer relays. It is `false` where the browser lacks WebRTC in workers. */
   readonly usesPeers: boolean;
   readonly status: ViewerStatus;
-  /** Replaces the ticket for every later join. */
+  /** Replaces the ticket for every later join, and joins again if the last ticket was refused. */
   setTicket(ticket: string): void;
   returnToLive(): void;
   /** Leaves the broadcast, closes every connection and releases the video element. */

@@ -1,39 +1,27 @@
-// The WebSocket to one of the gateways. The current one stays in use until another has opened.
+// The WebSocket to one of the gateways. crates/proofcast-web/src/gateway_selector.rs decides which.
 
 import type { Client } from "../generated/client.js";
 
-// The delay between two attempts starts here, and grows by half with each one.
-const MIN_RETRY_DELAY_MS = 250;
-const MAX_RETRY_DELAY_MS = 5000;
+// Exceeds the 5 s for which Chromium holds a WebSocket back after many failures.
 const ATTEMPT_TIMEOUT_MS = 8000;
-// A socket that has lasted this long restores the shortest delay.
-const STABLE_DURATION_MS = 5000;
 
 export class GatewaySocket {
   #client: Client;
   #advanceProtocol: () => void;
   #urls: string[];
-  #nextIndex: number;
   #current: WebSocket | null = null;
   #attempts = new Set<WebSocket>();
-  #attemptedAtMs = -Infinity;
-  #retryDelayMs = 0;
 
   constructor(client: Client, advanceProtocol: () => void) {
     this.#client = client;
     this.#advanceProtocol = advanceProtocol;
     this.#urls = client.listGatewayUrls();
-    this.#nextIndex = Math.floor(Math.random() * this.#urls.length);
   }
 
-  /** Tries the next gateway if the viewer needs one and an attempt is due. */
+  /** Tries the next gateway if an attempt is due. */
   maintainSocket(): void {
-    const elapsedMs = performance.now() - this.#attemptedAtMs;
-    if (elapsedMs < this.#retryDelayMs || !this.#client.needsGateway()) return;
-    const baseDelayMs = elapsedMs > this.#retryDelayMs + STABLE_DURATION_MS ? 0 : this.#retryDelayMs * 1.5;
-    this.#retryDelayMs = Math.min(Math.max(baseDelayMs, MIN_RETRY_DELAY_MS), MAX_RETRY_DELAY_MS);
-    this.#attemptedAtMs = performance.now();
-    this.#startAttempt(this.#urls[this.#nextIndex++ % this.#urls.length]);
+    const gatewayIndex = this.#client.pollGatewayAttempt();
+    if (gatewayIndex !== undefined) this.#startAttempt(gatewayIndex);
   }
 
   sendMessage(bytes: Uint8Array<ArrayBuffer>): void {
@@ -46,17 +34,21 @@ export class GatewaySocket {
     this.#attempts.clear();
   }
 
-  #startAttempt(url: string): void {
-    const socket = new WebSocket(url);
+  #startAttempt(gatewayIndex: number): void {
+    const socket = new WebSocket(this.#urls[gatewayIndex]);
     socket.binaryType = "arraybuffer";
     this.#attempts.add(socket);
-    setTimeout(() => this.#attempts.delete(socket) && socket.close(), ATTEMPT_TIMEOUT_MS);
+    const abandonAttempt = () => {
+      if (!this.#attempts.delete(socket)) return;
+      socket.close();
+      this.#client.handleAttemptFailed(gatewayIndex);
+    };
+    setTimeout(abandonAttempt, ATTEMPT_TIMEOUT_MS);
     socket.onopen = () => {
       this.#attempts.delete(socket);
-      if (!this.#client.needsGateway()) return socket.close();
-      this.close();
+      if (!this.#client.handleAttemptOpened(gatewayIndex)) return socket.close();
+      this.#current?.close();
       this.#current = socket;
-      this.#client.resetGateway(true);
     };
     socket.onmessage = ({ data }: MessageEvent<ArrayBuffer>) => {
       if (socket !== this.#current) return;
@@ -64,9 +56,9 @@ export class GatewaySocket {
       this.#advanceProtocol();
     };
     socket.onclose = () => {
-      if (socket !== this.#current) return;
+      if (socket !== this.#current) return abandonAttempt();
       this.#current = null;
-      this.#client.resetGateway(false);
+      this.#client.handleGatewayClosed();
       this.#advanceProtocol();
     };
   }

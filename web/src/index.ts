@@ -4,6 +4,7 @@ import { LivePlayer } from "../../crates/proofcast-node/assets/player/player.js"
 import type { AttachOptions, Playback, Player, ViewerStatus } from "../package/proofcast.js";
 import type { PageMessage, WorkerMessage } from "./messages.js";
 import { PeerConnection, supportsPeers } from "./peer-connection.js";
+import { releaseWorker, startWorker } from "./worker-pool.js";
 
 const MAX_UPLOAD_KBPS = 1e9;
 // The limit of the protocol.
@@ -18,27 +19,9 @@ export async function attach(video: HTMLVideoElement, options: AttachOptions): P
   if (maxUploadKbps !== undefined && !(typeof maxUploadKbps === "number" && maxUploadKbps >= 0 && maxUploadKbps <= MAX_UPLOAD_KBPS)) {
     throw new RangeError(`maxUploadKbps is ${maxUploadKbps}, expected 0 to ${MAX_UPLOAD_KBPS}`);
   }
-  const worker = new Worker(new URL("./proofcast-worker.js", import.meta.url), { type: "module" });
-  try {
-    const firstStatus = new Promise<ViewerStatus>((resolve, reject) => {
-      worker.onerror = () => reject(new Error("cannot load proofcast-worker.js from this page's origin"));
-      worker.onmessage = ({ data }: MessageEvent<WorkerMessage>) => {
-        if (data.kind === "status") resolve(data.status);
-        if (data.kind === "failure") reject(new Error(data.message));
-      };
-    });
-    const compilation = WebAssembly.compileStreaming(fetch(new URL("./proofcast.wasm", import.meta.url)));
-    const usesPeers = usePeers && supportsPeers();
-    const startWorker = (module: WebAssembly.Module) => {
-      const message: PageMessage = { kind: "start", module, options: { link, ticket: ticket?.trim(), maxUploadKbps, usePeers: usesPeers } };
-      worker.postMessage(message);
-    };
-    const [status] = await Promise.all([firstStatus, compilation.then(startWorker)]);
-    return new BrowserPlayer(video, worker, status, usesPeers);
-  } catch (error) {
-    worker.terminate();
-    throw error;
-  }
+  const usesPeers = usePeers && supportsPeers();
+  const [worker, status] = await startWorker({ link, ticket: ticket?.trim(), maxUploadKbps, usePeers: usesPeers });
+  return new BrowserPlayer(video, worker, status, usesPeers);
 }
 
 function checkTicket(ticket: unknown): void {
@@ -55,6 +38,8 @@ class BrowserPlayer extends EventTarget implements Player {
   #connections = new Map<number, PeerConnection>();
   #output: ReadableStreamDefaultController<Uint8Array> | null = null;
   #outputId = 0;
+  /** Aborted by `destroy`, after which the worker may belong to another player. */
+  #abortController = new AbortController();
 
   constructor(video: HTMLVideoElement, worker: Worker, status: ViewerStatus, usesPeers: boolean) {
     super();
@@ -64,6 +49,10 @@ class BrowserPlayer extends EventTarget implements Player {
     worker.onmessage = ({ data }: MessageEvent<WorkerMessage>) => this.#handleMessage(data);
     this.#player = new LivePlayer(video, (signal: AbortSignal) => Promise.resolve(this.#openOutput(signal)));
     this.#player.startPlayback((detail: Playback) => this.dispatchEvent(new CustomEvent("playback", { detail })));
+    // Without a leave, the splitter counts a closed or reloaded page as a viewer until its timeout.
+    const { signal } = this.#abortController;
+    window.addEventListener("pagehide", () => this.#postToWorker({ kind: "leave" }), { signal });
+    window.addEventListener("pageshow", () => this.#postToWorker({ kind: "rejoin" }), { signal });
   }
 
   setTicket(ticket: string): void {
@@ -76,15 +65,16 @@ class BrowserPlayer extends EventTarget implements Player {
   }
 
   destroy(): void {
-    this.#worker.onmessage = null;
-    this.#postToWorker({ kind: "leave" });
+    if (this.#abortController.signal.aborted) return;
+    this.#abortController.abort();
+    releaseWorker(this.#worker);
     this.#player.destroy();
     for (const connection of this.#connections.values()) connection.close();
     this.#connections.clear();
   }
 
   #postToWorker(message: PageMessage, transfer: Transferable[] = []): void {
-    this.#worker.postMessage(message, transfer);
+    if (!this.#abortController.signal.aborted) this.#worker.postMessage(message, transfer);
   }
 
   #openOutput(signal: AbortSignal): ReadableStream<Uint8Array> {

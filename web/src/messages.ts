@@ -3,15 +3,20 @@
 import type { AttachOptions, ViewerStatus } from "../package/proofcast.js";
 
 export type PageMessage =
-  | { kind: "start"; module: WebAssembly.Module; options: AttachOptions }
+  /** A worker that has left can be started again, without the module. */
+  | { kind: "start"; module?: WebAssembly.Module; options: AttachOptions }
   | { kind: "ticket"; ticket: string }
   | { kind: "channel"; channelId: number; channel: RTCDataChannel }
   | { kind: "signalling"; channelId: number; text: string }
   /** Replaces the output. With `null` the worker sends no packets. */
   | { kind: "output"; outputId: number | null }
-  | { kind: "leave" };
+  | { kind: "leave" }
+  /** After "leave", starts a viewer with the previous options. */
+  | { kind: "rejoin" };
 
 export type WorkerMessage =
+  /** Answers "start", like "failure". Earlier messages are of the previous viewer. */
+  | { kind: "started"; status: ViewerStatus }
   | { kind: "failure"; message: string }
   | { kind: "status"; status: ViewerStatus }
   | { kind: "packets"; outputId: number | null; packets: Uint8Array }

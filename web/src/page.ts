@@ -1,47 +1,95 @@
 // The player page of `proofcast watch`, on a viewer that runs in the tab.
 
-import { setText } from "../../crates/proofcast-node/assets/player/dom.js";
 import { Overlay } from "../../crates/proofcast-node/assets/player/overlay.js";
 import { StatusPanel } from "../../crates/proofcast-node/assets/player/status.js";
-import type { Player } from "../package/proofcast.js";
+import type { Playback, Player, ViewerStatus } from "../package/proofcast.js";
 import { attach } from "./index.js";
+import { loadSharingSetting, saveSharingSetting, watchSharingSetting } from "./sharing-setting.js";
 
-const STORAGE_KEY = "proofcast.usePeers";
+const RETRY_DELAY_MS = 2000;
+const REQUEST_TIMEOUT_MS = 8000;
+const GATEWAY_LABEL = "Splitter (gateway)";
 
 const video = document.querySelector("video") as HTMLVideoElement;
 const checkbox = document.getElementById("use-peers") as HTMLInputElement;
 const overlay = new Overlay(video, { returnToLive: () => player?.returnToLive() }, "Try another browser.");
-const statusPanel = new StatusPanel();
+const statusPanel = new StatusPanel({ direct: GATEWAY_LABEL, tls: GATEWAY_LABEL });
 let player: Player | undefined;
+let link: string | undefined;
+/** The viewer's choice. The checkbox is also off in a browser that cannot share. */
+let usePeers = loadSharingSetting();
+let isStarting = false;
 
-async function startPlayer(): Promise<void> {
-  checkbox.disabled = true;
-  player?.destroy();
-  const link = await (await fetch("stream.link")).text();
-  // A fragment reaches no server's log.
-  const ticket = new URLSearchParams(location.hash.slice(1)).get("ticket") ?? undefined;
-  player = await attach(video, { link, ticket, usePeers: checkbox.checked });
-  checkbox.checked = player.usesPeers;
-  player.addEventListener("status", ({ detail }) => {
-    overlay.problem = detail.problem;
-    statusPanel.showStatus(detail);
-  });
-  player.addEventListener("playback", ({ detail }) => {
-    overlay.showPlayback(detail);
-    statusPanel.showPlayback(detail);
-  });
+/** A fragment reaches no server's log. */
+function readTicket(): string | undefined {
+  return new URLSearchParams(location.hash.slice(1)).get("ticket") ?? undefined;
+}
+let ticket = readTicket();
+
+async function fetchLink(): Promise<string> {
+  const response = await fetch("stream.link", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }).catch(() => null);
+  if (!response?.ok) throw new Error(`cannot load stream.link${response ? ` (HTTP status ${response.status})` : ""}`);
+  return response.text();
 }
 
-function restartPlayer(): void {
-  void startPlayer()
-    .catch((error: Error) => setText("notice", `Nothing is playing: ${error.message}.`))
-    .finally(() => (checkbox.disabled = false));
+function showStatus(status: ViewerStatus): void {
+  overlay.problem = status.problem;
+  statusPanel.showStatus(status);
+}
+
+function showPlayback(playback: Playback): void {
+  overlay.showPlayback(playback);
+  statusPanel.showPlayback(playback);
+}
+
+async function startPlayer(): Promise<void> {
+  player?.destroy();
+  player = undefined;
+  const options = { link: link ?? (await fetchLink()), ticket, usePeers };
+  player = await attach(video, options);
+  link = options.link;
+  if (options.usePeers !== usePeers || options.ticket !== ticket) return startPlayer();
+  checkbox.checked = player.usesPeers;
+  showStatus(player.status);
+  player.addEventListener("status", ({ detail }) => showStatus(detail));
+  player.addEventListener("playback", ({ detail }) => showPlayback(detail));
+}
+
+/** Retries until a player runs with the current options. */
+async function restartPlayer(): Promise<void> {
+  if (isStarting) return;
+  isStarting = true;
+  while (isStarting) {
+    try {
+      await startPlayer();
+      isStarting = false;
+    } catch (error) {
+      overlay.problem = (error as Error).message;
+      statusPanel.showOffline();
+      showPlayback({ condition: "waiting", delaySeconds: 0, codecs: [], unsupportedCodecs: [] });
+      await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
+    }
+  }
+}
+
+function setSharing(isEnabled: boolean): void {
+  checkbox.checked = usePeers = isEnabled;
+  if (isEnabled !== player?.usesPeers) void restartPlayer();
 }
 
 (document.getElementById("sharing") as HTMLElement).hidden = false;
-checkbox.checked = localStorage.getItem(STORAGE_KEY) !== "false";
 checkbox.addEventListener("change", () => {
-  localStorage.setItem(STORAGE_KEY, String(checkbox.checked));
-  restartPlayer();
+  saveSharingSetting(checkbox.checked);
+  setSharing(checkbox.checked);
 });
-restartPlayer();
+watchSharingSetting(setSharing);
+window.addEventListener("hashchange", () => {
+  ticket = readTicket() ?? ticket;
+  try {
+    if (ticket !== undefined) player?.setTicket(ticket);
+  } catch {
+    // The start reports what is wrong with the ticket.
+    void restartPlayer();
+  }
+});
+setSharing(usePeers);

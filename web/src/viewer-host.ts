@@ -40,6 +40,12 @@ export class ViewerHost {
     this.client.resetOutput(outputId !== null);
   }
 
+  /** Tells the splitter, and closes every connection. No message to the page follows. */
+  leaveBroadcast(): void {
+    this.client.leave();
+    this.#advanceProtocol();
+  }
+
   /** Received datagrams are answered on the next timer, so that the replies share messages. */
   attachChannel(channelId: number, channel: RTCDataChannel): void {
     if (!this.#channels.has(channelId)) return;

@@ -1,55 +1,90 @@
 // The worker's entry. Its timers keep their rate in a hidden tab, where the page's fall to one a second.
 
 import { initSync } from "../generated/client.js";
-import type { AttachOptions } from "../package/proofcast.js";
+import type { AttachOptions, ViewerStatus } from "../package/proofcast.js";
 import type { PageMessage, WorkerMessage } from "./messages.js";
 import { ViewerHost } from "./viewer-host.js";
 
 const STATUS_INTERVAL_MS = 500;
-// After the end of a match, the page plays its buffer before a new viewer waits for the next one.
-const NEXT_MATCH_DELAY_MS = 10_000;
-// Lets the WebSocket deliver the viewer's leave.
-const CLOSE_DELAY_MS = 1000;
+// The last status of a match is reported for this long, unless the next match starts sooner.
+const END_STATUS_DURATION_MS = 10_000;
 
 let options: AttachOptions;
 let host: ViewerHost | undefined;
-let timer: ReturnType<typeof setTimeout> | undefined;
+/** The ticket with which `host` was created. */
+let initialTicket: string | undefined;
+/** What the previous viewers have learned of revoked keys. */
+let revocations: Uint8Array = new Uint8Array();
+let outputId: number | null = null;
+let endedMatch: { status: ViewerStatus; expiryMs: number } | undefined;
+let timer: ReturnType<typeof setInterval> | undefined;
 
 function postToPage(message: WorkerMessage, transfer: Transferable[] = []): void {
   self.postMessage(message, { transfer });
 }
 
-function startViewer(): void {
-  const viewer = (host = new ViewerHost(options, postToPage));
-  const postStatus = () => {
-    const status = viewer.getStatus();
-    postToPage({ kind: "status", status });
-    if (status.state === "ended") timer = setTimeout(startViewer, NEXT_MATCH_DELAY_MS);
-    else if (status.state !== "stopped") timer = setTimeout(postStatus, STATUS_INTERVAL_MS);
-  };
-  postStatus();
+function stopViewer(): void {
+  revocations = host?.client.exportRevocations() ?? revocations;
+  host?.leaveBroadcast();
+  host = undefined;
+}
+
+function replaceViewer(): ViewerHost {
+  stopViewer();
+  host = new ViewerHost(options, postToPage);
+  host.client.importRevocations(revocations);
+  host.setOutput(outputId);
+  initialTicket = options.ticket;
+  return host;
+}
+
+function startViewer(): ViewerStatus {
+  const status = replaceViewer().getStatus();
+  timer = setInterval(updateStatus, STATUS_INTERVAL_MS);
+  return status;
+}
+
+/** Posts the status, and replaces a viewer that has stopped if another may be admitted. */
+function updateStatus(): void {
+  if (!host) return;
+  if (options.ticket !== initialTicket && host.client.needsAnotherTicket()) replaceViewer();
+  const status = host.getStatus();
+  if (status.state === "ended") {
+    endedMatch = { status, expiryMs: performance.now() + END_STATUS_DURATION_MS };
+    // The page closes its output, and opens another for the next match.
+    outputId = null;
+    replaceViewer();
+  } else if (endedMatch && (performance.now() > endedMatch.expiryMs || !["connecting", "stopped"].includes(status.state))) {
+    endedMatch = undefined;
+  }
+  postToPage({ kind: "status", status: endedMatch?.status ?? status });
 }
 
 function handleMessage(message: PageMessage): void {
   switch (message.kind) {
     case "start":
-      initSync({ module: message.module });
-      options = message.options;
-      return startViewer();
+      if (message.module) initSync({ module: message.module });
+      [options, outputId] = [message.options, null];
+      return postToPage({ kind: "started", status: startViewer() });
     case "ticket":
       host?.client.setTicket(message.ticket);
       options.ticket = message.ticket;
+      // The same ticket may have become valid, or its account may have been pardoned.
+      if (host?.client.needsAnotherTicket()) replaceViewer();
       return;
     case "channel":
       return host?.attachChannel(message.channelId, message.channel);
     case "signalling":
       return host?.client.sendSignalling(message.channelId, message.text);
     case "output":
-      return host?.setOutput(message.outputId);
+      outputId = message.outputId;
+      return host?.setOutput(outputId);
     case "leave":
-      clearTimeout(timer);
-      setTimeout(() => self.close(), CLOSE_DELAY_MS);
-      return host?.client.leave();
+      clearInterval(timer);
+      endedMatch = undefined;
+      return stopViewer();
+    case "rejoin":
+      if (!host) postToPage({ kind: "status", status: startViewer() });
   }
 }
 

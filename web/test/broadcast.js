@@ -11,7 +11,7 @@ import { extname, join, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 
 export const TARGET_DIRECTORY = resolve(import.meta.dirname, "../..", process.env.CARGO_TARGET_DIR ?? "target");
-const PROGRAM = process.env.PROOFCAST_BINARY ?? join(TARGET_DIRECTORY, "debug/proofcast");
+export const PROGRAM = process.env.PROOFCAST_BINARY ?? join(TARGET_DIRECTORY, "debug/proofcast");
 const DATAGRAM_SIZE = 1316;
 // Reading the status of every tab is expensive, and the tabs need the CPU.
 const POLL_INTERVAL_MS = 1000;
@@ -33,6 +33,15 @@ export async function allocateAddresses(count) {
   return addresses;
 }
 
+/** Returns the path of a clip that is small enough for two cores to play it in every tab. */
+export function createClip(outputDirectory, durationSeconds = 20) {
+  const clipPath = join(outputDirectory, "clip.ts");
+  const source = `-v error -f lavfi -i testsrc2=size=160x90:rate=15,noise=alls=30:allf=t -t ${durationSeconds}`;
+  const codec = "-c:v libx264 -preset ultrafast -g 15 -b:v 400k -maxrate 400k -bufsize 200k";
+  execFileSync("ffmpeg", [...`${source} ${codec}`.split(" "), clipPath]);
+  return clipPath;
+}
+
 /** Emits `packets` with each piece of the feed, and `request` with each URL that the site is asked for. */
 export class Broadcast extends EventEmitter {
   directory = mkdtempSync(join(tmpdir(), "proofcast-web-"));
@@ -43,7 +52,7 @@ export class Broadcast extends EventEmitter {
   #site = createServer((request, response) => this.#serveFile(request, response));
 
   /** `clipPath` is looped. With `hasCache`, the first splitter's origin is the stream's HTTP cache. */
-  async start(clipPath, { hasCache = false } = {}) {
+  async start(clipPath, { hasCache = false, extraConfig = "" } = {}) {
     const [origin, ...addresses] = await allocateAddresses(9);
     this.splitters = [0, 1].map(() => ({ listen: addresses.pop(), admin: addresses.pop(), input: addresses.pop() }));
     this.gateways = addresses.map((address) => ({ address }));
@@ -51,7 +60,7 @@ export class Broadcast extends EventEmitter {
     this.runCommand("init", ".", ...this.splitters.flatMap(({ listen }) => ["--splitter", listen]), ...cacheArguments);
     const urls = JSON.stringify(addresses.map((address) => `ws://${address}/gateway`));
     const table = `[browsers]\ngateway_urls = ${urls}\ngateway_networks = ["127.0.0.0/8"]\n`;
-    appendFileSync(join(this.directory, "splitter.toml"), table);
+    appendFileSync(join(this.directory, "splitter.toml"), table + extraConfig);
     this.link = this.runCommand("link", "--config", "splitter.toml").trim();
     writeFileSync(join(this.directory, "stream.link"), this.link);
 

@@ -1,25 +1,14 @@
 // Real Chromium tabs on real splitters and gateways. The tests of a suite share its broadcast, in order.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
-import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 
 import { startAlteringProxy } from "./altering-proxy.js";
-import { Broadcast, allocateAddresses, waitUntil, waitUntilHealthy } from "./broadcast.js";
+import { Broadcast, allocateAddresses, createClip, waitUntil, waitUntilHealthy } from "./broadcast.js";
 import { getStatus, launchBrowser, openHiddenTab, openTab } from "./tab.js";
 
 // The smallest team in which viewers relay.
 const TAB_COUNT = 8;
-
-/** The stream is small, so that two cores can play it in every tab. */
-async function startBroadcast(broadcast, options) {
-  const clipPath = join(broadcast.directory, "clip.ts");
-  const source = "-v error -f lavfi -i testsrc2=size=160x90:rate=15,noise=alls=30:allf=t -t 20";
-  const codec = "-c:v libx264 -preset ultrafast -g 15 -b:v 400k -maxrate 400k -bufsize 200k";
-  execFileSync("ffmpeg", [...`${source} ${codec}`.split(" "), clipPath]);
-  await broadcast.start(clipPath, options);
-}
 
 /** Waits until each of `tabs` has played `seconds` more, and returns how each one's counters have grown. */
 async function measureGrowth(tabs, seconds, runAction = async () => {}) {
@@ -52,7 +41,7 @@ describe("a team of tabs", () => {
   let browser;
 
   before(async () => {
-    await startBroadcast(broadcast);
+    await broadcast.start(createClip(broadcast.directory));
     browser = await launchBrowser();
     while (tabs.length < TAB_COUNT) {
       tabs.push(await openTab(browser, broadcast));
@@ -129,7 +118,7 @@ describe("one tab", () => {
   let browser;
 
   before(async () => {
-    await startBroadcast(broadcast, { hasCache: true });
+    await broadcast.start(createClip(broadcast.directory), { hasCache: true });
     browser = await launchBrowser();
   });
 
@@ -188,6 +177,21 @@ describe("one tab", () => {
     const page = await openTab(browser, broadcast, { link });
     await waitUntil("frames are decoded", async () => (await getStatus(page)).frameCount > 10);
     await page.close();
+  });
+
+  test("moves on from a gateway that reaches only the standby, and finds the one of ten that works", async () => {
+    // A splitter that fails more viewers than it serves is replaced.
+    const servedTabs = [await openTab(browser, broadcast), await openTab(browser, broadcast)];
+    const addresses = await allocateAddresses(10);
+    const standbyLink = broadcast.link.replace(/\/\/[^/]+/, `//${broadcast.splitters[1].listen}`);
+    broadcast.spawnCommand("partitioned", "gateway", standbyLink, "--listen", addresses[0]);
+    await waitUntilHealthy(addresses[0]);
+    const link = `${broadcast.link.split("#")[0]}#gateways=${addresses.map((address) => `ws://${address}/gateway`)}`;
+    const page = await openTab(browser, broadcast, { link });
+    await waitUntil("the tab names the problem", async () => (await getStatus(page)).problem === "no gateway reaches an active splitter", 20_000);
+    broadcast.spawnCommand("working", "gateway", "stream.link", "--listen", addresses[9]);
+    await waitUntil("frames are decoded", async () => (await getStatus(page)).frameCount > 10, 20_000);
+    await Promise.all([page, ...servedTabs].map((tab) => tab.close()));
   });
 
   test("rejects an altered welcome, says so, and moves to the next gateway", async (context) => {

@@ -63,3 +63,10 @@ export function openHiddenTab(broadcast) {
   broadcast.spawnProgram(CHROMIUM, [...parameters, `${broadcast.siteUrl}/files/hidden.html`], ["ignore", "ignore", "ignore", "pipe", "pipe"]);
   return () => status;
 }
+
+/** Waits until the text of the element at `selector` matches `pattern`. */
+export async function waitForText(page, selector, pattern) {
+  await page.locator(selector, { hasText: pattern }).waitFor({ state: "attached", timeout: 60_000 }).catch(async () => {
+    throw new Error(`${selector} shows "${await page.textContent(selector)}", expected ${pattern}`);
+  });
+}

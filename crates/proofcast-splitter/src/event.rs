@@ -41,6 +41,8 @@ pub enum ConnectionEvent<'a> {
         peer_id: PeerId,
         queue_delay: Duration,
     },
+    /// Follows `Opened` for a browser, which reaches the splitters in the family of this address.
+    GatewayAddress(SocketAddr),
     Message(&'a [u8]),
     Closed,
 }

@@ -251,6 +251,15 @@ pub struct ViewerStatus {
     /// Totals since the viewer was created.
     #[serde(flatten)]
     pub counters: ViewerCounters,
+    #[serde(skip)]
+    pub(crate) service: ServiceState,
+}
+
+/// What the last pong of the active splitter has said.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct ServiceState {
+    pub has_stream_started: bool,
+    pub is_fallback_refused: bool,
 }
 
 /// The state of the session and of playback.
@@ -332,12 +341,17 @@ impl ViewerStatus {
     ) -> Option<String> {
         Some(match (self.state, connection_error, refusal) {
             (ViewerState::Watching | ViewerState::Ended, ..) => return None,
-            (ViewerState::Waiting, ..) if self.errored_second_count == 0 => {
+            (ViewerState::Waiting, ..) if self.service.is_fallback_refused => {
+                Refusal::FallbackExhausted.to_string()
+            }
+            (ViewerState::Waiting, ..)
+                if self.errored_second_count == 0 && !self.service.has_stream_started =>
+            {
                 "the splitter answers, but the stream has not started".to_owned()
             }
             (ViewerState::Waiting, ..) => "the splitter answers, but no media arrives".to_owned(),
             (_, Some(error), _) => error.to_owned(),
-            (_, _, Some(refusal)) => refusal.to_string(),
+            (_, _, Some(refusal)) if refusal != Refusal::FallbackExhausted => refusal.to_string(),
             _ => "no splitter has answered yet".to_owned(),
         })
     }

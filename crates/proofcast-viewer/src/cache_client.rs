@@ -87,6 +87,10 @@ impl CacheClient {
         }
     }
 
+    pub fn has_keys(&self) -> bool {
+        !self.keys.is_empty()
+    }
+
     pub fn insert_keys(&mut self, keys: BlockKeyPair) {
         for key in keys {
             if !self.keys.contains(&key) {

@@ -11,7 +11,9 @@ use proofcast_proto::cache::{CachePath, VerifiedLiveDocument};
 use proofcast_proto::wire::{
     Datagram, DeliveryMode, MemberMessage, Message, Origin, PendingFragment, RosterState, Signal,
 };
-use proofcast_proto::{ConnectionId, DatagramOutcome, PeerId, Slot, Time, TimerTable, millis};
+use proofcast_proto::{
+    ConnectionId, DatagramOutcome, PeerId, Revocation, Slot, Time, TimerTable, millis,
+};
 
 use crate::api::{
     ControlEvent, FetchId, MediaPath, PeerTransport, ViewerConfig, ViewerCounters, ViewerEvent,
@@ -96,6 +98,11 @@ impl Viewer {
         self.session.is_searching()
     }
 
+    /// Returns for how long the splitter of the viewer's session has been silent, once that counts as a failure.
+    pub fn get_splitter_silence(&self, now: Time) -> Option<Duration> {
+        self.session.paths()?.get_silence(now)
+    }
+
     /// Replaces [`ViewerConfig::splitters`] with what the link's names now resolve to.
     pub fn handle_link_resolved(&mut self, now: Time, addresses: Vec<SocketAddr>) {
         self.session.replace_link_addresses(now, addresses);
@@ -122,6 +129,17 @@ impl Viewer {
         self.session.set_unix_time(unix_time_s);
     }
 
+    /// Returns the revocations that a driver must pass to a viewer that replaces this one.
+    pub fn list_revocations(&self) -> Vec<Revocation> {
+        Vec::from_iter(self.session.epochs().revocations().list_revocations())
+    }
+
+    /// Ignores a `revocation` that the stream's root key has not signed.
+    pub fn insert_revocation(&mut self, now: Time, revocation: Revocation) {
+        self.session.insert_revocation(revocation);
+        self.route_session_events(now);
+    }
+
     /// Replaces [`ViewerConfig::ticket`] for every later join.
     pub fn set_ticket(&mut self, ticket: String) {
         self.session.set_ticket(ticket);
@@ -129,7 +147,7 @@ impl Viewer {
 
     /// Tells the viewer that its datagrams reach the splitters from another address from now on.
     pub fn handle_address_change(&mut self) {
-        self.session.ping_all_splitters();
+        self.session.handle_address_change();
     }
 
     /// Tells a viewer with [`PeerTransport::DataChannels`] that datagrams now reach `peer_id`.
@@ -349,7 +367,11 @@ impl Viewer {
             .maintain_media_connections(now, self.media.requests().count_media_connections(now));
         self.route_session_events(now);
         let paths = self.session.paths();
-        if let (None, Some(cache)) = (paths, &mut self.cache) {
+        // Only a splitter has the keys of a later epoch's encrypted blocks.
+        if let Some(cache) = &mut self.cache
+            && self.session.needs_live_document(now)
+            && (paths.is_none() || !cache.has_keys())
+        {
             let lineage = self
                 .session
                 .epochs()
@@ -404,6 +426,9 @@ impl Viewer {
             self.media.requests(),
         );
         match path.mode.filter(|_| !path.is_tunneled) {
+            Some(DeliveryMode::Direct) if self.is_searching() && requests.has_reliable_cache() => {
+                MediaPath::Cache
+            }
             Some(DeliveryMode::Direct) => MediaPath::Direct,
             Some(DeliveryMode::Mesh) if self.peers.gets_bursts() => MediaPath::Mesh,
             Some(_) if requests.has_reliable_neighbor(&self.peers) => MediaPath::Neighbors,
@@ -705,6 +730,7 @@ impl ViewerProtocol for Viewer {
             peer_id: self.peer_id.to_string(),
             state: (self.session).get_state(last_tick_at, is_playing),
             problem: None,
+            service: self.session.service(),
             path: self.get_media_path(),
             epoch: self.session.epochs().current().map(|epoch| epoch.number()),
             team_size: self.peers.peer_count() + usize::from(paths.is_some()),

@@ -3,17 +3,19 @@
 
 mod channel_table;
 mod gateway_link;
+mod gateway_selector;
 mod host;
 #[cfg(feature = "hostile")]
 mod hostile;
+mod join_outcome;
 
 use std::net::SocketAddr;
 
 use bytes::Bytes;
 use proofcast_media::{ReplayBuffer, StartGate};
 use proofcast_proto::wire::{
-    BrowserMessage, ConnectionKeys, GatewayMessage, IdentityProof, Refusal, WelcomeError,
-    decode_extended_message,
+    BrowserMessage, ConnectionKeys, GatewayMessage, IdentityProof, decode_extended_message,
+    decode_message, encode_message,
 };
 use proofcast_proto::{SecretKey, StreamLink, Time};
 use proofcast_viewer::{
@@ -24,7 +26,9 @@ use web_time::{Instant, SystemTime};
 
 use self::channel_table::ChannelTable;
 use self::gateway_link::GatewayLink;
+use self::gateway_selector::GatewaySelector;
 use self::host::Host;
+use self::join_outcome::JoinOutcome;
 
 /// It delivers as well as 32 at half of the idle cost, and a browser can open this many at once.
 const MAX_PEER_COUNT: usize = 16;
@@ -42,13 +46,11 @@ pub struct Client {
     start_wall_time: SystemTime,
     viewer: Viewer,
     gateway: GatewayLink,
+    selector: GatewaySelector,
     channels: ChannelTable,
     media: ReplayBuffer,
     output: Option<StartGate>,
-    /// The last answer to a join, unless that was a welcome.
-    refusal: Option<Refusal>,
-    /// Set if the last answer to a join was an invalid welcome.
-    welcome_error: Option<WelcomeError>,
+    join_outcome: JoinOutcome,
 }
 
 #[wasm_bindgen]
@@ -88,8 +90,11 @@ impl Client {
         let mut viewer = Viewer::new(Time::ZERO, config.clone(), *seed);
         viewer.enable_ticket_renewal();
         viewer.require_signed_welcomes();
+        let [first_byte, second_byte, ..] = config.identity.public_key().0;
+        let random_number = u16::from_le_bytes([first_byte, second_byte]).into();
         Ok(Self {
             host,
+            selector: GatewaySelector::new(link.gateway_urls.len(), random_number),
             link,
             config,
             started_at: Instant::now(),
@@ -99,8 +104,7 @@ impl Client {
             channels: ChannelTable::default(),
             media: ReplayBuffer::new(REPLAY_CAPACITY),
             output: None,
-            refusal: None,
-            welcome_error: None,
+            join_outcome: JoinOutcome::default(),
         })
     }
 
@@ -125,20 +129,50 @@ impl Client {
         self.viewer.set_ticket(ticket);
     }
 
-    /// Returns whether to open a WebSocket, because there is none or its gateway is unusable.
-    #[wasm_bindgen(js_name = needsGateway)]
-    pub fn needs_gateway(&self) -> bool {
-        !self.viewer.is_stopped() && self.gateway.is_unusable(self.now())
+    /// Returns the argument of [`Self::import_revocations`] for the client that replaces this one.
+    #[wasm_bindgen(js_name = exportRevocations)]
+    pub fn export_revocations(&self) -> Vec<u8> {
+        encode_message(&self.viewer.list_revocations()).into()
     }
 
-    /// The WebSocket has closed, or if `is_open`, a new one has replaced it.
-    #[wasm_bindgen(js_name = resetGateway)]
-    pub fn reset_gateway(&mut self, is_open: bool) {
-        for id in self.gateway.reset_socket(is_open) {
-            self.viewer
-                .handle_control(self.now(), id, ControlEvent::Closed);
+    #[wasm_bindgen(js_name = importRevocations)]
+    pub fn import_revocations(&mut self, bytes: &[u8]) {
+        for revocation in decode_message::<Vec<_>>(bytes).unwrap_or_default() {
+            self.viewer.insert_revocation(self.now(), revocation);
         }
-        self.viewer.handle_address_change();
+    }
+
+    /// Returns whether the viewer has stopped on a refusal that another ticket may avoid.
+    #[wasm_bindgen(js_name = needsAnotherTicket)]
+    pub fn needs_another_ticket(&self) -> bool {
+        self.viewer.is_stopped() && self.join_outcome.is_ticket_refused()
+    }
+
+    /// Returns the index of a gateway to which to open a WebSocket now. The caller reports the result.
+    #[wasm_bindgen(js_name = pollGatewayAttempt)]
+    pub fn poll_gateway_attempt(&mut self) -> Option<usize> {
+        self.selector.poll_attempt(self.now())
+    }
+
+    /// Returns whether the new WebSocket replaces the current one. If not, the caller closes it.
+    #[wasm_bindgen(js_name = handleAttemptOpened)]
+    pub fn handle_attempt_opened(&mut self, gateway_index: usize) -> bool {
+        let is_current = (self.selector).handle_attempt_opened(self.now(), gateway_index);
+        if is_current {
+            self.reset_socket(true);
+        }
+        is_current
+    }
+
+    #[wasm_bindgen(js_name = handleAttemptFailed)]
+    pub fn handle_attempt_failed(&mut self, gateway_index: usize) {
+        self.selector.handle_attempt_failed(gateway_index);
+    }
+
+    #[wasm_bindgen(js_name = handleGatewayClosed)]
+    pub fn handle_gateway_closed(&mut self) {
+        self.selector.handle_socket_closed();
+        self.reset_socket(false);
     }
 
     #[wasm_bindgen(js_name = handleGatewayMessage)]
@@ -151,7 +185,7 @@ impl Client {
         for message in messages {
             // The previous message may have revoked the sender of this one.
             self.handle_events(now);
-            self.gateway.record_reply(&message);
+            (self.selector).record_reply(now, message == GatewayMessage::ProbeReply);
             match message {
                 GatewayMessage::Splitters(addresses) => {
                     self.viewer.handle_link_resolved(now, addresses)
@@ -226,7 +260,6 @@ impl Client {
 
     pub fn leave(&mut self) {
         self.viewer.leave(self.now());
-        self.advance_protocol();
     }
 
     /// Runs the timers and carries out the outputs. Returns the milliseconds until the next call,
@@ -246,7 +279,14 @@ impl Client {
         }
         self.channels.send_datagrams(&self.host);
         self.handle_events(now);
-        if let Some(message) = self.gateway.poll_transmit(now) {
+        if !self.viewer.is_searching() {
+            self.selector.record_service();
+        }
+        if self.selector.poll_probe(now) {
+            self.gateway.push_message(BrowserMessage::Probe);
+        }
+        if let Some(message) = self.gateway.poll_transmit() {
+            self.selector.record_transmit(now);
             self.host.send_to_gateway(&message);
         }
         if let Some(packets) =
@@ -261,12 +301,8 @@ impl Client {
     #[wasm_bindgen(js_name = getStatus)]
     pub fn get_status(&self) -> Result<String, JsError> {
         let mut status = self.viewer.get_status();
-        let connection_error = (self.needs_gateway()
-            && self.refusal != Some(Refusal::UnknownGateway))
-        .then_some("no gateway reaches a splitter");
-        let welcome_error = self.welcome_error.map(|error| error.to_string());
-        let connection_error = welcome_error.as_deref().or(connection_error);
-        status.problem = status.describe_problem(connection_error, self.refusal);
+        let gateway_failure = self.selector.find_common_failure();
+        status.problem = (self.join_outcome).describe_problem(self.now(), &status, gateway_failure);
         Ok(serde_json::to_string(&status)?)
     }
 }
@@ -274,6 +310,15 @@ impl Client {
 impl Client {
     fn now(&self) -> Time {
         Time::ZERO + self.started_at.elapsed()
+    }
+
+    /// The WebSocket has closed, or if `is_open`, a new one has replaced it.
+    fn reset_socket(&mut self, is_open: bool) {
+        for id in self.gateway.reset_socket(is_open) {
+            self.viewer
+                .handle_control(self.now(), id, ControlEvent::Closed);
+        }
+        self.viewer.handle_address_change();
     }
 
     /// Returns the Unix time against which certificates expire. It ignores a forward step of the clock.
@@ -302,6 +347,8 @@ impl Client {
     }
 
     fn handle_event(&mut self, now: Time, event: ViewerEvent) {
+        self.join_outcome.handle_event(now, &event);
+        (self.selector).handle_event(now, &event, self.viewer.get_splitter_silence(now));
         match event {
             ViewerEvent::Connect {
                 connection,
@@ -350,18 +397,7 @@ impl Client {
             }
             ViewerEvent::Play { bytes, .. } => self.media.push(bytes, Instant::now()),
             ViewerEvent::StartupHeader(header) => self.media.apply_startup_header(&header),
-            ViewerEvent::Joined { .. } => (self.refusal, self.welcome_error) = (None, None),
             ViewerEvent::KeyRevoked(key) => self.gateway.revoke_key(key),
-            ViewerEvent::WelcomeRejected(error) => {
-                self.welcome_error = Some(error);
-                self.gateway.record_refusal();
-            }
-            ViewerEvent::Refused(refusal) => {
-                (self.refusal, self.welcome_error) = (Some(refusal), None);
-                if refusal == Refusal::UnknownGateway {
-                    self.gateway.record_refusal();
-                }
-            }
             _ => {}
         }
     }

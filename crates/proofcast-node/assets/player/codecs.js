@@ -4,6 +4,7 @@
 import { getPayload, getPid, isUnitStart, readPid } from "./packet.js";
 
 const PAT_PID = 0;
+const PMT_TABLE_ID = 2;
 const PRIVATE_STREAM_TYPE = 0x06;
 // mpegts.js ignores a track of this user-private type, and does not check the table's CRC.
 const IGNORED_STREAM_TYPE = 0xff;
@@ -39,9 +40,21 @@ const CODECS_BY_DESCRIPTOR = new Map([
 ]);
 
 export class CodecFilter {
-  #pmtPid = null;
+  /** Whether a PMT has selected other tracks than the first, as after a change of encoder. */
+  hasProgramChanged = false;
+  #removesAudio;
+  #program = null;
   /** The selected video track and audio track, in that order. `null` before the first PMT. */
   #tracks = null;
+
+  constructor(removesAudio) {
+    this.#removesAudio = removesAudio;
+  }
+
+  /** Returns the PID of the playable track of `kind`, if there is one. */
+  findPid(kind) {
+    return this.#tracks?.find((track) => track.kind === kind && track.isSupported)?.pid;
+  }
 
   /** Returns the names of all selected codecs and of the unsupported ones, or `null` before the PMT. */
   getCodecs() {
@@ -51,21 +64,26 @@ export class CodecFilter {
     return { codecs: listNames(this.#tracks), unsupportedCodecs: listNames(unsupportedTracks) };
   }
 
+  isMpegAudio(packet) {
+    return this.#tracks?.some(({ pid, mimeType }) => pid === getPid(packet) && mimeType === "audio/mpeg");
+  }
+
   /** Returns whether `packet` starts a frame of the playable video, or without one, of the audio. */
   isFrameStart(packet) {
-    return isUnitStart(packet) && getPid(packet) === this.#tracks?.find(({ isSupported }) => isSupported)?.pid;
+    return isUnitStart(packet) && getPid(packet) === (this.findPid("video") ?? this.findPid("audio"));
   }
 
   /** Rewrites a PMT in place. Tracks beyond its first packet are left alone. */
   rewritePacket(packet) {
     const pid = getPid(packet);
-    if (!isUnitStart(packet) || (pid !== PAT_PID && pid !== this.#pmtPid)) return;
+    if (!isUnitStart(packet) || (pid !== PAT_PID && pid !== this.#program?.pmtPid)) return;
     const payload = getPayload(packet);
     const section = payload.subarray(1 + payload[0]);
     // The length counts from byte 3, and includes a CRC of 4 bytes.
     const table = section.subarray(0, readLength(section, 1) - 1);
-    if (pid === PAT_PID) this.#pmtPid = findPmtPid(table);
-    else this.#rewritePmt(table);
+    if (pid === PAT_PID) this.#program = findProgram(table);
+    // Programs can share a PID, on which other tables may travel too.
+    else if (table[0] === PMT_TABLE_ID && readProgramNumber(table, 3) === this.#program.number) this.#rewritePmt(table);
   }
 
   #rewritePmt(table) {
@@ -76,14 +94,16 @@ export class CodecFilter {
       if (codec) {
         codec.isSupported ??= (self.MediaSource ?? self.ManagedMediaSource).isTypeSupported(codec.mimeType ?? "");
         tracks.push({ ...codec, pid: readPid(table, offset + 1) });
-        if (!codec.isSupported) table[offset] = IGNORED_STREAM_TYPE;
+        if (!codec.isSupported || (codec.kind === "audio" && this.#removesAudio)) table[offset] = IGNORED_STREAM_TYPE;
       }
       offset = endOffset;
     }
+    const previousTracks = this.#tracks;
     this.#tracks = ["video", "audio"].flatMap((kind) => {
       const candidates = tracks.filter((track) => track.kind === kind);
       return candidates.find(({ isSupported }) => isSupported) ?? candidates.slice(0, 1);
     });
+    this.hasProgramChanged ||= previousTracks !== null && JSON.stringify(previousTracks) !== JSON.stringify(this.#tracks);
   }
 }
 
@@ -91,10 +111,15 @@ function readLength(bytes, offset) {
   return ((bytes[offset] & 0x0f) << 8) | bytes[offset + 1];
 }
 
-/** Returns the PMT's PID of the first program, which is the one that mpegts.js plays. */
-function findPmtPid(table) {
+function readProgramNumber(bytes, offset) {
+  return (bytes[offset] << 8) | bytes[offset + 1];
+}
+
+/** Returns the first program, which is the one that mpegts.js plays. */
+function findProgram(table) {
   for (let offset = 8; offset + 4 <= table.length; offset += 4) {
-    if (table[offset] !== 0 || table[offset + 1] !== 0) return readPid(table, offset + 2);
+    const number = readProgramNumber(table, offset);
+    if (number !== 0) return { number, pmtPid: readPid(table, offset + 2) };
   }
   return null;
 }

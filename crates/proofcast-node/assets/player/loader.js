@@ -3,7 +3,7 @@
 import { PACKET_SIZE } from "./packet.js";
 
 /**
- * Returns a class for the `customLoader` option. `rewritePacket` may change each packet in place.
+ * Returns a class for the `customLoader` option. `rewritePacket` returns the packets that replace one.
  * Aborting `abortController` must end the stream that `openStream` resolves to.
  */
 export function createLoaderClass(openStream, abortController, rewritePacket) {
@@ -43,11 +43,14 @@ export function createLoaderClass(openStream, abortController, rewritePacket) {
 
         const size = bytes.length - (bytes.length % PACKET_SIZE);
         partialPacket = bytes.subarray(size);
+        const packets = [];
         for (let offset = 0; offset < size; offset += PACKET_SIZE) {
-          rewritePacket(bytes.subarray(offset, offset + PACKET_SIZE));
+          packets.push(...rewritePacket(bytes.subarray(offset, offset + PACKET_SIZE)));
         }
-        if (size > 0) this.onDataArrival(bytes.buffer.slice(0, size), position, position + size);
-        position += size;
+        const output = new Uint8Array(packets.length * PACKET_SIZE);
+        packets.forEach((packet, index) => output.set(packet, index * PACKET_SIZE));
+        if (size > 0) this.onDataArrival(output.buffer, position, position + output.length);
+        position += output.length;
       }
     }
   };

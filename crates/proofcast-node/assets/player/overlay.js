@@ -11,6 +11,7 @@ export class Overlay {
   problem = null;
   #video;
   #codecAdvice;
+  #isBrowserSupported = mpegts.isSupported();
   #element = document.getElementById("overlay");
   #liveButton = document.getElementById("go-live");
 
@@ -40,15 +41,16 @@ export class Overlay {
   }
 
   #createNotice({ condition, codecs, unsupportedCodecs }) {
+    if (!this.#isBrowserSupported) return `This browser cannot play this stream. ${this.#codecAdvice}`;
     if (condition === "ended") return "The match has ended.";
-    if (this.problem && condition in NOTICES) return `Nothing is playing: ${this.problem}.`;
+    if (this.problem && (condition in NOTICES || condition === "unplayable")) return `Nothing is playing: ${this.problem}.`;
     const isOutage = condition in NOTICES && unsupportedCodecs.length < codecs.length;
     if (unsupportedCodecs.length > 0 && !isOutage) {
       return `This browser cannot play ${unsupportedCodecs.join(" or ")}. ${this.#codecAdvice}`;
     }
     if (condition !== "unplayable") return NOTICES[condition] ?? "";
-    const content = codecs.length > 0 ? `this stream’s ${codecs.join(" or ")}` : "this stream";
-    return `This browser cannot play ${content}. ${this.#codecAdvice}`;
+    // The page cannot tell missing or corrupt packets from a profile that the decoder lacks.
+    return "The stream cannot be decoded: it is damaged, or its encoding is unsupported. Retrying…";
   }
 
   #setButtonVisibility(button, isVisible) {

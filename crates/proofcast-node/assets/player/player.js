@@ -77,7 +77,7 @@ export class LivePlayer {
   #restartSession() {
     if (this.hasMatchEnded) return;
     this.#session?.destroy();
-    this.#session = new Session(this.#video, this.#openStream);
+    this.#session = new Session(this.#video, this.#openStream, this.#session?.isAudioAbsent ?? false);
     this.#position = 0;
     this.#requestPlayback();
   }

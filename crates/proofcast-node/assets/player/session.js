@@ -2,12 +2,16 @@
 
 import { CodecFilter } from "./codecs.js";
 import { createLoaderClass } from "./loader.js";
+import { getPid, isUnitStart } from "./packet.js";
+import { SilenceInserter } from "./silence.js";
 import { ContinuousTimeline } from "./timeline.js";
 
 // A session fails when frames have arrived for this long without being played.
 const DECODE_TIMEOUT_MS = 6000;
-// A longer time between two frames is an outage, which does not count toward DECODE_TIMEOUT_MS.
+// A longer time between two frames is an outage, which does not count toward a timeout.
 const MAX_FRAME_INTERVAL_MS = 1000;
+// After this much video without audio, the audio track is removed, because the video would wait for it.
+const AUDIO_TIMEOUT_SECONDS = 2;
 export const TARGET_DELAY_SECONDS = 1;
 const PLAYER_CONFIG = {
   enableStashBuffer: false,
@@ -33,13 +37,21 @@ export class Session {
   #player;
   #abortController = new AbortController();
   #timeline = new ContinuousTimeline();
-  #codecFilter = new CodecFilter();
+  #silenceInserter = new SilenceInserter();
+  #codecFilter;
+  #removesAudio;
+  /** The duration of the video since the last audio frame. */
+  #audioGapSeconds;
   #failure = null;
   #suspensionTimeMs = null;
   #frameTimeMs = Infinity;
   #unplayedDurationMs = 0;
 
-  constructor(video, openStream) {
+  /** With `removesAudio` the session plays only the video, and fails when the audio returns. */
+  constructor(video, openStream, removesAudio) {
+    this.#codecFilter = new CodecFilter(removesAudio);
+    this.#removesAudio = removesAudio;
+    this.#audioGapSeconds = removesAudio ? Infinity : 0;
     const connect = async () => {
       const stream = await openStream(this.#abortController.signal);
       this.isConnected = true;
@@ -49,6 +61,8 @@ export class Session {
       this.#codecFilter.rewritePacket(packet);
       if (this.#codecFilter.isFrameStart(packet)) this.#recordFrame();
       this.#timeline.rewritePacket(packet);
+      if (isUnitStart(packet)) this.#updateAudioGap(getPid(packet));
+      return this.#codecFilter.isMpegAudio(packet) ? [...this.#silenceInserter.handlePacket(packet), packet] : [packet];
     });
     this.#video = video;
     // mpegts.js requires a URL, which the loader ignores.
@@ -64,11 +78,17 @@ export class Session {
     return this.#suspensionTimeMs !== null;
   }
 
+  get isAudioAbsent() {
+    return this.#audioGapSeconds > AUDIO_TIMEOUT_SECONDS;
+  }
+
   getCodecs() {
     return this.#codecFilter.getCodecs();
   }
 
   getFailure() {
+    // mpegts.js and the media element keep the tracks with which they have started.
+    if (this.#codecFilter.hasProgramChanged || this.isAudioAbsent !== this.#removesAudio) return "reconnecting";
     const hasDecodeFailed = this.#video.error || this.getUnplayedDurationMs() > DECODE_TIMEOUT_MS;
     const failure = this.#failure ?? (hasDecodeFailed ? "unplayable" : null);
     // After some playback the cause is damaged or changed media, not the codec.
@@ -100,6 +120,13 @@ export class Session {
   destroy() {
     this.#abortController.abort();
     this.#player.destroy();
+  }
+
+  #updateAudioGap(pid) {
+    const audioPid = this.#codecFilter.findPid("audio");
+    if (pid === audioPid) this.#audioGapSeconds = 0;
+    if (audioPid === undefined || pid !== this.#codecFilter.findPid("video")) return;
+    this.#audioGapSeconds += Math.min(this.#timeline.getStepSeconds(pid), MAX_FRAME_INTERVAL_MS / 1000);
   }
 
   #recordFrame() {

@@ -34,6 +34,12 @@ export class StatusPanel {
   #samples = [];
   #viewerState = "connecting";
   #hasPlayback = false;
+  #pathLabels;
+
+  /** `pathLabels` replaces the labels of some paths. */
+  constructor(pathLabels = {}) {
+    this.#pathLabels = { ...PATH_LABELS, ...pathLabels };
+  }
 
   showStatus(viewerStatus) {
     // The viewer counts only datagrams as downloaded.
@@ -43,14 +49,16 @@ export class StatusPanel {
     this.#showState();
     setText("peer_id", status.peer_id);
     setText("epoch", String(status.epoch ?? "–"));
-    setText("path", PATH_LABELS[status.path] ?? status.path);
+    setText("path", status.state === "watching" ? (this.#pathLabels[status.path] ?? status.path) : "–");
     setText("uplink_kbps", status.uplink_kbps === null ? "Not measured" : formatRate(status.uplink_kbps));
     for (const field of COUNT_FIELDS) {
       setText(field, status[field].toLocaleString("en")).classList.toggle("nonzero", status[field] > 0);
     }
 
     const timeMs = performance.now();
-    this.#samples = [...this.#samples, { timeMs, status }].slice(-RATE_SAMPLE_COUNT);
+    // The counters of a new viewer start at 0.
+    const samples = this.#samples.filter((sample) => sample.status.peer_id === status.peer_id);
+    this.#samples = [...samples, { timeMs, status }].slice(-RATE_SAMPLE_COUNT);
     const [oldest] = this.#samples;
     for (const field of TRAFFIC_FIELDS) {
       const bitCount = 8 * Math.max(0, status[field] - oldest.status[field]);

@@ -4,10 +4,11 @@
 import { getPayload, getPid, hasAdaptationField, isUnitStart } from "./packet.js";
 
 const TIMESTAMP_MODULUS = 2 ** 33;
-// 2 s in 90 kHz ticks. mpegts.js bridges a shorter forward gap with silence.
-const MAX_STEP_TICKS = 2 * 90_000;
+export const TICKS_PER_SECOND = 90_000;
+// A shorter forward gap is bridged with silence.
+export const MAX_STEP_TICKS = 2 * TICKS_PER_SECOND;
 // Byte offsets from the start of a PES packet.
-const PTS_OFFSET = 9;
+export const PTS_OFFSET = 9;
 const DTS_OFFSET = 14;
 const TIMESTAMP_SIZE = 5;
 
@@ -22,6 +23,11 @@ export class ContinuousTimeline {
     if (isUnitStart(packet)) this.#rewritePesHeader(getPid(packet), getPayload(packet));
     const hasPcr = hasAdaptationField(packet) && packet[4] >= 7 && packet[5] & 0x10;
     if (hasPcr) this.#rewritePcr(new DataView(packet.buffer, packet.byteOffset + 6));
+  }
+
+  /** Returns the time between the last two frames of `pid`. */
+  getStepSeconds(pid) {
+    return (this.#tracks.get(pid)?.step ?? 0) / TICKS_PER_SECOND;
   }
 
   #rewritePesHeader(pid, pes) {
@@ -60,22 +66,22 @@ export class ContinuousTimeline {
   }
 }
 
-function wrapTime(ticks) {
+export function wrapTime(ticks) {
   return ((ticks % TIMESTAMP_MODULUS) + TIMESTAMP_MODULUS) % TIMESTAMP_MODULUS;
 }
 
 /** Returns the signed difference, allowing for wraparound. */
-function subtractTimes(later, earlier) {
+export function subtractTimes(later, earlier) {
   return wrapTime(later - earlier + TIMESTAMP_MODULUS / 2) - TIMESTAMP_MODULUS / 2;
 }
 
 // A PES timestamp is stored as 3, 15 and 15 bits, each followed by a marker bit.
-function readTimestamp(field) {
+export function readTimestamp(field) {
   const high = (field.getUint8(0) >> 1) & 0x07;
   return high * 2 ** 30 + (field.getUint16(1) >> 1) * 2 ** 15 + (field.getUint16(3) >> 1);
 }
 
-function writeTimestamp(field, time) {
+export function writeTimestamp(field, time) {
   field.setUint8(0, (field.getUint8(0) & 0xf1) | ((time / 2 ** 30) << 1));
   field.setUint16(1, ((time / 2 ** 15) << 1) | 1);
   field.setUint16(3, (time << 1) | 1);

@@ -1,6 +1,7 @@
 //! Connects browsers to splitters. A gateway holds no key, and no state beyond its open sockets.
 
 mod relay;
+mod splitter_names;
 mod table;
 
 use std::net::{IpAddr, SocketAddr};
@@ -18,19 +19,14 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
 use self::relay::BrowserRelay;
+use self::splitter_names::SplitterNames;
 use self::table::BrowserTable;
 use crate::Clock;
 use crate::address_prefix::contains_address;
 use crate::http_server::serve_public_http;
 use crate::key_file::generate_key;
 use crate::network::SystemNetwork;
-use crate::network::names::{LookupIntervals, NameWatcher};
 use crate::tls::TlsClient;
-
-const LOOKUP_INTERVALS: LookupIntervals = LookupIntervals {
-    min: std::time::Duration::from_secs(1),
-    max: Some(std::time::Duration::from_secs(10)),
-};
 
 /// A browser sends little, so the library's 128 KiB would be most of a connection's memory.
 const READ_BUFFER_SIZE: usize = 2_048;
@@ -38,7 +34,7 @@ const READ_BUFFER_SIZE: usize = 2_048;
 struct Gateway {
     clock: Clock,
     tls: TlsClient,
-    splitter_names: Vec<NameWatcher>,
+    splitter_names: SplitterNames,
     proxy_networks: Vec<IpNet>,
     browsers: BrowserTable,
 }
@@ -63,35 +59,13 @@ pub async fn serve_gateway(
 impl Gateway {
     /// Adds the lookups of the names in `link` to `tasks`.
     fn new(link: &StreamLink, proxy_networks: Vec<IpNet>, tasks: &mut JoinSet<()>) -> Self {
-        let watch_name = |name: &String| {
-            let watcher = NameWatcher::spawn(
-                SystemNetwork,
-                name,
-                Vec::from_iter(name.parse()),
-                LOOKUP_INTERVALS,
-                tasks,
-            );
-            watcher.request_lookup();
-            watcher
-        };
         Self {
             clock: Clock::default(),
             tls: TlsClient::for_gateway(link.stream, &generate_key()),
-            splitter_names: link.splitters.iter().map(watch_name).collect(),
+            splitter_names: SplitterNames::new(SystemNetwork, &link.splitters, tasks),
             proxy_networks,
             browsers: BrowserTable::default(),
         }
-    }
-
-    /// Returns the only addresses that a browser may reach. They are of one family, IPv4 if possible.
-    fn list_splitters(&self) -> Vec<SocketAddr> {
-        let mut addresses = Vec::from_iter(
-            (self.splitter_names.iter()).flat_map(|name| name.clone().read_addresses()),
-        );
-        if addresses.iter().any(SocketAddr::is_ipv4) {
-            addresses.retain(SocketAddr::is_ipv4);
-        }
-        addresses
     }
 }
 
@@ -102,9 +76,7 @@ async fn accept_browser(
     upgrade: WebSocketUpgrade,
 ) -> Response {
     let address = find_browser_address(remote_address.ip(), &headers, &gateway.proxy_networks);
-    let relay = match BrowserRelay::new(gateway, SocketAddr::new(address, remote_address.port()))
-        .await
-    {
+    let relay = match BrowserRelay::new(gateway, SocketAddr::new(address, remote_address.port())) {
         Ok(relay) => relay,
         Err(error) => return (StatusCode::SERVICE_UNAVAILABLE, error.to_string()).into_response(),
     };

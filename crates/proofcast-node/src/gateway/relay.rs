@@ -1,8 +1,8 @@
 //! One browser's WebSocket, and the UDP socket and TLS connections that stand in for it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Gateway;
 use crate::connection::{Connection, InboundMessage, LINGER_TIMEOUT, MessageSender};
-use crate::network::SystemNetwork;
+use crate::network::{SystemNetwork, canonicalize_address, create_socket};
 use crate::tls::export_challenge;
 
 /// A splitter answers a member's pings and a waiting viewer's joins several times in this time.
@@ -47,7 +47,12 @@ pub struct BrowserRelay {
     gateway: Arc<Gateway>,
     address: SocketAddr,
     socket: UdpSocket,
-    splitters: Vec<SocketAddr>,
+    /// Whether `socket` has both families, and so takes IPv4 addresses in their mapped form.
+    is_dual_stack: bool,
+    /// Every address that the link's names have had. A session outlives a change of its splitter's name.
+    splitters: HashSet<SocketAddr>,
+    /// As the browser was last sent them.
+    join_addresses: Vec<SocketAddr>,
     message_budget: TokenBucket,
     connections: HashMap<ConnectionId, SplitterConnection>,
     connection_tasks: JoinSet<()>,
@@ -79,14 +84,17 @@ enum Update {
 }
 
 impl BrowserRelay {
-    pub(super) async fn new(gateway: Arc<Gateway>, address: SocketAddr) -> io::Result<Self> {
-        let splitters = gateway.list_splitters();
-        let any_address: IpAddr = match splitters.first() {
-            Some(SocketAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
-            Some(SocketAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
-            None => return Err(io::Error::other("no splitter name in the link resolves")),
-        };
-        let socket = UdpSocket::bind((any_address, 0)).await?;
+    pub(super) fn new(gateway: Arc<Gateway>, address: SocketAddr) -> io::Result<Self> {
+        let join_addresses = (gateway.splitter_names).list_join_addresses(gateway.clock.now());
+        if join_addresses.is_empty() {
+            gateway.splitter_names.request_lookups();
+            return Err(io::Error::other("no splitter name in the link resolves"));
+        }
+        let splitters = gateway.splitter_names.list_addresses().collect();
+        let (socket, any_address) =
+            create_socket((Ipv6Addr::UNSPECIFIED, 0).into(), socket2::Type::DGRAM)?;
+        socket.bind(&any_address.into())?;
+        let socket = UdpSocket::from_std(socket.into())?;
         if !gateway.browsers.try_insert(address.ip()) {
             return Err(io::Error::other("the gateway is at capacity"));
         }
@@ -95,7 +103,9 @@ impl BrowserRelay {
             gateway,
             address,
             socket,
-            outbox: vec![GatewayMessage::Splitters(splitters.clone())],
+            is_dual_stack: any_address.is_ipv6(),
+            outbox: vec![GatewayMessage::Splitters(join_addresses.clone())],
+            join_addresses,
             outbox_keys: Vec::new(),
             splitters,
             message_budget: TokenBucket::new(MESSAGES_PER_SECOND, MESSAGE_BURST),
@@ -156,11 +166,13 @@ impl BrowserRelay {
             match message {
                 BrowserMessage::Datagram(address, bytes) => {
                     if bytes.len() <= MAX_DATAGRAM_SIZE && self.is_splitter(address) {
-                        // An error is a lost datagram.
-                        let _ = self.socket.send_to(&bytes, address).await;
+                        self.send_datagram(address, &bytes).await;
                     }
                 }
-                BrowserMessage::Connect(id, address) => self.open_connection(id, address),
+                BrowserMessage::Connect(id, address) => {
+                    self.open_connection(id, address);
+                    self.update_join_addresses();
+                }
                 BrowserMessage::Identify(id, proof) => {
                     let address = self.address;
                     let introduction = encode_message(&Introduction { address, proof });
@@ -176,11 +188,32 @@ impl BrowserRelay {
         Some(())
     }
 
+    /// An unknown `address` may be that of a replaced host, which the splitters have resolved first.
     fn is_splitter(&mut self, address: SocketAddr) -> bool {
         if !self.splitters.contains(&address) {
-            self.splitters = self.gateway.list_splitters();
+            self.gateway.splitter_names.request_lookups();
+            (self.splitters).extend(self.gateway.splitter_names.list_addresses());
         }
         self.splitters.contains(&address)
+    }
+
+    /// Does for a searching tab what the name lookups of a native viewer do.
+    fn update_join_addresses(&mut self) {
+        let names = &self.gateway.splitter_names;
+        names.request_lookups();
+        let addresses = names.list_join_addresses(self.gateway.clock.now());
+        if addresses != self.join_addresses {
+            self.join_addresses.clone_from(&addresses);
+            self.outbox.push(GatewayMessage::Splitters(addresses));
+        }
+    }
+
+    async fn send_datagram(&self, mut address: SocketAddr, bytes: &[u8]) {
+        if let (IpAddr::V4(ip), true) = (address.ip(), self.is_dual_stack) {
+            address.set_ip(ip.to_ipv6_mapped().into());
+        }
+        // An error is a lost datagram.
+        let _ = self.socket.send_to(bytes, address).await;
     }
 
     fn receive_datagrams(&mut self) {
@@ -189,7 +222,8 @@ impl BrowserRelay {
             let Ok((size, source)) = self.socket.try_recv_from(&mut buffer) else {
                 return;
             };
-            if self.splitters.contains(&source) {
+            let source = canonicalize_address(source);
+            if self.is_splitter(source) {
                 self.splitter_heard_at = Instant::now();
                 self.outbox.push(GatewayMessage::Datagram(
                     source,
@@ -227,14 +261,16 @@ impl BrowserRelay {
                 next_author,
             },
         );
-        let (tls, updates) = (self.gateway.tls.clone(), self.update_sender.clone());
+        let (gateway, updates) = (self.gateway.clone(), self.update_sender.clone());
+        (gateway.splitter_names).record_attempt(gateway.clock.now(), address);
         self.connection_tasks.spawn(async move {
             let send_update = |update| drop(updates.send((id, update)));
             let result = tokio::select! {
-                result = tls.connect(&SystemNetwork, address) => result,
+                result = gateway.tls.connect(&SystemNetwork, address) => result,
                 () = connection.wait_closed() => return,
             };
             if let Ok((stream, key)) = result {
+                gateway.splitter_names.record_success(address);
                 send_update(Update::Opened(export_challenge(stream.get_ref().1), key));
                 let handle_message = |message| send_update(Update::Message(message));
                 (connection.exchange_messages(stream, MAX_SPLITTER_MESSAGE_SIZE, handle_message))

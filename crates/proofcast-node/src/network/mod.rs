@@ -19,6 +19,8 @@ use proofcast_proto::wire::Origin;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub(crate) use pump::DatagramPump;
+#[cfg(feature = "splitter")]
+pub(crate) use system::create_socket;
 pub use system::{SystemNetwork, SystemSocket, raise_descriptor_limit};
 
 /// The most datagrams that one system call sends or receives.

@@ -191,6 +191,12 @@ pub(crate) mod tests {
     #[derive(Clone, Default)]
     pub struct ScriptedResolver(Arc<Mutex<std::vec::IntoIter<Option<Vec<SocketAddr>>>>>);
 
+    impl ScriptedResolver {
+        pub fn new(answers: Vec<Option<Vec<SocketAddr>>>) -> Self {
+            Self(Arc::new(answers.into_iter().into()))
+        }
+    }
+
     impl Network for ScriptedResolver {
         type Socket = <SystemNetwork as Network>::Socket;
         type Stream = <SystemNetwork as Network>::Stream;
@@ -233,7 +239,7 @@ pub(crate) mod tests {
             Some(vec![second, first]),
             Some(vec![third]),
         ];
-        let resolver = ScriptedResolver(Arc::new(answers.into_iter().into()));
+        let resolver = ScriptedResolver::new(answers);
         let interval = Duration::from_millis(1);
         let intervals = LookupIntervals {
             min: interval,

@@ -258,7 +258,7 @@ pub fn raise_descriptor_limit() -> Option<u64> {
 }
 
 /// Returns a non-blocking socket and the address to bind it to.
-fn create_socket(address: SocketAddr, kind: Type) -> io::Result<(Socket, SocketAddr)> {
+pub(crate) fn create_socket(address: SocketAddr, kind: Type) -> io::Result<(Socket, SocketAddr)> {
     let socket = match Socket::new(Domain::for_address(address), kind, None) {
         Err(_) if address.ip() == Ipv6Addr::UNSPECIFIED => {
             return create_socket((Ipv4Addr::UNSPECIFIED, address.port()).into(), kind);

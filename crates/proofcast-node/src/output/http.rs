@@ -55,6 +55,7 @@ const ASSETS: &[(&str, &str, &str)] = &[
     include_module!("/packet.js"),
     include_module!("/player.js"),
     include_module!("/session.js"),
+    include_module!("/silence.js"),
     include_module!("/status.js"),
     include_module!("/timeline.js"),
     (

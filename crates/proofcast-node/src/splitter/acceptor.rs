@@ -109,6 +109,7 @@ impl<N: Network> Acceptor<N> {
         // Boxed, so that the long-lived task does not reserve room for moved copies of it.
         let mut stream = Box::new(stream);
         let mut first_message = read_frame(&mut stream, MAX_VIEWER_MESSAGE_SIZE).await?;
+        let mut gateway_address = None;
         let peer_id = match identity {
             ClientIdentity::Viewer(peer_id) if self.gateway_networks.is_empty() => peer_id,
             ClientIdentity::Viewer(_) => return send_refusal(stream, Refusal::BrowsersOnly).await,
@@ -118,7 +119,7 @@ impl<N: Network> Acceptor<N> {
                 let Some(peer_id) = introduction.proof.verify(self.stream, &challenge) else {
                     return send_refusal(stream, Refusal::InvalidCredential).await;
                 };
-                address = introduction.address;
+                gateway_address = Some(std::mem::replace(&mut address, introduction.address));
                 first_message = read_frame(&mut stream, MAX_VIEWER_MESSAGE_SIZE).await?;
                 peer_id
             }
@@ -141,6 +142,7 @@ impl<N: Network> Acceptor<N> {
         updates.send_update(Update::ViewerOpened {
             id,
             address,
+            gateway_address,
             peer_id,
             first_message,
             sender,

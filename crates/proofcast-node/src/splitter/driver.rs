@@ -521,6 +521,7 @@ impl SplitterDriver {
             Update::ViewerOpened {
                 id,
                 address,
+                gateway_address,
                 peer_id,
                 first_message,
                 mut sender,
@@ -538,6 +539,9 @@ impl SplitterDriver {
                         queue_delay,
                     },
                 );
+                if let Some(event) = gateway_address.map(ConnectionEvent::GatewayAddress) {
+                    coordinator.handle_connection(now, id, event);
+                }
                 coordinator.handle_connection(now, id, ConnectionEvent::Message(&first_message));
             }
             Update::ViewerMessage(id, message) => {

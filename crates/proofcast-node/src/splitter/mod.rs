@@ -32,6 +32,7 @@ enum Update {
     ViewerOpened {
         id: ConnectionId,
         address: SocketAddr,
+        gateway_address: Option<SocketAddr>,
         peer_id: PeerId,
         first_message: Vec<u8>,
         sender: MessageSender,

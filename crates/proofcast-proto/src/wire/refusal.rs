@@ -39,7 +39,7 @@ pub enum Refusal {
     NoMatch,
     /// Not an answer to a join: the viewer stays a member, and plays once the splitter has the uplink.
     #[error(
-        "no other viewer supplies this one, probably because its network blocks UDP, and the splitter has no uplink left for it"
+        "no other viewer supplies this one, as when sharing is off or UDP is blocked, and the splitter has no uplink left for it"
     )]
     FallbackExhausted,
     #[error("this stream is for browsers; open the broadcaster's page, or use the link for apps")]

@@ -26,6 +26,8 @@ pub struct ConnectionTable {
 pub struct Connection {
     pub id: ConnectionId,
     pub address: SocketAddr,
+    /// `address`, or that of a browser's gateway. It selects the family of the splitters' addresses.
+    pub transport_address: SocketAddr,
     pub peer_id: PeerId,
     /// `None` until the viewer is admitted.
     pub session: Option<SessionId>,
@@ -46,6 +48,10 @@ impl ConnectionTable {
         self.connections.insert(connection.id, connection);
         self.join_deadlines
             .push_back((now + JOIN_TIMEOUT, connection.id));
+    }
+
+    pub fn set_transport_address(&mut self, id: ConnectionId, address: SocketAddr) {
+        (self.connections.entry(id)).and_modify(|entry| entry.transport_address = address);
     }
 
     /// Keeps `connection` open for requests. The member's least recently used one times out instead.
@@ -129,6 +135,7 @@ mod tests {
                 Connection {
                     id,
                     address: ([192, 0, 2, 1], 1).into(),
+                    transport_address: ([192, 0, 2, 1], 1).into(),
                     peer_id: PublicKey([1; 32]),
                     session: None,
                     join_digest: None,

@@ -231,7 +231,7 @@ impl JoinProcessor {
                 let address = active_index.and_then(|index| {
                     conditions
                         .addresses
-                        .select_address(index, Some(connection.address))
+                        .select_address(index, Some(connection.transport_address))
                 });
                 let reply = match address {
                     Some(address) => Some(SplitterMessage::Redirect(vec![address])),

@@ -4,7 +4,7 @@ use super::notice_table::NoticeTable;
 use proofcast_proto::millis;
 use proofcast_proto::wire::Notice;
 use std::collections::BTreeSet;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -258,6 +258,10 @@ impl Membership {
         }
     }
 
+    pub fn handle_gateway_address(&mut self, id: ConnectionId, address: SocketAddr) {
+        self.connections.set_transport_address(id, address);
+    }
+
     pub fn handle_connection_opened(&mut self, now: Time, connection: Connection) {
         self.connections.insert_connection(now, connection);
     }
@@ -309,7 +313,7 @@ impl Membership {
         self.disconnect_member(session, outbox);
         self.connections.attach_member(connection, session);
         self.notices
-            .insert_member(session, connection.address, Some(standby_version));
+            .insert_member(session, connection.transport_address, Some(standby_version));
         outbox.send_control(connection.id, SplitterMessage::Welcome(Box::new(welcome)));
         // A join that is admitted anew names its earlier session.
         let resume = resume.filter(|resume| resume.session == session);

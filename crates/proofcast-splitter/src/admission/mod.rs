@@ -355,6 +355,7 @@ impl Admission {
                 let connection = Connection {
                     id,
                     address,
+                    transport_address: address,
                     peer_id,
                     session: None,
                     join_digest: None,
@@ -377,6 +378,9 @@ impl Admission {
                     &mut self.membership,
                     outbox,
                 );
+            }
+            ConnectionEvent::GatewayAddress(address) => {
+                self.membership.handle_gateway_address(id, address)
             }
             ConnectionEvent::Closed => self.membership.handle_connection_closed(id, outbox),
             ConnectionEvent::Message(bytes) => {

@@ -131,14 +131,14 @@ impl CoordinatorView<'_> {
             .map_or((active.next_block(), now), |block| {
                 (block.header.block, block.header.sealed_at)
             });
-        let own_address = addresses.select_own_address(Some(join.connection.address));
+        let own_address = addresses.select_own_address(Some(join.connection.transport_address));
         Some(Welcome {
             match_number: record.match_number,
             session: record.session,
             session_key: record.session_key,
             route: Route::from_team_index(team_index),
             epoch: active.create_start(now, own_address, members.member_count()),
-            standbys: addresses.list_standbys(join.connection.address),
+            standbys: addresses.list_standbys(join.connection.transport_address),
             delivery: self.config.delivery.parameters(),
             start_block,
             start_block_sealed_at,

@@ -1,12 +1,15 @@
 //! A gateway can alter, replay and omit every message between a tab and a splitter, and has the session key.
 
+use std::net::SocketAddr;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
 use bytes::Bytes;
 use proofcast_proto::wire::*;
 use proofcast_proto::*;
-use proofcast_splitter::{ConnectionEvent, DurableRecord, Limits, SplitterEvent, StoreEvent};
+use proofcast_splitter::{
+    ConnectionEvent, DurableRecord, Limits, ServerEvent, SplitterEvent, StoreEvent,
+};
 use proofcast_viewer::{ControlEvent, Viewer, ViewerConfig, ViewerEvent, ViewerProtocol};
 
 use crate::network::*;
@@ -208,13 +211,25 @@ fn revoke_stolen_key(network: &mut Network) {
 
 /// Returns the active splitter's replies to `join`, up to its welcome.
 fn send_join(network: &mut Network, join: &[u8]) -> Vec<SplitterMessage> {
+    send_join_through(network, get_viewer_address(1), join)
+}
+
+fn send_join_through(
+    network: &mut Network,
+    gateway: SocketAddr,
+    join: &[u8],
+) -> Vec<SplitterMessage> {
     let opened = ConnectionEvent::Opened {
         address: get_viewer_address(0),
         peer_id: create_identity(0).public_key(),
         queue_delay: Duration::ZERO,
     };
     let (splitter, mut replies) = (&mut network.splitters[0], Vec::new());
-    for event in [opened, ConnectionEvent::Message(join)] {
+    for event in [
+        opened,
+        ConnectionEvent::GatewayAddress(gateway),
+        ConnectionEvent::Message(join),
+    ] {
         splitter.handle_connection(network.now, CONNECTION, event);
     }
     while !matches!(replies.last(), Some(SplitterMessage::Welcome(_))) {
@@ -250,4 +265,36 @@ fn accepts_forged_welcome(network: &Network, welcome: &Welcome) -> bool {
         SplitterMessage::WelcomeSignature(signature),
         SplitterMessage::Welcome(welcome.clone().into()),
     ])
+}
+
+#[test]
+fn tab_that_rejects_a_welcome_is_not_counted() {
+    let mut network = create_network();
+    let mut tab = Tab::new(&network, 1);
+    let welcome = encode_message(send_join(&mut network, &tab.join).last().unwrap());
+    let (splitter, now) = (&mut network.splitters[0], network.now);
+    assert_eq!(splitter.get_status(now).viewer_count, 1);
+    (tab.viewer).handle_control(Time::ZERO, CONNECTION, ControlEvent::Message(&welcome));
+    while let Some(event) = tab.viewer.poll_event() {
+        if let ViewerEvent::SendControl { message, .. } = event {
+            splitter.handle_connection(now, CONNECTION, ConnectionEvent::Message(&message));
+        }
+    }
+    while splitter.poll_event().is_some() {}
+    assert_eq!(splitter.get_status(now).viewer_count, 0);
+}
+
+#[test]
+fn standbys_have_the_address_family_of_the_gateway() {
+    let mut network = create_network();
+    let tab = Tab::new(&network, 1);
+    let [standby, gateway] =
+        ["[2001:db8::1]:7", "[2001:db8::2]:7"].map(|text| text.parse().unwrap());
+    let addresses = vec![get_splitter_address(1), standby];
+    network.splitters[0].handle_server(network.now, 1, ServerEvent::Resolved(addresses));
+    let replies = send_join_through(&mut network, gateway, &tab.join);
+    let Some(SplitterMessage::Welcome(welcome)) = replies.last() else {
+        panic!("the last reply is no welcome");
+    };
+    assert_eq!(welcome.standbys, [standby]);
 }

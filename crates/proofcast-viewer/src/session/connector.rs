@@ -258,6 +258,13 @@ impl Connector {
         }
     }
 
+    /// Makes a running search continue now, because the route to the splitters has changed.
+    pub fn skip_retry_delay(&mut self) {
+        if let Some(search) = &mut self.search {
+            (search.next_attempt_at, search.retry_delay) = (search.start_at, MIN_RETRY_DELAY);
+        }
+    }
+
     pub fn cancel_optional_search(&mut self) {
         if let Some(search) = self.search.take_if(|search| {
             search.is_optional && !search.attempts.iter().any(|attempt| attempt.is_joining)

@@ -158,7 +158,7 @@ impl EpochFollower {
     }
 
     /// A document of another lineage counts only with `accepts_any_lineage`, and while its match lasts.
-    pub fn follow_live_document(
+    fn follow_live_document(
         &mut self,
         now: Time,
         live: &VerifiedLiveDocument,
@@ -212,6 +212,19 @@ impl EpochFollower {
         if let position @ Some(_) = live.end_position {
             events.push(SessionEvent::Stream(StreamUpdate::MatchEnd { position }));
         }
+        events
+    }
+
+    /// As [`Self::follow_live_document`]. A lineage that a splitter has confirmed stays confirmed.
+    pub fn continue_from_live_document(
+        &mut self,
+        now: Time,
+        live: &VerifiedLiveDocument,
+        accepts_any_lineage: bool,
+    ) -> Vec<SessionEvent> {
+        let is_confirmed = self.cached.is_none() && self.is_current_lineage(&live.certificate);
+        let events = self.follow_live_document(now, live, accepts_any_lineage);
+        self.cached.take_if(|_| is_confirmed);
         events
     }
 

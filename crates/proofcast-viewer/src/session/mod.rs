@@ -24,11 +24,11 @@ use proofcast_proto::wire::{
     Signal, SplitterMessage, ViewerMessage, Welcome, decode_message, encode_message,
 };
 use proofcast_proto::{
-    Certificate, ConnectionId, DatagramOutcome, DeliveryParameters, Epoch, PROTOCOL_VERSION,
-    Revocation, Segment, StreamId, Time, VerifiedManifest, millis,
+    Certificate, ConnectionId, DatagramOutcome, DeliveryParameters, Epoch, EpochCertificate,
+    PROTOCOL_VERSION, Revocation, Segment, StreamId, Time, VerifiedManifest, millis,
 };
 
-use crate::api::{PeerTransport, ViewerConfig, ViewerEvent, ViewerState};
+use crate::api::{PeerTransport, ServiceState, ViewerConfig, ViewerEvent, ViewerState};
 use crate::egress::Train;
 use crate::epoch_table::EpochTable;
 use crate::messages::{PingUrgency, Recipient, StreamUpdate, Submission};
@@ -52,6 +52,10 @@ const SUPERSEDED_NOTICES_PER_TEAM: usize = 8;
 /// redirects the viewer sooner.
 const REVOCATION_RECONNECT_DELAY_MS: std::ops::Range<u64> = 500..1_500;
 
+/// A member follows its cache's live document once its splitter has been silent for this long. Most
+/// takeovers are announced sooner.
+const CACHE_FALLBACK_DELAY: std::time::Duration = millis(1_200);
+
 /// The viewer's relation to its splitters. Call [`Self::poll_event`] after each input.
 pub(crate) struct SplitterSession {
     stream: StreamId,
@@ -64,8 +68,7 @@ pub(crate) struct SplitterSession {
     uses_udp: bool,
     connector: Connector,
     media_connections: MediaConnections,
-    /// As of the last pong.
-    is_fallback_refused: bool,
+    service: ServiceState,
     /// `None` before the first admission and after the session has stopped.
     paths: Option<SplitterPaths>,
     follower: EpochFollower,
@@ -75,6 +78,8 @@ pub(crate) struct SplitterSession {
     /// Whether an active splitter has answered a join.
     has_join_answer: bool,
     is_cache_check_finished: bool,
+    /// When the first live document arrived that no manifest has followed.
+    idle_cache_since: Option<Time>,
     /// These precede the events that `connector` holds.
     events: VecDeque<SessionEvent>,
 }
@@ -100,7 +105,7 @@ impl SplitterSession {
                 .and_then(|count| count.try_into().ok()),
             uses_udp: config.peer_transport != PeerTransport::None,
             media_connections: MediaConnections::default(),
-            is_fallback_refused: false,
+            service: ServiceState::default(),
             paths: None,
             follower: EpochFollower::new(config),
             played_match: PlayedMatch::default(),
@@ -108,6 +113,7 @@ impl SplitterSession {
             stop_reason: None,
             has_join_answer: false,
             is_cache_check_finished: !config.has_cache,
+            idle_cache_since: None,
             events: VecDeque::new(),
         }
     }
@@ -146,6 +152,10 @@ impl SplitterSession {
             (None, Some(_)) => ViewerState::Stopped,
             (None, None) => ViewerState::Connecting,
         }
+    }
+
+    pub fn service(&self) -> ServiceState {
+        self.service
     }
 
     pub fn control_connection(&self) -> Option<ConnectionId> {
@@ -304,7 +314,40 @@ impl SplitterSession {
         }
     }
 
-    /// Starts, follows or ends the stream, unless the viewer has a session. Returns whether it follows `live`.
+    /// Returns whether no splitter tells the viewer of the epochs and the end of its stream.
+    pub fn needs_live_document(&self, now: Time) -> bool {
+        self.is_ahead_of_session()
+            || (self.paths())
+                .is_none_or(|paths| paths.get_silence(now) >= Some(CACHE_FALLBACK_DELAY))
+    }
+
+    /// Returns whether the cache has led the viewer to another epoch than that of its session.
+    fn is_ahead_of_session(&self) -> bool {
+        let epoch = self.epochs().current().map(|epoch| epoch.number());
+        (self.paths()).is_some_and(|paths| Some(paths.epoch()) != epoch)
+    }
+
+    /// Returns the epoch of the own group that the viewer follows, if its takeover has not arrived yet.
+    fn get_awaited_epoch(&self) -> Option<EpochCertificate> {
+        let is_awaited = self.is_ahead_of_session() && self.follower.get_cached_match().is_none();
+        Some(
+            self.epochs()
+                .current()
+                .filter(|_| is_awaited)?
+                .certificate()
+                .clone(),
+        )
+    }
+
+    /// Notes a live document. After an outage of its own, a member first gives its group time to answer.
+    fn has_lineage_stalled(&mut self, now: Time) -> bool {
+        self.paths.as_ref().is_none_or(|paths| {
+            (self.idle_cache_since).take_if(|since| *since < paths.manifest_received_at());
+            now - *self.idle_cache_since.get_or_insert(now) >= paths::MAX_TAKEOVER_DELAY
+        })
+    }
+
+    /// Starts, follows or ends the stream, if [`Self::needs_live_document`]. Returns whether it follows `live`.
     pub fn handle_live_document(
         &mut self,
         now: Time,
@@ -313,7 +356,9 @@ impl SplitterSession {
         accepts_any_lineage: bool,
     ) -> bool {
         // A splitter's answer rules out a replay, where a clock that is behind cannot.
-        if self.paths.is_some() || (live.is_postdated(unix_time_s) && !self.has_join_answer) {
+        if !self.needs_live_document(now)
+            || (live.is_postdated(unix_time_s) && !self.has_join_answer)
+        {
             return false;
         }
         self.handle_match_times(now, live.extension.match_times);
@@ -331,8 +376,13 @@ impl SplitterSession {
         {
             self.end_match(None);
         }
-        let may_change_lineage = accepts_any_lineage && !self.played_match.has_ended();
-        let events = (self.follower).follow_live_document(now, live, may_change_lineage);
+        let may_change_lineage =
+            self.has_lineage_stalled(now) && accepts_any_lineage && !self.played_match.has_ended();
+        let events = (self.follower).continue_from_live_document(now, live, may_change_lineage);
+        if self.is_ahead_of_session() {
+            // A pong of the previous epoch must not end the search.
+            self.reconnect_control(now);
+        }
         let is_followed = !events.is_empty();
         if is_followed && is_last {
             self.played_match.mark_ended();
@@ -389,7 +439,8 @@ impl SplitterSession {
         }
     }
 
-    pub fn ping_all_splitters(&mut self) {
+    pub fn handle_address_change(&mut self) {
+        self.connector.skip_retry_delay();
         self.paths
             .iter_mut()
             .for_each(SplitterPaths::ping_all_paths);
@@ -637,7 +688,7 @@ impl SplitterSession {
     }
 
     /// Returns whether `revocation` is valid and new.
-    fn insert_revocation(&mut self, revocation: Revocation) -> bool {
+    pub fn insert_revocation(&mut self, revocation: Revocation) -> bool {
         let is_new = self.follower.insert_revocation(revocation);
         if is_new {
             self.notify_driver(ViewerEvent::KeyRevoked(revocation.subject));
@@ -682,7 +733,7 @@ impl SplitterSession {
         if let Some(verifier) = &mut self.welcome_verifier
             && let Err(error) = verifier.verify_welcome(connection, welcome, self.follower.epochs())
         {
-            self.connector.abandon_join(now, connection, &[]);
+            self.decline_admission(now, connection, welcome);
             return self.notify_driver(ViewerEvent::WelcomeRejected(error));
         }
         let Some(accepted) = self.follower.check_welcome(welcome) else {
@@ -696,7 +747,7 @@ impl SplitterSession {
             && self.played_match.has_ended()
             && !accepted.continues_stream()
         {
-            return self.connector.abandon_join(now, connection, &[]);
+            return self.decline_admission(now, connection, welcome);
         }
         if self.paths().map(SplitterPaths::session_id) != Some(welcome.session) {
             self.end_admission();
@@ -723,17 +774,36 @@ impl SplitterSession {
         self.push_events(events);
     }
 
+    /// Leaves the session that `welcome` has created, which its splitter would count as a viewer.
+    fn decline_admission(&mut self, now: Time, connection: ConnectionId, welcome: &Welcome) {
+        if self.paths().map(SplitterPaths::session_id) != Some(welcome.session) {
+            self.answer_welcome(now, connection, welcome, Signal::Leave);
+        }
+        self.connector.abandon_join(now, connection, &[]);
+    }
+
     /// A splitter with an earlier epoch is told of the current one, so that it steps down or takes a
     /// later one. Its connection stays open until the join times out, which leaves it time for that.
     fn reject_welcome(&mut self, now: Time, connection: ConnectionId, welcome: &Welcome) {
         let Some(notice) = self.follower.create_notice_for_welcome(welcome) else {
-            return self.connector.abandon_join(now, connection, &[]);
+            return self.decline_admission(now, connection, welcome);
         };
+        self.answer_welcome(now, connection, welcome, notice);
+    }
+
+    /// Sends `signal` on `connection`, in the session of a `welcome` that the viewer does not follow.
+    fn answer_welcome(
+        &mut self,
+        now: Time,
+        connection: ConnectionId,
+        welcome: &Welcome,
+        signal: Signal,
+    ) {
         let (mut new_paths, mut datagram) = (SplitterPaths::new(now, welcome), Vec::new());
         let paths = (self.paths.as_mut()).filter(|paths| paths.session_id() == welcome.session);
         paths.unwrap_or(&mut new_paths).seal_message(
             Some(welcome.epoch.address),
-            &Message::Signal(notice),
+            &Message::Signal(signal),
             &mut datagram,
         );
         let event = self.tunnel_datagram(Recipient::SplitterOn(connection), &datagram);
@@ -748,8 +818,11 @@ impl SplitterSession {
         peer_count: usize,
         random: &mut StdRng,
     ) -> DatagramOutcome {
-        let is_successor =
-            |start: &EpochStart| self.follower.epochs().verify_successor(start).is_some();
+        let awaited = self.get_awaited_epoch();
+        let is_successor = |start: &EpochStart| {
+            awaited.as_ref() == Some(&start.certificate)
+                || self.follower.epochs().verify_successor(start).is_some()
+        };
         let Some(notices) = self.channel.handle_segment(now, segment, is_successor) else {
             return DatagramOutcome::Ignored;
         };
@@ -808,10 +881,17 @@ impl SplitterSession {
         peer_count: usize,
         random: &mut StdRng,
     ) {
+        let is_awaited = self.get_awaited_epoch().as_ref() == Some(&start.certificate);
         let Some(paths) = &mut self.paths else { return };
-        let Some(events) = self.follower.follow_takeover(now, start) else {
+        let events = Vec::from_iter(
+            self.follower
+                .follow_takeover(now, start)
+                .into_iter()
+                .flatten(),
+        );
+        if events.is_empty() && !is_awaited {
             return;
-        };
+        }
         let previous_address = paths.active_address();
         let address = match source {
             None => previous_address,
@@ -886,7 +966,7 @@ impl SplitterSession {
             self.update_stream(StreamUpdate::PlaybackReportAcknowledged { sequence });
         }
         if let Some(block) = pong.next_block {
-            if result.is_from_active {
+            if result.is_from_active && !self.is_ahead_of_session() {
                 let (has_started, unsealed_at) = (pong.has_stream_started, result.ping_sent_at);
                 self.update_stream(StreamUpdate::StreamState { has_started });
                 let event =
@@ -899,12 +979,14 @@ impl SplitterSession {
             }
         }
         self.push_events(result.downlink_delay.map(SessionEvent::DownlinkSample));
-        if result.is_from_active
-            && !std::mem::replace(&mut self.is_fallback_refused, pong.is_fallback_refused)
-            && pong.is_fallback_refused
-            && is_tunneled
-        {
-            self.notify_driver(ViewerEvent::Refused(Refusal::FallbackExhausted));
+        if result.is_from_active {
+            if is_tunneled && pong.is_fallback_refused && !self.service.is_fallback_refused {
+                self.notify_driver(ViewerEvent::Refused(Refusal::FallbackExhausted));
+            }
+            self.service = ServiceState {
+                has_stream_started: pong.has_stream_started,
+                is_fallback_refused: pong.is_fallback_refused,
+            };
         }
         if result.has_address_changed {
             self.push_event(SessionEvent::AddressChanged);

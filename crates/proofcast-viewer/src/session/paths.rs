@@ -220,6 +220,11 @@ impl SplitterPaths {
         self.id
     }
 
+    /// The epoch of the last welcome or takeover.
+    pub fn epoch(&self) -> Epoch {
+        self.report.epoch
+    }
+
     pub fn manifest_received_at(&self) -> Time {
         self.manifest_received_at
     }
@@ -275,6 +280,14 @@ impl SplitterPaths {
         } else {
             self.get_pong_delay(now) < PONG_TIMEOUT
         }
+    }
+
+    /// Returns for how long the active splitter has not answered, unless [`Self::is_healthy`].
+    pub fn get_silence(&self, now: Time) -> Option<Duration> {
+        (!self.is_healthy(now)).then(|| match self.is_tunneled() {
+            true => now - self.last_received_at,
+            false => self.get_pong_delay(now),
+        })
     }
 
     /// Returns whether the media has stalled while no standby could announce a takeover, as when the

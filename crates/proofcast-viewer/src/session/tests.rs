@@ -1,3 +1,4 @@
+use proofcast_proto::cache::LiveDocument;
 use proofcast_proto::wire::Ping;
 use proofcast_proto::{
     BlockId, ControlKey, ControlStream, ControlStreamId, MatchNumber, Route, SessionId, Urgency,
@@ -269,6 +270,37 @@ fn session_tunnels_after_the_udp_timeout_until_a_pong_arrives_by_udp() {
 }
 
 #[test]
+fn problem_follows_the_last_pong() {
+    let (mut session, mut status) = (create_admitted_session(), crate::ViewerStatus::default());
+    for (time_ms, is_fallback_refused, expected) in
+        [(0, true, "no uplink"), (20, false, "no media")]
+    {
+        let Signal::Pong(mut pong) = create_pong(poll_pings(&mut session, time_ms)[0].1, 1) else {
+            unreachable!()
+        };
+        pong.is_fallback_refused = is_fallback_refused;
+        send_signal(&mut session, time_ms + 10, Signal::Pong(pong));
+        (status.state, status.service) = (ViewerState::Waiting, session.service());
+        let problem = status.describe_problem(None, Some(Refusal::FallbackExhausted));
+        assert!(problem.unwrap().contains(expected), "{expected}");
+    }
+}
+
+#[test]
+fn address_change_skips_the_retry_delay_of_a_search() {
+    let (mut session, mut random) = (create_joining_session(), create_random(1));
+    session.handle_closed(Time::ZERO, CONNECTION);
+    session.advance_search(Time::ZERO, &mut random);
+    assert_eq!(drain_events(&mut session), []);
+    session.handle_address_change();
+    session.advance_search(Time::ZERO, &mut random);
+    assert!(matches!(
+        drain_events(&mut session)[..],
+        [SessionEvent::Driver(ViewerEvent::Connect { .. })]
+    ));
+}
+
+#[test]
 fn changed_cookie_reports_a_new_address_unless_the_pong_is_replayed() {
     let mut session = create_admitted_session();
     let (_, ping) = poll_pings(&mut session, 0)[0];
@@ -317,4 +349,73 @@ fn expulsions_are_acknowledged_at_a_limited_rate() {
         drain_events(&mut session).len()
     });
     assert_eq!(event_counts, [1, 0, 1]);
+}
+
+/// Returns whether `session` follows a live document of `epoch` in `lineage`.
+fn send_live_document(
+    session: &mut SplitterSession,
+    time_ms: u64,
+    epoch: u32,
+    lineage: u32,
+) -> bool {
+    let (now, block) = (get_time(time_ms), BlockId::new(Epoch(epoch), 0));
+    let EpochCertificate { splitter, key, .. } = create_epoch_start(epoch).certificate;
+    let signer = create_key(SPLITTER_KEY);
+    let document = LiveDocument {
+        certificate: EpochCertificate::issue(
+            get_stream(),
+            &signer,
+            splitter,
+            Epoch(epoch),
+            Epoch(lineage),
+            key,
+        ),
+        match_number: MatchNumber(1),
+        issued_at_unix_s: 0,
+        issued_at: now,
+        delivery: DeliveryParameters::default(),
+        first_block: block,
+        first_position: 0,
+        start_block: block,
+        start_block_sealed_at: now,
+        startup_header: Default::default(),
+        next_block: block,
+        end_position: None,
+        extension: Default::default(),
+    };
+    let body = document.sign(get_stream(), &create_key(EPOCH_KEY));
+    let live = VerifiedLiveDocument::verify(&body, session.epochs().revocations(), 0).unwrap();
+    session.handle_live_document(now, 0, &live, true)
+}
+
+#[test]
+fn member_with_a_silent_splitter_follows_its_cache_and_then_the_takeover() {
+    let mut session = create_admitted_session();
+    let (_, ping) = poll_pings(&mut session, 0)[0];
+    assert!(!send_live_document(&mut session, 1_100, 2, 1));
+    assert!(send_live_document(&mut session, 1_200, 2, 1));
+    send_signal(&mut session, 1_300, create_pong(ping, 1));
+    poll_pings(&mut session, 1_300);
+    assert!(session.is_searching() && session.needs_live_document(get_time(1_300)));
+
+    let takeover = Notice::Takeover(create_epoch_start(2).into());
+    send_notice(
+        &mut session,
+        1_400,
+        &mut create_stream(ControlStreamId([2; 6])),
+        takeover,
+    );
+    assert_eq!(session.paths().unwrap().active_address(), get_address(902));
+    assert!(!session.is_searching() && !session.needs_live_document(get_time(1_400)));
+    assert_eq!(session.follower.get_cached_match(), None);
+}
+
+#[test]
+fn member_takes_another_lineage_from_its_cache_only_if_its_own_stays_silent() {
+    let mut session = create_admitted_session();
+    poll_pings(&mut session, 0);
+    let results =
+        [60_000, 62_900, 63_000].map(|time_ms| send_live_document(&mut session, time_ms, 7, 7));
+    assert_eq!(results, [false, false, true]);
+    assert!(session.is_searching());
 }

@@ -16,14 +16,16 @@ const POLL_INTERVAL_MS = 1000;
 // Each request for the report reads all records of the match from the store.
 const REPORT_POLL_INTERVAL_MS = 5000;
 const REQUEST_TIMEOUT_MS = 8000;
+// A status that takes longer is overdue: a standby may have taken over by then.
+const STALE_TIMEOUT_MS = 1500;
 // Ratios cover this window, because viewers report errored seconds in batches.
 const RATIO_WINDOW_MS = 30_000;
 const MAX_SAMPLE_COUNT = 300;
 const BAN_PAGE_SIZE = 8;
 
 const samples = [];
-// The counters of each process when it last reported, by its address.
-const previousCounters = new Map();
+// The counters and the role of each process when it last reported, and that time, by its address.
+const previousReadings = new Map();
 // The `before` parameter of each page that the operator has opened beyond the newest.
 const banCursors = [];
 // The last rendered data of each list. An unchanged list keeps its focus and text selection.
@@ -65,22 +67,30 @@ async function fetchJson(path, method = "GET") {
   // fetch() refuses a URL that inherits `user:password@` from the page's address.
   const url = new URL(path, location.origin + location.pathname);
   const response = await fetch(url, { method, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  if (!response.ok) throw new Error(await response.text());
+  if (!response.ok) throw Object.assign(new Error(await response.text()), { httpStatus: response.status });
   return response.json();
 }
 
-/** Returns each live group's counter increases since the previous call. */
-function computeIncreases(status) {
-  return listLiveGroups(status).map((group) => {
+/**
+ * Returns the counter increases of each group's active splitter since the sample at `startMs`.
+ * `durationMs` is 0 unless one process was active in both samples, because only that gives a rate.
+ */
+function computeIncreases(status, startMs, endMs) {
+  return listLiveGroups(status).flatMap((group) => {
     const { name, counters, splitters } = group;
     const reporter =
       group === status.group ? splitters[status.splitter_index] : splitters.find(({ state }) => state?.role === "active");
-    const previous = previousCounters.get(reporter.address) ?? counters;
-    previousCounters.set(reporter.address, counters);
+    if (!reporter) return [];
+    const isActive = group !== status.group || status.role === "active";
+    const reading = previousReadings.get(reporter.address);
+    previousReadings.set(reporter.address, { counters, isActive, timeMs: endMs });
+    if (!isActive) return [];
+    const previous = reading?.counters ?? counters;
     const hasRestarted = Object.keys(counters).some((counter) => counters[counter] < previous[counter]);
     const getIncrease = (counter) => counters[counter] - (hasRestarted ? 0 : previous[counter]);
     return {
       name,
+      durationMs: reading?.isActive && reading.timeMs === startMs && !hasRestarted ? endMs - startMs : 0,
       viewerSeconds: getIncrease("viewer_millisecond_count") / 1000,
       erroredSeconds: getIncrease("errored_viewer_second_count"),
       droppedBytes: getIncrease("dropped_feed_byte_count"),
@@ -96,12 +106,22 @@ function computeIncreases(status) {
   });
 }
 
+/** Sums each group's rate of `field` over the time in which that group was measured. */
+function computeRateKbps(groups, increases, field) {
+  const rates = groups.map((group) => {
+    const measured = increases.filter(({ name, durationMs }) => name === group.name && durationMs > 0);
+    return (8 * computeSum(measured, (increase) => increase[field])) / computeSum(measured, ({ durationMs }) => durationMs);
+  });
+  return rates.some(Number.isFinite) ? computeSum(rates.filter(Number.isFinite), (rate) => rate) : NaN;
+}
+
 function recordSample(status) {
   const endMs = performance.now();
+  const startMs = samples.at(-1)?.endMs ?? endMs;
   const sample = {
-    startMs: samples.at(-1)?.endMs ?? endMs,
+    startMs,
     endMs,
-    increases: computeIncreases(status),
+    increases: computeIncreases(status, startMs, endMs),
     viewerCount: computeSum(listLiveGroups(status), (group) => group.viewer_count),
   };
   if (samples.push(sample) > MAX_SAMPLE_COUNT) samples.shift();
@@ -113,7 +133,8 @@ function recordSample(status) {
   sample.errorFreeRatio = computeComplement(getTotal("erroredSeconds"), "viewerSeconds");
   const paidBytes = getTotal("sentBytes") + getTotal("cacheBytes");
   sample.offloadRatio = listLiveGroups(status).some(hasStream) ? computeComplement(paidBytes, "dueBytes") : NaN;
-  const getRateKbps = (field) => (8 * getTotal(field)) / (endMs - recentSamples[0].startMs);
+  const getRateKbps = (field) => computeRateKbps(sample.increases, increases, field);
+  sample.periodMs = endMs - (recentSamples.find((other) => other.increases.length > 0)?.startMs ?? endMs);
   [sample.peerKbps, sample.cacheKbps, sample.sentKbps] = ["peerBytes", "cacheBytes", "sentBytes"].map(getRateKbps);
   sample.viewersByPath = new Map();
   for (const { path, count } of increases.flatMap(({ pathSeconds }) => pathSeconds).filter(({ count }) => count > 0)) {
@@ -150,7 +171,7 @@ function renderPlot(id, field, minimumRange) {
 function renderCards(status, sample) {
   const formatTotal = (field) =>
     formatCount(computeSum(listLiveGroups(status), (group) => group[field] ?? group.counters[field]));
-  const period = `last ${RATIO_WINDOW_MS / 1000} s`;
+  const period = sample.periodMs > 0 ? `last ${Math.max(1, Math.floor(sample.periodMs / 1000))} s` : "no figures yet";
   const paths = [...sample.viewersByPath].sort().map(([path, count]) => `${path} ${formatCount(Math.round(count))}`);
   const sources = `peers ${formatRate(sample.peerKbps)}, cache ${formatRate(sample.cacheKbps)}`;
   renderCard("viewers", formatCount(sample.viewerCount), [`capacity ${formatTotal("viewer_capacity")}`, ...paths].join(" · "));
@@ -250,9 +271,20 @@ function createBanRow(ban) {
   ]);
 }
 
+function renderStale(role, cause) {
+  renderRole("critical", role);
+  renderAlerts([["critical", `These figures are stale. ${cause}`]]);
+  getElement("drain").disabled = true;
+  document.body.classList.add("stale");
+}
+
 async function refreshStatus() {
+  // A request also waits while the browser asks for the token, so this does not blame the splitter.
+  const renderOverdue = () => renderStale("unknown", "The splitter’s status is overdue.");
+  const timer = setTimeout(renderOverdue, STALE_TIMEOUT_MS);
+  let status;
   try {
-    const status = await fetchJson("api/status");
+    status = await fetchJson("api/status");
     renderHeader(status);
     const sample = recordSample(status);
     renderAlerts(listAlerts(status, sample.droppingGroupNames));
@@ -261,9 +293,13 @@ async function refreshStatus() {
     renderList("teams", status.teams, createTeamRow);
     document.body.classList.remove("stale");
   } catch (error) {
-    renderRole("critical", "unreachable");
-    renderAlerts([["critical", `The splitter does not answer, so these figures are stale: ${error.message}`]]);
-    document.body.classList.add("stale");
+    if (status || error instanceof SyntaxError) renderStale("unknown", `This page cannot show the status; reload it: ${error.message}`);
+    else if (error.httpStatus === 401) renderStale("unauthorized", "The admin token is missing or wrong; reload this page to enter it.");
+    else if (error.httpStatus) renderStale("unknown", `The request has failed with HTTP status ${error.httpStatus}: ${error.message}`);
+    else if (error.name === "TimeoutError") renderOverdue();
+    else renderStale("unreachable", `The splitter does not answer: ${error.message}`);
+  } finally {
+    clearTimeout(timer);
   }
 }
 

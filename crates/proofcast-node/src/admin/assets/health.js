@@ -10,6 +10,7 @@ const READINESS_LABELS = {
   ready: "ready",
   loading_bans: "loading bans",
   starting: "starting",
+  catching_up: "catching up",
   no_epoch: "no epoch",
   no_members: "no members",
   no_feed: "no feed",
@@ -72,6 +73,7 @@ export function listAlerts(status, droppingGroupNames) {
       : ["warning", "its state is unknown, because the store’s directory is not being updated"];
     addGroupAlert(last_status.name, alert);
   }
+  if (status.is_unreachable) addGroupAlert(status.group.name, ["critical", "viewers cannot reach the active splitter"]);
   if (status.role === "standby") {
     alerts.push(["info", "This is a standby. The active splitter has this group’s delivery figures."]);
   }

@@ -19,6 +19,7 @@ impl JoinRequest {
             connection: Connection {
                 id: ConnectionId(number.into()),
                 address: ([10, 0, high, low], 1).into(),
+                transport_address: ([10, 0, high, low], 1).into(),
                 peer_id: MemberRecord::create_numbered(number).peer_id,
                 session: None,
                 join_digest: None,

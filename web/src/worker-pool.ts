@@ -1,0 +1,48 @@
+// Starts viewers in workers. A released worker serves the next start, which then needs nothing from
+// the page's server, so an option can be changed while that server is down.
+
+import type { AttachOptions, ViewerStatus } from "../package/proofcast.js";
+import type { PageMessage, WorkerMessage } from "./messages.js";
+
+// Also lets the WebSocket deliver the viewer's leave.
+const IDLE_TIMEOUT_MS = 1000;
+
+/** Each with the timer that terminates it. */
+const idleWorkers = new Map<Worker, ReturnType<typeof setTimeout>>();
+
+/** Resolves to the worker and the first status of its viewer. */
+export async function startWorker(options: AttachOptions): Promise<[Worker, ViewerStatus]> {
+  const [worker = new Worker(new URL("./proofcast-worker.js", import.meta.url), { type: "module" })] = idleWorkers.keys();
+  clearTimeout(idleWorkers.get(worker));
+  const hasModule = idleWorkers.delete(worker);
+  try {
+    const firstStatus = new Promise<ViewerStatus>((resolve, reject) => {
+      worker.onerror = () => reject(new Error("cannot load proofcast-worker.js from this page's origin"));
+      worker.onmessage = ({ data }: MessageEvent<WorkerMessage>) => {
+        if (data.kind === "started") resolve(data.status);
+        if (data.kind === "failure") reject(new Error(data.message));
+      };
+    });
+    const postStart = (module?: WebAssembly.Module) => worker.postMessage({ kind: "start", module, options } satisfies PageMessage);
+    const [status] = await Promise.all([firstStatus, hasModule ? postStart() : compileModule().then(postStart)]);
+    return [worker, status];
+  } catch (error) {
+    worker.terminate();
+    throw error;
+  }
+}
+
+/** Makes the worker's viewer leave. */
+export function releaseWorker(worker: Worker): void {
+  worker.onmessage = null;
+  worker.postMessage({ kind: "leave" } satisfies PageMessage);
+  const timer = setTimeout(() => idleWorkers.delete(worker) && worker.terminate(), IDLE_TIMEOUT_MS);
+  idleWorkers.set(worker, timer);
+}
+
+async function compileModule(): Promise<WebAssembly.Module> {
+  const response = await fetch(new URL("./proofcast.wasm", import.meta.url)).catch((cause: unknown) => {
+    throw new Error("cannot load proofcast.wasm; this page's origin is unreachable, or is not in connect-src", { cause });
+  });
+  return WebAssembly.compileStreaming(response);
+}

@@ -1,0 +1,64 @@
+// The dashboard of a real splitter. Where a test needs exact figures, it edits the status in flight.
+
+import assert from "node:assert/strict";
+import { after, afterEach, before, beforeEach, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Broadcast, createClip } from "./broadcast.js";
+import { VIEWPORT, launchBrowser, waitForText } from "./tab.js";
+
+describe("the dashboard", () => {
+  const broadcast = new Broadcast();
+  let browser, page;
+
+  const openDashboard = () => page.goto(`http://${broadcast.splitters[0].admin}/`);
+
+  before(async () => {
+    await broadcast.start(createClip(broadcast.directory));
+    browser = await launchBrowser();
+  });
+  beforeEach(async () => (page = await browser.newPage({ viewport: VIEWPORT })));
+  afterEach(() => page.close());
+  after(async () => {
+    await browser?.close();
+    await broadcast.stop();
+  });
+
+  test("leaves its time as a standby out of the rates", async () => {
+    const status = await broadcast.getSplitterStatus(0);
+    let takeoverTimeMs = Infinity;
+    await page.route("**/api/status", (route) => {
+      const activeMs = Math.max(0, performance.now() - takeoverTimeMs);
+      // 40 Mb/s
+      status.group.counters.peer_byte_count = 5000 * activeMs;
+      return route.fulfill({ json: { ...status, role: activeMs > 0 ? "active" : "standby" } });
+    });
+    await openDashboard();
+    await waitForText(page, "#role", /standby/);
+    await sleep(4000);
+    const standbyText = await page.textContent("#offload p");
+    takeoverTimeMs = performance.now();
+    await sleep(4500);
+    const rate = Number(/peers ([\d.]+)/.exec(await page.textContent("#offload p"))[1]);
+    assert.ok(rate > 34 && rate < 46, `the rate is ${rate} Mb/s, expected 40`);
+    assert.match(standbyText, /peers –/);
+  });
+
+  test("names a rejected token", async () => {
+    await page.route("**/api/status", (route) => route.fulfill({ status: 401 }));
+    await openDashboard();
+    await waitForText(page, "#alerts", /stale/);
+    assert.match(await page.textContent("#alerts"), /token is missing or wrong/);
+    assert.equal(await page.textContent("#role"), "unauthorized");
+  });
+
+  test("stops calling a frozen splitter active within 3 s", async () => {
+    await openDashboard();
+    await waitForText(page, "#role", /^active$/);
+    broadcast.splitters[0].process.kill("SIGSTOP");
+    await page.waitForFunction((deadlineMs) => Date.now() > deadlineMs, Date.now() + 3000);
+    assert.equal(await page.textContent("#role"), "unknown");
+    broadcast.splitters[0].process.kill("SIGCONT");
+    await waitForText(page, "#role", /active|standby/);
+  });
+});
