@@ -29,7 +29,9 @@ outage for a stream without timestamps. The last played packet and its continuit
 
 ## Left
 - In a byte-exact loop, a lag of over half the period looks like a lead. A viewer that has not played across the seam cannot order the packets before it.
-- A stream without timestamps can still rewind a viewer that has played none of the new epoch's packets.
+- A stream without timestamps can still rewind a new viewer into a gap of [its history](separate-encoder-freezes-new-viewer.md), if the new feed lags.
+
+The schedules first exempted a viewer's first block from the count of gaps. A discontinuity in it now counts, and the exemption is gone.
 
 ## A regression of this fix
 

@@ -89,6 +89,11 @@ impl FailureDetector {
         voters.any(|voter| voter.silent_until > Some(self.alive_at))
     }
 
+    /// Returns when the newest manifest was sealed that viewers have, if they report a silence.
+    pub fn find_last_delivery_time(&self) -> Option<Time> {
+        (self.has_replies() && self.shown_sealed_at > Time::MIN).then_some(self.shown_sealed_at)
+    }
+
     /// Yields the probed viewers that have never replied.
     pub fn list_silent_viewers(&self) -> impl Iterator<Item = SessionId> {
         let voters = self.sample.iter().flat_map(|sample| &sample.voters);

@@ -106,10 +106,16 @@ impl Standby {
 
     /// Returns the position at which to continue the stream. Viewers drop the bytes that they have played.
     pub fn get_resume_position(&self, timeline: &Timeline) -> u64 {
-        self.progress.get_resume_position().unwrap_or_else(|| {
+        let position = self.progress.get_resume_position().unwrap_or_else(|| {
             let time = self.detector.alive_at() - SILENCE_TIMEOUT;
             convert_to_position(timeline.packets().find_index(time))
-        })
+        });
+        // A leader whose datagrams are lost goes on sealing, and takes those blocks for delivered.
+        let delivered_at = self.detector.find_last_delivery_time();
+        (self.progress.list_blocks())
+            .take_while(|block| delivered_at.is_some_and(|time| block.sealed_at >= time))
+            .map(|block| block.manifest.header().position)
+            .fold(position, u64::min)
     }
 
     /// Returns the index up to which the leader may have sealed, and by when, unless its viewers

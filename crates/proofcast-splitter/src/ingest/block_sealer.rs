@@ -31,7 +31,7 @@ const RATE_WINDOW_COUNT: u32 = 3;
 pub struct BlockSealer {
     /// The first packet of the next block. It is past the timeline's end while a lagging feed catches up.
     next_index: u64,
-    /// The timeline's end at the takeover. Only packets before it can lack their payloads.
+    /// The timeline's end at the takeover. Only packets before it, and expired ones, can lack their payloads.
     inherited_end_index: u64,
     /// Whether those waited for a lagging feed. Viewers have then waited too, so no deadline applies.
     has_awaited_payload: bool,

@@ -226,6 +226,54 @@ fn takeover_keeps_every_packet_that_the_active_splitter_held_back() {
     }
 }
 
+#[test]
+fn timeline_is_not_delayed_by_the_length_of_a_cut_from_its_only_feed() {
+    for cut_step_count in [400, 700, 1_000] {
+        let get_number = |index, step| (index == 1 || (index == 0 && step < 300)).then_some(step);
+        let mut group = Group::new();
+        group.run_until(300, get_number);
+        group.connected_step = 300 + cut_step_count;
+        group.run_until(group.connected_step + 200, get_number);
+        assert!(group.output.is_sorted_by(|a, b| a < b));
+        let delay = group.step - group.output.last().unwrap();
+        assert!(
+            delay <= 250,
+            "delay of {delay} steps after a cut of {cut_step_count}"
+        );
+    }
+}
+
+/// Known bug (LOSS-12): the stream does not stall for over 2.2 s to repair a single loss.
+#[test]
+#[should_panic(expected = "the loss was not repaired")]
+fn single_loss_is_repaired_from_a_standby_that_lags_by_three_seconds() {
+    let mut group = Group::new();
+    group.run_until(1_500, |index, step| {
+        (step.checked_sub(*[0, 300].get(index)?)).filter(|_| (index, step) != (0, 800))
+    });
+    assert!(group.output.contains(&1_000));
+    assert!(group.output.contains(&800), "the loss was not repaired");
+}
+
+/// Known bug (WRONG-6): a first loss that shows in no counter and no silence is sealed before a
+/// lagging standby has reported those packets.
+#[test]
+#[should_panic(expected = "the loss was neither repaired nor marked")]
+fn first_loss_without_a_sign_is_repaired_or_marked() {
+    let mut group = Group::new();
+    group.run_until(1_200, |index, step| match index {
+        0 => Some(step + if step < 800 { 0 } else { 16 }),
+        1 => step.checked_sub(100),
+        _ => None,
+    });
+    assert!(group.output.contains(&1_000));
+    let loss_index = group.ingests[0].timeline().packets().last_loss_index();
+    assert!(
+        group.output.contains(&800) || loss_index.is_some(),
+        "the loss was neither repaired nor marked"
+    );
+}
+
 impl Group {
     fn new() -> Self {
         let ingests = [(); 3].map(|()| Ingest::new());

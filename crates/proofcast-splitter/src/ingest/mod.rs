@@ -501,11 +501,17 @@ impl Ingest {
             .get_packet(selection.index)?;
         let (mut summary, arrived_at) = (packet.summary, packet.time);
         let payload = (packet.payload.clone())
-            .or_else(|| self.fetcher.find_payload(&self.feeds, summary.fingerprint))?;
+            .or_else(|| self.fetcher.find_payload(&self.feeds, summary.fingerprint));
+        // The sealer skips an expired packet, so it needs only its position.
+        if payload.is_none() && !selection.is_expired {
+            return None;
+        }
         let is_first = self.timeline.packets().end_index() == 0;
         // Another feed may have supplied the packets whose loss shows only here.
-        let is_repaired =
-            || split_packets(&payload).all(|packet| self.timeline.is_continued_by(packet));
+        let is_repaired = || {
+            split_packets(payload.as_deref().unwrap_or_default())
+                .all(|packet| self.timeline.is_continued_by(packet))
+        };
         summary.boundary = match selection.continuity {
             _ if is_first => Boundary::Clean,
             Continuity::Contiguous => Boundary::Clean,
@@ -516,7 +522,7 @@ impl Ingest {
         self.timeline.push_packet(LoggedPacket {
             summary,
             time: selection.due_at,
-            payload: Some(payload),
+            payload,
         });
         self.selector.record_append(selection, &self.feeds);
         let timeline = self.timeline.packets();

@@ -12,7 +12,7 @@ use super::feed_buffer::{Continuation, FeedBuffer};
 use super::packet_log::{Boundary, PacketLog};
 use super::substitute::Substitute;
 use super::timeline_lock::Skew;
-use super::{ARRIVAL_JITTER, FEED_TIMEOUT, MAX_SKEW, REPORTER_TIMEOUT};
+use super::{ARRIVAL_JITTER, FEED_TIMEOUT, INITIAL_BACKLOG, MAX_SKEW, REPORTER_TIMEOUT};
 use proofcast_proto::{Time, millis};
 
 /// The longest lag for which a single loss stalls the stream. With detection and delivery it stays
@@ -49,6 +49,8 @@ pub type Feeds = BTreeMap<Source, FeedBuffer>;
 #[derive(Default)]
 pub struct SourceSelector {
     waited_until: Option<Time>,
+    /// Since when the next packet has been held back.
+    waiting_since: Option<Time>,
     own_loss_at: Option<Time>,
     /// From the first to the last of the recurring losses that reached the timeline.
     loss_period: Option<Range<Time>>,
@@ -80,6 +82,8 @@ pub struct Selection {
     /// How much later that is than the feed's skew predicted.
     pub delay: Skew,
     pub continuity: Continuity,
+    /// Whether it was too old to play before any wait for it began, as after a cut from its feed.
+    pub is_expired: bool,
 }
 
 /// How a packet relates to the one before it, in ascending order of uncertainty.
@@ -188,19 +192,23 @@ impl SourceSelector {
         if continuity != Continuity::Contiguous && !is_corroborated {
             self.loss_period = Some(now - self.get_loss_duration(now)..now);
         }
-        let due_at =
-            (self.waited_until).map_or(due_at, |until| due_at.max(until - MAX_COUNTED_WAIT));
+        // Otherwise one short wait would delay the timeline by the whole outage.
+        let is_expired = self.get_wait_start(now) - due_at > INITIAL_BACKLOG;
+        let due_at = (self.waited_until.filter(|_| !is_expired))
+            .map_or(due_at, |until| due_at.max(until - MAX_COUNTED_WAIT));
         Decision::Append(Selection {
             source,
             index: best.index,
             due_at,
             delay: Skew::between(due_at, best.get_timeline_time()),
             continuity,
+            is_expired,
         })
     }
 
     /// Notes that the packet of `selection` is now the timeline's last.
     pub fn record_append(&mut self, selection: &Selection, feeds: &Feeds) {
+        self.waiting_since = None;
         // A standby's feed may continue with another programme after any gap.
         let may_leave_own_stream = selection.continuity == Continuity::NewSource
             || (selection.continuity != Continuity::Contiguous
@@ -227,12 +235,19 @@ impl SourceSelector {
 
     /// Notes that a due packet is held back at `now`.
     pub fn record_wait(&mut self, now: Time) {
+        self.waiting_since = Some(self.get_wait_start(now));
         self.waited_until = Some(now);
     }
 
     /// Notes that the own feed has lost packets.
     pub fn record_own_loss(&mut self, now: Time) {
         self.own_loss_at = Some(now);
+    }
+
+    fn get_wait_start(&self, now: Time) -> Time {
+        (self.waiting_since)
+            .filter(|_| self.waited_until >= Some(now - MAX_COUNTED_WAIT))
+            .unwrap_or(now)
     }
 
     fn select_recovered_feed(
@@ -248,6 +263,7 @@ impl SourceSelector {
             due_at: feeds[&Source::Own].packets().get_packet(index)?.time,
             delay: Skew::default(),
             continuity: Continuity::NewSource,
+            is_expired: false,
         })
     }
 

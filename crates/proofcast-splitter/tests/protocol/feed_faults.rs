@@ -53,6 +53,25 @@ fn standby_fills_its_own_gap_before_it_takes_over() {
 }
 
 #[test]
+fn successor_sends_again_what_was_sealed_while_udp_was_blocked() {
+    let mut network = Network::start();
+    let cut_position = network.source.len() as u64;
+    network.is_dropped =
+        |datagram| [datagram.source, datagram.destination].contains(&get_splitter_address(0));
+    network.drops_connection_attempts = true;
+    network.run_for(5_000);
+    let first_position =
+        (network.datagrams.iter()).find_map(|datagram| match datagram.notices.first()? {
+            Notice::Takeover(start) => Some(start.first_position),
+            _ => None,
+        });
+    assert!(
+        first_position.is_some_and(|position| position <= cut_position),
+        "resumed at {first_position:?} after a cut at {cut_position}"
+    );
+}
+
+#[test]
 fn successor_whose_feed_lags_by_seconds_repeats_nothing() {
     let mut network = Network::start();
     network.feed_lags[1] = Some(7_000 / CHUNK_INTERVAL_MS as usize);

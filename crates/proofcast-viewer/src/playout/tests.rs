@@ -1,3 +1,5 @@
+use proofcast_media::split_packets;
+use proofcast_proto::wire::Landmark;
 use rand::seq::SliceRandom;
 
 use super::*;
@@ -125,5 +127,60 @@ fn successor_that_gives_played_packets_other_positions_neither_repeats_nor_drops
             let played = play_successor(first_position, 1..5, has_discontinuity);
             assert!(played == expected, "{first_position}, {has_discontinuity}");
         }
+    }
+}
+
+/// Returns a block of 170 ms whose packets have only payloads.
+fn create_untimed_block(sequence: u32, sealed_at_ms: u64) -> proofcast_proto::SealedBlock {
+    let mut block = create_block(sequence, sealed_at_ms);
+    block.header.age_ms = 170;
+    let mut media = block.media.to_vec();
+    for packet in media.chunks_mut(proofcast_proto::PACKET_SIZE) {
+        packet[..4].copy_from_slice(&[0x47, 0x01, 0x00, 0x10]);
+    }
+    seal_block(block.header, media)
+}
+
+#[test]
+fn new_viewer_of_a_stream_without_timestamps_skips_what_preceded_its_join() {
+    // Without a lag the times give the order. With one, only the history does.
+    for (lag_ms, history_sequences) in [(0, 0..0), (5_000, 0..20)] {
+        let (mut playout, mut fixture) = (Playout::default(), Fixture::new(0));
+        playout.start_at(Time::ZERO, get_block_id(20), None);
+        let landmarks = Vec::from_iter(history_sequences.map(|sequence| {
+            let block = create_untimed_block(sequence, 0);
+            Landmark {
+                position: block.header.position,
+                fingerprint: Fingerprint::new(split_packets(&block.media).next().unwrap()),
+            }
+        }));
+        playout.set_history(
+            Epoch(1),
+            StreamHistory {
+                landmarks,
+                ..Default::default()
+            },
+        );
+        fixture.store_block(&create_untimed_block(20, 3_400), DATA_MASK);
+        play_media(&mut playout, &fixture, 3_400);
+        (fixture.epochs).push_epoch(
+            get_time(3_500),
+            create_epoch(2),
+            (&create_epoch_start(2)).into(),
+            Time::ZERO,
+        );
+        let mut played = Vec::new();
+        for sequence in 12..22 {
+            let time_ms = lag_ms + u64::from(sequence) * 170;
+            let mut block = create_untimed_block(sequence, time_ms);
+            block.header.block = BlockId::new(Epoch(2), sequence - 12);
+            block.header.position += 90 * BLOCK_SIZE as u64;
+            fixture.store_block(&seal_block(block.header, block.media.to_vec()), DATA_MASK);
+            played.extend(play_media(&mut playout, &fixture, time_ms.max(3_500)).0);
+        }
+        assert!(
+            played == create_untimed_block(21, 0).media,
+            "lag of {lag_ms} ms"
+        );
     }
 }

@@ -1,0 +1,13 @@
+# A successor resumed after blocks that no viewer had
+
+Found by a model tester with `random_fault_run.py`. With UDP blocked at the active splitter, viewers lost up to 573 packets (1.4 s).
+
+**Cause.** That splitter goes on sealing, and its heartbeats call each block delivered after 450 ms. The successor resumed there.
+
+**Invariant.** A successor resumes no later than the newest block that the probed viewers have shown.
+
+**Fix.** `Standby::get_resume_position` takes the earlier of the two positions. After a crash the heartbeat's is the earlier one, as before.
+
+**Test.** `successor_sends_again_what_was_sealed_while_udp_was_blocked`.
+
+**Left.** With few viewers this takeover takes about 2 s, so the oldest blocks can pass their play deadline. Viewers count them.
