@@ -10,4 +10,5 @@ Found by a model tester with `random_fault_run.py`. With UDP blocked at the acti
 
 **Test.** `successor_sends_again_what_was_sealed_while_udp_was_blocked`.
 
-**Left.** With few viewers this takeover takes about 2 s, so the oldest blocks can pass their play deadline. Viewers count them.
+**Left.** With few viewers this takeover takes 2 to 3 s, so the oldest blocks pass their play deadline. Viewers count them.
+On other seeds, at a load average of 90 on 32 cores, they still lost up to 505 packets, so the gain on real processes is not shown.

@@ -131,6 +131,21 @@ fn standby_that_was_cut_off_for_longer_than_its_buffer_continues_exactly() {
     }
 }
 
+/// Known bug (LOSS-13): a loop's first seam coincides with the cut and the outage of the standby's feed.
+#[test]
+#[should_panic(expected = "stall of")]
+fn cut_at_the_first_seam_of_a_loop_causes_no_long_stall() {
+    let mut broadcast = Broadcast::start([&CLIPS[6].1; 2], [0, 0], 90);
+    broadcast.network.drops_server_messages = true;
+    for (loss_ratio, duration_ms) in [(1.0, 1_000), (0.0, 14_000)] {
+        broadcast.feeds[1].loss_ratio = loss_ratio;
+        broadcast.run_for(duration_ms);
+    }
+    broadcast.network.active_index = 1;
+    broadcast.run_for(4_000);
+    broadcast.assert_intact_output(1_200, 1);
+}
+
 #[test]
 fn standby_without_a_feed_seals_the_feed_of_the_splitter_that_it_replaced() {
     run_on_each_clip([0, 0], |broadcast| {
