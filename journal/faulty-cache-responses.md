@@ -11,3 +11,7 @@ Found by model testers. The invariant: one bad response costs no media while ano
 | nginx marked status 416 `immutable` | It keeps the stored response's headers. | It adds `no-store`, which takes precedence. | `nginx_fetches_each_block_once_and_follows_a_failover` |
 
 Cost: six TLS handshakes for a viewer without UDP whose cache is late, and a second origin fetch of a block that is retried. An entry for each alias was rejected, because any client could then send all its requests to the origin.
+
+## Open: loss in a takeover without members
+
+After the fixes, six pauses gave gaps of 1.5 to 2.5 s and no loss, but another run lost 27 packets at every viewer. With no member to confirm the failure, the takeover took 1.3 to 1.9 s, and the successor dropped the part of its backlog that was past the play deadline. That is mostly media which had been played, and probably explains the loss. Expected failure: `takeover_without_members_drops_no_media_of_cache_viewers`.

@@ -16,10 +16,12 @@ The first alone passes the script, but not a single group, or one that is cut of
 
 Rejected: sending the age of the end, which the viewer compares with its own uptime. It needs no wall clocks, but a monotonic clock stops in a suspend, so a laptop would join next week's match. Also rejected: renumbering at the splitter, which loses the viewer that moves on to another group.
 
+Seed 294 of the schedules then failed. We first blamed the open case below. The viewer was in fact still holding its cache's media, and so had no number to correct. It now discards that media.
+
 ## Tests
 
-`group_that_missed_an_end_and_a_start_ends_only_the_viewers_of_the_earlier_match`, `viewer_keeps_its_match_in_a_group_that_missed_the_start`, `every_viewer_ends_with_its_match_under_random_faults`
+`cache_viewer_discards_held_media_that_has_the_number_of_an_ended_match`, `group_that_missed_an_end_and_a_start_ends_only_the_viewers_of_the_earlier_match`, `viewer_keeps_its_match_in_a_group_that_missed_the_start`, `every_viewer_ends_with_its_match_under_random_faults`
 
 ## Cost
 
-Three appended message variants, and one more read in each poll of the store. The command's clock is compared with the splitter's, but only for viewers that were admitted in an outage. One that began within 2 s of the end may still end. So does one that was admitted between matches, if its group learns of the end before the next start (seed 294); the schedule allows that.
+Three appended message variants, and one more read in each poll of the store. The command's clock is compared with the splitter's, but only for viewers that were admitted in an outage. One that began within 2 s of the end may still end. So does one that was admitted between matches, if its group learns of the end before the next start. That is open: `viewer_that_a_stale_group_admits_between_matches_plays_the_next` is its expected failure.

@@ -397,6 +397,46 @@ fn group_that_missed_an_end_and_a_start_ends_only_the_viewers_of_the_earlier_mat
     assert_eq!(broadcast.get_status(0).group.counters.admission_count, 2);
 }
 
+/// Returns the final state of a viewer that starts after an end, `delay_ms` before its group learns of that.
+fn run_late_viewer(
+    reaches_splitters: bool,
+    has_next_match_started: bool,
+    delay_ms: u64,
+) -> ViewerState {
+    let mut broadcast = Broadcast::start(1, true);
+    broadcast.has_store = [false; 2];
+    broadcast.toggle_match();
+    broadcast.run_for(4_000);
+    if has_next_match_started {
+        broadcast.toggle_match();
+    }
+    let index = broadcast.add_viewer(reaches_splitters);
+    broadcast.run_for(delay_ms);
+    broadcast.has_store = [true; 2];
+    broadcast.run_for(8_000);
+    if !has_next_match_started {
+        broadcast.toggle_match();
+    }
+    broadcast.run_for(6_000);
+    broadcast.get_viewer_state(index)
+}
+
+#[test]
+fn cache_viewer_discards_held_media_that_has_the_number_of_an_ended_match() {
+    assert_eq!(run_late_viewer(false, true, 500), ViewerState::Watching);
+}
+
+/// See journal/stale-group-ends-next-match.md.
+#[test]
+#[should_panic(expected = "the viewer exits instead of waiting")]
+fn viewer_that_a_stale_group_admits_between_matches_plays_the_next() {
+    assert_eq!(
+        run_late_viewer(true, false, 2_000),
+        ViewerState::Watching,
+        "the viewer exits instead of waiting"
+    );
+}
+
 #[test]
 fn viewer_keeps_its_match_in_a_group_that_missed_the_start() {
     let mut broadcast = Broadcast::start(1, false);
@@ -666,6 +706,34 @@ fn report_without_an_acknowledgement_counts_at_one_process() {
         Some(0),
         "WRONG-10: seconds count twice"
     );
+}
+
+/// See journal/faulty-cache-responses.md.
+#[test]
+#[should_panic(expected = "cache_only_failover_gap")]
+fn takeover_without_members_drops_no_media_of_cache_viewers() {
+    for (has_store, delay_ms) in [(true, 4_000), (true, 4_350), (true, 4_700), (false, 4_000)] {
+        let mut broadcast = Broadcast::start(1, true);
+        let index = broadcast.add_viewer(false);
+        broadcast.has_store = [has_store; 2];
+        broadcast.run_for(delay_ms);
+        broadcast.network.active_index = 1;
+        broadcast.run_for(6_000);
+        let counters = broadcast.network.viewers[index]
+            .viewer
+            .get_status()
+            .counters;
+        let dropped_count = broadcast
+            .get_status(1)
+            .group
+            .counters
+            .dropped_feed_byte_count;
+        assert_eq!(
+            (counters.skipped_chunk_count, dropped_count),
+            (0, 0),
+            "cache_only_failover_gap"
+        );
+    }
 }
 
 /// See journal/two-feeds-under-one-name.md.

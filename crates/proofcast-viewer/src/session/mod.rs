@@ -661,6 +661,12 @@ impl SplitterSession {
     }
 
     fn handle_match_times(&mut self, now: Time, times: MatchTimes) {
+        // The media that the viewer still holds may be that of the match which has ended.
+        if let (None, Some((number, _))) = (self.played_match.number(), times.running_match) {
+            self.follower
+                .record_ended_match(proofcast_proto::MatchNumber(number.0.saturating_sub(1)));
+            self.check_cached_stream(now);
+        }
         if self.played_match.handle_times(times) {
             self.restart_join(now);
         }
