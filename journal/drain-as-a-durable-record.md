@@ -9,3 +9,5 @@ Found by model testers. The invariant: the operator's latest command counts.
 | An undrain does not cancel a pending redirect. | Not reproducible any more: since failed-move-stopped-relaying.md, a move that fails ends in the own group. | None | `team_keeps_its_relays_while_a_drain_fails_and_its_members_after_an_undrain` |
 
 Cost: a drain request takes up to 0.5 s. A group that crashes during its drain is not listed.
+
+Open, from a model tester's reading: an earlier build writes no record. So after a drain, a rollback and an undrain, the next upgrade drains the group again. It has no test.
