@@ -30,3 +30,9 @@ A duplicate still passes if it cannot be told from legal data: one packet of eac
 ## Cost
 
 Filler and the first seam of a short loop wait up to 150 ms. Each packet is hashed twice.
+
+## Regression: lost filler
+
+A model tester found that the filter dropped filler of a lossless feed in datagrams of 1,450 bytes (`duplicate_filter_drops_unaligned_filler`).
+A header that spanned two datagrams was counted in neither, so the counters looked broken. The seeds had only sizes divisible by 4.
+`ContinuityState` now completes that header from the next datagram. The two tests `*_with_headers_across_datagrams_passes_unchanged` cover it.

@@ -46,6 +46,28 @@ struct QueuedDatagram {
     packets: Vec<CountedPacket>,
     /// Whether two adjacent packets have the same payload.
     has_filler: bool,
+    /// The offset of the first packet that begins in `bytes`.
+    sync_offset: usize,
+    partial_header: Option<PartialHeader>,
+}
+
+/// The 1 to 3 bytes of a packet header with which a datagram ends.
+#[derive(Clone, Debug)]
+struct PartialHeader {
+    bytes: Vec<u8>,
+    /// The count of bytes from the end of the datagram to the next packet.
+    remaining_size: usize,
+}
+
+impl PartialHeader {
+    /// Returns the PID and continuity counter, if `datagram` has the alignment to complete the header.
+    fn decode_counter(&self, datagram: &QueuedDatagram) -> Option<(u16, u8)> {
+        if datagram.sync_offset != self.remaining_size.min(datagram.bytes.len()) {
+            return None;
+        }
+        let packet = [&self.bytes[..], &datagram.bytes[..datagram.sync_offset]].concat();
+        decode_continuity_counter(*packet.first_chunk()?)
+    }
 }
 
 /// A packet that begins in a datagram and advances its continuity counter.
@@ -75,6 +97,14 @@ impl DuplicateFilter {
             .clone()
             .zip(payloads.skip(1))
             .any(|(first, second)| first == second);
+        let partial_header = bytes[offset..]
+            .chunks(stride)
+            .next_back()
+            .filter(|packet| packet.len() < 4)
+            .map(|packet| PartialHeader {
+                bytes: packet.to_vec(),
+                remaining_size: stride - packet.len(),
+            });
         self.packet_history.expire_entries(now);
         self.history.expire_entries(now);
         self.queue.push_back(QueuedDatagram {
@@ -83,6 +113,8 @@ impl DuplicateFilter {
             arrival_time: now,
             packets: packets.collect(),
             has_filler,
+            sync_offset: offset,
+            partial_header,
         });
     }
 
@@ -113,8 +145,8 @@ impl DuplicateFilter {
                 self.history
                     .insert(datagram.fingerprint, datagram.arrival_time);
                 self.last_fingerprint = Some(datagram.fingerprint);
-                self.counters.record_datagram(&datagram);
             }
+            self.counters.record_datagram(&datagram);
             return Some(datagram.bytes);
         }
     }
@@ -200,7 +232,10 @@ enum Continuity {
 
 /// The latest packet of each PID.
 #[derive(Clone, Debug, Default)]
-struct ContinuityState(BTreeMap<u16, PidState>);
+struct ContinuityState {
+    pids: BTreeMap<u16, PidState>,
+    partial_header: Option<PartialHeader>,
+}
 
 #[derive(Clone, Copy, Debug)]
 struct PidState {
@@ -210,12 +245,27 @@ struct PidState {
 }
 
 impl ContinuityState {
+    /// Returns the PID and continuity counter of each header that ends in `datagram`.
+    fn list_counters<'a>(
+        &self,
+        datagram: &'a QueuedDatagram,
+    ) -> impl Iterator<Item = (u16, u8)> + use<'a> {
+        let completed =
+            (self.partial_header.as_ref()).and_then(|header| header.decode_counter(datagram));
+        completed.into_iter().chain(
+            datagram
+                .packets
+                .iter()
+                .map(|packet| (packet.pid, packet.counter)),
+        )
+    }
+
     fn record_datagram(&mut self, datagram: &QueuedDatagram) {
-        for &CountedPacket { pid, counter, .. } in &datagram.packets {
-            let has_advanced = (self.0.get(&pid)).is_some_and(|state| {
+        for (pid, counter) in self.list_counters(datagram) {
+            let has_advanced = (self.pids.get(&pid)).is_some_and(|state| {
                 state.has_advanced || state.check_counter(counter) == Continuity::Advancing
             });
-            self.0.insert(
+            self.pids.insert(
                 pid,
                 PidState {
                     counter,
@@ -223,18 +273,21 @@ impl ContinuityState {
                 },
             );
         }
+        self.partial_header.clone_from(&datagram.partial_header);
     }
 
     fn list_counting_pids(&self, datagram: &QueuedDatagram) -> impl Iterator<Item = u16> {
         (datagram.packets.iter().map(|packet| packet.pid))
-            .filter(|pid| self.0.get(pid).is_some_and(|state| state.has_advanced))
+            .filter(|pid| self.pids.get(pid).is_some_and(|state| state.has_advanced))
     }
 
     /// Returns the worst continuity with which one of the recorded `pids` begins in `datagram`.
     fn check_datagram(&self, datagram: &QueuedDatagram, pids: &[u16]) -> Continuity {
         let results = pids.iter().filter_map(|pid| {
-            let first = datagram.packets.iter().find(|packet| packet.pid == *pid)?;
-            Some(self.0[pid].check_counter(first.counter))
+            let (_, counter) = self
+                .list_counters(datagram)
+                .find(|(other, _)| other == pid)?;
+            Some(self.pids[pid].check_counter(counter))
         });
         results.max().unwrap_or(Continuity::Advancing)
     }

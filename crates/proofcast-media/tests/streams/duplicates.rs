@@ -98,3 +98,30 @@ fn byte_exact_loop_of_any_period_passes_unchanged() {
         assert!(output == feed, "seed {seed}: size {size}");
     }
 }
+
+#[test]
+fn repetitive_feed_with_headers_across_datagrams_passes_unchanged() {
+    for seed in 0..300 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let feed = generate_repetitive_feed(&mut rng);
+        let size = [1_450, rng.random_range(PACKET_SIZE..1_500)][rng.random_range(0..2)];
+        let output = frame_datagrams(feed.chunks(size), rng.random_range(0..30));
+        assert!(output == feed, "seed {seed}: size {size}");
+    }
+}
+
+#[test]
+fn long_filler_with_headers_across_datagrams_passes_unchanged() {
+    let mut feed = Vec::new();
+    for (index, counter) in (0..8_000).zip((0..16).cycle()) {
+        let mut packet = match index % 80 {
+            0 => build_timed_packet(VIDEO_PID, index),
+            _ => build_packet(VIDEO_PID, false, &[], &[]),
+        };
+        packet[3] |= counter;
+        feed.extend(packet);
+    }
+    for size in [190, 501, 1_023, 1_450, 1_471] {
+        assert!(frame_datagrams(feed.chunks(size), 2) == feed, "size {size}");
+    }
+}
