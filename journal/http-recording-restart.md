@@ -19,3 +19,8 @@ The size alone would not do, because some live origins announce a fixed, huge le
 ## Cost
 
 Without ranges, nothing new arrives until the origin has sent the skipped part again.
+
+## Regression: a live origin with a length (open)
+
+A model tester found three faults at its reconnects (`http_live_origin_with_length_stalls`, an expected failure).
+The comparison waits for all 64 KiB, an equal first 64 KiB makes the input skip live media up to the offset, and a range refused with 404 or 500 is retried forever.

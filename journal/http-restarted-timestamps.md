@@ -25,3 +25,8 @@ An origin that also regroups its audio frames has no common anchors; that would 
 ## Cost
 
 200 KiB of history.
+
+## Regression: a restarted loop (open)
+
+A model tester found that a restarted encoder with a looping clip is held for up to 10 s, then dropped as an overlap (`http_restart_of_looping_clip_stalls`, an expected failure).
+Only the arrival rate tells the two apart, and the filter does not measure it. The search stays, because without it an origin that restarts its timestamps repeats frames at every reconnect.

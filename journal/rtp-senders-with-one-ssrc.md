@@ -25,3 +25,10 @@ The seeded schedules in `input/udp_feed/tests.rs`, first `second_program_with_th
 ## Cost
 
 A stream that moves to a new address without an overlap pauses for 400 ms, and loses nothing.
+
+## Regression: a short change of address
+
+A model tester found that a stream lost what it sent from a second address for under 400 ms (`rtp_short_path_change_loses_media`).
+When the first address returned, the gap was declared lost before the held datagrams could fill it. An address that holds the
+next sequence number now counts as a redundant path, so the gap is awaited. The test is `gap_is_awaited_only_if_another_path_holds_its_start`.
+If the first datagram after the change is lost, the rest still is: a wider rule would let a foreign sender fill the gap.

@@ -36,3 +36,6 @@ Filler and the first seam of a short loop wait up to 150 ms. Each packet is hash
 A model tester found that the filter dropped filler of a lossless feed in datagrams of 1,450 bytes (`duplicate_filter_drops_unaligned_filler`).
 A header that spanned two datagrams was counted in neither, so the counters looked broken. The seeds had only sizes divisible by 4.
 `ContinuityState` now completes that header from the next datagram. The two tests `*_with_headers_across_datagrams_passes_unchanged` cover it.
+
+The tester also found that a lost datagram made the filter drop the intact filler after it, until the counters fitted again.
+Filler now passes if the counters run without an error from it to the next new datagram (`lost_datagram_in_filler_causes_no_further_loss`).

@@ -81,7 +81,7 @@ impl DatagramFramer {
     pub fn classify_datagram(&mut self, datagram: &[u8], now: Instant) -> RtpRelation {
         match (self.reorder_buffer.ssrc(), RtpDatagram::parse(datagram)) {
             (Some(ssrc), _) if is_rtcp(datagram, ssrc) => RtpRelation::Obsolete,
-            (Some(_), Some(rtp)) => self.reorder_buffer.classify_datagram(&rtp, now),
+            (Some(_), Some(rtp)) => self.reorder_buffer.classify_other_path(&rtp, now),
             _ => RtpRelation::Unrelated,
         }
     }

@@ -165,6 +165,15 @@ impl DuplicateFilter {
             && fingerprints.any(|fingerprint| !self.packet_history.contains(fingerprint))
     }
 
+    /// Returns whether `pids` have no continuity error from the first queued datagram to `last_index`.
+    fn is_queue_continuous(&self, last_index: usize, pids: &[u16]) -> bool {
+        let mut counters = self.counters.clone();
+        (0..last_index).all(|index| {
+            counters.record_datagram(&self.queue[index]);
+            counters.check_datagram(&self.queue[index + 1], pids) != Continuity::Broken
+        })
+    }
+
     /// Returns whether the first queued datagram, which repeats the history's entry `original_index`,
     /// is a duplicate, or `None` while that is undecided.
     fn detect_duplicate(&mut self, original_index: u64, now: Instant) -> Option<bool> {
@@ -205,6 +214,10 @@ impl DuplicateFilter {
                     .any(|datagram| self.has_new_packet(datagram));
             return Some(follows_duplicate);
         };
+        // After a loss, filler would fit again if the rest of its counter cycle were dropped.
+        if repeat.has_filler && self.is_queue_continuous(index, &pids) {
+            return Some(false);
+        }
         let mut counters = self.counters.clone();
         for datagram in self.queue.range(..index) {
             if counters.check_datagram(datagram, &pids) != Continuity::Broken {

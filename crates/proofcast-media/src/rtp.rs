@@ -168,12 +168,22 @@ impl ReorderBuffer {
         }
     }
 
-    /// Also notes whether `datagram` shows that the stream has a redundant path.
-    pub(crate) fn classify_datagram(
+    /// Classifies a `datagram` from another address. If it is the next of the
+    /// sequence, that path may fill the next gap, and therefore counts as redundant.
+    pub(crate) fn classify_other_path(
         &mut self,
         datagram: &RtpDatagram<'_>,
         now: Instant,
     ) -> RtpRelation {
+        let relation = self.classify_datagram(datagram, now);
+        if relation == RtpRelation::Next {
+            self.last_redundant_arrival_time = Some(now);
+        }
+        relation
+    }
+
+    /// Also notes whether `datagram` shows that the stream has a redundant path.
+    fn classify_datagram(&mut self, datagram: &RtpDatagram<'_>, now: Instant) -> RtpRelation {
         self.history.expire_entries(now);
         self.number_history.expire_entries(now);
         let fingerprint = datagram.compute_fingerprint();

@@ -110,18 +110,37 @@ fn repetitive_feed_with_headers_across_datagrams_passes_unchanged() {
     }
 }
 
-#[test]
-fn long_filler_with_headers_across_datagrams_passes_unchanged() {
+fn build_long_filler_feed(packets_per_frame: u64) -> Vec<u8> {
     let mut feed = Vec::new();
     for (index, counter) in (0..8_000).zip((0..16).cycle()) {
-        let mut packet = match index % 80 {
+        let mut packet = match index % packets_per_frame {
             0 => build_timed_packet(VIDEO_PID, index),
             _ => build_packet(VIDEO_PID, false, &[], &[]),
         };
         packet[3] |= counter;
         feed.extend(packet);
     }
+    feed
+}
+
+#[test]
+fn long_filler_with_headers_across_datagrams_passes_unchanged() {
+    let feed = build_long_filler_feed(80);
     for size in [190, 501, 1_023, 1_450, 1_471] {
         assert!(frame_datagrams(feed.chunks(size), 2) == feed, "size {size}");
+    }
+}
+
+#[test]
+fn lost_datagram_in_filler_causes_no_further_loss() {
+    let feed = build_long_filler_feed(150);
+    for lost_index in 100..140 {
+        let mut datagrams = Vec::from_iter(feed.chunks(DATAGRAM_SIZE).take(200));
+        datagrams.remove(lost_index);
+        let expected = datagrams.concat();
+        assert!(
+            frame_datagrams(datagrams, 2) == expected,
+            "lost_index {lost_index}"
+        );
     }
 }

@@ -8,4 +8,5 @@ mod overlap;
 mod pacing;
 mod properties;
 mod rtp;
+mod rtp_paths;
 mod start_points;
