@@ -61,6 +61,7 @@ export class Session {
       this.#codecFilter.rewritePacket(packet);
       if (this.#codecFilter.isFrameStart(packet)) this.#recordFrame();
       this.#timeline.rewritePacket(packet);
+      this.#silenceInserter.videoStartTime ??= this.#timeline.getTime(this.#codecFilter.findPid("video"));
       if (isUnitStart(packet)) this.#updateAudioGap(getPid(packet));
       return this.#codecFilter.isMpegAudio(packet) ? [...this.#silenceInserter.handlePacket(packet), packet] : [packet];
     });

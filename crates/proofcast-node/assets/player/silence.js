@@ -2,12 +2,14 @@
 // move the sound ahead of the picture. mpegts.js fills the gaps of the other codecs itself.
 
 import { PACKET_SIZE, getPayload, getPid, isUnitStart } from "./packet.js";
-import { MAX_STEP_TICKS, PTS_OFFSET, TICKS_PER_SECOND, readTimestamp, subtractTimes, wrapTime, writeTimestamp } from "./timeline.js";
+import { PTS_OFFSET, TICKS_PER_SECOND, readTimestamp, subtractTimes, wrapTime, writeTimestamp } from "./timeline.js";
 
 const PES_HEADER_SIZE = 14;
 // A PES packet's length field counts from here.
 const PES_LENGTH_END = 6;
 const MAX_PAYLOAD_SIZE = PACKET_SIZE - 4;
+// Exceeds the video that precedes the audio in a session. A longer gap is not filled.
+const MAX_GAP_TICKS = 30 * TICKS_PER_SECOND;
 // By the indices in a frame header (ISO/IEC 11172-3 and 13818-3).
 const SAMPLE_RATES = [44_100, 48_000, 32_000];
 const SAMPLE_RATE_DIVISORS = [4, NaN, 2, 1];
@@ -21,6 +23,8 @@ export class SilenceInserter {
   #lastFrame = null;
   /** The timestamp at which the browser places the next frame. */
   #nextTime = null;
+  /** The timestamp of the first video frame. Audio that starts later is preceded by silence. */
+  videoStartTime;
 
   /** Takes each packet of the audio track, and returns the packets to insert before it. */
   handlePacket(packet) {
@@ -29,8 +33,9 @@ export class SilenceInserter {
       this.#finishPes();
       if (payload.length >= PES_HEADER_SIZE && payload[7] & 0x80) {
         const time = readTimestamp(new DataView(payload.buffer, payload.byteOffset + PTS_OFFSET));
-        // A longer gap restarts the session.
-        if (!this.#lastFrame || subtractTimes(time, this.#nextTime) > 2 * MAX_STEP_TICKS) this.#nextTime = time;
+        this.#lastFrame ??= parseFrameHeader(payload.slice(PTS_OFFSET + payload[8]));
+        this.#nextTime ??= subtractTimes(time, this.videoStartTime ?? time) > 0 ? this.videoStartTime : time;
+        if (subtractTimes(time, this.#nextTime) > MAX_GAP_TICKS) this.#nextTime = time;
         while (subtractTimes(time, this.#nextTime) > this.#lastFrame?.durationTicks / 2) {
           silence.push(...createPackets(getPid(packet), createSilentPes(this.#lastFrame, this.#nextTime)));
           this.#nextTime += this.#lastFrame.durationTicks;

@@ -6,7 +6,7 @@ import { getPayload, getPid, hasAdaptationField, isUnitStart } from "./packet.js
 const TIMESTAMP_MODULUS = 2 ** 33;
 export const TICKS_PER_SECOND = 90_000;
 // A shorter forward gap is bridged with silence.
-export const MAX_STEP_TICKS = 2 * TICKS_PER_SECOND;
+const MAX_STEP_TICKS = 2 * TICKS_PER_SECOND;
 // Byte offsets from the start of a PES packet.
 export const PTS_OFFSET = 9;
 const DTS_OFFSET = 14;
@@ -23,6 +23,11 @@ export class ContinuousTimeline {
     if (isUnitStart(packet)) this.#rewritePesHeader(getPid(packet), getPayload(packet));
     const hasPcr = hasAdaptationField(packet) && packet[4] >= 7 && packet[5] & 0x10;
     if (hasPcr) this.#rewritePcr(new DataView(packet.buffer, packet.byteOffset + 6));
+  }
+
+  /** Returns the shifted decode time of the last frame of `pid`, if it has had one. */
+  getTime(pid) {
+    return this.#tracks.get(pid)?.time;
   }
 
   /** Returns the time between the last two frames of `pid`. */
