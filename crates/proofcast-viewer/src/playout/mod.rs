@@ -155,7 +155,16 @@ impl Playout {
     }
 
     pub fn get_deadline(&self, block: &Block, play_deadline: Duration) -> Time {
-        (block.get_produced_at() + play_deadline).max(self.started_at + STARTUP_GRACE)
+        let mut produced_at = block.get_produced_at();
+        // A successor's block may begin with played bytes, whose age says nothing of the others.
+        if let Some(header) = block.manifest().map(|manifest| manifest.header())
+            && header.block.epoch() != self.played_epoch
+            && Some(header.position) < self.position
+            && let Some(played_sealed_at) = self.played_sealed_at
+        {
+            produced_at = played_sealed_at.clamp(produced_at, produced_at + MAX_BLOCK_SPAN);
+        }
+        (produced_at + play_deadline).max(self.started_at + STARTUP_GRACE)
     }
 
     /// Returns whether the block lies between the first picture and the join. Those are fetched last.
