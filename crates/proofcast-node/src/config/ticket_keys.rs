@@ -26,10 +26,19 @@ pub(super) fn parse_pem_keys(
         return Err("the file holds a private key".to_owned());
     }
     let blocks = pem::parse_many(text).unwrap_or_default();
+    let names = Vec::from_iter(blocks.iter().filter_map(decode_names));
     let issuers = Vec::from_iter(
-        (blocks.iter().filter_map(decode_names))
-            .filter_map(|[issuer, subject]| (issuer != subject).then_some(issuer)),
+        names
+            .iter()
+            .filter_map(|[issuer, subject]| (issuer != subject).then_some(issuer.clone())),
     );
+    for ([previous_issuer, previous_subject], [issuer, subject]) in
+        names.iter().zip(names.iter().skip(1))
+    {
+        if previous_issuer != previous_subject && issuer == subject && !issuers.contains(subject) {
+            return Err("a self-signed certificate follows an incomplete chain; remove it if it is the root, or else give it a file of its own".to_owned());
+        }
+    }
     let keys: Vec<_> = (blocks.iter())
         .filter(|block| decode_names(block).is_none_or(|[_, subject]| !issuers.contains(&subject)))
         .map(parse_key)
@@ -142,6 +151,10 @@ mod tests {
             (count_keys(&["secp256k1"], parse_p256_key), "P-256"),
             (count_keys(&["p256-compressed"], parse_p256_key), "P-256"),
             (count_keys(&["ES256"], parse_ed25519_key), "another type"),
+            (
+                count_keys(&["p256-leaf", "p256-certificate"], parse_p256_key),
+                "incomplete chain",
+            ),
             (count_keys(&[], parse_rsa_key), "not valid PEM"),
         ] {
             assert!(
@@ -154,10 +167,18 @@ mod tests {
     #[test]
     fn certificates_pkcs1_keys_and_concatenated_keys_are_accepted() {
         assert_eq!(count_keys(&["RS256", "rsa-pkcs1"], parse_rsa_key), Ok(2));
-        assert_eq!(count_keys(&["p256-chain"], parse_p256_key), Ok(1));
+        assert_eq!(
+            count_keys(&["p256-leaf", "p256-issuer"], parse_p256_key),
+            Ok(1)
+        );
         assert_eq!(
             count_keys(
-                &["p256-certificate", "p256-chain", "p256-certificate"],
+                &[
+                    "p256-certificate",
+                    "p256-leaf",
+                    "p256-issuer",
+                    "p256-certificate"
+                ],
                 parse_p256_key
             ),
             Ok(3)
