@@ -14,3 +14,6 @@ saw its record change in the store, and waited for it.
 **Test.** `starting_process_does_not_wait_for_an_expired_splitter_whose_links_it_refuses`.
 
 **Cost.** Two splitters are active until the operator stops the expired one, and its viewers then move with a gap.
+
+**Left.** The script still fails. The process now becomes active, but then waits for the expired splitter's bans, which it cannot fetch.
+New viewers are admitted only once that splitter has been renewed too. The script is an expected failure.

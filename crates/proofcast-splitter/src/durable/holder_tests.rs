@@ -388,3 +388,15 @@ fn replaced_host_with_a_wiped_store_waits_for_the_host_that_holds_a_ban() {
         "known issue: an empty disk and an empty store hide a silent host's ban"
     );
 }
+
+#[test]
+fn clean_stop_outranks_a_concurrent_query_and_the_row_of_an_earlier_stream() {
+    let mut site = Site::new("ab", "ab");
+    let earlier_row = site.store[&holder_tracker::hash_name("a")];
+    site.stop_host('b');
+    site.group_name = "other".to_owned();
+    assert_eq!(site.start_host('b'), "a");
+    site.stop_host('a');
+    site.store.insert(0, earlier_row);
+    assert_eq!(site.start_host('b'), "");
+}

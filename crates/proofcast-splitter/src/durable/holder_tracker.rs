@@ -23,7 +23,7 @@ pub struct HolderTracker {
 struct Host {
     /// The greatest record in the spool at the start.
     recovered: Option<BanHolder>,
-    /// The store's record at the first read.
+    /// The store's greatest record at the first read. It has one for each stream that the host has served.
     first_stored: Option<BanHolder>,
     latest: Option<BanHolder>,
     /// The last one that [`HolderTracker::poll_records`] returned.
@@ -78,7 +78,7 @@ impl HolderTracker {
     pub fn handle_stored(&mut self, mut record: BanHolder, is_first_read: bool) {
         let is_from_host = std::mem::take(&mut record.is_own);
         if let Some(host) = self.merge_record(record) {
-            host.first_stored = host.first_stored.or(is_first_read.then_some(record));
+            host.first_stored = host.first_stored.max(is_first_read.then_some(record));
             host.has_answered |= is_from_host
                 && host
                     .query_version
@@ -144,8 +144,12 @@ impl HolderTracker {
 
     /// Returns the record for a store that has every ban of this process, which has stopped.
     pub fn create_exit_record(&self, is_catching_up: bool) -> Option<BanHolder> {
-        (self.get_own_state(is_catching_up) == HolderState::Running)
-            .then(|| self.create_record(self.own_hash, HolderState::Stopped))
+        (self.get_own_state(is_catching_up) == HolderState::Running).then(|| {
+            let mut record = self.create_record(self.own_hash, HolderState::Stopped);
+            // It must outrank a query that this process has not read.
+            record.version = record.version.saturating_add(1);
+            record
+        })
     }
 
     /// An awaited host that serves another stream or group sends no snapshot, so it answers in the store.
