@@ -1,0 +1,73 @@
+# Tests that were changed or eased
+
+A model that wrote none of these tests checked them at commit c3e6ea7. It read every removed or altered test line in `git diff 2dee207 c3e6ea7`, and the later edits of the tests that were added in between.
+It ran the partition seeds below on that commit's binary, and no other test. No test of 2dee207 has been deleted.
+
+## Weaker since 2dee207, worst first
+
+| Test | Change | What restores it |
+|---|---|---|
+| Partition schedules with a lagging active feed (0ebcaf3) | The stall limit for unaffected viewers rose from 1 s by the lag, up to 8.5 s. A cut between splitters may cause a takeover. | Delete `active_lag_s` in `campaign/partition.rs`. Fix the failures below, or mark seeds 441 and 688 as expected failures. |
+| Seed lists in `system/partitions.rs` (c3e6ea7) | Seeds 480 (two activations) and 836 (3,260 ms) were dropped and still fail. Seed 35 was dropped and passes. Seed 7 moved to an expected failure, which stops at it, so 191 (1,043 ms) and 327 (1,018 ms) never run. | Assert the failure of each seed separately. Add 35 to the passing list, and 7 once it is fixed. Add 90 (4,969 ms) and 71030 (1,100 invalid chunks), which have no test. |
+| `every_viewer_ends_with_its_match_under_random_faults` (210f0e1) | In half of the seeds, a viewer that starts between matches may exit, even if both splitters have the store or it has only a cache. The exemption was added for seed 294, whose cause was another bug (8e4eb33). | Delete the condition on `last_started_at`, and add seed 294. While the bug between matches is open, exempt only a viewer that reaches a splitter without the store. |
+| `playout/schedule_tests.rs` (1e103d1) | The default count of seeds fell from 100 to 60. The commit gives no reason. | Set it to 100. |
+| `takeover_needs_a_certified_later_epoch_and_is_never_undone` | It expected exactly a disconnect. It now accepts any control message, and then the disconnect. | Decode the message as a tunneled `Signal::Superseded`, and assert epoch 2. |
+| `larger_lineage_wins_although_it_is_between_two_rounds_of_pings` (1983dbc) | It failed with its fix, and became a unit test that sets `follower_count` itself. That test does not show that shards count followers between two pings. | Restore it, with the viewers added after the 5 s wait of a start. |
+| `every_viewer_plays_under_random_faults_of_one_group` (67fc5a3) | A dead feed has 13 s to recover, where it had 10 s. That is the cost of [another fix](drain-lost-on-restart.md). | Use `RECOVERY_TIMEOUT_MS` for every fault, with a dead feed as an expected failure. |
+| `caller_refuses_a_listener_that_confirms_no_key`, `caller_refuses_a_listener_that_only_echoes_its_key` (79c455c) | Removed because they passed without the fix. Their replacement covers only a version 4 listener. | Restore both. They guard against a libsrt that lacks Debian's patches. |
+| `tests/known_bugs/run.py` | The three scripts in `INTERMITTENT_NAMES` may pass or fail. Any other script that passes gets a second run. | Give the three a deterministic trigger, or require a failure in one of several runs. |
+
+The lagging-feed limits apply to 33 of seeds 1 to 800, none of which CI runs. 13 of them fail the original limits:
+
+| Fault | Seeds | Result |
+|---|---|---|
+| A standby is isolated | 321, 441, 505, 553 | Viewers of the healthy splitter stall for 4.1 to 6.2 s. |
+| Only the link between the splitters is cut | 448, 504, 688 | A takeover, which docs/operator.md rules out. The stall is up to 2.2 s. |
+| A standby or a minority site is isolated | 146, 194, 257, 434, 513, 522 | Viewers of the healthy splitter stall for 1.02 to 1.54 s. |
+
+```sh
+proofcast lab faults --kind partition --print-scenario 441 > 441.toml
+proofcast lab run 441.toml    # passes, with playback_stall_max_ms = 6150
+```
+
+## As strict since 2dee207
+
+| Test | Why |
+|---|---|
+| `durable/holder_tests.rs`, rewritten in 06b72ea | It keeps all nine rows of the old table and the other three tests. It adds a crash and a clean stop to each row, and 300 seeded histories. |
+| `slow_store_delays_the_confirmation_but_not_the_expulsion` | It asserts exactly 200 ms with a synced spool and 800 ms without. The 600 ms are the [recorded cost](expulsion-precedes-spool-sync.md) of a fix. |
+| `restart_every_second_leaves_epochs_for_ten_years` | The limit is unchanged. It measures 10,000 starts, where it extrapolated from two. |
+| The expected failure of WRONG-16 (3750ecb) | It narrowed to uncommitted bans, and the committed case has a passing test. |
+| The playout schedules' first block, and `[NoFeed, Drain]` | Both were eased, and have their first limits again. |
+| `ticketed_stream_is_ciphertext_in_nginx_and_only_members_play_it` | Its workload is that of 2dee207 again. |
+| `certificates_pkcs1_keys_and_concatenated_keys_are_accepted` | Its chain is now a real one, and it has a second case. |
+| `version_2_store_and_spool_open_whole_and_fill_the_archive` (40cfcd1) | The expected `has_proof` of a pardon changed with its definition, and is still exact. |
+| The phases of `Publisher` and of a match's end, the sizes of rosters, the report tests | They follow new interfaces, with exact values and the same limits. |
+| `lost_record_count`, the long outage seeds, the ticket refusal of another group | Each checks more than before. |
+
+All other changed lines add a field, an argument or a helper.
+
+## Older changes
+
+| Id | Verdict | Reason, or what restores it |
+|---|---|---|
+| TEST-1: three exemptions in the scaled scenarios | As strict | Each must now fail, so they are expected failures. |
+| TEST-2: 20 members and one seed for each scenario | Weaker | CI passes files that break promise 4 at full size. Add an expected failure for each at a size and seed that shows it. |
+| TEST-3: a floor of 8 streams on the scaled uplink | Weaker | It was added after five files failed. It equals the README's requirement, but 20 viewers with 8 streams depend far less on relays than 500. Also run those files at 10 to 14 Mb/s. |
+| TEST-4: exclusions, and promise 4 by class | Weaker | The excluded windows belong to the scenario format. But only 3 of 68 files require `viewer_on_time_ratio_min`. Require 0.99 in every file inside the envelope. |
+| TEST-5: what the checker excuses | As strict | [Each rule](checker-exclusions.md) covers a case that no process could decide, or that the run cannot judge. None has widened since 2dee207. |
+| TEST-6: unread forgeries count as missed expulsions | As strict | It can only fail a correct run. |
+| TEST-7: schedules avoid known failures | Weaker in part | Silences of up to 14 s, restores and full disks are now drawn. Outage schedules still have no time limit: require that all viewers play 7 s after the last fault. |
+| TEST-8: fault runs and fuzzing are not in CI | Weaker | Add a short `fault_run.py` and `compound_faults.py` to `scripts/test.sh`. Make a test that needs root fail in CI, where it now skips. |
+| TEST-9: failed soak checks | As strict | The checks were not changed. Their failures on seeds 71933, 90418 and 8030 are unexplained or unconfirmed. |
+| TEST-10: reach of the neighbor graph | Weaker | It asserts 200 of 500 within three hops, and the worst member has 242. Add the first expectation, 250 within two hops, as an expected failure. No promise depends on it. |
+| TEST-11: stalls at a loop's seam | Weaker | The limit for looped clips is 1.2 to 2.7 s in place of 1 s, at every moment of the run. Apply it only to the first seam, and add 1 s there as an expected failure. |
+| TEST-12: successive takeovers | Weaker | Viewers catch up between takeovers. Restore the pauses 60 to 100 ms after each takeover, and assert rising epochs, no repeat, and a count for every gap. |
+| TEST-13: the benchmarks' warm-up | Weaker | Compare the output from its first byte, and test a kickoff of 500 viewers (MISS-17). |
+| TEST-14: browser tests | Weaker in part | The hidden video and the slower polling change no assertion. Measure the 4 s after the second browser's start again, or start that browser before the broadcast. |
+| TEST-15: mutated messages of members | Weaker | Neither `robustness.rs` nor the `member_messages` fuzz target sends a mutated `RosterState`, `Signalling` or account seal on a member's control stream. Add a hook for raw bytes, and mutate all three. |
+| TEST-15: `--force`, and the quota's bound of 111 | As strict | `rotation.rs` asserts the refusal without `--force`. The bound follows from the quota, and now has a lower side. |
+| TEST-15: 40 test names of 110aa1e that are gone | Compared by name only | Most have a renamed successor, or tested removed code. That includes the three that [an earlier check](one-delivery-mechanism.md#left) found missing. |
+| TEST-16: tests that fail under load | As strict | Their limits and workloads are those of 2dee207. |
+
+The lab accepts the viewer fault `clock_step` and does nothing with it in either mode, although viewers judge certificates and live documents by the wall clock. So `every_fault.toml` does not test it.
