@@ -1,6 +1,6 @@
 # Tests that were changed or eased
 
-A model that wrote none of these tests checked them at commit c3e6ea7. It read every removed or altered test line in `git diff 2dee207 c3e6ea7`, and the later edits of the tests that were added in between.
+A model that wrote none of these tests checked them at commit c3e6ea7. It read every removed or altered test line in `git diff 2dee207 c3e6ea7`, and the later edits of the Rust tests that were added in between.
 It ran the partition seeds below on that commit's binary, and no other test. No test of 2dee207 has been deleted.
 
 ## Weaker since 2dee207, worst first
@@ -58,7 +58,7 @@ All other changed lines add a field, an argument or a helper.
 | TEST-5: what the checker excuses | As strict | [Each rule](checker-exclusions.md) covers a case that no process could decide, or that the run cannot judge. None has widened since 2dee207. |
 | TEST-6: unread forgeries count as missed expulsions | As strict | It can only fail a correct run. |
 | TEST-7: schedules avoid known failures | Weaker in part | Silences of up to 14 s, restores and full disks are now drawn. Outage schedules still have no time limit: require that all viewers play 7 s after the last fault. |
-| TEST-8: fault runs and fuzzing are not in CI | Weaker | Add a short `fault_run.py` and `compound_faults.py` to `scripts/test.sh`. Make a test that needs root fail in CI, where it now skips. |
+| TEST-8: fault runs and fuzzing are not in CI | Weaker | Add a short `fault_run.py` and `compound_faults.py` to `scripts/test.sh`. In CI, make a test that needs root fail without it, instead of skipping. |
 | TEST-9: failed soak checks | As strict | The checks were not changed. Their failures on seeds 71933, 90418 and 8030 are unexplained or unconfirmed. |
 | TEST-10: reach of the neighbor graph | Weaker | It asserts 200 of 500 within three hops, and the worst member has 242. Add the first expectation, 250 within two hops, as an expected failure. No promise depends on it. |
 | TEST-11: stalls at a loop's seam | Weaker | The limit for looped clips is 1.2 to 2.7 s in place of 1 s, at every moment of the run. Apply it only to the first seam, and add 1 s there as an expected failure. |
