@@ -116,6 +116,7 @@ struct ReceiveBuffer {
     offset: u64,
     /// Segments that arrived after a gap, by offset.
     reordered: BTreeMap<u64, Bytes>,
+    message_count: u64,
 }
 
 impl ControlKey {
@@ -243,6 +244,11 @@ impl ControlStream {
             .iter()
             .filter_map(|(offset, bytes)| self.key.decrypt_message(self.id, *offset, bytes))
             .collect()
+    }
+
+    /// Includes the messages that failed to decrypt.
+    pub fn received_message_count(&self) -> u64 {
+        self.receiver.message_count
     }
 
     /// Returns the acknowledgement for a ping to carry.
@@ -376,17 +382,24 @@ impl ReceiveBuffer {
         if self.reordered.len() > MAX_REORDERED_COUNT {
             self.reordered.pop_last();
         }
-        std::iter::from_fn(|| self.take_message()).collect()
+        self.take_messages()
     }
 
-    /// Returns the next whole message with the offset of its length prefix.
-    fn take_message(&mut self) -> Option<(u64, Vec<u8>)> {
-        let (prefix, rest) = self.bytes.split_first_chunk::<LENGTH_PREFIX_SIZE>()?;
-        let message = rest.get(..u16::from_be_bytes(*prefix).into())?.to_vec();
-        let offset = self.offset - self.bytes.len() as u64;
-        // Unlike `drain`, this releases the memory of an idle stream.
-        self.bytes = self.bytes.split_off(LENGTH_PREFIX_SIZE + message.len());
-        Some((offset, message))
+    /// Returns the whole messages, each with the offset of its length prefix.
+    fn take_messages(&mut self) -> Vec<(u64, Vec<u8>)> {
+        let (mut unread, mut messages) = (&self.bytes[..], Vec::new());
+        while let Some((prefix, rest)) = unread.split_first_chunk::<LENGTH_PREFIX_SIZE>()
+            && let Some((message, rest)) = rest.split_at_checked(u16::from_be_bytes(*prefix).into())
+        {
+            messages.push((self.offset - unread.len() as u64, message.to_vec()));
+            unread = rest;
+        }
+        if !messages.is_empty() {
+            // Unlike `drain`, this releases the memory of an idle stream.
+            self.bytes = unread.to_vec();
+            self.message_count += messages.len() as u64;
+        }
+        messages
     }
 }
 

@@ -1,13 +1,15 @@
 //! Proves the address of a ping, counts its playback report, and answers it.
 
+use std::time::Duration;
+
 use proofcast_proto::cache::BlockKey;
 use proofcast_proto::cache::BlockKeySchedule;
 use proofcast_proto::wire::Notice;
 use proofcast_proto::wire::{Message, Ping, Pong, Resume, Signal, compute_cookie};
 use proofcast_proto::{ControlStream, Urgency};
-use proofcast_proto::{PeerId, SessionId, Time};
+use proofcast_proto::{PeerId, SessionId, Time, millis};
 
-use super::egress::{EgressScheduler, Path};
+use super::egress::{Class, EgressScheduler, Path};
 use super::epoch_state::{EpochState, ShardRole};
 use super::playback_ledger::{PlaybackLedger, ReportOutcome};
 use super::session::Session;
@@ -16,6 +18,9 @@ use crate::team::Team;
 
 /// A new member gets the keys of this many sealed blocks, which reach back to its start point.
 const KEY_BACKLOG_BLOCK_COUNT: u32 = 192;
+
+/// With a longer backlog, a member gets no replies beyond its budget.
+const MAX_IDLE_BACKLOG: Duration = millis(20);
 
 pub struct PingResponder {
     cookie_secret: [u8; 32],
@@ -104,12 +109,18 @@ impl PingResponder {
         let cookie = address.map(|address| compute_cookie(&self.cookie_secret, id.0, address));
         let is_path_proven = cookie.is_none_or(|cookie| cookie == ping.cookie);
         let mut acknowledged_report = None;
+        let is_uplink_idle = egress.get_backlog(Class::Fallback) <= MAX_IDLE_BACKLOG;
+        let mut send_reply = |session: &mut Session, signal| {
+            let message = Message::Signal(signal);
+            if session.take_pong_tokens(now, &message) || is_uplink_idle {
+                egress.push_message(id, message, Some(path));
+            }
+        };
 
         if is_path_proven {
             session.set_own_path(address);
             if let Some(revocation) = epoch.select_revocation(ping.epoch) {
-                let message = Message::Signal(Signal::Revocation(Box::new(revocation)));
-                egress.push_message(id, message, Some(path));
+                send_reply(session, Signal::Revocation(Box::new(revocation)));
             }
             if let ShardRole::Standby { next_epoch_key, .. } = epoch.role() {
                 session.derive_turn_key(next_epoch_key);
@@ -148,6 +159,6 @@ impl PingResponder {
             // Only a proven address gets a large reply, so a spoofed ping amplifies nothing.
             is_padded: ping.needs_padded_reply && ping.is_padded && is_path_proven,
         };
-        egress.push_message(id, Message::Signal(Signal::Pong(pong)), Some(path));
+        send_reply(session, Signal::Pong(pong));
     }
 }

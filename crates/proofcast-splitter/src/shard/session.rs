@@ -3,6 +3,7 @@
 use proofcast_proto::ControlKey;
 use proofcast_proto::wire::{MemberMessage, ReportHalf};
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
 use proofcast_proto::rate_limit::{FairBudget, TokenBucket, Usage};
 use proofcast_proto::wire::{
@@ -10,7 +11,7 @@ use proofcast_proto::wire::{
 };
 use proofcast_proto::{
     Acknowledgement, ConnectionId, Content, ControlStream, ControlStreamId, DatagramOutcome, Epoch,
-    PeerId, SecretKey, Segment, StreamId, Time, Urgency,
+    PeerId, SecretKey, Segment, StreamId, Time, Urgency, millis,
 };
 
 use super::egress::Path;
@@ -29,6 +30,15 @@ const SIGNALLING_BURST_SIZE: f64 = 30_000.0;
 /// What a forwarded message costs beside its payload.
 const SIGNALLING_OVERHEAD: usize = 80;
 
+/// A dozen pongs a second, and two padded ones at once. An honest viewer that is tunneled draws eight.
+const PONG_BYTES_PER_SECOND: f64 = 1_000.0;
+const PONG_BURST_SIZE: f64 = 3_500.0;
+
+/// One segment can complete thousands of messages, so each postpones the member's next data by this
+/// long, once they have used up [`STREAM_BURST_DURATION`].
+const STREAM_MESSAGE_INTERVAL: Duration = millis(10);
+const STREAM_BURST_DURATION: Duration = millis(3_000);
+
 pub struct Session {
     peer_id: PeerId,
     placement_hash: u64,
@@ -39,6 +49,9 @@ pub struct Session {
     turn_key: Option<TurnKey>,
     message_budget: TokenBucket,
     signalling_budget: TokenBucket,
+    pong_budget: TokenBucket,
+    /// Until then, the member's segments are dropped.
+    stream_blocked_until: Time,
     certificate_usage: Usage,
     /// The address that this process has proven. Behind a symmetric NAT it differs from the roster's.
     own_path: Option<SocketAddr>,
@@ -68,6 +81,8 @@ impl Session {
             turn_key: None,
             message_budget: TokenBucket::new(MESSAGES_PER_SECOND, MESSAGES_PER_SECOND),
             signalling_budget: TokenBucket::new(SIGNALLING_BYTES_PER_SECOND, SIGNALLING_BURST_SIZE),
+            pong_budget: TokenBucket::new(PONG_BYTES_PER_SECOND, PONG_BURST_SIZE),
+            stream_blocked_until: Time::MIN,
             certificate_usage: Usage::default(),
             own_path: None,
             connection: None,
@@ -162,6 +177,11 @@ impl Session {
             && self
                 .signalling_budget
                 .try_take(now, (size + SIGNALLING_OVERHEAD) as f64)
+    }
+
+    /// Returns whether a ping may draw `reply` although the uplink is busy.
+    pub fn take_pong_tokens(&mut self, now: Time, reply: &Message) -> bool {
+        (self.pong_budget).try_take(now, reply.estimate_wire_size() as f64)
     }
 
     /// Takes a token of `budget` within the member's fair share.
@@ -263,8 +283,15 @@ impl Session {
     /// to reports: a roster state is not sent again, and signalling has a budget of its own.
     pub fn handle_segment(&mut self, now: Time, segment: Segment) -> Vec<MemberMessage> {
         self.is_stream_used |= self.has_stream(Some(segment.acknowledgement));
-        let messages =
-            (self.stream.as_mut()).map_or(Vec::new(), |stream| stream.handle_segment(now, segment));
+        let Some(stream) = (self.stream.as_mut()).filter(|_| now >= self.stream_blocked_until)
+        else {
+            return Vec::new();
+        };
+        let previous_count = stream.received_message_count();
+        let messages = stream.handle_segment(now, segment);
+        let message_count = (stream.received_message_count() - previous_count) as u32;
+        self.stream_blocked_until = self.stream_blocked_until.max(now - STREAM_BURST_DURATION)
+            + STREAM_MESSAGE_INTERVAL * message_count;
         (messages
             .iter()
             .filter_map(|bytes| MemberMessage::from_bytes(bytes).ok()))

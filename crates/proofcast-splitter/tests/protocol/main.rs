@@ -12,6 +12,7 @@ mod leadership;
 mod manipulation;
 mod match_schedules;
 mod matches;
+mod member_floods;
 mod membership;
 mod mutation;
 mod network;
