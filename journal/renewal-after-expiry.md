@@ -15,5 +15,6 @@ saw its record change in the store, and waited for it.
 
 **Cost.** Two splitters are active until the operator stops the expired one, and its viewers then move with a gap.
 
-**Left.** The script still fails. The process now becomes active, but then waits for the expired splitter's bans, which it cannot fetch.
-New viewers are admitted only once that splitter has been renewed too. The script is an expected failure.
+**Second cause.** The process then became active, but waited for the expired splitter's bans, which it cannot fetch.
+After 1.5 s without a snapshot it now asks through the store, as it does a host of another stream, and the host answers once the store has its bans. That also ends the wait across a cut link.
+It does not ask after a sign of a lost disk or a restore, because the host may still be writing bans back. The test is `host_of_the_group_without_a_link_is_awaited_until_the_store_has_its_bans`.

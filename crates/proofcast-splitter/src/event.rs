@@ -245,7 +245,7 @@ pub enum HolderState {
     LostDisk,
     /// It found the store empty, and has not caught up.
     LostStore,
-    /// A process of another stream or group waits for it to write a new version.
+    /// A process that has no link to it waits for it to write a new version.
     Queried,
 }
 

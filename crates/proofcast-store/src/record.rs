@@ -68,9 +68,10 @@ impl Record {
                 value,
             } => {
                 let text = format_ban_holder(*group_hash, *host_hash, *value);
+                // A host that has exited cannot repeat its record, so no other host writes to that row.
                 store.put_record(
                     Table::BanHolders,
-                    &format!("{group_hash:x}_{host_hash:x}"),
+                    &format!("{group_hash:x}_{host_hash:x}_{}", value[2]),
                     text.as_bytes(),
                 )
             }
@@ -201,4 +202,24 @@ fn parse_match_key(key: &str) -> Option<Record> {
     let (number, phase) = key.split_once('/')?;
     let (number, has_ended) = (number.parse().ok()?, phase == "1");
     (format_match_key(number, has_ended) == key).then_some(Record::Match { number, has_ended })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryStore;
+
+    #[test]
+    fn earlier_record_of_another_host_does_not_replace_an_exit_record() {
+        let mut store = MemoryStore::default();
+        let [stopped, silent] = [[7, 2, 1], [6, 1, 0]].map(|value| Record::BanHolder {
+            group_hash: 1,
+            host_hash: 2,
+            value,
+        });
+        stopped.write_to(&mut store).unwrap();
+        silent.write_to(&mut store).unwrap();
+        let records = StateSet::from_iter(read_state_records(&mut store).unwrap());
+        assert_eq!(records.records(), [stopped]);
+    }
 }

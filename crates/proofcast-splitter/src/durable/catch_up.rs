@@ -15,6 +15,9 @@ use crate::config::SplitterConfig;
 /// the previous one is healthy would never start the awaited one.
 const GRACE_PERIOD: Duration = Duration::from_secs(5);
 
+/// A running process of the group has dialed this one within this time.
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_millis(1_500);
+
 pub struct CatchUp {
     other_server_indices: Vec<usize>,
     timeout: Duration,
@@ -54,6 +57,10 @@ impl CatchUp {
 
     pub fn is_overdue(&self, now: Time) -> bool {
         !self.is_complete(now) && self.overdue_at.is_some_and(|overdue_at| now >= overdue_at)
+    }
+
+    pub fn are_snapshots_overdue(&self, now: Time) -> bool {
+        (self.deadline).is_some_and(|deadline| now >= deadline - self.timeout + SNAPSHOT_TIMEOUT)
     }
 
     pub fn start_grace_period(&mut self, now: Time) {

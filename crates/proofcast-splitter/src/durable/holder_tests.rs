@@ -291,9 +291,18 @@ fn crashed_host_is_awaited_with_a_copy_of_its_spool_but_not_with_the_same_one() 
 
 #[test]
 fn host_that_serves_under_another_name_is_awaited_until_the_store_has_its_bans() {
+    assert_wait_ends_with_the_commit("other");
+}
+
+#[test]
+fn host_of_the_group_without_a_link_is_awaited_until_the_store_has_its_bans() {
+    assert_wait_ends_with_the_commit("");
+}
+
+fn assert_wait_ends_with_the_commit(group_name: &str) {
     let (mut site, ban) = (Site::new("abc", "ab"), super::tests::create_account_ban());
     site.stop_host('b');
-    site.group_name = "other".to_owned();
+    site.group_name = group_name.to_owned();
     assert_eq!(site.start_host('b'), "a");
     let commit = RecordInput::BansStored {
         keys: vec![ban.key],
@@ -316,9 +325,11 @@ fn host_that_serves_under_another_name_is_awaited_until_the_store_has_its_bans()
         );
         assert_eq!(set.is_stale(Time::ZERO + DAY), expected_stale);
     }
-    // Its silence on the links of another group says nothing about its bans.
-    site.run_tick('b', "", true);
-    assert_eq!(site.start_host('b'), "a");
+    if !group_name.is_empty() {
+        // Its silence on the links of another group says nothing about its bans.
+        site.run_tick('b', "", true);
+        assert_eq!(site.start_host('b'), "a");
+    }
 }
 
 #[test]
@@ -399,4 +410,17 @@ fn clean_stop_outranks_a_concurrent_query_and_the_row_of_an_earlier_stream() {
     site.stop_host('a');
     site.store.insert(0, earlier_row);
     assert_eq!(site.start_host('b'), "");
+}
+
+#[test]
+fn clean_stop_after_the_first_read_ends_the_wait() {
+    let mut site = Site::new("ab", "ab");
+    site.stop_host('b');
+    assert_eq!(site.start_host('b'), "a");
+    site.stop_host('a');
+    let (set, _) = site.processes.get_mut(&'b').unwrap();
+    read_store(set, &site.store);
+    let read_at = Time::ZERO;
+    set.handle_input(Time::ZERO, RecordInput::Loaded { read_at });
+    assert!(!set.is_stale(Time::ZERO + DAY));
 }

@@ -34,7 +34,7 @@ struct Host {
     is_silence_recorded: bool,
     /// The version of the first record with [`HolderState::Queried`] that this process wrote.
     query_version: Option<u64>,
-    /// Whether the host has written a later one, which it does only once the store has its bans.
+    /// Whether the host has written a later one or an exit record, which it does only once the store has its bans.
     has_answered: bool,
 }
 
@@ -79,10 +79,11 @@ impl HolderTracker {
         let is_from_host = std::mem::take(&mut record.is_own);
         if let Some(host) = self.merge_record(record) {
             host.first_stored = host.first_stored.max(is_first_read.then_some(record));
+            let has_stopped_since = record.state == HolderState::Stopped
+                && Some(record) > host.first_stored.max(host.recovered);
             host.has_answered |= is_from_host
-                && host
-                    .query_version
-                    .is_some_and(|version| record.version > version);
+                && (has_stopped_since
+                    || (host.query_version).is_some_and(|version| record.version > version));
         }
     }
 
@@ -91,12 +92,13 @@ impl HolderTracker {
     pub fn poll_records(
         &mut self,
         is_catching_up: bool,
+        are_snapshots_overdue: bool,
         is_authoritative: bool,
         has_pending_bans: bool,
         heard_indices: &[usize],
     ) -> Vec<BanHolder> {
         if is_catching_up {
-            self.query_hosts();
+            self.query_hosts(are_snapshots_overdue && self.find_loss().is_none());
         }
         let mut changes = Vec::new();
         let mut hears_new_host = false;
@@ -153,13 +155,16 @@ impl HolderTracker {
     }
 
     /// An awaited host that serves another stream or group sends no snapshot, so it answers in the store.
-    fn query_hosts(&mut self) {
+    /// With `includes_group` so does one of this group, whose link may be cut or refused.
+    fn query_hosts(&mut self, includes_group: bool) {
         for index in 0..self.host_hashes.len() {
             let (hash, is_awaited) = (self.host_hashes[index], self.may_hold_bans(index));
             if let Some(host) = self.hosts.get_mut(&hash)
                 && is_awaited
                 && hash != self.own_hash
-                && !host.is_in_group(self.group_hash)
+                // A restored store may still lack bans that the host has committed.
+                && (!host.is_in_group(self.group_hash)
+                    || (includes_group && host.recovered <= host.first_stored))
                 && host.query_version.is_none()
                 && let Some(record) = &mut host.latest
                 && matches!(record.state, HolderState::Running | HolderState::Queried)

@@ -336,6 +336,7 @@ impl RecordSet {
                 (self.is_catching_up(now), is_active && !self.is_stale(now));
             for record in (self.holders).poll_records(
                 is_catching_up,
+                self.catch_up.are_snapshots_overdue(now),
                 is_authoritative,
                 !self.pending.is_empty(),
                 heard_indices,
