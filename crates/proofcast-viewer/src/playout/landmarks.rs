@@ -22,7 +22,7 @@ const MAX_REPEAT_DURATION: Duration = millis(9_000);
 const RETENTION: Duration = millis(11_000);
 
 /// Bounds the memory. A block of 48 chunks still has several landmarks.
-const MIN_LANDMARK_DISTANCE: u64 = 16 * PACKET_SIZE as u64;
+pub(super) const MIN_LANDMARK_DISTANCE: u64 = 16 * PACKET_SIZE as u64;
 
 /// Two encoders can share their audio, so none of this many landmarks on each side of a match may contradict it.
 const CONFIRMATION_COUNT: usize = 5;

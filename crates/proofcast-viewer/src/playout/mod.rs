@@ -15,7 +15,7 @@ use proofcast_proto::{
 
 use crate::block_buffer::{Block, BlockBuffer};
 use crate::epoch_table::EpochTable;
-use landmarks::{Landmarks, TIMESTAMP_TIMEOUT};
+use landmarks::{Landmarks, MIN_LANDMARK_DISTANCE, TIMESTAMP_TIMEOUT};
 use media_order::{
     MAX_BLOCK_SPAN, Order, TimedPacket, contradicts_history, find_order, is_other_encoder,
     list_timed_packets,
@@ -71,6 +71,8 @@ struct EpochEntry {
     first_sealed_at: Time,
     /// The media time of the current run of blocks without a timestamp or a landmark.
     untimed_duration: Duration,
+    /// The bytes of the blocks in which no played packet was found.
+    unmatched_size: u64,
     has_discontinuity: bool,
     /// Whether a block has contradicted what the played stream had before the join.
     contradicts_history: bool,
@@ -317,6 +319,10 @@ impl Playout {
     /// may be older than the played packets. `may_differ` is set if its positions are in doubt.
     fn may_precede_playback(&mut self, block: &Block, start: u64, may_differ: bool) -> bool {
         let is_jump = self.position < Some(start);
+        self.epoch_entry.unmatched_size += list_block_chunks(block)
+            .map(|(_, bytes)| bytes.len() as u64)
+            .sum::<u64>();
+        let may_lie_between_landmarks = self.epoch_entry.unmatched_size < MIN_LANDMARK_DISTANCE * 2;
         let may_precede_join = match self
             .landmarks
             .compare_join_landmarks(list_block_chunks(block))
@@ -332,7 +338,10 @@ impl Playout {
             }
             None => false,
         };
-        may_precede_join || (is_jump && Some(block.get_produced_at()) < self.played_sealed_at)
+        may_precede_join
+            || (is_jump
+                && (may_lie_between_landmarks
+                    || Some(block.get_produced_at()) < self.played_sealed_at))
     }
 
     /// Sets the position to the first packet of `block`, which spans `positions`, that is known to follow

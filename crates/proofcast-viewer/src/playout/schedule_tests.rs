@@ -204,7 +204,7 @@ impl Schedule {
 
 fn run_seeds(run_schedule: fn(u64)) {
     let seed_count =
-        std::env::var("PROOFCAST_SEED_COUNT").map_or(60, |count| count.parse().unwrap());
+        std::env::var("PROOFCAST_SEED_COUNT").map_or(100, |count| count.parse().unwrap());
     let failed_seeds =
         (0..seed_count).filter(|&seed| std::panic::catch_unwind(|| run_schedule(seed)).is_err());
     assert_eq!(Vec::from_iter(failed_seeds), [0_u64; 0]);

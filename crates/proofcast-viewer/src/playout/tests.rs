@@ -184,3 +184,42 @@ fn new_viewer_of_a_stream_without_timestamps_skips_what_preceded_its_join() {
         );
     }
 }
+
+#[test]
+fn small_first_block_of_a_lagging_lineage_without_timestamps_is_not_repeated() {
+    use proofcast_proto::PACKET_SIZE;
+    let stream = Vec::from_iter((0..5).flat_map(|index| create_untimed_block(index, 0).media));
+    for (first_index, packet_count) in (0..16).flat_map(|index| [1, 7, 15, 31].map(|n| (index, n)))
+    {
+        let (mut playout, mut fixture, mut played) = (create_playout(), Fixture::new(0), vec![]);
+        for sequence in 0..4 {
+            let time_ms = 5_000 + u64::from(sequence) * 170;
+            fixture.store_block(&create_untimed_block(sequence, time_ms), DATA_MASK);
+            played.extend(play_media(&mut playout, &fixture, time_ms).0);
+        }
+        let (start, now) = (create_epoch_start(2), get_time(7_000));
+        fixture.blocks.clear();
+        fixture.epochs.clear_epochs();
+        playout.start_at(now, start.first_block, None);
+        (fixture.epochs).push_epoch(now, create_epoch(2), (&start).into(), now);
+        let (first, rest) =
+            stream[first_index * PACKET_SIZE..].split_at(packet_count * PACKET_SIZE);
+        let mut position = 0;
+        for (sequence, media) in (0..).zip([first].into_iter().chain(rest.chunks(BLOCK_SIZE))) {
+            let time_ms = 7_000 + u64::from(sequence) * 170;
+            let header = BlockHeader {
+                block: BlockId::new(Epoch(2), sequence),
+                position,
+                ..create_untimed_block(0, time_ms).header
+            };
+            position += media.len() as u64;
+            let chunk_mask = proofcast_proto::create_mask(media.len().div_ceil(CHUNK_SIZE));
+            fixture.store_block(&seal_block(header, media.to_vec()), chunk_mask);
+            played.extend(play_media(&mut playout, &fixture, time_ms).0);
+        }
+        assert!(
+            played == stream,
+            "{packet_count} packets from {first_index}"
+        );
+    }
+}
