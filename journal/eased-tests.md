@@ -30,6 +30,9 @@ proofcast lab faults --kind partition --print-scenario 441 > 441.toml
 proofcast lab run 441.toml    # passes, with playback_stall_max_ms = 6150
 ```
 
+**Restored since.** The playout schedules have 100 seeds, the takeover test decodes its notice, and the lineage test is back. `member_floods.rs` mutates all three kinds of member message (TEST-15).
+Seeds 35, 90, 836 and 71030 pass in CI. Seed 480, and seeds 441 and 688 with their original limits, are [expected failures](lagging-active-feed.md).
+
 ## As strict since 2dee207
 
 | Test | Why |

@@ -41,7 +41,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | `unreachable_active_never_replaced` | An unreachable splitter stayed active | **Fixed** | `random_partitions_spare_unaffected_viewers_and_end_with_all_playing` | [unreachable-active-splitter](unreachable-active-splitter.md) |
 | `link_failure_before_kickoff` | A cut between splitters caused a takeover | **Fixed**, unless the active splitter's feed is lossy or lags (partition seeds 136 and 688 below). | `random_partitions_spare_unaffected_viewers_and_end_with_all_playing` | [link-cut-before-kickoff](link-cut-before-kickoff.md) |
 | `restart_during_link_cut` | A restarted standby became a second active splitter | **Fixed** | `random_partitions_spare_unaffected_viewers_and_end_with_all_playing` | [restart-during-link-cut](restart-during-link-cut.md) |
-| `group_restart_replays_media` | A group restart rewound viewers | **Fixed**, but see partition seed 71030 below. | `output_moves_forward_without_a_freeze_and_counts_every_gap` | [rewinds-on-lagging-feeds](rewinds-on-lagging-feeds.md) |
+| `group_restart_replays_media` | A group restart rewound viewers | **Fixed** | `output_moves_forward_without_a_freeze_and_counts_every_gap` | [rewinds-on-lagging-feeds](rewinds-on-lagging-feeds.md) |
 | `drain_rewinds_new_viewer` | A drain rewound a new viewer | **Fixed** | `move_to_a_lagging_feed_loses_and_repeats_nothing` | [rewinds-on-lagging-feeds](rewinds-on-lagging-feeds.md) |
 | `successive_drains_replay_media` | Two drains rewound viewers | **Fixed** | `output_moves_forward_without_a_freeze_and_counts_every_gap` | [rewinds-on-lagging-feeds](rewinds-on-lagging-feeds.md) |
 | `drain_rewinds_looped_feed` | A drain during a loop rewound viewers | **Fixed**. Short loops remain, below. | `output_moves_forward_without_a_freeze_and_counts_every_gap` | [rewinds-on-lagging-feeds](rewinds-on-lagging-feeds.md) |
@@ -324,18 +324,22 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | `nonblocking_stderr_drops_log` | A non-blocking stderr lost the log | **Fixed** | `full_nonblocking_log_loses_no_line` | [nonblocking-standard-streams](nonblocking-standard-streams.md) |
 | Output | A stalled reader kept `watch` running | **Fixed** | `stalled_consumer_does_not_outlast_the_stream` | [stalled-stdout-at-the-end](stalled-stdout-at-the-end.md) |
 | Proxies | An empty `HTTPS_PROXY` hid `https_proxy` | **Fixed** | `empty_variable_does_not_hide_its_lowercase_form` | [proxy-variables](proxy-variables.md) |
-| **Found since 2dee207, and open. A partition seed runs as `proofcast lab faults --kind partition --first-seed SEED --count 1`** | | | | |
-| Partition seed 71030 | 1,100 invalid chunks after a restart of all hosts | **Open**. No attempt, no expected failure. | None | None |
-| Partition seeds 321, 441, 505, 553 | With a lagging active feed, the loss of a standby stalls all viewers for 4 to 6 s | **Open**. No attempt, no expected failure. An eased limit hides it. | None | [eased-tests](eased-tests.md) |
-| Partition seeds 448, 504, 688 | With a lagging active feed, a cut between splitters causes a takeover | **Open**. No attempt, no expected failure. An eased limit hides it. | None | [eased-tests](eased-tests.md) |
+| **Found since 2dee207, and open at c3e6ea7 or found later. A partition seed runs as `proofcast lab faults --kind partition --first-seed SEED --count 1`** | | | | |
+| Partition seed 71030 | 1,100 invalid chunks after a restart of all hosts | **Fixed** | `viewers_neither_freeze_nor_rewind_on_other_positions` | [small-first-block-rewinds](small-first-block-rewinds.md) |
+| Partition seeds 321, 441, 505, 553 | With a lagging active feed, the loss of a standby stalls all viewers for 4 to 6 s | **Impossible to fix**: no reachable process has the media. | XF: `isolated_standby_stalls_no_viewer_with_a_lagging_active_feed` | [lagging-active-feed](lagging-active-feed.md) |
+| Partition seeds 448, 504, 688 | With a lagging active feed, a cut between splitters causes a takeover | **Impossible to fix** without a stall of the lag. | XF: `cut_between_splitters_causes_no_takeover_with_a_lagging_feed` | [lagging-active-feed](lagging-active-feed.md) |
 | Partition seeds 7, 191, 327 | A drain stalls a viewer without UDP for just over 1 s | **Open**. The cause is unknown, and the test stops at seed 7. | XF: `drain_stalls_no_viewer_without_udp_for_over_a_second` | [drain-stalls-viewers-without-udp](drain-stalls-viewers-without-udp.md) |
-| Partition seeds 340, 836 | A one-way cut stalls viewers for up to 3.4 s | **Open**. Only seed 340 is tested. | XF: `cut_of_only_the_packets_to_viewers_stalls_them_for_at_most_3_s` | [unreachable-active-splitter](unreachable-active-splitter.md) |
-| Partition seeds 136, 480 | A cut with a lossy feed causes a takeover | **Open**. Only seed 136 is tested. | XF: `cut_between_splitters_causes_no_takeover_with_a_lossy_feed` | [link-cut-before-kickoff](link-cut-before-kickoff.md) |
-| Partition seed 90 | A stall of 5 s | **Open**. No attempt, no expected failure. | None | [minority-site-gets-no-takeover](minority-site-gets-no-takeover.md) |
-| `feedless_active_keeps_viewers_without_udp` | A splitter without a feed keeps viewers without UDP | **Open** | XF: `feedless_active_keeps_viewers_without_udp` | None |
-| `heal_stalls_minority_site` | A heal stalls the smaller site | **Open**. Its script may also pass. | XF: `heal_stalls_minority_site` | [minority-site-gets-no-takeover](minority-site-gets-no-takeover.md) |
-| `minority_successor_keeps_viewers` | A successor without a feed keeps its viewers | **Open**. Its script may also pass. | XF: `minority_successor_keeps_viewers` | [minority-site-gets-no-takeover](minority-site-gets-no-takeover.md) |
-| `renewed_standby_never_replaces_expired`, `renewal_after_expiry_splits_group` | A renewed standby admits nobody beside an expired splitter | **Open**: half fixed. | XF: `renewed_standby_never_replaces_expired` | [renewal-after-expiry](renewal-after-expiry.md) |
+| Partition seeds 340, 836 | A one-way cut stalls viewers for up to 3.4 s | **Fixed** | `cut_of_only_the_packets_to_viewers_stalls_them_for_at_most_3_s` | [unreachable-active-splitter](unreachable-active-splitter.md) |
+| Partition seeds 136, 480 | A cut with a lossy feed causes a takeover | **Open** | XF: `cut_between_splitters_causes_no_takeover_with_a_lossy_feed`, XF: `cut_between_splitters_causes_no_second_takeover_with_a_lossy_feed` | [link-cut-before-kickoff](link-cut-before-kickoff.md) |
+| Partition seed 90 | A stall of 5 s | **Fixed** | `viewers_neither_freeze_nor_rewind_on_other_positions` | [own-lineage-offset-unchecked](own-lineage-offset-unchecked.md) |
+| `feedless_active_keeps_viewers_without_udp` | A splitter without a feed keeps viewers without UDP | **Fixed** | `viewers_move_to_the_splitter_that_has_the_feed` | [feedless-splitter-keeps-viewers](feedless-splitter-keeps-viewers.md) |
+| `heal_stalls_minority_site` | A heal stalls the smaller site | **Fixed** | `viewers_move_to_the_splitter_that_has_the_feed` | [heal-stalls-minority-site](heal-stalls-minority-site.md) |
+| `minority_successor_keeps_viewers` | A successor without a feed keeps its viewers | **Fixed** | `viewers_move_to_the_splitter_that_has_the_feed` | [feedless-splitter-keeps-viewers](feedless-splitter-keeps-viewers.md) |
+| `renewed_standby_never_replaces_expired`, `renewal_after_expiry_splits_group` | A renewed standby admits nobody beside an expired splitter | **Fixed** for new viewers. The expired splitter keeps its own until it stops. | `host_of_the_group_without_a_link_is_awaited_until_the_store_has_its_bans` | [renewal-after-expiry](renewal-after-expiry.md) |
+| `churn_blocks_takeover` | No takeover while other viewers join an unreachable splitter | **Fixed**, unless only its replies are lost. | `stranded_majority_counts_while_other_viewers_connect` | [churn-blocks-takeover](churn-blocks-takeover.md) |
+| `padded_pongs_black_out_team` | Pings filled the uplink | **Fixed** | `pings_of_a_fifth_of_the_members_delay_no_other_member` | [ping-floods](ping-floods.md) |
+| `empty_messages_stall_shard` | Empty control messages stalled a shard | **Fixed** | `segment_of_empty_messages_blocks_the_stream_for_as_long_as_they_would_take` | [empty-stream-messages](empty-stream-messages.md) |
+| `start_waits_for_host_that_stops_cleanly`, `silence_record_overwrites_clean_stop` | A start waited for a host that had exited | **Fixed** | `clean_stop_after_the_first_read_ends_the_wait`, `earlier_record_of_another_host_does_not_replace_an_exit_record` | [clean-stop-still-awaited](clean-stop-still-awaited.md) |
 | `longer_route_stops_relaying` | A longer route stops relaying | **Open**. No attempt. Its script may also pass. | XF: `longer_route_stops_relaying` | [longer-route-stops-relaying](longer-route-stops-relaying.md) |
 | `http_live_origin_with_length_stalls` | A live origin with a length stalls at a reconnect | **Open**: a regression. | XF: `http_live_origin_with_length_stalls` | [http-recording-restart](http-recording-restart.md) |
 | `http_restart_of_looping_clip_stalls` | A restarted loop loses 10 s | **Open**: a regression. | XF: `http_restart_of_looping_clip_stalls` | [http-restarted-timestamps](http-restarted-timestamps.md) |

@@ -18,6 +18,4 @@ too, and stalled it for 1.3 s in seed 90018 of `lab faults --kind partition`.
 
 **Cost.** During a cut between the splitters, hostile viewers can activate the standby if no honest member has UDP. No honest member follows it.
 
-**Left.** A model tester found two faults, both expected failures. `minority_successor_keeps_viewers` is caused by this fix: if that successor then loses
-its feed while the splitters' link is still cut, it keeps its viewers. That takes three faults, where the old bug took one. `heal_stalls_minority_site`
-is older: the loser of a heal redirects nobody, so its viewers stall for 2.2 s. Seed 90 of the schedules stalls for 5.0 s, and has not been examined.
+**Later finds.** This fix let [a successor without a feed keep its viewers](feedless-splitter-keeps-viewers.md). [A heal](heal-stalls-minority-site.md) and [other positions](own-lineage-offset-unchecked.md) stalled them too.

@@ -12,7 +12,9 @@ from the followers, which covers a splitter that hears pings but whose replies a
 
 **Wrong guess.** One timeout for all. Members with UDP search only after 1.5 s, so two lab seeds stalled for 3.0 s and 3.4 s. They now count after 0.5 s, which fixed only the first.
 
-**Left.** If only the splitter's packets to viewers are lost, a stall can last 3.4 s: seeds 340 and 836 of `lab faults --kind partition`.
+**One-way cuts.** If only the splitter's packets to viewers were lost, a stall lasted up to 3.4 s (partition seeds 340 and 836). A viewer took 0.8 s to return to each standby, and reached them in turn.
+One that is redirected to the splitter which it has just lost now tries all at once. The test is `cut_of_only_the_packets_to_viewers_stalls_them_for_at_most_3_s`.
+Probing members despite the heartbeats would be faster, but would ignore the beacons that prevent takeovers on a full uplink.
 
 **Test.** `partitions::random_partitions_spare_unaffected_viewers_and_end_with_all_playing`.
 

@@ -25,9 +25,7 @@ JOBS_PER_CORE = 2
 
 # Their triggers depend on timing or on a hash, so they pass now and then.
 INTERMITTENT_NAMES = {
-    "heal_stalls_minority_site",
     "longer_route_stops_relaying",
-    "minority_successor_keeps_viewers",
 }
 
 # The PID namespace ends every process of a script with it.

@@ -10,7 +10,7 @@ use proofcast_proto::{BlockId, DeliveryParameters, Epoch, SealedBlock, Time, mil
 const MAX_START_POINT_AGE: Duration = millis(2_500);
 
 /// The oldest block at which a viewer that is already playing continues.
-const MAX_CONTINUATION_AGE: Duration = millis(1_700);
+pub const MAX_CONTINUATION_AGE: Duration = millis(1_700);
 
 /// A block sealed this long ago needs no second dispatch after a takeover: viewers have noticed what
 /// they lack, and redispatch or repair has answered.

@@ -4,7 +4,8 @@ use std::num::NonZeroU32;
 
 use anyhow::ensure;
 use proofcast_lab::campaign::{
-    create_mixed_outage_scenario, create_partition_scenario, create_scenario, run_campaign,
+    create_feed_partition_scenario, create_mixed_outage_scenario, create_partition_scenario,
+    create_scenario, run_campaign,
 };
 
 /// The count of schedules between two progress lines.
@@ -34,6 +35,8 @@ enum ScheduleKind {
     Outage,
     /// Partitions, pauses, restarts and drains of up to a minute, also before the first viewer joins
     Partition,
+    /// Splitters that are cut off from each other lose their feeds, or lag
+    FeedPartition,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
@@ -41,6 +44,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         ScheduleKind::Takeover => create_scenario,
         ScheduleKind::Outage => create_mixed_outage_scenario,
         ScheduleKind::Partition => create_partition_scenario,
+        ScheduleKind::FeedPartition => create_feed_partition_scenario,
     };
     if let Some(seed) = arguments.print_scenario {
         print!("{}", create_scenario(seed.into()).to_toml()?);

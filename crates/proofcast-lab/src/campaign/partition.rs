@@ -37,11 +37,28 @@ const FAULT_GENERATORS: [fn(&mut ScheduleBuilder); 8] = [
     ScheduleBuilder::move_between_groups,
 ];
 
+/// As [`FAULT_GENERATORS`], for [`create_feed_partition_scenario`].
+const FEED_FAULT_GENERATORS: [fn(&mut ScheduleBuilder); 4] = [
+    ScheduleBuilder::cut_active_from_feed,
+    ScheduleBuilder::cut_successor_from_feed,
+    ScheduleBuilder::cut_group_from_feed,
+    ScheduleBuilder::heal_minority_site,
+];
+
 /// Returns up to 20 viewers, with and without UDP, around one fault of up to a minute.
 pub fn create_partition_scenario(seed: u64) -> Scenario {
     let mut builder = ScheduleBuilder::new(seed);
     builder.impair_feed();
     FAULT_GENERATORS[seed as usize % FAULT_GENERATORS.len()](&mut builder);
+    builder.build_scenario()
+}
+
+/// Returns up to 20 viewers of splitters that are cut off from each other, and differ in their feeds.
+pub fn create_feed_partition_scenario(seed: u64) -> Scenario {
+    let mut builder = ScheduleBuilder::new(seed);
+    builder.has_initial_viewers = true;
+    builder.end_s = builder.start_s + builder.random.random_range(14.0..20.0);
+    FEED_FAULT_GENERATORS[seed as usize % FEED_FAULT_GENERATORS.len()](&mut builder);
     builder.build_scenario()
 }
 
@@ -59,6 +76,8 @@ struct ScheduleBuilder {
     remote_share: f64,
     /// Whether the fault separates two sites that both keep their feeds.
     has_two_fed_sites: bool,
+    /// Whether viewers must have joined before the fault.
+    has_initial_viewers: bool,
 }
 
 impl ScheduleBuilder {
@@ -79,6 +98,7 @@ impl ScheduleBuilder {
             active_lag_s: 0.0,
             remote_share: 0.2,
             has_two_fed_sites: false,
+            has_initial_viewers: false,
             random,
         }
     }
@@ -208,6 +228,80 @@ impl ScheduleBuilder {
         }
     }
 
+    /// Viewers reach every host, so they all move to a standby.
+    fn cut_active_from_feed(&mut self) {
+        self.cut_host_links(0);
+        let delay_s = choose_item(&mut self.random, &[0.0, 0.3, 4.0]);
+        self.cut_feed(0, self.start_s + delay_s);
+        self.require_failover();
+    }
+
+    /// The remote viewers lose host 0 for a while and move to host 1, which then loses its feed.
+    fn cut_successor_from_feed(&mut self) {
+        self.host_count = 2;
+        self.cut_host_links(1);
+        self.cut_classes(1, &MAIN_CLASSES, Direction::Both);
+        let end_s = self.end_s;
+        self.end_s = self.start_s + self.random.random_range(3.5..7.0);
+        self.cut_classes(0, &REMOTE_CLASSES, Direction::Both);
+        let feed_lost_at_s = self.end_s + self.random.random_range(0.0..3.0);
+        self.end_s = end_s;
+        self.cut_feed(1, feed_lost_at_s);
+        self.limit_stalls(MAX_FAILOVER_STALL_S, feed_lost_at_s, &[]);
+        self.require_no_effect(&REMOTE_CLASSES);
+    }
+
+    /// No splitter can serve the viewers, so they have no reason to move.
+    fn cut_group_from_feed(&mut self) {
+        self.add_fault(FaultKind::HostPartition(HostPartition {
+            hosts: (1..self.host_count).collect(),
+            ..HostPartition::default()
+        }));
+        for host_index in 0..self.host_count {
+            self.cut_feed(host_index, self.start_s + 2.0);
+        }
+        self.add_limit(Metric::ReadmissionCount, 0.0, self.start_s, &[]);
+        self.add_limit(Metric::ActivationCount, 0.0, self.start_s, &[])
+            .end_s = Some(self.end_s);
+    }
+
+    /// The remote viewers return to a splitter whose feed leads.
+    fn heal_minority_site(&mut self) {
+        self.host_count = 2;
+        self.feed_skew_s = self.random.random_range(0.0..1.4);
+        let kind = FaultKind::FeedImpairment {
+            host_index: 1,
+            lag_s: self.feed_skew_s,
+            loss_ratio: 0.0,
+        };
+        self.scenario.faults.push(create_fault(0.0, None, kind));
+        self.cut_host_links(1);
+        self.cut_classes(0, &REMOTE_CLASSES, Direction::Both);
+        self.cut_classes(1, &MAIN_CLASSES, Direction::Both);
+        self.limit_stalls(MAX_USUAL_STALL_S, self.end_s, &[]);
+        self.require_no_effect(&REMOTE_CLASSES);
+    }
+
+    /// Cuts the host off from the other hosts, and perhaps from the store.
+    fn cut_host_links(&mut self, host_index: usize) {
+        let partition = HostPartition {
+            host_index,
+            hosts: Vec::from_iter((0..self.host_count).filter(|index| *index != host_index)),
+            cuts_store: self.random.random_bool(0.3),
+            ..HostPartition::default()
+        };
+        self.add_fault(FaultKind::HostPartition(partition));
+    }
+
+    fn cut_feed(&mut self, host_index: usize, at_s: f64) {
+        let kind = FaultKind::HostPartition(HostPartition {
+            host_index,
+            cuts_feed: true,
+            ..HostPartition::default()
+        });
+        (self.scenario.faults).push(create_fault(at_s, Some(self.end_s - at_s), kind));
+    }
+
     fn build_scenario(mut self) -> Scenario {
         self.add_viewers();
         if self.has_two_fed_sites && self.scenario.population.initial_honest_count > 0 {
@@ -235,7 +329,8 @@ impl ScheduleBuilder {
         for (class, share) in self.scenario.link_classes.iter_mut().zip(shares.concat()) {
             class.share = share;
         }
-        let (initial_count, count) = choose_item(random, &[(0, 10), (10, 0), (10, 10)]);
+        let counts = &[(0, 10), (10, 0), (10, 10)][usize::from(self.has_initial_viewers)..];
+        let (initial_count, count) = choose_item(random, counts);
         let at_s = random.random_range(self.start_s..self.end_s);
         self.scenario.population.initial_honest_count = initial_count;
         self.scenario.population.events.push(PopulationEvent {

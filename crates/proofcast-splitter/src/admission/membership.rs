@@ -23,6 +23,7 @@ use super::placement::{Assignment, Placement};
 use super::redirect_limiter::RedirectLimiter;
 use super::remote_sessions::{AccountMessage, AccountQuery, RemoteSessions};
 use super::shard_lags::ShardLags;
+use crate::cluster::GroupRedirect;
 use crate::config::{MAX_TEAM_COUNT, SplitterConfig};
 use crate::event::SplitterEvent;
 use crate::group_addresses::{AddressVersion, GroupAddresses};
@@ -449,6 +450,26 @@ impl Membership {
             }
             if move_count >= MAX_MOVES_PER_TICK {
                 break;
+            }
+        }
+    }
+
+    pub fn redirect_members(
+        &mut self,
+        redirect: &GroupRedirect,
+        addresses: &GroupAddresses,
+        outbox: &mut Outbox,
+    ) {
+        let sessions = (self.members.list_records())
+            .map(|record| record.session)
+            .filter(|session| self.notices.contains_member(*session));
+        let sessions = match redirect.member_count {
+            Some(count) => sessions.choose_multiple(&mut self.random, count),
+            None => sessions.collect(),
+        };
+        for session in sessions {
+            if let Some(notices) = self.notices.get_member(session) {
+                notices.send_redirect(session, &redirect.server_indices, addresses, outbox);
             }
         }
     }

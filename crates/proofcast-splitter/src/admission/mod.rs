@@ -48,6 +48,7 @@ pub use self::placement::compute_team_index;
 pub use self::remote_sessions::AccountMessage;
 pub use self::shard_lags::ShardLags;
 pub use self::source_address::{SourceAddress, get_address_prefix};
+use crate::cluster::GroupRedirect;
 use crate::command_log::{CommandEffect, CommandLog, DatedCommand};
 use crate::config::SplitterConfig;
 use crate::durable::{RecordInput, RecordOutput, RecordSet, TrustPolicy, hash_name};
@@ -90,6 +91,7 @@ pub enum AdmissionInput {
     RoleChanged {
         is_active: bool,
     },
+    Redirect(GroupRedirect),
     Record(RecordInput),
     Debts(Vec<DebtRecord>),
     /// From the process of another group with this server index.
@@ -223,6 +225,9 @@ impl Admission {
                     }
                     false => membership.disconnect_members(outbox),
                 }
+            }
+            AdmissionInput::Redirect(redirect) => {
+                membership.redirect_members(&redirect, &self.addresses, outbox)
             }
             AdmissionInput::Record(
                 RecordInput::Record(DurableRecord::Command(command))

@@ -52,6 +52,23 @@ impl NoticeTable {
 }
 
 impl SentNotices {
+    /// Sends the member `session` to the processes `server_indices` of this group.
+    pub fn send_redirect(
+        &self,
+        session: SessionId,
+        server_indices: &[usize],
+        addresses: &GroupAddresses,
+        outbox: &mut Outbox,
+    ) {
+        let addresses = Vec::from_iter(
+            (server_indices.iter())
+                .filter_map(|index| addresses.select_address(*index, Some(self.address))),
+        );
+        if !addresses.is_empty() {
+            outbox.send_notice(session, Notice::Redirect(addresses));
+        }
+    }
+
     /// Sends the lists of addresses that have changed since the member was last sent them.
     pub fn send_addresses(
         &mut self,

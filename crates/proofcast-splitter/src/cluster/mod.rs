@@ -8,6 +8,7 @@ mod beacon;
 mod epoch_allocator;
 mod epoch_conflict;
 mod failure_detector;
+mod feed_outage;
 mod handover;
 mod leader_progress;
 mod reachability;
@@ -34,6 +35,7 @@ use self::epoch_allocator::EpochAllocator;
 pub use self::epoch_conflict::RivalEvidence;
 use self::epoch_conflict::{EpochConflict, OwnService, Resolution};
 use self::failure_detector::SILENCE_TIMEOUT;
+use self::feed_outage::{FeedOutageTimer, REDIRECTED_MEMBER_COUNT};
 use self::handover::{Handover, has_running_server};
 use self::reachability::{ReachabilityMonitor, ServiceReport};
 use self::replicator::{Replica, Replicator};
@@ -85,11 +87,21 @@ pub struct Cluster {
     beacons: BeaconSender,
     /// Set only while this process is active.
     conflict: Option<EpochConflict>,
+    /// Whether this process became active for viewers that may be a minority of the group's.
+    serves_minority: bool,
+    feed_outage: FeedOutageTimer,
     reachability: ReachabilityMonitor,
     /// When a viewer last completed a handshake with this process, or this process became active.
     viewer_connected_at: Time,
     media_sealed_at: Option<Time>,
     takeover_count: u64,
+}
+
+/// Tells members of the active splitter to try other processes of its group.
+pub struct GroupRedirect {
+    pub server_indices: Vec<usize>,
+    /// `None` for all members.
+    pub member_count: Option<usize>,
 }
 
 /// The rest of this process, as far as it decides the role.
@@ -119,6 +131,8 @@ impl Cluster {
             handover: None,
             beacons: BeaconSender::default(),
             conflict: None,
+            serves_minority: false,
+            feed_outage: FeedOutageTimer::default(),
             reachability: ReachabilityMonitor::default(),
             viewer_connected_at: now,
             media_sealed_at: None,
@@ -360,6 +374,41 @@ impl Cluster {
         (self.resolve_conflict(now, local)? == Resolution::StepDown).then(|| rival.clone())
     }
 
+    /// Runs once per tick while this process is active.
+    pub fn poll_redirect(&mut self, now: Time, local: LocalState) -> Option<GroupRedirect> {
+        let epoch = self.role.epoch().map(VerifiedEpoch::number);
+        // A standby that has this process's members announces its takeover to them.
+        self.serves_minority &= (self.servers.list_heartbeats(now))
+            .all(|(_, heartbeat)| heartbeat.candidacy.leader_epoch != epoch);
+        if self.resolve_conflict(now, local) == Some(Resolution::RedirectMembers) {
+            let rival_index = self.servers.find_active_index(now)?;
+            return self
+                .conflict
+                .as_mut()?
+                .poll_redirect()
+                .then(|| GroupRedirect {
+                    server_indices: vec![rival_index],
+                    member_count: None,
+                });
+        }
+        if local.ingest.has_steady_feed(now) {
+            self.feed_outage.record_feed(now);
+            return None;
+        }
+        let server_indices = Vec::from_iter(
+            (self.config.list_other_servers())
+                .filter(|index| self.servers.get_heartbeat(now, *index).is_none()),
+        );
+        (!self.has_media(now)
+            && now - self.resumed_at >= FEED_TIMEOUT
+            && !server_indices.is_empty()
+            && self.feed_outage.poll_attempt(now))
+        .then_some(GroupRedirect {
+            server_indices,
+            member_count: Some(REDIRECTED_MEMBER_COUNT),
+        })
+    }
+
     /// Returns the sender's state if it is this standby's leader.
     pub fn handle_heartbeat(
         &mut self,
@@ -425,6 +474,9 @@ impl Cluster {
     /// Takes a join that this process cannot answer because it is not active. Without heartbeats, it
     /// confirms the leader's silence where no member answers a probe.
     pub fn handle_join_attempt(&mut self, now: Time, joiner: Option<Joiner>) {
+        if (self.role.as_standby()).is_some_and(Standby::are_joins_futile) {
+            return;
+        }
         if let Some(joiner) = joiner {
             self.reachability.handle_join(now, joiner);
         }
@@ -508,6 +560,10 @@ impl Cluster {
         timeline: &Timeline,
         outbox: &mut Outbox,
     ) {
+        if let Some(standby) = self.role.as_standby() {
+            self.serves_minority = standby.get_announcement_duration().is_some();
+            self.feed_outage = FeedOutageTimer::default();
+        }
         let predecessor = match &self.role {
             Role::Starting => None,
             Role::Standby(standby) => Some((
@@ -545,14 +601,13 @@ impl Cluster {
             (leader_epoch.number(), Box::new(self.next_epoch_key.clone()));
         self.epochs.record_use(epoch);
         self.conflict = None;
-        // Earlier joins say nothing of the new leader.
-        self.reachability.handle_report(ServiceReport {
-            issued_at: now,
-            viewer_connected_at: now,
-            viewer_count: 0,
-        });
+        self.reachability.handle_leader_change(now);
         let beacons = BeaconReceiver::new(&self.config.key, leader_epoch.certificate().key);
-        self.role = Role::Standby(Box::new(Standby::new(now, leader_epoch)));
+        self.role = Role::Standby(Box::new(Standby::new(
+            now,
+            leader_epoch,
+            self.role.is_active(),
+        )));
         outbox.send_to_shard(ShardInput::BecomeStandby {
             epoch,
             next_epoch_key,
@@ -750,6 +805,10 @@ impl Cluster {
         })
     }
 
+    fn has_media(&self, now: Time) -> bool {
+        self.media_sealed_at > Some(now - FEED_TIMEOUT)
+    }
+
     fn resolve_conflict(&self, now: Time, local: LocalState) -> Option<Resolution> {
         let conflict = self.conflict.as_ref()?;
         if self.get_usable_epoch(local).is_none() || local.is_certificate_expired {
@@ -759,7 +818,8 @@ impl Cluster {
             follower_count: local.follower_count,
             member_count: local.member_count,
             hears_viewers: self.count_heard_viewers(now, local) > 0,
-            has_media: self.media_sealed_at > Some(now - FEED_TIMEOUT),
+            has_media: self.has_media(now),
+            serves_minority: self.serves_minority,
         };
         conflict.get_resolution(now, own)
     }

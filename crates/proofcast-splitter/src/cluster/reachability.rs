@@ -93,6 +93,16 @@ impl ReachabilityMonitor {
         }
     }
 
+    /// Earlier joins say nothing of a new active splitter.
+    pub fn handle_leader_change(&mut self, now: Time) {
+        self.joins.clear();
+        self.handle_report(ServiceReport {
+            issued_at: now,
+            viewer_connected_at: now,
+            viewer_count: 0,
+        });
+    }
+
     pub fn handle_report(&mut self, report: ServiceReport) {
         self.report = Some(report);
     }
@@ -148,8 +158,14 @@ impl ReachabilityMonitor {
                 .map(|report| report.viewer_connected_at - CONNECT_TIMEOUT)
                 .max(Some(now - JOIN_LIFETIME));
             (self.joins).retain(|joiner, times| {
-                Some(times.last_at) > oldest_at
-                    && !matches!(joiner, Joiner::Member { session, .. } if !is_member(*session))
+                let is_recent = Some(times.last_at) > oldest_at;
+                match joiner {
+                    Joiner::Member { session, .. } => {
+                        is_member(*session)
+                            && (is_recent || now - times.last_at < MAX_RETRY_INTERVAL)
+                    }
+                    _ => is_recent,
+                }
             });
         }
     }
@@ -193,12 +209,10 @@ impl ReachabilityMonitor {
 
     /// Returns whether any viewer keeps joining here without reaching the active splitter.
     pub fn has_stranded_viewer(&self, now: Time) -> bool {
-        let members = self.joins.iter().filter(|(joiner, times)| {
-            matches!(joiner, Joiner::Member { .. })
-                && times.last_at - times.search_started_at >= STRANDED_TIMEOUT
-        });
-        (members.chain(self.list_unserved_joiners()))
-            .any(|(_, times)| now - times.last_at < MAX_RETRY_INTERVAL)
+        (self
+            .list_stranded_members()
+            .chain(self.list_unserved_joiners()))
+        .any(|(_, times)| now - times.last_at < MAX_RETRY_INTERVAL)
     }
 
     /// Returns whether more viewers fail to connect to the active splitter than it serves.
@@ -212,7 +226,18 @@ impl ReachabilityMonitor {
         let other_member_count = member_count
             .unwrap_or(viewer_count)
             .saturating_sub(unserved_member_count);
+        // Other viewers may keep connecting. Members that it hears are its followers, however slow it is.
+        let stranded_count = self.list_stranded_members().count();
         self.list_unserved_joiners().count() > viewer_count.min(other_member_count)
+            || (stranded_count > viewer_count
+                && member_count.is_some_and(|count| stranded_count * 3 > count))
+    }
+
+    fn list_stranded_members(&self) -> impl Iterator<Item = (&Joiner, &JoinTimes)> {
+        self.joins.iter().filter(|(joiner, times)| {
+            matches!(joiner, Joiner::Member { .. })
+                && times.last_at - times.search_started_at >= STRANDED_TIMEOUT
+        })
     }
 
     /// Yields the viewers that have returned while none connected to the active splitter.
@@ -239,6 +264,31 @@ impl ReachabilityMonitor {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn stranded_majority_counts_while_other_viewers_connect() {
+        for (stranded_count, follower_count, expected) in
+            [(8, 2, true), (8, 10, false), (3, 0, false)]
+        {
+            let mut monitor = ReachabilityMonitor::default();
+            for now in [0, 600, 1_200].map(|time_ms| Time::ZERO + millis(time_ms)) {
+                assert!(!monitor.is_active_unreachable(Some(10)));
+                monitor.handle_report(ServiceReport {
+                    issued_at: now,
+                    viewer_connected_at: now,
+                    viewer_count: follower_count,
+                });
+                monitor.prune_joins(now, 10, |_| true);
+                for session in (0..stranded_count).map(SessionId) {
+                    let has_udp = true;
+                    monitor.handle_join(now, Joiner::Member { session, has_udp });
+                }
+            }
+            assert_eq!(monitor.is_active_unreachable(Some(10)), expected);
+            monitor.handle_leader_change(Time::ZERO + millis(1_200));
+            assert!(!monitor.is_active_unreachable(Some(10)));
+        }
+    }
 
     #[test]
     fn expired_member_counts_once_against_the_active_splitter() {

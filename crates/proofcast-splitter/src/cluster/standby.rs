@@ -47,6 +47,10 @@ pub struct Standby {
     is_leader_stopped: bool,
     /// Whether the leader's certificate has expired, so that no viewer can connect to it.
     is_leader_expired: bool,
+    /// Whether this process was active before, and has had no heartbeat of the leader since.
+    has_stepped_down: bool,
+    /// Whether a leader without its feed may send members here, where they would gain nothing.
+    are_joins_futile: bool,
     /// The members from which the detector's sample was drawn.
     udp_member_count: usize,
     announcement_duration: Option<Duration>,
@@ -57,7 +61,7 @@ pub struct Standby {
 }
 
 impl Standby {
-    pub fn new(now: Time, epoch: VerifiedEpoch) -> Self {
+    pub fn new(now: Time, epoch: VerifiedEpoch, has_stepped_down: bool) -> Self {
         Self {
             epoch,
             detector: FailureDetector::new(now),
@@ -72,6 +76,8 @@ impl Standby {
             is_leader_revoked: false,
             is_leader_stopped: false,
             is_leader_expired: false,
+            has_stepped_down,
+            are_joins_futile: false,
             udp_member_count: 0,
             announcement_duration: None,
             feed_missing_at: None,
@@ -97,6 +103,10 @@ impl Standby {
 
     pub fn is_successor(&self) -> bool {
         self.is_successor
+    }
+
+    pub fn are_joins_futile(&self) -> bool {
+        self.are_joins_futile
     }
 
     /// Returns for how long to announce a takeover to members that do not join, if that is limited.
@@ -171,7 +181,7 @@ impl Standby {
         media_idle: Option<Duration>,
     ) {
         self.progress.apply_heartbeat(now, state, media_idle);
-        self.is_leader_stopped = false;
+        (self.is_leader_stopped, self.has_stepped_down) = (false, false);
         self.is_successor = state.successor_index == Some(own_index);
         self.has_leader_viewers = state.heard_viewer_count > 0;
         if self.has_leader_viewers {
@@ -259,10 +269,20 @@ impl Standby {
                 && ((count > 0 && self.detector.has_replies())
                     || reachability.has_stranded_viewer(now))
         };
+        let has_feed = (local.ingest)
+            .find_continuation_time(now, self.detector.alive_at())
+            .is_some();
+        let is_feed_dead = !(has_feed || local.ingest.has_steady_feed(now));
+        let is_cut_off = !(has_heartbeats || self.is_leader_stopped);
+        let are_joins_futile = is_cut_off
+            && is_feed_dead
+            && reachability.has_stream_stopped()
+            && reachability.is_record_live(now);
+        self.are_joins_futile = are_joins_futile;
         // A third of the members exceeds the hostile share. Fewer must wait for the store to agree.
         // Without members a closed port suffices, because viewers of a cache may be waiting.
         let has_failed = confirmation_count.is_some_and(|count| {
-            count * 3 > local.member_count
+            (count * 3 > local.member_count && !are_joins_futile)
                 || has_leader_lost_feed
                 || (self.is_leader_stopped && local.member_count == 0)
                 || !reachability.is_record_live(now)
@@ -274,7 +294,9 @@ impl Standby {
                 && is_replica_current
                 && local.ingest.get_feed_state(now) != FeedState::Dead)
             || self.is_leader_starved(now, local.ingest)
-            || reachability.is_active_unreachable(is_replica_current.then_some(local.member_count));
+            || (!are_joins_futile
+                && reachability
+                    .is_active_unreachable(is_replica_current.then_some(local.member_count)));
         let may_be_isolated = !has_heartbeats
             && !is_leader_unusable
             && confirmation_count.is_some_and(|count| count * 2 <= local.member_count);
@@ -286,16 +308,14 @@ impl Standby {
             true => Duration::ZERO,
             false => ISOLATED_ANNOUNCEMENT_DURATION,
         });
-        if (local
-            .ingest
-            .find_continuation_time(now, self.detector.alive_at()))
-        .is_none()
-        {
+        if !has_feed {
             self.feed_missing_at = Some(now);
         }
         // A process that has lost the leader, most members, the feed and the store is itself cut off.
-        let is_isolated =
-            may_be_isolated && self.has_lost_stream(now) && !reachability.is_record_abandoned(now);
+        // One that has stepped down without a feed gets its former members' joins, which show no failure.
+        let is_isolated = ((may_be_isolated && self.has_lost_stream(now))
+            || (is_cut_off && self.has_stepped_down && !local.ingest.has_steady_feed(now)))
+            && !reachability.is_record_abandoned(now);
         if is_isolated || !(has_failed || is_leader_unusable) {
             self.takeover_needed_since = None;
             return None;

@@ -477,6 +477,12 @@ impl Coordinator {
                 &mut self.outbox,
             );
         }
+        let local = create_local_state(&self.admission, self.source.ingest(), self.shards.status());
+        if progress.is_some()
+            && let Some(redirect) = self.cluster.poll_redirect(now, local)
+        {
+            self.update_admission(now, AdmissionInput::Redirect(redirect));
+        }
         if self.admission.poll_publication(now) {
             let status = self.create_view(now).get_group_status();
             self.admission.publish_group(now, status, &mut self.outbox);

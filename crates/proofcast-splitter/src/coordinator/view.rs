@@ -104,13 +104,16 @@ impl CoordinatorView<'_> {
                 <= (team.member_count() / 2).max(MIN_CONCURRENT_STARTS)
         };
         let played = join.played.as_deref();
-        let position_offset = played.and_then(|played| match played.lineage == active.lineage() {
-            true => Some(0),
-            false => self
-                .source
-                .ingest()
-                .timeline()
-                .find_offset(now, &played.landmarks),
+        let timeline = self.source.ingest().timeline();
+        // Two splitters of one lineage that were cut off from each other can differ in their positions.
+        let position_offset = played.and_then(|played| {
+            let is_own_lineage = played.lineage == active.lineage();
+            match is_own_lineage && timeline.contains_any_landmark(&played.landmarks) {
+                true => Some(0),
+                false => {
+                    (timeline.find_offset(now, &played.landmarks)).or(is_own_lineage.then_some(0))
+                }
+            }
         });
         let start_rule = match (played, position_offset) {
             (Some(played), Some(offset)) => {

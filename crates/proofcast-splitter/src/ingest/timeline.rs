@@ -46,6 +46,14 @@ impl Timeline {
             .filter(|(_, packet)| packet.payload.is_none())
     }
 
+    /// Returns whether one of `landmarks` has the same position here.
+    pub fn contains_any_landmark(&self, landmarks: &[Landmark]) -> bool {
+        landmarks.iter().take(MAX_LANDMARK_COUNT).any(|landmark| {
+            (self.packets.get_packet(convert_to_index(landmark.position)))
+                .is_some_and(|packet| packet.summary.fingerprint == landmark.fingerprint)
+        })
+    }
+
     /// Returns what to add to the positions of `landmarks` to get the same packets' positions here.
     pub fn find_offset(&self, now: Time, landmarks: &[Landmark]) -> Option<i64> {
         let is_new = self.packets.find_index(now - MAX_SKEW) == 0;

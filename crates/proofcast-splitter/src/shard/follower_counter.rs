@@ -22,6 +22,12 @@ pub struct FollowerLease {
     expires_at: Time,
 }
 
+impl FollowerLease {
+    pub fn is_valid(&self, now: Time) -> bool {
+        now < self.expires_at
+    }
+}
+
 impl FollowerCounter {
     pub fn acquire_lease(&mut self, now: Time, ping_interval: Duration) -> FollowerLease {
         let micros = (now + ping_interval + PING_MARGIN).as_micros();

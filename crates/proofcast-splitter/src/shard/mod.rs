@@ -594,13 +594,15 @@ impl Shard {
                 manifest,
             }),
             Signal::Superseded(certificate) if Some(certificate.epoch) > self.epoch.epoch() => {
+                let was_follower =
+                    (session.follower_lease.as_ref()).is_some_and(|lease| lease.is_valid(now));
                 self.followers.release_lease(session.follower_lease.take());
                 if !session.take_certificate_token(now, &mut self.certificate_budget) {
                     return Err(DatagramOutcome::RateLimited);
                 }
                 let evidence = match path {
-                    Path::Udp(_) => RivalEvidence::Member,
-                    Path::Tunnel(_) => RivalEvidence::JoiningViewer,
+                    Path::Tunnel(_) if !was_follower => RivalEvidence::JoiningViewer,
+                    _ => RivalEvidence::Member,
                 };
                 self.outputs
                     .push_back(ShardOutput::Superseded(certificate, evidence))

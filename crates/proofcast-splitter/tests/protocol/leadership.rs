@@ -2,11 +2,12 @@
 
 use std::num::NonZeroU64;
 
+use proofcast_proto::wire::{Message, Signal};
 use proofcast_proto::{Certificate, Role, SecretKey};
 use proofcast_splitter::SplitterRole::{self, Active, Standby};
 use proofcast_splitter::{Command, ServerEvent, SplitterEvent, StoreEvent};
 
-use crate::network::Network;
+use crate::network::{Network, get_splitter_address};
 
 #[test]
 fn standby_replaces_an_active_splitter_whose_certificate_has_expired() {
@@ -54,6 +55,29 @@ fn starting_process_does_not_wait_for_an_expired_splitter_whose_links_it_refuses
         run_with_directory(&mut network, 4_000);
         assert_eq!(list_roles(&network)[1], expected);
     }
+}
+
+#[test]
+fn larger_lineage_wins_although_it_is_between_two_rounds_of_pings() {
+    let mut network =
+        Network::create_configured(1, 1, |config| config.limits.prefix_join_burst = Some(100));
+    (network.feed_lags, network.drops_server_messages) = ([Some(0); 2], true);
+    // A start without the other host admits viewers after 5 s.
+    network.run_for(5_500);
+    network.configure_viewer =
+        |index, config| config.splitters = vec![get_splitter_address(usize::from(index == 0))];
+    network.add_viewers(33);
+    network.run_for(3_000);
+    assert_eq!(list_roles(&network), [Active, Active]);
+    // As if the 32 members of splitter 0 pinged at the same time.
+    network.is_dropped = |datagram| {
+        datagram.destination == get_splitter_address(0)
+            && matches!(datagram.message, Message::Signal(Signal::Ping(_)))
+    };
+    network.run_for(400);
+    network.drops_server_messages = false;
+    network.run_for(100);
+    assert_eq!(list_roles(&network), [Active, Standby]);
 }
 
 /// The first splitter's certificate expires at 1,000 s, and the second's at 2,000 s.

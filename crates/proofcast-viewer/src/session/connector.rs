@@ -28,6 +28,9 @@ const URGENT_REPEAT_DELAY: Duration = millis(300);
 /// A connection is closed if its join is unanswered for this long, the duration of a takeover.
 const JOIN_TIMEOUT: Duration = millis(3_000);
 
+/// A splitter that a joining viewer has told of a later epoch takes a still later one within this time.
+const RENEWAL_TIMEOUT: Duration = millis(1_100);
+
 /// The delay between two rounds of addresses starts here and grows by 30% per round.
 const MIN_RETRY_DELAY: Duration = millis(300);
 const MAX_RETRY_DELAY: Duration = millis(5_000);
@@ -92,6 +95,8 @@ struct Search {
     failure_times: BTreeMap<SocketAddr, Time>,
     /// Whether the search ends if the current connection turns out to work.
     is_optional: bool,
+    /// Whether the search only tries other splitters of the own group, and ends if none admits the viewer.
+    is_trial: bool,
     /// Whether all addresses are tried at once.
     is_urgent: bool,
 }
@@ -186,11 +191,13 @@ impl Connector {
 
     /// From `start_at`, tries `addresses`, or the link's if it is empty. A running search continues instead.
     pub fn start_search(&mut self, start_at: Time, addresses: Vec<SocketAddr>, is_optional: bool) {
+        let trial = self.search.take_if(|search| search.is_trial);
         if let Some(search) = &mut self.search {
             search.is_optional &= is_optional;
             return;
         }
         let search = self.search.insert(Search {
+            attempts: trial.map_or(Vec::new(), |trial| trial.attempts),
             is_wide: addresses.is_empty(),
             preferred_addresses: addresses,
             start_at,
@@ -202,6 +209,22 @@ impl Connector {
         search.queue = search.create_round(&self.other_group_addresses, &self.link_addresses);
     }
 
+    /// Tries `addresses` for the duration of a takeover, unless another search runs.
+    pub fn start_trial_search(&mut self, now: Time, addresses: Vec<SocketAddr>) {
+        if self.search.as_ref().is_none_or(|search| search.is_trial) {
+            self.start_search(now, addresses, false);
+            (self.search.iter_mut()).for_each(|search| search.is_trial = true);
+        }
+    }
+
+    /// Leaves the join on `id` open, and lets it time out after [`RENEWAL_TIMEOUT`].
+    pub fn await_renewal(&mut self, now: Time, id: ConnectionId) {
+        let mut attempts = (self.search.iter_mut()).flat_map(|search| &mut search.attempts);
+        if let Some(attempt) = attempts.find(|attempt| attempt.id == id) {
+            attempt.started_at = now + RENEWAL_TIMEOUT - JOIN_TIMEOUT;
+        }
+    }
+
     /// Extends a running search to all groups once no takeover can be expected in the own one.
     /// `own_addresses` are that group's, where a move that has failed ends.
     pub fn widen_search(
@@ -211,7 +234,7 @@ impl Connector {
         own_addresses: impl Iterator<Item = SocketAddr>,
     ) {
         if let Some(search) = &mut self.search
-            && !search.is_wide
+            && !(search.is_wide || search.is_trial)
             && now - search.start_at.min(manifest_received_at) >= MAX_TAKEOVER_DELAY
         {
             search.is_wide = true;
@@ -265,9 +288,11 @@ impl Connector {
         }
     }
 
-    pub fn cancel_optional_search(&mut self) {
+    pub fn cancel_optional_search(&mut self, now: Time) {
         if let Some(search) = self.search.take_if(|search| {
-            search.is_optional && !search.attempts.iter().any(|attempt| attempt.is_joining)
+            let has_trial_ended = search.is_trial && now - search.start_at >= MAX_TAKEOVER_DELAY;
+            (search.is_optional || has_trial_ended)
+                && !search.attempts.iter().any(|attempt| attempt.is_joining)
         }) {
             close_connections(search.attempts, &mut self.events);
         }
@@ -289,6 +314,13 @@ impl Connector {
         let Some(search) = &mut self.search else {
             return;
         };
+        // The splitter may have renewed its epoch, so a trial has no time to wait for its next round.
+        if search.is_trial
+            && (search.attempts.iter())
+                .any(|attempt| attempt.is_joining && now - attempt.started_at >= JOIN_TIMEOUT)
+        {
+            search.next_attempt_at = now;
+        }
         close_connections(
             search.attempts.extract_if(.., |attempt| {
                 now - attempt.started_at

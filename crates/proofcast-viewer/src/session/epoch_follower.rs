@@ -117,7 +117,9 @@ impl EpochFollower {
             Some(_) if self.get_epoch_of_lineage(&start.certificate).is_some() => Some(0),
             _ => welcome.position_offset,
         };
-        if predecessor.is_none() {
+        let has_other_positions = predecessor != Some(verified.number())
+            && position_offset.is_some_and(|offset| offset != 0);
+        if predecessor.is_none() || has_other_positions {
             events.push(self.begin_lineage(welcome.start_block, position_offset));
         }
         if predecessor != Some(verified.number()) {
@@ -312,6 +314,12 @@ impl EpochFollower {
 }
 
 impl AcceptedEpoch {
+    /// Returns the notice for the splitter of the current epoch, if this one supersedes it.
+    pub fn create_superseded_notice(&self) -> Option<Signal> {
+        (self.predecessor? < self.verified.number())
+            .then(|| Signal::Superseded(Box::new(self.verified.certificate().clone())))
+    }
+
     pub fn continues_stream(&self) -> bool {
         self.predecessor.is_some()
     }

@@ -409,7 +409,7 @@ impl SplitterSession {
         let is_healthy = paths.is_healthy(now);
         let lacks_standby = paths.is_stalled_without_standby(now);
         if is_healthy && !lacks_standby {
-            self.connector.cancel_optional_search();
+            self.connector.cancel_optional_search(now);
             if paths.is_tunneled() && self.uses_udp {
                 self.connector.handle_udp_blocked(now);
             }
@@ -598,7 +598,13 @@ impl SplitterSession {
         match message {
             SplitterMessage::Welcome(welcome) => self.handle_welcome(now, connection, &welcome),
             SplitterMessage::Redirect(addresses) => {
-                self.connector.abandon_join(now, connection, &addresses)
+                self.connector.abandon_join(now, connection, &addresses);
+                // A standby replaces an unreachable splitter once its members keep returning.
+                if self.paths.as_ref().is_some_and(|paths| {
+                    !paths.is_healthy(now) && addresses.contains(&paths.active_address())
+                }) {
+                    self.connector.mark_search_urgent();
+                }
             }
             // A session needs no ticket, so another group's objection to one does not end it.
             SplitterMessage::Refusal(refusal @ Refusal::InvalidTicket(_))
@@ -704,13 +710,20 @@ impl SplitterSession {
 
     /// Tells the splitter that the session ends. If that is lost, the viewer counts as crashed.
     fn end_admission(&mut self) {
-        let (Some(mut paths), mut datagram) = (self.paths.take(), Vec::new()) else {
+        self.send_last_signal(Signal::Leave);
+        self.paths = None;
+    }
+
+    /// Seals `signal` for the active splitter at once, because the session is about to change.
+    fn send_last_signal(&mut self, signal: Signal) {
+        let (Some(paths), mut datagram) = (&mut self.paths, Vec::new()) else {
             return;
         };
-        paths.seal_message(None, &Message::Signal(Signal::Leave), &mut datagram);
+        paths.seal_message(None, &Message::Signal(signal), &mut datagram);
+        let address = paths.active_address();
         match self.tunnel_datagram(Recipient::Splitter, &datagram) {
             Some(event) => self.notify_driver(event),
-            None => self.push_event(SessionEvent::Datagram(datagram, paths.active_address())),
+            None => self.push_event(SessionEvent::Datagram(datagram, address)),
         }
     }
 
@@ -755,6 +768,12 @@ impl SplitterSession {
         {
             return self.decline_admission(now, connection, welcome);
         }
+        // A splitter that still answers may be cut off from its successor.
+        if self.paths().is_some_and(|paths| paths.is_healthy(now))
+            && let Some(notice) = accepted.create_superseded_notice()
+        {
+            self.send_last_signal(notice);
+        }
         if self.paths().map(SplitterPaths::session_id) != Some(welcome.session) {
             self.end_admission();
             self.channel = ControlChannel::new(&welcome.session_key);
@@ -789,12 +808,13 @@ impl SplitterSession {
     }
 
     /// A splitter with an earlier epoch is told of the current one, so that it steps down or takes a
-    /// later one. Its connection stays open until the join times out, which leaves it time for that.
+    /// later one.
     fn reject_welcome(&mut self, now: Time, connection: ConnectionId, welcome: &Welcome) {
         let Some(notice) = self.follower.create_notice_for_welcome(welcome) else {
             return self.decline_admission(now, connection, welcome);
         };
         self.answer_welcome(now, connection, welcome, notice);
+        self.connector.await_renewal(now, connection);
     }
 
     /// Sends `signal` on `connection`, in the session of a `welcome` that the viewer does not follow.
@@ -863,7 +883,12 @@ impl SplitterSession {
             }
             Notice::Standbys(addresses) => paths.replace_standbys(now, &addresses),
             Notice::OtherGroups(addresses) => self.connector.replace_other_groups(addresses),
-            Notice::Redirect(addresses) => self.connector.start_search(now, addresses, false),
+            Notice::Redirect(addresses) => {
+                match (addresses.iter()).any(|address| paths.contains_address(*address)) {
+                    true => self.connector.start_trial_search(now, addresses),
+                    false => self.connector.start_search(now, addresses, false),
+                }
+            }
             Notice::MatchTimes(times) => self.handle_match_times(now, times),
             Notice::MatchEnd { position } => {
                 if !self.is_session_misnumbered() {

@@ -174,10 +174,26 @@ fn takeover_needs_a_certified_later_epoch_and_is_never_undone() {
     open_connection(&mut session, connection);
     let events = send_control(&mut session, connection, create_welcome(1));
     // The only reaction is the notice of the later epoch, and the connection closes at the join's timeout.
-    assert!(matches!(
-        events[..],
-        [SessionEvent::Driver(ViewerEvent::SendControl { connection: id, .. })] if id == connection
-    ));
+    let [
+        SessionEvent::Driver(ViewerEvent::SendControl {
+            connection: id,
+            message,
+        }),
+    ] = &events[..]
+    else {
+        panic!("unexpected events: {events:?}");
+    };
+    let Ok(ViewerMessage::Tunnel(datagram)) = decode_message(message) else {
+        panic!("the message is no tunneled datagram");
+    };
+    let notice = Signal::Superseded(Box::new(create_epoch_start(2).certificate));
+    assert_eq!(
+        (
+            *id,
+            Datagram::parse(get_stream(), &datagram).unwrap().message
+        ),
+        (connection, Message::Signal(notice))
+    );
     session.advance_search(Time::ZERO + millis(3_000), &mut random);
     let expected = SessionEvent::Driver(ViewerEvent::Disconnect { connection });
     assert!(drain_events(&mut session).contains(&expected));

@@ -2,8 +2,10 @@
 
 use std::num::NonZeroUsize;
 
-use proofcast_lab::campaign::{create_partition_scenario, run_campaign};
-use proofcast_lab::scenario::Scenario;
+use proofcast_lab::campaign::{
+    create_feed_partition_scenario, create_partition_scenario, run_campaign,
+};
+use proofcast_lab::scenario::{Criterion, Metric, Scenario};
 
 /// Two schedules of each kind. Seed 7 is an expected failure below, and 27 once rewound viewers.
 #[test]
@@ -25,9 +27,25 @@ fn drain_stalls_no_viewer_without_udp_for_over_a_second() {
 }
 
 #[test]
-#[should_panic(expected = "playback_stall_max_ms")]
 fn cut_of_only_the_packets_to_viewers_stalls_them_for_at_most_3_s() {
-    run_schedule(340);
+    [340, 836].into_iter().for_each(run_schedule);
+}
+
+/// In seeds 35, 90, 283 and 493 a site's viewers return at a heal. In 71030 the group restarts on a lagging feed.
+#[test]
+fn viewers_neither_freeze_nor_rewind_on_other_positions() {
+    [35, 90, 283, 493, 71030].into_iter().for_each(run_schedule);
+}
+
+#[test]
+fn viewers_move_to_the_splitter_that_has_the_feed() {
+    let summary = run_campaign(
+        create_feed_partition_scenario,
+        1..13,
+        NonZeroUsize::MIN,
+        |_| {},
+    );
+    assert_eq!(summary.failures, []);
 }
 
 #[test]
@@ -36,12 +54,49 @@ fn cut_between_splitters_causes_no_takeover_with_a_lossy_feed() {
     run_schedule(136);
 }
 
-fn run_schedule(seed: u64) {
-    let summary = run_campaign(
-        create_partition_scenario,
-        seed..seed + 1,
-        NonZeroUsize::MIN,
-        |_| {},
+#[test]
+#[should_panic(expected = "activation_count")]
+fn cut_between_splitters_causes_no_second_takeover_with_a_lossy_feed() {
+    run_schedule(480);
+}
+
+/// See journal/lagging-active-feed.md.
+#[test]
+#[should_panic(expected = "playback_stall_max_ms")]
+fn isolated_standby_stalls_no_viewer_with_a_lagging_active_feed() {
+    run_scenario(
+        |seed| create_with_limit(seed, Metric::PlaybackStallMaxMs, 1_000.0),
+        441,
     );
+}
+
+#[test]
+#[should_panic(expected = "activation_count")]
+fn cut_between_splitters_causes_no_takeover_with_a_lagging_feed() {
+    run_scenario(
+        |seed| create_with_limit(seed, Metric::ActivationCount, 0.0),
+        688,
+    );
+}
+
+/// Adds a limit that holds from the start of the fault.
+fn create_with_limit(seed: u64, metric: Metric, max: f64) -> Scenario {
+    let mut scenario = create_partition_scenario(seed);
+    let criteria = &mut scenario.criteria.required;
+    let template = (criteria.iter()).find(|limit| limit.metric == Metric::ReadmissionCount);
+    criteria.push(Criterion {
+        metric,
+        max: Some(max),
+        ..template.unwrap().clone()
+    });
+    scenario
+}
+
+fn run_scenario(create_scenario: fn(u64) -> Scenario, seed: u64) {
+    let summary = run_campaign(create_scenario, seed..seed + 1, NonZeroUsize::MIN, |_| {});
     assert_eq!(summary.failures, []);
+}
+
+fn run_schedule(seed: u64) {
+    run_scenario(create_partition_scenario, seed);
 }

@@ -1,0 +1,22 @@
+# A splitter without its feed and its standby kept its viewers
+
+**Found by** model testers (`feedless_active_keeps_viewers_without_udp`, `minority_successor_keeps_viewers`). The viewers played nothing while the splitters' link was cut.
+
+**Cause.** Its pongs kept the viewers from searching. Only a UDP announcement or a heartbeat could have told anyone that another process had the feed.
+
+**Invariant.** While a splitter that a viewer reaches has the feed, that viewer plays.
+
+**Fix.** An active splitter whose feed has stopped redirects four members to the processes that send it no heartbeat, at growing intervals. They try those for 3 s and keep their sessions.
+One that is admitted under a later epoch shows it to its old splitter, which steps down because it has no media. If the other process is active under an earlier epoch, it renews that after 1.1 s, and the viewer then repeats its join.
+
+**Rejected.** A search by every viewer that gets no media. Each encoder stall would cost 200,000 handshakes.
+
+**First attempt.** When the encoder stopped for both splitters, the redirected members added up to a majority of a small audience and activated the standby (seeds 2 and 6).
+A standby without a feed now ignores such joins while the store shows a live splitter whose stream has stopped. Only a splitter that has had its feed redirects, so two without one do not alternate.
+
+**Second attempt.** 200 seeds found three more faults, all with viewers without UDP. A splitter that had stepped down took over again on its former members' joins, and kept them for 17 s (seed 44).
+Without a feed and a heartbeat it now waits for the store. Ignored joins were still recorded, and counted at the heal (114). And an expired lease made a joining viewer count as a member that had left, which delayed the renewal (9).
+
+**Test.** `viewers_move_to_the_splitter_that_has_the_feed`, on the schedules of `lab faults --kind feed-partition`.
+
+**Cost.** During an encoder stall with a standby down, four members try that standby every 8 s.

@@ -1,0 +1,16 @@
+# Viewers that returned from a partition's other side froze for over 10 s
+
+**Found by** partition seed 90.
+
+**Cause.** A standby that takes over without a sign of its leader estimates the position. The other splitter answered every join of its own lineage
+with an offset of 0, without a lookup. The viewers had played for only 4 s and the stream has no timestamps, so they waited for positions that were too high.
+
+**Invariant.** A welcome's offset rests on a packet that both sides have, if there is one.
+
+**Fix.** The splitter looks the landmarks up in every join. It answers 0 if any is at its own position, which keeps loops unambiguous. The viewer treats another offset like a move between groups.
+
+**Rejected.** A timeout in the viewer for blocks below its position. With a short history it cannot tell them from a lagging copy, and would rewind.
+
+**Test.** The seed in `viewers_neither_freeze_nor_rewind_on_other_positions`.
+
+**Cost.** Usually one lookup by index for each join.
