@@ -16,6 +16,8 @@ A standby without a feed now ignores such joins while the store shows a live spl
 
 **Second attempt.** 200 seeds found three more faults, all with viewers without UDP. A splitter that had stepped down took over again on its former members' joins, and kept them for 17 s (seed 44).
 Without a feed and a heartbeat it now waits for the store. Ignored joins were still recorded, and counted at the heal (114). And an expired lease made a joining viewer count as a member that had left, which delayed the renewal (9).
+A renewal also repeated the 600 ms without admissions that follow a takeover, although it is the rival's viewers that need them (25).
+And a viewer that had moved waited 2 s for its old splitter's next block, although that had sealed no media for longer than the play deadline.
 
 **Test.** `viewers_move_to_the_splitter_that_has_the_feed`, on the schedules of `lab faults --kind feed-partition`.
 

@@ -346,7 +346,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | Matches | A viewer that a stale group admits between matches exits | **Open** | XF: `viewer_that_a_stale_group_admits_between_matches_plays_the_next` | [stale-group-ends-next-match](stale-group-ends-next-match.md) |
 | Matches | A viewer that starts within 2 s of an end, in a store outage, may end | **Open**. No attempt, no expected failure. | None | [stale-group-ends-next-match](stale-group-ends-next-match.md) |
 | Drain | An undrain on an earlier build is undone by the upgrade | **Open**. No attempt, no expected failure. | None | [drain-as-a-durable-record](drain-as-a-durable-record.md) |
-| Groups | A dead feed costs its group's viewers 11 s, or all media if the store is down too | **Open**. No attempt, no expected failure. | None | [drain-lost-on-restart](drain-lost-on-restart.md) |
+| Groups | A dead feed costs its group's viewers 11 s, or all media if the store is down too | **Open**. A shorter wait moved viewers needlessly between feeds with a skew. | XF: `viewers_leave_a_group_without_a_feed_within_the_time_of_a_failover` | [drain-lost-on-restart](drain-lost-on-restart.md) |
 | Groups | A viewer of an earlier build with an expired ticket exits on that move | **Open**. No attempt, no expected failure. | None | [drain-lost-on-restart](drain-lost-on-restart.md) |
 | Bans | An old or missing seal bans the wrong account, or none | **Open**. No attempt, no expected failure. | None | [second-ticket-diverts-ban](second-ticket-diverts-ban.md) |
 | Bans | A restored backup in which a host had stopped hides its later bans | **Open**. No attempt, no expected failure. | None | [ban-lapses-after-reboot](ban-lapses-after-reboot.md) |

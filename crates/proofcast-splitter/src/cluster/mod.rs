@@ -82,6 +82,8 @@ pub struct Cluster {
     started_at: Time,
     /// When this process last became active, or could not hear the others.
     resumed_at: Time,
+    /// When this process last became active. A renewal of its epoch does not count.
+    activated_at: Time,
     /// Set once the process shuts down.
     handover: Option<Handover>,
     beacons: BeaconSender,
@@ -128,6 +130,7 @@ impl Cluster {
             next_epoch_key: SecretKey::from_bytes(&random.random()),
             started_at: now,
             resumed_at: now,
+            activated_at: now,
             handover: None,
             beacons: BeaconSender::default(),
             conflict: None,
@@ -152,6 +155,10 @@ impl Cluster {
 
     pub fn resumed_at(&self) -> Time {
         self.resumed_at
+    }
+
+    pub fn activated_at(&self) -> Time {
+        self.activated_at
     }
 
     pub fn takeover_count(&self) -> u64 {
@@ -560,6 +567,9 @@ impl Cluster {
         timeline: &Timeline,
         outbox: &mut Outbox,
     ) {
+        if !self.role.is_active() {
+            self.activated_at = now;
+        }
         if let Some(standby) = self.role.as_standby() {
             self.serves_minority = standby.get_announcement_duration().is_some();
             self.feed_outage = FeedOutageTimer::default();

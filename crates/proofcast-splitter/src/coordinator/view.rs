@@ -75,7 +75,8 @@ impl CoordinatorView<'_> {
                 active_index: self.cluster.servers().find_active_index(self.now),
             };
         };
-        let is_new_epoch = self.now - active.started_at() < REPORT_WINDOW;
+        // After a renewal, the rival's reporters have no session in which to resubmit.
+        let is_new_epoch = self.now - self.cluster.activated_at() < REPORT_WINDOW;
         let is_takeover = active.epoch().number() != active.lineage();
         match is_new_epoch {
             _ if self.admission.records().is_stale(self.now) => Service::Members,

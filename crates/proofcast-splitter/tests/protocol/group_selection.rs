@@ -191,6 +191,22 @@ fn every_viewer_plays_under_random_faults_of_one_group() {
     }
 }
 
+/// See journal/drain-lost-on-restart.md.
+#[test]
+#[should_panic(expected = "known issue: a dead feed keeps its viewers for 11 s")]
+fn viewers_leave_a_group_without_a_feed_within_the_time_of_a_failover() {
+    let mut groups = Groups::start(1, |_, _| {});
+    groups.network.add_viewers(8);
+    groups.run_for(3_000);
+    groups.set_fault(0, Fault::NoFeed, true);
+    groups.run_for(4_000);
+    assert_eq!(
+        groups.list_idle_viewers(),
+        [0; 0],
+        "known issue: a dead feed keeps its viewers for 11 s"
+    );
+}
+
 #[test]
 fn viewers_leave_an_unreachable_group_which_reports_itself_as_not_ready() {
     for member_count in [0, 6] {

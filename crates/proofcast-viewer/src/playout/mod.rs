@@ -197,7 +197,10 @@ impl Playout {
             let is_overdue =
                 next.is_none_or(|(_, block)| now >= self.get_deadline(block, play_deadline));
             let is_sealed = next.is_some_and(|(id, _)| blocks.is_sealed(id));
-            if self.enter_next_epoch(epochs, is_sealed, is_overdue) {
+            // An epoch whose feed has stopped seals empty blocks, so its next one is never overdue.
+            let is_idle = (self.played_sealed_at)
+                .is_some_and(|sealed_at| now - sealed_at >= play_deadline + MAX_BLOCK_SPAN);
+            if self.enter_next_epoch(epochs, is_sealed, is_overdue || is_idle) {
                 continue;
             }
             let Some((id, block)) = next.filter(|_| is_sealed) else {
