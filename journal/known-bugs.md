@@ -62,10 +62,10 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | `tunnel_exceeds_message_budget` | Without UDP a viewer skips 70% at 12 Mb/s | **Open** | XF: `tunnel_exceeds_message_budget` | None |
 | `tunnel_never_recovers_from_stall` | Without UDP a viewer never recovers from a stall | **Open** | XF: `tunnel_never_recovers_from_stall` | None |
 | `tab_without_peers_high_rate` | A tab without peers decodes nothing at 12 Mb/s | **Open** | XF: `tab_without_peers_high_rate` | None |
-| `direct_team_serves_nobody_without_udp` | A short uplink gives each viewer 40% | **Open** | XF: `direct_team_serves_nobody_without_udp` | None |
-| `direct_team_collapses_on_small_uplink` | Ten viewers without peers black out a team | **Open** | XF: `direct_team_collapses_on_small_uplink` | None |
-| `low_rate_fallback_serves_nobody_in_full` | At 400 kb/s the fallback serves nobody in full | **Open** | XF: `low_rate_fallback_serves_nobody_in_full` | None |
-| `hang_2_narrow_host_link` | A splitter on a narrow link displaces its feed | **Open** | XF: `hang_2_narrow_host_link` | None |
+| `direct_team_serves_nobody_without_udp` | A short uplink gives each viewer 40% | **Fixed** | `viewers_are_served_in_full_or_refused_on_a_configured_uplink` | [served-in-full-or-refused](served-in-full-or-refused.md) |
+| `direct_team_collapses_on_small_uplink` | Ten viewers without peers black out a team | **Fixed** | `viewers_are_served_in_full_or_refused_on_a_configured_uplink` | [served-in-full-or-refused](served-in-full-or-refused.md) |
+| `low_rate_fallback_serves_nobody_in_full` | At 400 kb/s the fallback serves nobody in full | **Fixed** | `viewers_are_served_in_full_or_refused_on_a_configured_uplink` | [served-in-full-or-refused](served-in-full-or-refused.md) |
+| `hang_2_narrow_host_link` | A splitter on a narrow link displaces its feed | **Fixed** | `viewers_are_served_in_full_or_refused_on_a_link_below_the_configured_uplink` | [narrow-host-link](narrow-host-link.md) |
 | `slow_cache_block_has_no_fallback` | A block that the cache delayed was skipped | **Fixed** | `viewer_without_udp_asks_the_splitter_for_a_block_that_the_cache_delays` | [faulty-cache-responses](faulty-cache-responses.md) |
 | `gateway_reaches_only_standby` | A tab stayed on a useless gateway | **Fixed** | `only_an_active_splitter_keeps_the_tab_on_its_gateway` | [gateway-reached-only-the-standby](gateway-reached-only-the-standby.md) |
 | `ipv6_tab_failover` | A failover took 3.3 s for an IPv6 tab | **Fixed** | `standbys_have_the_address_family_of_the_gateway` | [ipv6-tab-failover](ipv6-tab-failover.md) |
@@ -177,7 +177,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | WRONG-21 | Documents disagreed on block keys and on bans at an address | **Fixed** in docs/cache.md and docs/monitoring.md. The code was right. | `forger_behind_a_carrier_nat_keeps_only_its_own_address_from_relaying_and_nobody_from_watching` | [receive-only-members](receive-only-members.md) |
 | **Crashes and hangs** | | | | |
 | HANG-1 | Once, a feed did not resume after its encoder's pause | **Open**, unconfirmed. No attempt, no expected failure. 96 reruns of its test passed, and the cause is unknown. | `ban_survives_a_crash_before_the_report_is_read` | [system-tests](system-tests.md) |
-| HANG-2 | A host link below `uplink_kbps` fails its group | **Open** | XF: `hang_2_narrow_host_link` | [many-teams-across-machines](many-teams-across-machines.md) |
+| HANG-2 | A host link below `uplink_kbps` fails its group | **Fixed**. **Open** for the first congestion of a link with a short queue, and for a policer in a full team. | `viewers_are_served_in_full_or_refused_on_a_link_below_the_configured_uplink`; XF: `first_congestion_of_a_link_with_a_short_queue_costs_no_chunk` | [narrow-host-link](narrow-host-link.md) |
 | HANG-3 | Collapse under CPU starvation | **Open**. No attempt, no expected failure. | None | [takeovers-under-load](takeovers-under-load.md) |
 | HANG-4 | The coordinator stalled at 4,000 joins a second | **Open**. No attempt, no expected failure. The symptom went without a known cause. | None | [shards](shards.md) |
 | HANG-5 | Splitter memory grew under overload | **Open**. No attempt, no expected failure. | None | [splitter-memory](splitter-memory.md) |
@@ -199,7 +199,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | SEC-8 | Honest viewers become receive-only, or are evicted from a full group | **Not a correctness bug**: nobody is banned without a proof, and the threat model describes both. | `carrier_nat_enters_at_once_and_stays_in_a_full_group` | [receive-only-members](receive-only-members.md) |
 | SEC-9 | A viewer that reaches no honest splitter plays a revoked key or an ended match | **Fixed** for postdated documents. **Impossible to fix** otherwise: its inputs equal those without the revocation or the end. | XF: `revoked_key_cannot_welcome_a_tab_that_reaches_no_honest_splitter`, XF: `cache_cannot_replay_the_last_30_s_to_a_viewer_without_a_splitter` | [cache-replay](cache-replay.md) |
 | SEC-10 | A host that missed a revocation accepts a proof under that key | **Open**: it could be narrowed for a starting host. No attempt. | XF: `proof_under_a_key_that_only_the_store_lists_as_revoked_bans_nobody` | [limits-of-a-cut-off-process](limits-of-a-cut-off-process.md) |
-| SEC-11 | Attackers drain uplinks and the fallback | **Open**. No attempt, no expected failure. | None | [relay-score](relay-score.md) |
+| SEC-11 | Attackers drain uplinks and the fallback | **Fixed** for viewers that the fallback serves. **Impossible** for liars that ask first. **Open** for the draining of neighbors. | `older_members_that_start_to_request_take_nothing_from_a_served_one`; XF: `earlier_liars_from_many_prefixes_leave_room_for_an_honest_member` | [served-in-full-or-refused](served-in-full-or-refused.md) |
 | SEC-12 | Colluders delay a takeover by up to 1.5 s | **Not a correctness bug**: it stays within the 3 s of promise 5. | None | [confirming-a-failure](confirming-a-failure.md) |
 | SEC-13 | A stray UDP sender is relayed in an encoder's stall | **Impossible to fix**: it equals a restarted encoder. | XF: `stray_sender_is_rejected_during_a_stall_of_the_encoder` | [stray-udp-sender](stray-udp-sender.md) |
 | SEC-14 | Gateways read tickets and session keys | **Not a correctness bug**: the threat model states that trust. | None | [gateway-injected-a-picture](gateway-injected-a-picture.md) |
@@ -244,7 +244,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | TEST-17 | The lab is optimistic about CPU and TCP | **Not a correctness bug**: limits of a model. | None | [simulator](simulator.md) |
 | TEST-18 | Untested platforms and deployments | **Not a correctness bug**: missing coverage. | None | [operator-trial](operator-trial.md) |
 | **Limits in the documents of 2dee207** | | | | |
-| N1 | A narrow host link fails its group | **Open**: HANG-2. Its repeats are WRONG-2. | XF: `hang_2_narrow_host_link` | [many-teams-across-machines](many-teams-across-machines.md) |
+| N1 | A narrow host link fails its group | **Fixed**. **Open** for the first congestion of a link with a short queue, and for a policer in a full team. | `viewers_are_served_in_full_or_refused_on_a_link_below_the_configured_uplink`; XF: `first_congestion_of_a_link_with_a_short_queue_costs_no_chunk` | [narrow-host-link](narrow-host-link.md) |
 | N2 | The 200,000 viewers relay nothing | **Not a correctness bug**: MISS-16. | None | [many-teams-across-machines](many-teams-across-machines.md) |
 | N3 | 8 streams of uplink for each team | **Not a correctness bug**: MISS-10. | None | [splitter-uplink](splitter-uplink.md) |
 | N4 | A stolen key signs any stream | **Not a correctness bug**: the threat model trusts these keys. | None | [key-revocation](key-revocation.md) |

@@ -67,6 +67,12 @@ impl TokenBucket {
         (self.rate_per_second, self.capacity) = (rate_per_second, capacity);
     }
 
+    /// Takes `amount` even if it is not available. The debt is limited to the capacity.
+    pub fn take_with_debt(&mut self, now: Time, amount: f64) {
+        self.try_take(now, 0.0);
+        self.tokens = (self.tokens - amount).max(-self.capacity);
+    }
+
     pub fn is_full(&mut self, now: Time) -> bool {
         self.try_take_above(now, 0.0, 1.0)
     }

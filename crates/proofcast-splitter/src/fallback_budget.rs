@@ -2,6 +2,7 @@
 //!
 //! A member that needs a little is served from a shared bucket. One that needs much of the stream
 //! is served in full or refused, because a part of what it needs would give nobody a clean picture.
+//! One that needs all of it gets a *reservation* of one stream, which no other demand can take.
 
 use std::collections::{BTreeMap, HashMap};
 use std::hash::Hash;
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use proofcast_proto::rate_limit::TokenBucket;
 use proofcast_proto::wire::CHUNK_WIRE_SIZE;
-use proofcast_proto::{SessionId, Time, millis};
+use proofcast_proto::{CHUNK_SIZE, SessionId, Time, millis};
 
 /// The capacity of the bucket. It exceeds a block interval, because all members request a block at once.
 const BURST_SECONDS: f64 = 0.3;
@@ -20,13 +21,38 @@ const BURST_SECONDS: f64 = 0.3;
 const MAX_BACKLOG: Duration = millis(130);
 const MAX_ONLY_PATH_BACKLOG: Duration = millis(300);
 
+/// The same within a reservation; less than the 600 ms after which a request on a connection times out.
+const MAX_RESERVED_BACKLOG: Duration = millis(550);
+
+/// The last reservation's limit is lower by this much, so a sudden overload reaches it before the first.
+const RANK_BACKLOG_RANGE: Duration = millis(200);
+
+/// A reservation starts only if it fits the stream's peak rate, which is forgotten with this time constant.
+const PEAK_DECAY_SECONDS: f64 = 10.0;
+
+/// An older member may take a reservation that is younger than this. After a takeover, the members
+/// that were served therefore win again, whoever asks first.
+const PROBATION_PERIOD: Duration = millis(3_000);
+
+/// A refused member without UDP stays refused, however little it requests, until it is silent for this long.
+const WAIT_TIMEOUT: Duration = millis(3_000);
+
+/// In streams: the demand with which a member that has UDP gets a reservation, and with which it keeps one.
+const WHOLE_DEMAND_RATIOS: [f64; 2] = [0.8, 0.5];
+
+/// Reservations end once they exceed this share of the budget.
+const RETENTION_SHARE: f64 = 0.94;
+
+/// In streams. It covers the repetition of lost contents.
+const RESERVATION_RATE: f64 = 1.1;
+
 /// The time constant with which demand is forgotten.
 const DEMAND_DECAY_SECONDS: f64 = 2.0;
 
-/// Two blocks: what an outage or a withheld block makes a member request.
+/// A light demand is two mean blocks, and at most this: what an outage or a withheld block makes a member request.
 const MAX_LIGHT_DEMAND: f64 = 100.0;
 
-/// In streams. A viewer stays below it while it fetches a start point and repeats refused requests.
+/// In streams. A viewer stays below it while it fetches a start point and repeats requests that time out.
 const FLOOD_DEMAND_RATIO: f64 = 2.6;
 
 /// The rest of the budget, up to one stream, stays free for the members with a light demand.
@@ -40,6 +66,12 @@ pub struct FallbackBudget {
     demands: BTreeMap<SessionId, Demand>,
     /// The demand of a member that requests every content once.
     stream_demand: f64,
+    peak_stream_demand: f64,
+    /// It decays like `stream_demand`.
+    block_count: f64,
+    max_light_demand: f64,
+    turn_headroom: f64,
+    reservation_count: usize,
     updated_at: Time,
     granted_chunk_count: u64,
     refused_chunk_count: u64,
@@ -59,7 +91,18 @@ struct Demand {
     requester: Requester,
     /// The decaying count of requested contents, served or not.
     amount: f64,
+    requested_at: Time,
     is_refused: bool,
+    reservation: Option<Reservation>,
+}
+
+#[derive(Clone, Copy)]
+struct Reservation {
+    started_at: Time,
+    /// The count of the reservations that precede it.
+    rank: usize,
+    /// The contents that it may still take: at most those of 2 s, so that a member can catch up after a stall.
+    credit: f64,
 }
 
 /// Highest first.
@@ -79,6 +122,11 @@ impl FallbackBudget {
             bucket: TokenBucket::new(chunks_per_second, chunks_per_second * BURST_SECONDS),
             demands: BTreeMap::new(),
             stream_demand: 0.0,
+            peak_stream_demand: 0.0,
+            block_count: 0.0,
+            max_light_demand: MAX_LIGHT_DEMAND,
+            turn_headroom: 0.0,
+            reservation_count: 0,
             updated_at: now,
             granted_chunk_count: 0,
             refused_chunk_count: 0,
@@ -103,46 +151,150 @@ impl FallbackBudget {
     pub fn list_fed_members(&self) -> impl Iterator<Item = usize> {
         (self.demands.values())
             .filter(|demand| {
-                !demand.is_refused && demand.amount > MAX_LIGHT_DEMAND.max(self.stream_demand / 2.0)
+                !demand.is_refused
+                    && demand.amount > self.max_light_demand.max(self.stream_demand / 2.0)
             })
             .map(|demand| demand.requester.team_index)
     }
 
+    /// Returns the rate in which the reservations would start, if there are any.
+    pub fn get_reserved_kbps(&self) -> Option<f64> {
+        let content_rate =
+            self.reservation_count as f64 * self.stream_demand / DEMAND_DECAY_SECONDS;
+        (self.reservation_count > 0)
+            .then(|| content_rate / HEAVY_DEMAND_SHARE * CHUNK_WIRE_SIZE as f64 / 125.0)
+    }
+
+    pub fn has_refused_members(&self) -> bool {
+        self.demands.values().any(|demand| demand.is_refused)
+    }
+
+    /// Returns whether the member's reservation has outlasted its probation, and has room for `content_count`.
+    pub fn is_established(&self, now: Time, session: SessionId, content_count: usize) -> bool {
+        (self.demands.get(&session)).is_some_and(|demand| {
+            demand.is_established(now)
+                && (demand.reservation)
+                    .is_some_and(|reservation| reservation.credit >= content_count as f64)
+        })
+    }
+
+    /// `stream_kbps` is known from the first block after a takeover. No new reservation may take
+    /// `headroom_kbps`, because the turns may come to need it.
+    pub fn set_load(&mut self, stream_kbps: f64, headroom_kbps: u32) {
+        let chunk_demand = stream_kbps * 125.0 / CHUNK_SIZE as f64 * DEMAND_DECAY_SECONDS;
+        self.peak_stream_demand = self.peak_stream_demand.max(chunk_demand);
+        self.turn_headroom = convert_to_chunk_rate(headroom_kbps) * DEMAND_DECAY_SECONDS;
+    }
+
+    pub fn remove_member(&mut self, session: SessionId) {
+        self.demands.remove(&session);
+    }
+
+    /// Call it before [`Self::take_reply`] with the contents of that request that were refused earlier.
+    /// They are no further demand, or a refusal would sustain itself.
+    pub fn discount_retries(&mut self, session: SessionId, content_count: usize) {
+        if let Some(demand) = self.demands.get_mut(&session) {
+            demand.amount -= content_count as f64;
+        }
+    }
+
     /// Records a block of `content_count` contents, and decides who is served from `rate_kbps` until the next.
     pub fn allocate_rate(&mut self, now: Time, content_count: usize, rate_kbps: u32) {
-        let decay = (-(now - self.updated_at).as_secs_f64() / DEMAND_DECAY_SECONDS).exp();
-        (self.updated_at, self.stream_demand) =
-            (now, self.stream_demand * decay + content_count as f64);
-        self.demands.retain(|_, demand| {
-            (demand.amount, demand.is_refused) = (demand.amount * decay, false);
-            demand.amount >= 1.0
-        });
+        let elapsed_seconds = (now - std::mem::replace(&mut self.updated_at, now)).as_secs_f64();
+        let decay = (-elapsed_seconds / DEMAND_DECAY_SECONDS).exp();
+        // What a member has requested of the stream before this block.
+        let whole_amount = self.stream_demand * decay;
+        self.stream_demand = whole_amount + content_count as f64;
+        self.block_count = self.block_count * decay + 1.0;
+        self.peak_stream_demand = (self.stream_demand)
+            .max(self.peak_stream_demand * (-elapsed_seconds / PEAK_DECAY_SECONDS).exp());
+        let block_size = self.stream_demand / self.block_count;
+        self.max_light_demand = MAX_LIGHT_DEMAND.min((block_size + 1.0) * 2.0);
         let chunks_per_second = convert_to_chunk_rate(rate_kbps);
         self.bucket
             .set_rate(now, chunks_per_second, chunks_per_second * BURST_SECONDS);
 
-        let mut heavy = Vec::from_iter(
-            self.demands
-                .values_mut()
-                .filter(|demand| demand.amount > MAX_LIGHT_DEMAND),
-        );
-        // Anyone can cause a demand. So the oldest member of each prefix and team precedes the second of any.
-        heavy.sort_by_key(|demand| (demand.requester.has_udp, demand.requester.entered_team_at));
-        interleave_groups(&mut heavy, |requester| {
-            requester.prefix.ok_or(requester.session)
+        self.demands.retain(|_, demand| {
+            demand.amount *= decay;
+            demand.amount >= 1.0 || now - demand.requested_at < WAIT_TIMEOUT
         });
-        interleave_groups(&mut heavy, |requester| requester.team_index);
-        let capacity = chunks_per_second * DEMAND_DECAY_SECONDS;
-        let mut remaining = (capacity * HEAVY_DEMAND_SHARE).max(capacity - self.stream_demand);
-        for demand in heavy {
-            let amount = demand.amount.min(self.stream_demand * decay);
-            let is_flood =
-                demand.amount > MAX_LIGHT_DEMAND + self.stream_demand * FLOOD_DEMAND_RATIO;
-            demand.is_refused = is_flood || amount > remaining;
-            if !demand.is_refused {
-                remaining -= amount;
+        let (max_light_demand, flood_demand) = (self.max_light_demand, self.get_flood_demand());
+        let mut heavy = Vec::new();
+        for demand in self.demands.values_mut() {
+            let is_waiting = demand.is_refused
+                && !demand.requester.has_udp
+                && now - demand.requested_at < WAIT_TIMEOUT;
+            if is_waiting || demand.amount > max_light_demand {
+                heavy.push(demand);
+            } else {
+                (demand.is_refused, demand.reservation) = (false, None);
             }
         }
+        // Anyone can cause a demand. So the first member of each prefix precedes the second of any.
+        // Otherwise no newcomer displaces a member that is being served, and the teams take turns.
+        let is_newcomer = |demand: &Demand| !demand.is_established(now);
+        heavy.sort_by_key(|demand| {
+            let requester = demand.requester;
+            (
+                requester.has_udp,
+                is_newcomer(demand),
+                requester.entered_team_at,
+            )
+        });
+        let mut heavy = number_by_group(heavy, |demand| {
+            (demand.requester.prefix).ok_or(demand.requester.session)
+        });
+        heavy.sort_by_key(|(prefix_round, demand)| (demand.requester.has_udp, *prefix_round));
+        let mut heavy = number_by_group(heavy, |(_, demand)| demand.requester.team_index);
+        heavy.sort_by_key(|(team_round, (prefix_round, demand))| {
+            (
+                demand.requester.has_udp,
+                *prefix_round,
+                is_newcomer(demand),
+                *team_round,
+            )
+        });
+
+        let capacity = chunks_per_second * DEMAND_DECAY_SECONDS;
+        let [heavy_capacity, admission_capacity] = [capacity, capacity - self.turn_headroom]
+            .map(|capacity| (capacity * HEAVY_DEMAND_SHARE).max(capacity - self.stream_demand));
+        let retention_capacity = heavy_capacity.max(capacity * RETENTION_SHARE);
+        let (mut partial_amount, mut reservation_count) = (0.0, 0);
+        for (_, (_, demand)) in heavy {
+            let (is_reserved, count) = (demand.reservation.is_some(), reservation_count as f64);
+            let min_ratio = WHOLE_DEMAND_RATIOS[usize::from(is_reserved)];
+            let is_whole = !demand.requester.has_udp || demand.amount >= whole_amount * min_ratio;
+            let used_amount = partial_amount + count * whole_amount;
+            // A reservation starts within tighter limits than it ends in, so that it does not come and go.
+            let fits = match (is_whole, is_reserved) {
+                (false, _) => used_amount + demand.amount <= heavy_capacity,
+                (true, true) => used_amount + whole_amount <= retention_capacity,
+                (true, false) => {
+                    partial_amount + (count + 1.0) * self.peak_stream_demand * decay
+                        <= admission_capacity
+                }
+            };
+            demand.is_refused = !fits || (demand.amount > flood_demand && is_newcomer(demand));
+            demand.reservation = (is_whole && !demand.is_refused).then(|| Reservation {
+                started_at: demand.reservation.map_or(now, |earlier| earlier.started_at),
+                rank: reservation_count,
+                credit: (demand.reservation)
+                    .map_or(f64::MAX, |earlier| {
+                        earlier.credit + content_count as f64 * RESERVATION_RATE
+                    })
+                    .min(self.peak_stream_demand + max_light_demand),
+            });
+            match demand.reservation {
+                Some(_) => reservation_count += 1,
+                None if !demand.is_refused => partial_amount += demand.amount,
+                None => {}
+            }
+        }
+        self.reservation_count = reservation_count;
+    }
+
+    fn get_flood_demand(&self) -> f64 {
+        MAX_LIGHT_DEMAND + self.peak_stream_demand * FLOOD_DEMAND_RATIO
     }
 
     /// Returns whether `requester` is sent `content_count` contents. It gets all or none. They would wait
@@ -155,32 +307,52 @@ impl FallbackBudget {
         is_urgent: bool,
         backlog: Duration,
     ) -> bool {
+        let (amount, flood_demand) = (content_count as f64, self.get_flood_demand());
         let demand = (self.demands.entry(requester.session)).or_insert(Demand {
             requester,
             amount: 0.0,
+            requested_at: now,
             is_refused: false,
+            reservation: None,
         });
-        (demand.requester, demand.amount) = (requester, demand.amount + content_count as f64);
+        (demand.requester, demand.requested_at) = (requester, now);
+        demand.amount += amount;
+        let is_within_reservation =
+            demand
+                .reservation
+                .is_some_and(|Reservation { rank, credit, .. }| {
+                    let rank_ratio = rank as f64 / self.reservation_count as f64;
+                    credit >= amount
+                        && backlog + RANK_BACKLOG_RANGE.mul_f64(rank_ratio) <= MAX_RESERVED_BACKLOG
+                });
         let max_backlog = if requester.has_udp {
             MAX_BACKLOG
         } else {
             MAX_ONLY_PATH_BACKLOG
         };
-        let priority = match demand.amount > MAX_LIGHT_DEMAND {
+        let priority = match demand.amount > self.max_light_demand {
             _ if demand.is_refused || backlog > max_backlog => None,
+            _ if demand.reservation.is_some() => {
+                (demand.amount <= flood_demand).then_some(Priority::HeavyDemand)
+            }
             _ if !requester.has_udp => Some(Priority::OnlyPath),
             true => Some(Priority::HeavyDemand),
             false if is_urgent => Some(Priority::LastChance),
             false => Some(Priority::LightDemand),
         };
 
-        let is_granted = priority.is_some_and(|priority| {
-            (self.bucket).try_take_above(
-                now,
-                content_count as f64,
-                RESERVE_STEP * f64::from(priority as u8),
-            )
-        });
+        if let Some(reservation) = demand
+            .reservation
+            .as_mut()
+            .filter(|_| is_within_reservation)
+        {
+            reservation.credit -= amount;
+            self.bucket.take_with_debt(now, amount);
+        }
+        let is_granted = is_within_reservation
+            || priority.is_some_and(|priority| {
+                (self.bucket).try_take_above(now, amount, RESERVE_STEP * f64::from(priority as u8))
+            });
         *match is_granted {
             true => &mut self.granted_chunk_count,
             false => &mut self.refused_chunk_count,
@@ -193,19 +365,24 @@ fn convert_to_chunk_rate(rate_kbps: u32) -> f64 {
     f64::from(rate_kbps) * 125.0 / CHUNK_WIRE_SIZE as f64
 }
 
-/// Orders `demands` round-robin over their groups. Members without UDP have no other path, and stay first.
-fn interleave_groups<Group: Hash + Eq>(
-    demands: &mut Vec<&mut Demand>,
-    get_group: impl Fn(Requester) -> Group,
-) {
+impl Demand {
+    fn is_established(&self, now: Time) -> bool {
+        (self.reservation)
+            .is_some_and(|reservation| now - reservation.started_at >= PROBATION_PERIOD)
+    }
+}
+
+/// Returns each of `items` with the count of the earlier ones in its group.
+fn number_by_group<Item, Group: Hash + Eq>(
+    items: Vec<Item>,
+    get_group: impl Fn(&Item) -> Group,
+) -> Vec<(usize, Item)> {
     let mut counts = HashMap::new();
-    let mut numbered = Vec::from_iter(demands.drain(..).map(|demand| {
-        let count: &mut usize = counts.entry(get_group(demand.requester)).or_default();
+    Vec::from_iter(items.into_iter().map(|item| {
+        let count: &mut usize = counts.entry(get_group(&item)).or_default();
         *count += 1;
-        (*count, demand)
-    }));
-    numbered.sort_by_key(|(round, demand)| (demand.requester.has_udp, *round));
-    demands.extend(numbered.into_iter().map(|(_, demand)| demand));
+        (*count - 1, item)
+    }))
 }
 
 #[cfg(test)]
@@ -328,6 +505,41 @@ mod tests {
             count_served(&members),
             [0, 0, 1, 0, 1, 1].map(|count| count * BLOCK_COUNT)
         );
+    }
+
+    #[test]
+    fn older_members_that_start_to_request_take_nothing_from_a_served_one() {
+        let mut budget = FallbackBudget::new(Time::ZERO, 13_200);
+        let honest = create_requester(9, 9, 0, false);
+        for index in 0..BLOCK_COUNT as u32 * 2 {
+            let now = Time::ZERO + millis(170) * index;
+            budget.allocate_rate(now, 49, 13_200);
+            // Each liar stays below a flood.
+            for number in (0..8).filter(|_| index >= BLOCK_COUNT as u32) {
+                for _ in 0..2 {
+                    budget.take_reply(
+                        now,
+                        create_requester(number, number, 0, false),
+                        49,
+                        true,
+                        Duration::ZERO,
+                    );
+                }
+            }
+            assert!(
+                budget.take_reply(now, honest, 49, false, Duration::ZERO),
+                "block {index}"
+            );
+        }
+    }
+
+    /// SEC-11: a liar that came first sends what an honest viewer without UDP would send.
+    #[test]
+    #[should_panic(expected = "SEC-11")]
+    fn earlier_liars_from_many_prefixes_leave_room_for_an_honest_member() {
+        let members =
+            Vec::from_iter((0..5).map(|number| (create_requester(number, number, 0, false), 49)));
+        assert_eq!(count_served(&members)[4], BLOCK_COUNT, "SEC-11");
     }
 
     #[test]

@@ -342,6 +342,16 @@ impl Viewer {
                 });
                 DatagramOutcome::Accepted
             }
+            Signal::PathProbe { sent_at } => {
+                let report = Signal::PathReport(proofcast_proto::wire::PathReport {
+                    probe_sent_at: sent_at,
+                    received_at: now,
+                    byte_count: self.counters.splitter_byte_count as u32,
+                });
+                self.egress.push_signals([(Recipient::Splitter, report)]);
+                DatagramOutcome::Accepted
+            }
+            Signal::Padding => DatagramOutcome::Accepted,
             signal => {
                 let (peer_count, random) = (self.peers.peer_count(), &mut self.random);
                 let manifest = self.media.blocks().get_newest_manifest();

@@ -96,7 +96,8 @@ impl Plan {
             limits: Limits {
                 team_capacity: scenario.deployment.team_capacity as u32,
                 max_team_count: teams.count() as u32,
-                uplink_kbps: scenario.deployment.splitter_uplink_kbps as u32,
+                uplink_kbps: (scenario.deployment.configured_uplink_kbps)
+                    .unwrap_or(scenario.deployment.splitter_uplink_kbps as u32),
                 ..Limits::default()
             },
             delivery,

@@ -170,6 +170,8 @@ pub struct Deployment {
     /// The total over all groups; standbys are assigned to active hosts in round-robin order.
     pub standby_host_count: usize,
     pub splitter_uplink_kbps: f64,
+    /// The splitters' `limits.uplink_kbps`, if it differs from what their links carry.
+    pub configured_uplink_kbps: Option<u32>,
     pub splitter_delay_ms: f64,
     /// Adds an HTTP cache at this one-way delay.
     pub cdn_delay_ms: Option<f64>,
@@ -185,6 +187,7 @@ impl Default for Deployment {
             splitter_host_count: 1,
             standby_host_count: 0,
             splitter_uplink_kbps: 100_000.0,
+            configured_uplink_kbps: None,
             splitter_delay_ms: 5.0,
             cdn_delay_ms: None,
             preloaded_ban_count: 0,

@@ -26,7 +26,7 @@ pub enum Signal {
     /// Between members: asks for proof that the sender receives at an address outside the roster.
     PathChallenge([u8; 8]),
     PathResponse([u8; 8]),
-    /// Between members: filler for measuring the sender's uplink.
+    /// Filler for measuring the sender's uplink.
     Padding,
     /// Between neighbors, and between a viewer and the splitter.
     Block(BlockSignal),
@@ -68,6 +68,21 @@ pub enum Signal {
     ReportHalf(ReportHalf),
     /// Precedes a [`Self::Accusation`] on a stream with tickets. An older splitter drops it.
     SealedAccusation(Box<(Accusation, super::AccountSeal)>),
+    /// From the active splitter, which measures its link. An older viewer drops it.
+    PathProbe {
+        sent_at: Time,
+    },
+    PathReport(PathReport),
+}
+
+/// A viewer's answer to a [`Signal::PathProbe`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PathReport {
+    pub probe_sent_at: Time,
+    /// When the probe arrived, on the viewer's clock.
+    pub received_at: Time,
+    /// The bytes of all datagrams that have arrived from splitters, modulo 2^32.
+    pub byte_count: u32,
 }
 
 /// Half of an encoded [`super::MemberMessage::Report`], which can exceed one datagram.

@@ -8,6 +8,7 @@ use proofcast_proto::rate_limit::{Pacer, compute_send_duration};
 use proofcast_proto::wire::{CHUNK_WIRE_SIZE, IP_AND_UDP_HEADER_SIZE, Message, Signal};
 use proofcast_proto::{ConnectionId, SessionId, Time, millis};
 
+use super::link_estimator::LinkControl;
 use crate::rate_meter::RateMeter;
 
 /// The TLS, TCP and IP headers of one TCP segment, and its payload.
@@ -27,25 +28,44 @@ const CONTROL_SHARE: f64 = 0.25;
 /// Notices get half of what the turns and the unpaced traffic leave, but at least this share.
 const MIN_NOTICE_SHARE: f64 = 0.1;
 
+/// Refusals beyond this share are dropped, or their retries would keep the link full.
+const REFUSAL_SHARE: f64 = 0.05;
+
 /// A class may spend this much of its share at once, which covers the announcements of a takeover.
 const SHARE_BURST: Duration = millis(400);
+
+/// Exceeds a block interval, because the padding of a block is queued at once.
+pub const PADDING_LIFETIME: Duration = millis(250);
+
+/// Exceeds the backlog of replies that fit the uplink.
+const CONGESTED_BACKLOG: Duration = millis(300);
 
 /// Strict priority between classes, beyond the shares of signals and notices. Heartbeats, other messages between splitters and small control
 /// messages precede them all: they are sent at once, and only charged.
 pub struct EgressScheduler {
     /// Indexed by [`Class`].
-    queues: [ClassQueue; Class::Fallback as usize + 1],
+    queues: [ClassQueue; Class::Padding as usize + 1],
     pacer: Pacer,
     /// Of the uplink, as of the last unpaced traffic.
     notice_share: f64,
+    /// The shard's part of the configured uplink.
+    uplink_kbps: u32,
+    link: LinkControl,
+    /// Enforces [`LinkControl::throttle_kbps`].
+    throttle: Pacer,
+    /// What may be planned for.
     rate_kbps: u32,
     max_queue_length: usize,
-    /// Of the turns and the unpaced traffic.
+    /// Of [`Class::Turn`] and the unpaced traffic.
     essential_meter: RateMeter,
+    /// Of the pongs and the probes.
+    signal_meter: RateMeter,
     /// The TCP bytes that bypassed the queues since the last poll.
     uncharged_byte_count: usize,
     datagram_byte_count: u64,
     control_byte_count: u64,
+    /// Of all traffic, with its headers.
+    wire_byte_count: u64,
 }
 
 /// A message with its recipient, and the path that overrides the recipient's own.
@@ -60,7 +80,8 @@ pub enum Path {
 
 #[derive(Default)]
 struct ClassQueue {
-    entries: VecDeque<Transmit>,
+    /// Each with the time from which it is of no use.
+    entries: VecDeque<(Transmit, Time)>,
     byte_count: usize,
     /// When the entries that preceded the turns would have left at the rate of the class's share.
     share_used_until: Option<Time>,
@@ -69,16 +90,23 @@ struct ClassQueue {
 /// Highest priority first. Per-member budgets bound what one member adds to a class.
 #[derive(Clone, Copy)]
 pub enum Class {
+    /// Turns, and the pushes of the direct mode.
     Turn,
     /// Pongs and ping requests.
     Signal,
     /// The control streams: takeovers, expulsions and rosters.
     Notice,
 
-    /// Refusals. Their count grows with the overload, and their recipients have timeouts.
+    /// Refusals of single requests. Their recipients have timeouts.
     Reply,
-    /// Media for single viewers.
+    /// Media for the viewers whose reservations have outlasted their probation.
+    Reserved,
+    /// Other media for single viewers.
     Fallback,
+    /// Refusals for a lack of uplink. Their count grows with the overload.
+    Refusal,
+    /// Probes a link that has been congested.
+    Padding,
 }
 
 impl EgressScheduler {
@@ -89,24 +117,62 @@ impl EgressScheduler {
             queues: Default::default(),
             pacer: Pacer::new(),
             notice_share: CONTROL_SHARE,
-            // The rest is for TLS handshakes, acknowledgements and retransmissions.
-            rate_kbps: uplink_kbps / 20 * 19,
+            uplink_kbps,
+            link: LinkControl::default(),
+            throttle: Pacer::new(),
+            rate_kbps: compute_paced_kbps(uplink_kbps),
             max_queue_length: chunks_per_second.clamp(MIN_QUEUE_LENGTH, MAX_QUEUE_LENGTH),
             essential_meter: RateMeter::default(),
+            signal_meter: RateMeter::default(),
             uncharged_byte_count: 0,
             datagram_byte_count: 0,
             control_byte_count: 0,
+            wire_byte_count: 0,
         }
     }
 
     /// Replaces the uplink, which is the shard's part of the splitter's.
     pub fn set_uplink(&mut self, uplink_kbps: u32) {
-        let Self {
-            rate_kbps,
-            max_queue_length,
-            ..
-        } = Self::new(uplink_kbps);
-        (self.rate_kbps, self.max_queue_length) = (rate_kbps, max_queue_length);
+        self.max_queue_length = Self::new(uplink_kbps).max_queue_length;
+        self.uplink_kbps = uplink_kbps;
+        self.set_link_control(self.link);
+    }
+
+    pub fn set_link_control(&mut self, link: LinkControl) {
+        if link.throttle_kbps.is_none() {
+            self.throttle = Pacer::new();
+        }
+        self.link = link;
+        self.rate_kbps =
+            compute_paced_kbps(self.uplink_kbps.min(link.limit_kbps.unwrap_or(u32::MAX)));
+    }
+
+    pub fn uplink_kbps(&self) -> u32 {
+        self.uplink_kbps
+    }
+
+    pub fn wire_byte_count(&self) -> u64 {
+        self.wire_byte_count
+    }
+
+    pub fn is_probing(&self) -> bool {
+        self.link.probe_kbps.is_some()
+    }
+
+    /// Returns whether the queued fallback has more to send than one block of all that fits the uplink.
+    pub fn is_fallback_congested(&self) -> bool {
+        self.link.throttle_kbps.is_some() || self.get_backlog(Class::Fallback) > CONGESTED_BACKLOG
+    }
+
+    /// Drops the queued fallback of the sessions that fail `is_retained`.
+    pub fn retain_fallback(&mut self, is_retained: impl Fn(SessionId) -> bool) {
+        for queue in &mut self.queues[Class::Reserved as usize..=Class::Fallback as usize] {
+            queue
+                .entries
+                .retain(|((session, ..), _)| is_retained(*session));
+            let messages = queue.entries.iter().map(|((_, message, _), _)| message);
+            queue.byte_count = messages.map(Message::estimate_wire_size).sum();
+        }
     }
 
     pub fn rate_kbps(&self) -> u32 {
@@ -137,6 +203,11 @@ impl EgressScheduler {
             .saturating_sub(self.essential_meter.get_rate_kbps(now))
     }
 
+    /// Returns what the signals leave of that.
+    pub fn get_fallback_kbps(&self, now: Time) -> u32 {
+        (self.get_spare_kbps(now)).saturating_sub(self.signal_meter.get_rate_kbps(now))
+    }
+
     /// Drops `message` if its queue is full.
     pub fn push_message(&mut self, session: SessionId, message: Message, path: Option<Path>) {
         let class = match &message {
@@ -146,10 +217,51 @@ impl EgressScheduler {
             Message::Direct { .. } => Class::Fallback,
             _ => Class::Signal,
         };
+        self.push_entry(class, (session, message, path), Time::MAX);
+    }
+
+    /// Drops `transmit` if the queue of `class` is full, or if it has not left within `lifetime`.
+    pub fn push_expiring(
+        &mut self,
+        now: Time,
+        class: Class,
+        transmit: Transmit,
+        lifetime: Duration,
+    ) {
+        let share_kbps = (f64::from(self.rate_kbps) * REFUSAL_SHARE) as u32;
+        if !matches!(class, Class::Refusal)
+            || self.queues[class as usize].take_share(
+                now,
+                transmit.1.estimate_wire_size(),
+                share_kbps,
+            )
+        {
+            self.push_entry(class, transmit, now + lifetime);
+        }
+    }
+
+    fn push_entry(&mut self, class: Class, transmit: Transmit, expires_at: Time) {
         let queue = &mut self.queues[class as usize];
         if queue.entries.len() < self.max_queue_length {
-            queue.byte_count += message.estimate_wire_size();
-            queue.entries.push_back((session, message, path));
+            queue.byte_count += transmit.1.estimate_wire_size();
+            queue.entries.push_back((transmit, expires_at));
+        }
+    }
+
+    /// Spreads over `members` the padding that fills a probe until the next block, at most `max_count` for each.
+    pub fn push_padding(
+        &mut self,
+        now: Time,
+        members: impl Iterator<Item = SessionId>,
+        max_count: usize,
+    ) {
+        let byte_count =
+            f64::from(self.link.probe_kbps.unwrap_or(0)) * 125.0 * PADDING_LIFETIME.as_secs_f64();
+        let members = Vec::from_iter(members);
+        let count = (byte_count as usize / CHUNK_WIRE_SIZE).min(members.len() * max_count);
+        for session in members.into_iter().cycle().take(count) {
+            let transmit = (session, Message::Signal(Signal::Padding), None);
+            self.push_expiring(now, Class::Padding, transmit, PADDING_LIFETIME);
         }
     }
 
@@ -165,9 +277,14 @@ impl EgressScheduler {
     pub fn poll_transmit(&mut self, now: Time) -> Option<Transmit> {
         if let byte_count @ 1.. = std::mem::take(&mut self.uncharged_byte_count) {
             self.essential_meter.record_bytes(now, byte_count);
-            self.pacer.record_send(now, byte_count, self.rate_kbps);
+            self.record_wire_bytes(now, byte_count);
             let spare_share = f64::from(self.get_spare_kbps(now)) / f64::from(self.rate_kbps);
             self.notice_share = (spare_share / 2.0).clamp(MIN_NOTICE_SHARE, CONTROL_SHARE);
+        }
+        for queue in &mut self.queues {
+            while (queue.entries.front()).is_some_and(|(_, expires_at)| now >= *expires_at) {
+                queue.pop_entry();
+            }
         }
         if !self.pacer.can_send(now) {
             return None;
@@ -181,11 +298,43 @@ impl EgressScheduler {
         .find_map(|(class, share)| {
             self.queues[class as usize].pop_within_share(now, (rate_kbps * share) as u32)
         })
-        .or_else(|| self.queues.iter_mut().find_map(ClassQueue::pop_entry))
+        .or_else(|| self.pop_by_priority(now))
+    }
+
+    fn pop_by_priority(&mut self, now: Time) -> Option<Transmit> {
+        let index = self.find_first_queue()?;
+        if index >= Class::Reserved as usize && !self.throttle.can_send(now) {
+            return None;
+        }
+        let transmit = self.queues[index].pop_entry()?;
+        if index == Class::Turn as usize && matches!(transmit.1, Message::Direct { .. }) {
+            (self.essential_meter).record_bytes(now, transmit.1.estimate_wire_size());
+        }
+        Some(transmit)
+    }
+
+    fn find_first_queue(&self) -> Option<usize> {
+        self.queues
+            .iter()
+            .position(|queue| !queue.entries.is_empty())
+    }
+
+    fn record_wire_bytes(&mut self, now: Time, byte_count: usize) {
+        self.wire_byte_count += byte_count as u64;
+        let rate_kbps = self.link.probe_kbps.map_or(self.rate_kbps, |probe_kbps| {
+            compute_paced_kbps(probe_kbps.min(self.uplink_kbps))
+        });
+        self.pacer.record_send(now, byte_count, rate_kbps);
+        if let Some(throttle_kbps) = self.link.throttle_kbps {
+            self.throttle.record_send(now, byte_count, throttle_kbps);
+        }
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        (self.queues.iter().any(|queue| !queue.entries.is_empty())).then(|| self.pacer.idle_at())
+        Some(match self.find_first_queue()? >= Class::Reserved as usize {
+            true => self.pacer.idle_at().max(self.throttle.idle_at()),
+            false => self.pacer.idle_at(),
+        })
     }
 
     /// Records `message`, which was sent on `path` as `byte_count` bytes.
@@ -198,9 +347,13 @@ impl EgressScheduler {
             Path::Tunnel(_) => (&mut self.control_byte_count, compute_tcp_size(byte_count)),
         };
         *total += byte_count as u64;
-        self.pacer.record_send(now, wire_size, self.rate_kbps);
-        if matches!(message, Message::Turn { .. }) {
-            self.essential_meter.record_bytes(now, wire_size);
+        self.record_wire_bytes(now, wire_size);
+        match message {
+            Message::Turn { .. } => self.essential_meter.record_bytes(now, wire_size),
+            Message::Signal(Signal::Pong(_) | Signal::PathProbe { .. }) => {
+                self.signal_meter.record_bytes(now, wire_size)
+            }
+            _ => {}
         }
     }
 
@@ -217,22 +370,35 @@ impl EgressScheduler {
 
 impl ClassQueue {
     fn pop_entry(&mut self) -> Option<Transmit> {
-        let entry = self.entries.pop_front()?;
+        let (entry, _) = self.entries.pop_front()?;
         self.byte_count -= entry.1.estimate_wire_size();
         Some(entry)
     }
 
     /// Returns the next entry unless the class has used up `share_kbps`.
     fn pop_within_share(&mut self, now: Time, share_kbps: u32) -> Option<Transmit> {
-        let (_, message, _) = self.entries.front()?;
-        let used_until = self.share_used_until.map_or(now, |time| time.max(now));
-        if used_until - now >= SHARE_BURST {
-            return None;
+        let ((_, message, _), _) = self.entries.front()?;
+        match self.take_share(now, message.estimate_wire_size(), share_kbps) {
+            true => self.pop_entry(),
+            false => None,
         }
-        self.share_used_until =
-            Some(used_until + compute_send_duration(message.estimate_wire_size(), share_kbps));
-        self.pop_entry()
     }
+
+    /// Returns false if the class has used up `share_kbps`, and otherwise charges `byte_count` to it.
+    fn take_share(&mut self, now: Time, byte_count: usize, share_kbps: u32) -> bool {
+        let used_until = self.share_used_until.map_or(now, |time| time.max(now));
+        let is_available = used_until - now < SHARE_BURST;
+        if is_available {
+            self.share_used_until =
+                Some(used_until + compute_send_duration(byte_count, share_kbps));
+        }
+        is_available
+    }
+}
+
+/// The rest of `uplink_kbps` is for TLS handshakes, acknowledgements and retransmissions.
+fn compute_paced_kbps(uplink_kbps: u32) -> u32 {
+    uplink_kbps / 20 * 19
 }
 
 fn compute_tcp_size(byte_count: usize) -> usize {
@@ -253,7 +419,9 @@ mod tests {
             Message::Signal(Signal::PingRequest),
         );
         queue.byte_count += message.estimate_wire_size();
-        queue.entries.push_back((session, message, None));
+        queue
+            .entries
+            .push_back(((session, message, None), Time::MAX));
     }
 
     #[test]
@@ -265,6 +433,28 @@ mod tests {
             .position(|(session, ..)| session == SessionId(2));
         // The signals' burst is 100 ms of the uplink, which carries 1,484 of them.
         assert!((1_480..1_490).contains(&index.unwrap()), "{index:?}");
+    }
+
+    #[test]
+    fn full_queue_sends_only_what_is_still_in_time() {
+        let mut egress = EgressScheduler::new(1_000);
+        let (content, path) = (
+            create_block(0, 1, 0).chunks.remove(0),
+            Path::Udp(([192, 0, 2, 1], 1).into()),
+        );
+        let mut sent_count = 0;
+        // Ten times the uplink. The session is the time at which the message was queued.
+        for time_ms in 0..5_000 {
+            let (now, content) = (Time::ZERO + millis(time_ms), content.clone());
+            let transmit = (SessionId(time_ms), Message::Direct { content }, None);
+            egress.push_expiring(now, Class::Turn, transmit, millis(500));
+            while let Some((session, message, _)) = egress.poll_transmit(now) {
+                egress.record_message(now, &message, path, MAX_DATAGRAM_SIZE);
+                assert!(time_ms - session.0 < 500, "{session:?} at {time_ms} ms");
+                sent_count += 1;
+            }
+        }
+        assert!(sent_count > 400, "{sent_count}");
     }
 
     #[test]

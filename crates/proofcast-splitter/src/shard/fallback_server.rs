@@ -1,13 +1,18 @@
 //! Answers the members' requests for media from the splitter's spare uplink.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use proofcast_proto::wire::{BlockSignal, Message};
-use proofcast_proto::{ContentSet, SealedBlock, StreamId, Time, millis};
+use proofcast_proto::wire::{BlockSignal, Message, Signal};
+use proofcast_proto::{BlockId, ContentSet, SealedBlock, SessionId, StreamId, Time, millis};
 
+use super::egress::{Class, EgressScheduler, PADDING_LIFETIME, Path};
 use crate::block_archive::BlockArchive;
 use crate::config::SplitterConfig;
 use crate::fallback_budget::{FallbackBudget, Requester};
+
+/// Less than the 100 ms after which a viewer repeats a refused request.
+const MIN_RETRY_INTERVAL: Duration = millis(70);
 
 pub struct FallbackServer {
     stream: StreamId,
@@ -15,6 +20,15 @@ pub struct FallbackServer {
     max_rate_kbps: u32,
     /// A request for an older block is the last that can be answered in time.
     urgent_age: Duration,
+    play_deadline: Duration,
+    refusals: BTreeMap<(SessionId, BlockId), Refusals>,
+}
+
+/// The contents of one block that one member was refused, in the current round of requests and before it.
+struct Refusals {
+    earlier: ContentSet,
+    current: ContentSet,
+    round_started_at: Time,
 }
 
 impl FallbackServer {
@@ -24,6 +38,8 @@ impl FallbackServer {
             budget: FallbackBudget::new(now, config.limits.uplink_kbps),
             max_rate_kbps: config.limits.fallback_kbps.unwrap_or(u32::MAX),
             urgent_age: config.delivery.parameters().play_deadline() * 7 / 10,
+            play_deadline: config.delivery.parameters().play_deadline(),
+            refusals: BTreeMap::new(),
         }
     }
 
@@ -31,43 +47,125 @@ impl FallbackServer {
         &self.budget
     }
 
-    /// `share` is the shard's part of the configured limit.
-    pub fn allocate_rate(&mut self, now: Time, block: &SealedBlock, spare_kbps: u32, share: f64) {
-        self.budget.allocate_rate(
-            now,
-            block.data_count() + 1,
-            spare_kbps.min((f64::from(self.max_rate_kbps) * share) as u32),
-        );
+    /// Returns the uplink that the turns must leave, or a reservation would end.
+    pub fn get_reserved_kbps(&self, now: Time, egress: &EgressScheduler) -> f64 {
+        let signal_kbps = egress.get_spare_kbps(now) - egress.get_fallback_kbps(now);
+        (self.budget.get_reserved_kbps())
+            .map_or(0.0, |reserved_kbps| reserved_kbps + f64::from(signal_kbps))
     }
 
-    /// Returns all the requested contents that exist or none, and a refusal of the rest. `backlog` is how long
-    /// they would wait for the uplink.
+    pub fn remove_member(&mut self, session: SessionId) {
+        self.budget.remove_member(session);
+    }
+
+    /// Decides who is served from what `egress` has to spare. `share` is the shard's part of the configured
+    /// limit, and `turn_kbps` what its teams' turns may come to need.
+    pub fn allocate_rate(
+        &mut self,
+        now: Time,
+        block: &SealedBlock,
+        egress: &mut EgressScheduler,
+        share: f64,
+        stream_kbps: f64,
+        turn_kbps: u32,
+    ) {
+        let rate_kbps =
+            (egress.get_fallback_kbps(now)).min((f64::from(self.max_rate_kbps) * share) as u32);
+        let unused_kbps = turn_kbps.saturating_sub(egress.rate_kbps() - egress.get_spare_kbps(now));
+        let assured_kbps = egress.get_fallback_kbps(now).saturating_sub(unused_kbps);
+        (self.budget).set_load(stream_kbps, rate_kbps.saturating_sub(assured_kbps));
+        (self.budget).allocate_rate(now, block.data_count() + 1, rate_kbps);
+        if egress.is_fallback_congested() {
+            egress.retain_fallback(|session| !self.budget.is_refused(session));
+        }
+        (self.refusals).retain(|_, refusals| now - refusals.round_started_at < self.play_deadline);
+    }
+
+    /// Queues all the requested contents that exist or none, and a refusal of the rest.
     pub fn serve_request(
         &mut self,
         now: Time,
         requester: Requester,
+        path: Option<Path>,
         blocks: &BlockArchive,
         request: &BlockSignal,
-        backlog: Duration,
-    ) -> Vec<Message> {
-        let (mut held, mut served) = (ContentSet::EMPTY, ContentSet::EMPTY);
-        let mut messages = Vec::new();
-        if let Some(block) = blocks.get_block(request.block) {
-            held = ContentSet::from_block(block.chunks.len());
-            let available = request.requested & held;
+        egress: &mut EgressScheduler,
+    ) {
+        let (session, block) = (requester.session, blocks.get_block(request.block));
+        // A viewer that guesses the size of a block would get its parity, for which a connection has no use.
+        let held = block.map_or(ContentSet::EMPTY, |block| {
+            match requester.has_udp || request.held.has_manifest() {
+                true => ContentSet::from_block(block.chunks.len()),
+                false => ContentSet::from_block(block.data_count()),
+            }
+        });
+        let available = request.requested & held;
+        let media_class = match self.budget.is_established(now, session, available.len()) {
+            true => Class::Reserved,
+            false => Class::Fallback,
+        };
+        let backlog = egress.get_backlog(media_class);
+        let (is_refused, is_probing) = (self.budget.is_refused(session), egress.is_probing());
+        // After this time the viewer has repeated its request.
+        let reply_lifetime = self.play_deadline.mul_f64(0.3);
+        let mut push_message = |class, message, lifetime| {
+            egress.push_expiring(now, class, (session, message, path), lifetime)
+        };
+        let mut served = ContentSet::EMPTY;
+        if let Some(block) = block {
+            let key = (session, request.block);
+            let retry_count = (self.refusals.get_mut(&key))
+                .map_or(0, |refusals| refusals.take_retries(now, available));
+            self.budget.discount_retries(session, retry_count);
             let is_urgent =
                 now - block.header.sealed_at + millis(block.header.age_ms.into()) > self.urgent_age;
-            if self
-                .budget
-                .take_reply(now, requester, available.len(), is_urgent, backlog)
-            {
+            if (self.budget).take_reply(now, requester, available.len(), is_urgent, backlog) {
                 served = available;
+            } else {
+                let refusals = self.refusals.entry(key).or_insert(Refusals {
+                    earlier: ContentSet::EMPTY,
+                    current: ContentSet::EMPTY,
+                    round_started_at: now,
+                });
+                refusals.current |= available;
             }
-            messages.extend(served.iter().map(|index| Message::Direct {
-                content: block.create_content(self.stream, index),
-            }));
+            for index in served.iter() {
+                let content = block.create_content(self.stream, index);
+                push_message(media_class, Message::Direct { content }, reply_lifetime);
+            }
+            // The link is probed with what the member would get, without serving it only in part.
+            if is_refused && is_probing {
+                for _ in retry_count..available.len() {
+                    push_message(
+                        Class::Padding,
+                        Message::Signal(Signal::Padding),
+                        PADDING_LIFETIME,
+                    );
+                }
+            }
         }
-        messages.extend(request.create_refusal(held, served).map(Message::Signal));
-        messages
+        if let Some(refusal) = request.create_refusal(held, served) {
+            // A viewer without UDP also asks for what may not exist, so it is often refused something.
+            let class = match media_class {
+                _ if is_refused => Class::Refusal,
+                _ if requester.has_udp => Class::Reply,
+                Class::Fallback if served != available => Class::Refusal,
+                class => class,
+            };
+            push_message(class, Message::Signal(refusal), reply_lifetime);
+        }
+    }
+}
+
+impl Refusals {
+    /// Returns how many of the `requested` contents repeat a refused request after a pause.
+    fn take_retries(&mut self, now: Time, requested: ContentSet) -> usize {
+        if now - self.round_started_at >= MIN_RETRY_INTERVAL {
+            self.earlier |= std::mem::replace(&mut self.current, ContentSet::EMPTY);
+            self.round_started_at = now;
+        }
+        let retries = self.earlier & requested;
+        self.earlier -= retries;
+        retries.len()
     }
 }

@@ -6,7 +6,9 @@ mod egress;
 mod epoch_state;
 mod fallback_server;
 mod follower_counter;
+mod link_estimator;
 mod member_table;
+mod path_sampler;
 mod ping_responder;
 mod playback_ledger;
 mod session;
@@ -24,8 +26,8 @@ use proofcast_proto::wire::{
     SplitterMessage, encode_message,
 };
 use proofcast_proto::{
-    ConnectionId, ControlStreamId, DatagramOutcome, PeerId, Revocation, SessionId, StreamId, Time,
-    TimerTable, millis,
+    ConnectionId, ControlStreamId, DatagramOutcome, PeerId, Revocation, SealedBlock, SessionId,
+    StreamId, Time, TimerTable, millis,
 };
 use rand::Rng;
 
@@ -33,6 +35,7 @@ use self::egress::{Class, Path};
 use self::epoch_state::{EpochState, ShardRole};
 use self::fallback_server::FallbackServer;
 use self::follower_counter::FollowerCounter;
+use self::link_estimator::{LinkEstimator, LinkLoad};
 use self::member_table::MemberTable;
 use self::ping_responder::{PingContext, PingResponder};
 use self::playback_ledger::LedgerEntry;
@@ -72,6 +75,11 @@ pub struct Shard {
     certificate_budget: FairBudget,
     blocks: BlockArchive,
     fallback: FallbackServer,
+    link: LinkEstimator,
+    /// As of the last plan.
+    load: TeamLoad,
+    /// Media that has waited for the uplink for this long would arrive late, and only delay later media.
+    max_queue_time: Duration,
     /// The contents that were sent without a request.
     direct_chunk_count: u64,
     transmitter: Transmitter,
@@ -135,6 +143,9 @@ impl Shard {
             ),
             blocks: BlockArchive::new(config.delivery.parameters()),
             fallback: FallbackServer::new(now, config),
+            link: LinkEstimator::default(),
+            load: TeamLoad::default(),
+            max_queue_time: config.delivery.parameters().play_deadline() / 2,
             direct_chunk_count: 0,
             transmitter: Transmitter::new(limits.uplink_kbps),
             timers,
@@ -192,7 +203,7 @@ impl Shard {
             } => self.announce_expulsions(now, team_index, &peer_ids),
             ShardInput::CheckLiveness { team_index } => {
                 self.members.teams[team_index].start_liveness_check(now);
-                self.drain_team(team_index);
+                self.drain_team(now, team_index);
             }
             ShardInput::KeyRevoked(revocation) => self.announce_revocation(now, *revocation),
             ShardInput::MatchStarted => self.epoch.record_match_start(),
@@ -201,15 +212,18 @@ impl Shard {
                 self.report_status();
             }
             ShardInput::PlanBlock { stream_kbps } => {
-                let uplink_kbps = f64::from(self.transmitter.egress.rate_kbps())
-                    / self.members.teams.team_count() as f64;
+                let team_count = self.members.teams.team_count() as f64;
+                let uplink_kbps = f64::from(self.transmitter.egress.rate_kbps()) / team_count;
                 let load = TeamLoad {
                     stream_kbps,
                     uplink_kbps,
+                    reserved_kbps: (self.fallback).get_reserved_kbps(now, &self.transmitter.egress)
+                        / team_count,
                     turn_backlog: self.transmitter.egress.get_backlog(Class::Turn),
                     control_backlog: self.transmitter.egress.get_backlog(Class::Reply),
                     backlog: self.transmitter.egress.get_backlog(Class::Fallback),
                 };
+                self.load = load;
                 let demands = self
                     .members
                     .teams
@@ -220,16 +234,13 @@ impl Shard {
             }
             ShardInput::DispatchBlock(block) => {
                 self.epoch.record_block(&block);
-                self.fallback.allocate_rate(
-                    now,
-                    &block,
-                    self.transmitter.egress.get_spare_kbps(now),
-                    self.members.teams.get_share(),
-                );
+                let direct_chunk_count = self.direct_chunk_count;
+                self.probe_paths(now, block.data_count());
                 for team_index in self.members.teams.list_indices() {
                     self.members.teams[team_index].dispatch_block(now, &block);
-                    self.drain_team(team_index);
+                    self.drain_team(now, team_index);
                 }
+                self.allocate_fallback(now, &block, self.direct_chunk_count - direct_chunk_count);
                 self.blocks.insert_block(block, now);
             }
             ShardInput::ArchiveBlock { block, sealed_at } => {
@@ -287,11 +298,72 @@ impl Shard {
             }
             for team_index in self.members.teams.list_indices() {
                 self.members.teams[team_index].handle_tick(now, &self.blocks);
-                self.drain_team(team_index);
+                self.drain_team(now, team_index);
             }
             self.send_segments(now);
         }
+        self.update_link(now);
         self.report_status();
+    }
+
+    /// `pushed_count` contents of `block` went to members of direct teams.
+    fn allocate_fallback(&mut self, now: Time, block: &SealedBlock, pushed_count: u64) {
+        let assured_kbps =
+            self.load.compute_assured_kbps() * self.members.teams.team_count() as f64;
+        // The egress scheduler takes seconds to measure them, as after a takeover.
+        let pushed_kbps =
+            self.load.stream_kbps * pushed_count as f64 / block.data_count().max(1) as f64;
+        self.fallback.allocate_rate(
+            now,
+            block,
+            &mut self.transmitter.egress,
+            self.members.teams.get_share(),
+            self.load.stream_kbps,
+            assured_kbps.max(pushed_kbps) as u32,
+        );
+    }
+
+    /// Call it before a block's turns are queued, so that the probes meet only a queue that stands.
+    fn probe_paths(&mut self, now: Time, data_count: usize) {
+        let MemberTable {
+            teams,
+            sessions,
+            random,
+            ..
+        } = &mut self.members;
+        let members = teams.iter().flat_map(|team| team.members().values());
+        let Transmitter { paths, egress, .. } = &mut self.transmitter;
+        for id in paths.start_round(
+            now,
+            members.map(Member::session),
+            sessions.session_count(),
+            egress.rate_kbps(),
+            random,
+        ) {
+            egress.push_signal(id, Signal::PathProbe { sent_at: now });
+        }
+        // Refused members get the padding if there are any. A quarter of a stream fits every other downlink.
+        if egress.is_probing() && !self.fallback.budget().has_refused_members() {
+            let members = teams.iter().flat_map(|team| team.members().values());
+            let reachable = members.filter(|member| member.is_reachable(now));
+            egress.push_padding(now, reachable.map(Member::session), data_count.div_ceil(4));
+        }
+    }
+
+    fn update_link(&mut self, now: Time) {
+        let Transmitter { paths, egress, .. } = &mut self.transmitter;
+        if let Some(sample) = paths.poll_sample(now) {
+            let team_count = self.members.teams.team_count() as f64;
+            let load = LinkLoad {
+                min_kbps: self.load.compute_min_uplink_kbps() * team_count,
+                max_kbps: egress.uplink_kbps().into(),
+                has_refused_members: self.fallback.budget().has_refused_members(),
+            };
+            if let Some(reset) = self.link.handle_sample(now, sample, load) {
+                paths.reset_measurement(now, reset);
+            }
+        }
+        egress.set_link_control(self.link.poll_control(now));
     }
 
     /// A shard without teams needs no tick.
@@ -408,7 +480,7 @@ impl Shard {
             MemberInput::Removed { refusal } => self.remove_member(now, id, refusal),
             MemberInput::RestorePenalty(score) if self.epoch.is_active() => {
                 team.restore_penalty(now, slot, *score);
-                self.drain_team(team_index);
+                self.drain_team(now, team_index);
             }
             MemberInput::RestorePenalty(_) => {}
             MemberInput::CopyPenalty(new_session) => {
@@ -429,6 +501,7 @@ impl Shard {
 
     fn start_transfer(&mut self, now: Time, id: SessionId) -> Option<MemberTransfer> {
         let (mut session, member) = self.members.remove_member(now, id, false)?;
+        self.transmitter.paths.remove_member(id);
         self.followers.release_lease(session.follower_lease.take());
         Some(MemberTransfer {
             ledger_entry: (self.pings.playback_ledger_mut()).take_entry(session.peer_id()),
@@ -466,6 +539,8 @@ impl Shard {
             return;
         };
         self.followers.release_lease(session.follower_lease.take());
+        self.fallback.remove_member(id);
+        self.transmitter.paths.remove_member(id);
         (self.transmitter).push_removal(now, &mut session, member.state(), refusal);
         self.outputs.push_back(ShardOutput::MemberRemoved {
             placement_hash: session.placement_hash(),
@@ -560,6 +635,7 @@ impl Shard {
             Signal::Block(request) if self.epoch.is_active() => {
                 self.handle_request(now, id, path, &request)
             }
+            Signal::PathReport(report) => self.transmitter.paths.handle_report(now, id, report),
             Signal::Unreachable(neighbors) if self.epoch.is_active() => {
                 team.handle_unreachable(now, slot, &neighbors)
             }
@@ -609,7 +685,7 @@ impl Shard {
             }
             _ => return Err(DatagramOutcome::Ignored),
         }
-        self.drain_team(team_index);
+        self.drain_team(now, team_index);
         Ok(())
     }
 
@@ -657,18 +733,11 @@ impl Shard {
             has_udp,
             entered_team_at: member.entered_team_at(),
         };
-        for message in self.fallback.serve_request(
-            now,
-            requester,
-            &self.blocks,
-            request,
-            self.transmitter.egress.get_backlog(Class::Fallback),
-        ) {
-            self.transmitter.egress.push_message(id, message, path);
-        }
+        let egress = &mut self.transmitter.egress;
+        (self.fallback).serve_request(now, requester, path, &self.blocks, request, egress);
     }
 
-    fn drain_team(&mut self, team_index: usize) {
+    fn drain_team(&mut self, now: Time, team_index: usize) {
         while let Some(output) = self.members.teams[team_index].poll_output() {
             match output {
                 TeamOutput::Turn(id, content, slice) => {
@@ -676,14 +745,23 @@ impl Shard {
                         && let Some(session) = self.members.sessions.get_session(id)
                         && let Some(message) = session.create_turn(epoch_key, content, slice)
                     {
-                        self.transmitter.egress.push_message(id, message, None);
+                        (self.transmitter.egress).push_expiring(
+                            now,
+                            Class::Turn,
+                            (id, message, None),
+                            self.max_queue_time,
+                        );
                     }
                 }
                 TeamOutput::Direct { session, content } => {
                     self.direct_chunk_count += 1;
-                    self.transmitter
-                        .egress
-                        .push_message(session, Message::Direct { content }, None)
+                    let transmit = (session, Message::Direct { content }, None);
+                    (self.transmitter.egress).push_expiring(
+                        now,
+                        Class::Turn,
+                        transmit,
+                        self.max_queue_time,
+                    )
                 }
                 TeamOutput::Signal { session, signal } => {
                     self.transmitter.egress.push_signal(session, signal)

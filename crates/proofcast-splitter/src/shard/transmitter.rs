@@ -9,6 +9,7 @@ use proofcast_proto::{ControlStream, Time};
 
 use super::egress::{EgressScheduler, Path, Transmit};
 use super::member_table::MemberTable;
+use super::path_sampler::PathSampler;
 use super::session::Session;
 use super::session_table::SessionTable;
 use crate::event::SplitterEvent;
@@ -17,6 +18,7 @@ use crate::record::{Location, MemberState};
 
 pub struct Transmitter {
     pub egress: EgressScheduler,
+    pub paths: PathSampler,
     /// They precede the queues of `egress`: second fragments, beacons, and those for removed members.
     sealed_datagrams: VecDeque<(Vec<u8>, SocketAddr)>,
 }
@@ -25,6 +27,7 @@ impl Transmitter {
     pub fn new(uplink_kbps: u32) -> Self {
         Self {
             egress: EgressScheduler::new(uplink_kbps),
+            paths: PathSampler::default(),
             sealed_datagrams: VecDeque::new(),
         }
     }
@@ -96,12 +99,16 @@ impl Transmitter {
             pong.hold_time_ms =
                 u16::try_from((now - pong.received_at).as_millis()).unwrap_or(u16::MAX);
         }
+        if let Message::Signal(Signal::PathProbe { sent_at }) = &mut message {
+            *sent_at = now;
+        }
         let session = members.sessions.get_session(id)?;
         let Location { team_index, slot } = session.location();
         let state = members.teams[team_index].members().get(slot)?.state();
         let (path, second_fragment) = session.seal_message(&message, state, path, datagram)?;
         let byte_count = datagram.len() + second_fragment.as_ref().map_or(0, Vec::len);
         self.egress.record_message(now, &message, path, byte_count);
+        (self.paths).record_message(id, &message, byte_count, self.egress.wire_byte_count());
         match path {
             Path::Udp(address) => {
                 self.sealed_datagrams

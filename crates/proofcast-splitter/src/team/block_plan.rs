@@ -27,6 +27,9 @@ const MESH_RETURN_MARGIN: f64 = 1.15;
 /// The part of a team's share of the splitter's uplink that its turns may take.
 const MAX_TURN_UPLINK_RATIO: f64 = 0.65;
 
+/// The part of that share that is kept for turns that the team does not need yet.
+const MAX_ASSURED_UPLINK_RATIO: f64 = 0.4;
+
 /// With a longer backlog when a block is planned, the uplink has no room for optional traffic.
 pub const MAX_IDLE_BACKLOG: Duration = millis(20);
 
@@ -81,6 +84,8 @@ pub struct PlanInput<'a> {
     pub stream_kbps: f64,
     /// How many copies of the stream the splitter's uplink can carry for the team.
     pub max_copy_count: usize,
+    /// How many members the splitter can feed directly without displacing those that it serves already.
+    pub max_direct_count: usize,
     pub previous_mode: DeliveryMode,
     /// The share of a block's bursts that a typical member misses.
     pub loss_ratio: f64,
@@ -93,6 +98,8 @@ pub struct PlanInput<'a> {
 pub struct TeamLoad {
     pub stream_kbps: f64,
     pub uplink_kbps: f64,
+    /// The part of `uplink_kbps` that serves members who have no other source.
+    pub reserved_kbps: f64,
     /// How long earlier turns still occupy the splitter's uplink.
     pub turn_backlog: Duration,
     /// The same for all queued traffic but the fallback.
@@ -201,9 +208,10 @@ pub fn plan_block(input: PlanInput) -> BlockPlan {
     } else {
         1.0
     };
-    // A direct feed needs no fallback, so it may take the whole uplink.
-    let fits_uplink =
-        round_trips.len() as f64 * MAX_TURN_UPLINK_RATIO <= input.max_copy_count as f64;
+    // A direct feed needs no fallback, so it may take all of the uplink that is not reserved.
+    let fits_uplink = round_trips.len() as f64 * MAX_TURN_UPLINK_RATIO
+        <= input.max_copy_count as f64
+        && round_trips.len() <= input.max_direct_count;
     let plan = if round_trips.len() < MIN_MESH_SIZE && fits_uplink {
         BlockPlan {
             parity_ratio: BASE_PARITY_RATIO,
@@ -318,6 +326,26 @@ impl TeamLoad {
 
     pub fn get_max_copy_count(self) -> usize {
         ((self.uplink_kbps * MAX_TURN_UPLINK_RATIO / self.compute_copy_kbps()) as usize).max(1)
+    }
+
+    /// Returns the members that a direct feed can serve. It costs no more than stripes up to two.
+    pub fn get_max_direct_count(self) -> usize {
+        match self.reserved_kbps > 0.0 {
+            true => (((self.uplink_kbps - self.reserved_kbps) / self.compute_copy_kbps()) as usize)
+                .max(RELAYS_PER_STRIPE),
+            false => usize::MAX,
+        }
+    }
+
+    /// Returns the uplink that is kept for the turns, however many members the team gets.
+    pub fn compute_assured_kbps(self) -> f64 {
+        (self.compute_copy_kbps() * RELAYS_PER_STRIPE as f64)
+            .min(self.uplink_kbps * MAX_ASSURED_UPLINK_RATIO)
+    }
+
+    /// Returns the least uplink that carries the turns of one copy.
+    pub fn compute_min_uplink_kbps(self) -> f64 {
+        self.compute_copy_kbps() / MAX_TURN_UPLINK_RATIO
     }
 
     fn compute_copy_kbps(self) -> f64 {

@@ -12,6 +12,7 @@ const START: Time = Time::from_micros(5_000_000);
 const LOAD: TeamLoad = TeamLoad {
     stream_kbps: 3_000.0,
     uplink_kbps: 1e6,
+    reserved_kbps: 0.0,
     turn_backlog: Duration::ZERO,
     control_backlog: Duration::ZERO,
     backlog: Duration::ZERO,

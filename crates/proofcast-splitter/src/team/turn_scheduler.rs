@@ -97,6 +97,7 @@ impl TurnScheduler {
             config: &context.config.delivery,
             stream_kbps: self.load.stream_kbps,
             max_copy_count: self.load.get_max_copy_count(),
+            max_direct_count: self.load.get_max_direct_count(),
             loss_ratio: self.tracker.loss_ratio(),
             is_falling_short: self.tracker.is_falling_short(context.now),
 

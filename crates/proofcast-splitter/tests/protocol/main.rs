@@ -21,6 +21,7 @@ mod real_encodes;
 mod revocation;
 mod robustness;
 mod shards;
+mod short_uplink;
 mod signalling;
 mod soundness;
 mod status;

@@ -18,9 +18,16 @@ use proofcast_viewer::{ControlEvent, Viewer, ViewerConfig, ViewerEvent, ViewerPr
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use self::shaped_link::Packet;
+pub use self::shaped_link::ShapedLink;
+
+// The fuzz targets include this file from another crate.
+#[path = "shaped_link.rs"]
+mod shaped_link;
+
 pub const STEP_MS: u64 = 5;
 
-/// The source writes one chunk at this interval.
+/// By default the source writes one chunk at this interval.
 pub const CHUNK_INTERVAL_MS: u64 = 20;
 
 /// Large enough for relaying. The splitter feeds a team of fewer than 8 directly.
@@ -54,6 +61,9 @@ pub struct Network {
     /// The viewer, its number for the connection and the splitter, by the splitter's number.
     pub connections: Vec<(usize, ConnectionId, usize)>,
     pub source: Vec<u8>,
+    pub chunks_per_second: u64,
+    /// Carries what the first splitter sends to viewers.
+    pub link: Option<ShapedLink>,
     random: StdRng,
     last_epoch: Epoch,
 }
@@ -170,6 +180,8 @@ impl Network {
             configure_viewer: |_, _| {},
             connections: Vec::new(),
             source: Vec::new(),
+            chunks_per_second: 1_000 / CHUNK_INTERVAL_MS,
+            link: None,
             random,
             last_epoch: Epoch(1_800_000_000),
         }
@@ -208,11 +220,14 @@ impl Network {
 
     pub fn run_for(&mut self, duration_ms: u64) {
         for _ in 0..duration_ms / STEP_MS {
-            self.now = self.now + Duration::from_millis(STEP_MS);
-            if (self.now.as_micros() as u64).is_multiple_of(CHUNK_INTERVAL_MS * 1_000) {
-                self.write_chunk();
-            }
+            let count_chunks =
+                |time: Time| time.as_micros() as u64 * self.chunks_per_second / 1_000_000;
+            let next_step_at = self.now + Duration::from_millis(STEP_MS);
+            let chunk_count = count_chunks(next_step_at) - count_chunks(self.now);
+            self.now = next_step_at;
+            (0..chunk_count).for_each(|_| self.write_chunk());
             (self.active_index..2).for_each(|index| self.drive_splitter(index));
+            self.drive_link();
             (0..self.viewers.len()).for_each(|index| self.drive_viewer(index));
         }
     }
@@ -440,18 +455,40 @@ impl Network {
         self.datagrams.push(datagram);
     }
 
+    fn drive_link(&mut self) {
+        while let Some(link) = &mut self.link
+            && let Some(packet) = link.poll_packet(self.now)
+        {
+            match packet {
+                Packet::Datagram(..) if self.random.random_bool(link.loss_ratio) => {}
+                Packet::Datagram(destination, bytes) => {
+                    self.transmit_datagram(get_splitter_address(0), destination, &bytes)
+                }
+                Packet::Control(connection, message) => {
+                    self.notify_viewer(connection, ControlEvent::Message(&message))
+                }
+            }
+        }
+    }
+
     fn drive_splitter(&mut self, index: usize) {
         let (now, mut bytes) = (self.now - self.splitter_clock_lag, Vec::new());
         self.splitters[index].handle_timeout(now);
         while let Some(destination) = self.splitters[index].poll_transmit(now, &mut bytes) {
-            self.transmit_datagram(get_splitter_address(index), destination, &bytes);
+            match self.link.as_mut().filter(|_| index == 0) {
+                Some(link) => link.push_datagram(self.now, destination, bytes.clone()),
+                None => self.transmit_datagram(get_splitter_address(index), destination, &bytes),
+            }
         }
         while let Some(event) = self.splitters[index].poll_event() {
             match &event {
                 SplitterEvent::SendControl {
                     connection,
                     message,
-                } => self.notify_viewer(*connection, ControlEvent::Message(message)),
+                } => match self.link.as_mut().filter(|_| index == 0) {
+                    Some(link) => link.push_control(*connection, message.clone()),
+                    None => self.notify_viewer(*connection, ControlEvent::Message(message)),
+                },
                 SplitterEvent::Disconnect { connection } => {
                     self.notify_viewer(*connection, ControlEvent::Closed)
                 }

@@ -206,8 +206,12 @@ impl RequestScheduler {
             Source::Neighbor(_) => !blocks.is_sealed(signal.block),
             _ => !signal.held.intersects(signal.refused),
         };
-        // The splitter counts refused requests too, and serves no member that floods it.
-        let delay = if is_estimate || sender.is_neighbor() || refused_count <= STRIPE_SIZE {
+        // The splitter counts refused requests too, and serves no member that floods it. At a low bitrate
+        // every request is small, and a viewer that is refused altogether would repeat them all.
+        let is_refused =
+            request.source.uses_tcp() && self.sources.get_record(request.source).is_refusing();
+        let is_small = refused_count <= STRIPE_SIZE && !is_refused;
+        let delay = if is_estimate || sender.is_neighbor() || is_small {
             REFUSAL_RETRY_DELAY
         } else {
             view.delivery.play_deadline() / 2

@@ -36,6 +36,7 @@ fn create_plan(members: &[RelayProfile], loss_ratio: f64) -> BlockPlan {
         config: &DeliveryConfig::default(),
         stream_kbps: 3_000.0,
         max_copy_count: 5,
+        max_direct_count: usize::MAX,
         is_falling_short: false,
         previous_mode: DeliveryMode::Mesh,
         loss_ratio,

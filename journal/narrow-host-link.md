@@ -1,0 +1,50 @@
+# A host link below the configured uplink (HANG-2)
+
+A model found it in the run of 10,000 viewers (many-teams-across-machines.md), and a model tester showed it with `hang_2_narrow_host_link`.
+The splitter paced only to `limits.uplink_kbps`, 10 Gb/s by default. On a narrower link the queue stood in the network, where the feed, heartbeats
+and expulsions have no priority.
+
+**Invariant:** the queue stands in the egress scheduler, whatever the link carries. No hostile fifth can cause or hide a congestion, and a delay or
+loss that does not respond to the rate lowers no limit for good.
+
+## Signals that were rejected, on paper
+| Signal | Why not |
+|---|---|
+| The socket's send queue | It shows only a queue on the host itself |
+| The standbys' round trips | They may use another link |
+| Round trips to members | They include the viewers' uplinks, which relaying fills on purpose |
+| Delays reported in pings | A full team pings every 3.2 s, and the queue of a link overflows within one |
+| A slow start of the fallback | It would refuse viewers at each kickoff and takeover on a healthy link |
+
+## Design
+Before each block, a shard sends a `PathProbe` to a random, rotating sample of up to 24 members. Each reports the arrival time and its count of
+received bytes. `PathSampler` takes the one-way delay and the lasting loss that two thirds of them reach.
+
+A common delay of 70 ms starts a test, which holds back only the fallback. If the delay grows, drains or goes with missing bytes, `LinkEstimator`
+sets the limit to the rate at which the bytes arrived. If it stays constant, the route has changed, and the base delay is measured again.
+A cut for a loss is undone if the loss stays. The budget and the plans take the limit as if it had been configured.
+
+The limit rises by 30% for each second of padding that causes no delay. The padding answers the requests of refused viewers. Admitting one of them on
+trial would have served it in part.
+
+## What failed
+- A loss of 90% on the stalled connections cut a link of 16 Mb/s to 2.5. A cut now halves the rate at most, and the first leaves what the link has carried.
+- An estimate 10% too high never fell, because each test measured it again. Each cut now lowers the limit by at least 8%.
+- Without refused viewers the limit rose untested. In `match_night` on a link of 12 Mb/s it reached 21, and error-free seconds were 91.7%.
+  All members now share the padding in that case.
+- A full tail-drop queue has a constant delay, like a longer route. The sum of the reported bytes tells them apart. One liar can falsify that
+  sum, so it justifies only two cuts, and only while two thirds report the delay.
+
+## What is left
+- A queue shorter than a block interval overflows before any delay stands on it. Members with UDP then lose about half a second of media once, until
+  the loss shows. `first_congestion_of_a_link_with_a_short_queue_costs_no_chunk` is the expected failure.
+- A member of a full team gets too few turns for its loss to be measured. A policer without a queue is therefore not noticed there.
+- A successor measures its own link from the start. Fewer than three members, and viewers of earlier builds, measure nothing.
+
+## Cost
+Two new signals, which earlier builds drop. The probes take up to 0.15 Mb/s for each shard. A common delay holds the fallback back for about 0.7 s.
+A narrow link carries padding for up to a second in nine.
+
+## Tests
+`viewers_are_served_in_full_or_refused_on_a_link_below_the_configured_uplink`, `longer_route_and_random_loss_cost_no_chunk` and
+`hostile_fifth_neither_fakes_nor_hides_a_congestion`. The script failed before and passes now.
