@@ -11,7 +11,8 @@ use crate::experiments::Experiments;
 pub struct DeliveryConfig {
     /// See [`DeliveryParameters::play_deadline_ms`].
     pub play_deadline_ms: u32,
-    /// A block is sealed when it has this many data chunks.
+    /// A block is sealed when it has this many data chunks. It grows to as many as 48 where more
+    /// than 40 blocks would be sealed in a second.
     pub block_chunk_count: u32,
     /// See [`DeliveryParameters::block_interval_ms`].
     pub block_interval_ms: u32,

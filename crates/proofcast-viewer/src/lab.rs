@@ -102,7 +102,7 @@ impl ViewerHooks for Viewer {
         origin: Origin,
         message: Message,
     ) -> DatagramOutcome {
-        self.dispatch_message(now, source, origin, message)
+        self.dispatch_message(now, source, None, origin, message)
     }
 
     fn handle_notice(&mut self, now: Time, notice: Notice) {

@@ -32,6 +32,8 @@ pub(crate) struct Arrival {
     pub content: Content,
     /// `None` for the splitter.
     pub sender: Option<Sender>,
+    /// `None` for UDP.
+    pub connection: Option<ConnectionId>,
     pub received_at: Time,
 }
 
@@ -124,6 +126,8 @@ pub(crate) struct PathStatus {
     /// The time from a block's seal after which the splitter counts its bursts as late.
     pub max_burst_delay: Duration,
     pub is_tunneled: bool,
+    /// Whether a ping has proven the viewer's address. Until then the splitter ignores requests by UDP.
+    pub is_address_proven: bool,
     /// `None` until the first pong.
     pub mode: Option<DeliveryMode>,
 }
@@ -173,6 +177,7 @@ impl Arrival {
                 account_seal: None,
                 purpose,
             }),
+            connection: None,
             received_at,
         })
     }
@@ -181,6 +186,7 @@ impl Arrival {
         Self {
             content,
             sender: None,
+            connection: None,
             received_at,
         }
     }

@@ -22,7 +22,7 @@ use crate::api::{
 use crate::cache_client::{CacheClient, CacheResponse};
 use crate::egress::{EgressScheduler, Transmit};
 use crate::event_queue::EventQueue;
-use crate::messages::{Arrival, PingUrgency, Recipient, StreamUpdate};
+use crate::messages::{Arrival, PathStatus, PingUrgency, Recipient, StreamUpdate};
 use crate::peers::{PeerChange, PeerTable};
 use crate::pipeline::{MediaPipeline, PipelineEvent};
 use crate::playback_meter::Sources;
@@ -216,7 +216,7 @@ impl Viewer {
             let has_small_mtu = self.session.paths()?.needs_small_datagrams();
             (self.peers).seal_message(slot, address, has_small_mtu, message, datagram)?
         } else {
-            self.session.seal_message(address, message, datagram)?
+            self.session.seal_message(recipient, message, datagram)?
         };
         if sealed.destination.is_none() {
             self.events
@@ -249,16 +249,18 @@ impl Viewer {
         opened.map_err(|outcome| self.counters.datagrams.record_outcome(outcome))
     }
 
-    /// `source` is `None` for the control connection.
+    /// A datagram has a `source` if it arrived by UDP, and otherwise a `connection`.
     pub(crate) fn dispatch_message(
         &mut self,
         now: Time,
         source: Option<SocketAddr>,
+        connection: Option<ConnectionId>,
         origin: Origin,
         message: Message,
     ) -> DatagramOutcome {
-        if let Some(content) = message.content() {
-            self.session.record_content(content.payload().len());
+        if source.is_some() {
+            let content_size = (message.content()).map_or(0, |content| content.payload().len());
+            self.session.record_datagram(now, content_size);
         }
         let outcome = match (origin, source, message) {
             (Origin::Peer(slot), Some(source), Message::Signal(signal)) => {
@@ -285,9 +287,11 @@ impl Viewer {
                 }
                 let can_upload = self.egress.uplink().capacity_kbps() != Some(0);
                 match message {
-                    Message::Signal(signal) => self.handle_splitter_signal(now, source, signal),
+                    Message::Signal(signal) => {
+                        self.handle_splitter_signal(now, source, connection, signal)
+                    }
                     message => self.run_pipeline(now, |media, view, _| {
-                        media.handle_splitter_media(view, message, can_upload)
+                        media.handle_splitter_media(view, message, connection, can_upload)
                     }),
                 }
             }
@@ -333,12 +337,14 @@ impl Viewer {
         &mut self,
         now: Time,
         source: Option<SocketAddr>,
+        connection: Option<ConnectionId>,
         signal: Signal,
     ) -> DatagramOutcome {
         match signal {
             Signal::Block(signal) => {
+                let sender = connection.map_or(Source::Splitter, Source::Connection);
                 self.run_pipeline(now, |media, view, _| {
-                    media.handle_signal(view, Source::Splitter, &signal)
+                    media.handle_signal(view, sender, &signal)
                 });
                 DatagramOutcome::Accepted
             }
@@ -374,7 +380,7 @@ impl Viewer {
         }
         self.session.advance_search(now, &mut self.random);
         self.session
-            .maintain_media_connections(now, self.media.requests().count_media_connections(now));
+            .maintain_media_connections(now, self.count_media_connections(now));
         self.route_session_events(now);
         let paths = self.session.paths();
         // Only a splitter has the keys of a later epoch's encrypted blocks.
@@ -389,7 +395,10 @@ impl Viewer {
                 .map(|epoch| epoch.certificate().lineage);
             self.events.extend(cache.poll_live_request(now, lineage));
         }
-        let path = paths.map(SplitterPaths::get_status);
+        let path = paths.map(|paths| PathStatus {
+            is_tunneled: paths.is_tunneled() || paths.is_udp_silent(now),
+            ..paths.get_status()
+        });
         if let Some(paths) = paths.filter(|paths| !paths.is_tunneled()) {
             let requests = self.media.requests();
             self.peers
@@ -427,6 +436,15 @@ impl Viewer {
         self.submit_reports(now);
     }
 
+    fn count_media_connections(&self, now: Time) -> usize {
+        let requests = self.media.requests();
+        match self.session.paths() {
+            Some(paths) if paths.is_tunneled() => requests.count_media_connections(now),
+            Some(paths) => requests.count_backup_connections(now, paths.is_udp_silent(now)),
+            None => 0,
+        }
+    }
+
     fn get_media_path(&self) -> MediaPath {
         let (path, requests) = (
             self.session
@@ -436,6 +454,8 @@ impl Viewer {
             self.media.requests(),
         );
         match path.mode.filter(|_| !path.is_tunneled) {
+            // A viewer with UDP has several connections only while they deliver.
+            Some(_) if self.session.media_connections().len() > 1 => MediaPath::Tls,
             Some(DeliveryMode::Direct) if self.is_searching() && requests.has_reliable_cache() => {
                 MediaPath::Cache
             }
@@ -596,9 +616,9 @@ impl Viewer {
             SessionEvent::SplitterChanged => self.reporter.schedule_resubmission(now),
             SessionEvent::AddressChanged => self.peers.reset_reachability(now),
             SessionEvent::UplinkSample(sample) => self.egress.handle_sample(now, sample),
-            SessionEvent::TunneledDatagram(bytes) => {
+            SessionEvent::TunneledDatagram(connection, bytes) => {
                 if let Ok((origin, message)) = self.decode_datagram(&bytes) {
-                    self.dispatch_message(now, None, origin, message);
+                    self.dispatch_message(now, None, Some(connection), origin, message);
                 }
             }
             SessionEvent::BanPending { accused, proof } => {
@@ -612,7 +632,9 @@ impl Viewer {
 impl ViewerProtocol for Viewer {
     fn handle_datagram(&mut self, now: Time, source: SocketAddr, bytes: &[u8]) -> DatagramOutcome {
         match self.decode_datagram(bytes) {
-            Ok((origin, message)) => self.dispatch_message(now, Some(source), origin, message),
+            Ok((origin, message)) => {
+                self.dispatch_message(now, Some(source), None, origin, message)
+            }
             Err(outcome) => outcome,
         }
     }

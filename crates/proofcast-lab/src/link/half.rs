@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use proofcast_proto::Time;
+use proofcast_proto::rate_limit::TokenBucket;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde::Serialize;
@@ -17,6 +18,9 @@ const IP_HEADER_SIZE: usize = 20;
 /// A full queue drops cross traffic too, so the link never serves it alone.
 const MAX_CROSS_TRAFFIC_RATIO: f64 = 0.98;
 
+/// `udp_throttle` passes a burst of this many seconds at its rate.
+const THROTTLE_BURST_SECONDS: f64 = 0.25;
+
 /// Times inside are fractional microseconds, because a fast link sends a packet in less than one.
 pub struct LinkHalf {
     class: LinkClass,
@@ -27,6 +31,8 @@ pub struct LinkHalf {
     /// The current or next loss burst.
     burst: Range<f64>,
     faults: Vec<PeerFault>,
+    /// The interval of each `udp_throttle`, and its budget in bytes.
+    throttles: Vec<(Range<Time>, TokenBucket)>,
     /// Separate from `random`, so that bursts fall at the same times whatever the traffic is.
     burst_random: SmallRng,
     random: SmallRng,
@@ -59,6 +65,17 @@ impl LinkHalf {
             FaultKind::CrossTraffic { .. } | FaultKind::PacketCorruption { .. } => is_uplink,
             _ => false,
         };
+        let create_throttle = |fault: &PeerFault| match fault.kind {
+            FaultKind::UdpThrottle {
+                rate_kbps,
+                direction: affected,
+            } if [Direction::Both, direction].contains(&affected) => {
+                let rate = rate_kbps * 125.0;
+                let budget = TokenBucket::new(rate, rate * THROTTLE_BURST_SECONDS);
+                Some((fault.interval.clone(), budget))
+            }
+            _ => None,
+        };
         let has_bursts = class.burst_loss_interval_s > 0.0 && class.burst_loss_duration_ms > 0.0;
         Self {
             class: class.clone(),
@@ -76,6 +93,7 @@ impl LinkHalf {
                 f64::MAX..f64::MAX
             },
             faults: faults.iter().filter(applies).cloned().collect(),
+            throttles: faults.iter().filter_map(create_throttle).collect(),
             burst_random: SmallRng::from_rng(&mut random),
             random,
             drop_counts: DropCounts::default(),
@@ -111,6 +129,15 @@ impl LinkHalf {
         };
         *drop_count += 1;
         None
+    }
+
+    /// Applies `udp_throttle` to a datagram with a payload of `size` bytes, and returns whether it passes.
+    pub fn admit_datagram(&mut self, now: Time, size: usize) -> bool {
+        let size = (size + super::UDP_HEADER_SIZE) as f64;
+        let is_admitted = (self.throttles.iter_mut())
+            .all(|(interval, budget)| !interval.contains(&now) || budget.try_take(now, size));
+        self.drop_counts.fault += u64::from(!is_admitted);
+        is_admitted
     }
 
     /// Applies `packet_corruption` to an outbound datagram, and returns how many copies to transmit.

@@ -3,7 +3,8 @@
 //!
 //! An outbound datagram passes [`Nat::translate_outbound`], [`LinkHalf::corrupt_datagram`] and
 //! [`LinkHalf::transmit_packet`]. An inbound one passes `transmit_packet` and
-//! [`Nat::accepts_inbound`]. A TCP segment passes only `transmit_packet`.
+//! [`Nat::accepts_inbound`]. Each also passes [`LinkHalf::admit_datagram`].
+//! A TCP segment passes only `transmit_packet`.
 
 mod half;
 mod nat;

@@ -129,6 +129,12 @@ pub enum FaultKind {
     CrossTraffic {
         uplink_utilization: f64,
     },
+    /// The router drops UDP beyond `rate_kbps`, and passes TCP.
+    UdpThrottle {
+        rate_kbps: f64,
+        #[serde(default)]
+        direction: Direction,
+    },
     NatRebinding {},
     ViewerPause {},
     ClockStep {
@@ -183,6 +189,7 @@ impl FaultKind {
             Self::LinkOutage { .. }
                 | Self::PeerPartition { .. }
                 | Self::CrossTraffic { .. }
+                | Self::UdpThrottle { .. }
                 | Self::NatRebinding {}
                 | Self::ViewerPause {}
                 | Self::ClockStep { .. }

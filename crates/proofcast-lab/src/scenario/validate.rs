@@ -315,6 +315,9 @@ impl Scenario {
             FaultKind::CrossTraffic { uplink_utilization } => {
                 table.check_range("uplink_utilization", uplink_utilization, RATIO)
             }
+            FaultKind::UdpThrottle { rate_kbps, .. } => {
+                table.check_range("rate_kbps", rate_kbps, 0.0..=1e6)
+            }
             FaultKind::PacketCorruption {
                 corruption_ratio,
                 duplication_ratio,

@@ -138,6 +138,9 @@ impl<'a> Endpoint<'a> {
         else {
             return;
         };
+        if !self.link.uplink.admit_datagram(now, datagram.bytes.len()) {
+            return;
+        }
         datagram.source = source;
         for _ in 1..self.link.uplink.corrupt_datagram(now, &mut datagram.bytes) {
             let copy = Datagram {
@@ -318,6 +321,7 @@ impl<'a> Endpoint<'a> {
                     .link
                     .nat
                     .accepts_inbound(packet.at, datagram.source, datagram.destination)
+                    && (self.link.downlink).admit_datagram(packet.at, datagram.bytes.len())
                     && self.socket.len() < self.socket_capacity
                 {
                     self.socket.push_back(datagram);

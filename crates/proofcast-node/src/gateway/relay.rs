@@ -30,7 +30,7 @@ const SPLITTER_SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Media that has waited this long for the browser is past its deadline.
 const SEND_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Twice what a splitter accepts from a member. A browser that exceeds it is disconnected.
+/// What a splitter accepts from a member in requests and other signals. A browser that exceeds it is disconnected.
 const MESSAGES_PER_SECOND: f64 = 200.0;
 const MESSAGE_BURST: f64 = 1_000.0;
 

@@ -16,7 +16,7 @@ pub struct ConnectionTable {
     connections: HashMap<ConnectionId, Connection>,
     /// Of the members that are joining, or have no UDP.
     member_connections: SessionMap<ConnectionId>,
-    /// The media connections of each member without UDP, with their last use, least recent first.
+    /// The media connections of each member that has any, with their last use, least recent first.
     media_connections: HashMap<PeerId, Vec<(ConnectionId, Time)>>,
     /// Oldest first.
     join_deadlines: VecDeque<(Time, ConnectionId)>,

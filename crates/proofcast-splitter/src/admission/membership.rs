@@ -267,7 +267,7 @@ impl Membership {
         self.connections.insert_connection(now, connection);
     }
 
-    /// Passes on a datagram from a connection that has not joined, if its key is that of a member without UDP.
+    /// Passes on a datagram from a connection that has not joined, if its key is that of a member.
     pub fn handle_media_request(
         &mut self,
         now: Time,
@@ -275,9 +275,7 @@ impl Membership {
         datagram: Bytes,
         outbox: &mut Outbox,
     ) {
-        if let Some(record) = (self.members.find_record(connection.peer_id))
-            .filter(|record| record.state.address.is_none())
-        {
+        if let Some(record) = self.members.find_record(connection.peer_id) {
             self.connections.record_media_request(now, connection);
             outbox.update_member(record.session, MemberInput::Tunnel(connection.id, datagram));
         }

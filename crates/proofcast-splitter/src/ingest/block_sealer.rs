@@ -28,6 +28,10 @@ const MAX_BACKLOG_DEADLINE_RATIO: f64 = 0.6;
 const RATE_WINDOW: Duration = millis(500);
 const RATE_WINDOW_COUNT: u32 = 3;
 
+/// Viewers' requests, receipts and block keys are sized for 40 blocks a second. So a block that is full
+/// sooner after its predecessor may grow beyond `block_chunk_count`, up to the default of that.
+const MIN_BLOCK_INTERVAL: Duration = millis(25);
+
 pub struct BlockSealer {
     /// The first packet of the next block. It is past the timeline's end while a lagging feed catches up.
     next_index: u64,
@@ -37,6 +41,8 @@ pub struct BlockSealer {
     has_awaited_payload: bool,
     sealed_at: Option<Time>,
     earliest_seal_at: Time,
+    /// The packets that the seal rate allows in `MIN_BLOCK_INTERVAL`.
+    paced_packet_count: u64,
     remainder: Remainder,
 }
 
@@ -63,6 +69,7 @@ impl BlockSealer {
             has_awaited_payload: false,
             sealed_at: None,
             earliest_seal_at,
+            paced_packet_count: 0,
             remainder: Remainder::LivePackets,
         }
     }
@@ -89,8 +96,20 @@ impl BlockSealer {
             Some(sealed_at) if !is_full => {
                 (sealed_at + millis(delivery.block_interval_ms.into())).max(self.earliest_seal_at)
             }
+            Some(sealed_at)
+                if self.remainder == Remainder::LivePackets
+                    && end_index < self.next_index + self.count_max_block_packets(delivery) =>
+            {
+                (sealed_at + MIN_BLOCK_INTERVAL).max(self.earliest_seal_at)
+            }
             _ => self.earliest_seal_at,
         }
+    }
+
+    fn count_max_block_packets(&self, delivery: &DeliveryConfig) -> u64 {
+        (self.paced_packet_count)
+            .min(count_block_packets(&DeliveryConfig::default()))
+            .max(count_block_packets(delivery))
     }
 
     pub fn cut_block(
@@ -119,7 +138,7 @@ impl BlockSealer {
         // A block is skipped at the deadline of its first byte, so a backlog is cut into short ones.
         let cut_index =
             packets.find_index(first_time + millis(delivery.block_interval_ms.into()) * 3 / 2);
-        let end = cut_index.min(start + count_block_packets(delivery));
+        let end = cut_index.min(start + self.count_max_block_packets(delivery));
         let media = packets.copy_payloads(start..end);
         let packet_count = media.len() / PACKET_SIZE;
         self.next_index = start + packet_count as u64;
@@ -134,6 +153,9 @@ impl BlockSealer {
         self.sealed_at = Some(now);
         let rate_kbps = select_seal_rate(now, timeline, self.next_index, delivery);
         self.earliest_seal_at = now + compute_send_duration(media.len(), rate_kbps);
+        let paced_size = f64::from(rate_kbps) * 125.0 * MIN_BLOCK_INTERVAL.as_secs_f64();
+        self.paced_packet_count =
+            convert_to_index((paced_size as u64).next_multiple_of(CHUNK_SIZE as u64));
         BlockMedia {
             header: BlockHeader {
                 block,

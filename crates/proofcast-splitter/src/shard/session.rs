@@ -18,8 +18,14 @@ use super::egress::Path;
 use super::follower_counter::FollowerLease;
 use crate::record::{Location, MemberRecord, MemberState};
 
-/// Several times what an honest viewer sends.
+/// Several times what an honest viewer sends, apart from its requests for media.
 const MESSAGES_PER_SECOND: f64 = 100.0;
+
+/// An honest viewer sends at most 80. The budget is separate, so that no request displaces a ping or a report.
+const REQUESTS_PER_SECOND: f64 = 100.0;
+
+/// The requests of several seconds arrive at once after a stall of the process or of a connection.
+const REQUEST_BURST: f64 = 400.0;
 
 /// A padded ping draws a padded pong, so it takes more of the member's message budget.
 const PADDED_SIGNAL_COST: f64 = 10.0;
@@ -48,6 +54,7 @@ pub struct Session {
     control_key: ControlKey,
     turn_key: Option<TurnKey>,
     message_budget: TokenBucket,
+    request_budget: TokenBucket,
     signalling_budget: TokenBucket,
     pong_budget: TokenBucket,
     /// Until then, the member's segments are dropped.
@@ -80,6 +87,7 @@ impl Session {
             link: Link::to_viewer(&record.session_key),
             turn_key: None,
             message_budget: TokenBucket::new(MESSAGES_PER_SECOND, MESSAGES_PER_SECOND),
+            request_budget: TokenBucket::new(REQUESTS_PER_SECOND, REQUEST_BURST),
             signalling_budget: TokenBucket::new(SIGNALLING_BYTES_PER_SECOND, SIGNALLING_BURST_SIZE),
             pong_budget: TokenBucket::new(PONG_BYTES_PER_SECOND, PONG_BURST_SIZE),
             stream_blocked_until: Time::MIN,
@@ -189,7 +197,7 @@ impl Session {
         budget.try_take(now, &mut self.certificate_usage)
     }
 
-    /// Authenticates `datagram`, and charges it to the member's message budget.
+    /// Authenticates `datagram`, and charges it to the member's budget of messages or of requests.
     pub fn open_signal(
         &mut self,
         now: Time,
@@ -199,13 +207,12 @@ impl Session {
         let Message::Signal(signal) = self.link.open(stream, datagram)? else {
             return Err(DatagramOutcome::Ignored);
         };
-        let cost = if signal.is_padded() {
-            PADDED_SIGNAL_COST
-        } else {
-            1.0
+        let (budget, cost) = match signal {
+            Signal::Block(_) => (&mut self.request_budget, 1.0),
+            _ if signal.is_padded() => (&mut self.message_budget, PADDED_SIGNAL_COST),
+            _ => (&mut self.message_budget, 1.0),
         };
-        (self.message_budget.try_take(now, cost).then_some(signal))
-            .ok_or(DatagramOutcome::RateLimited)
+        (budget.try_take(now, cost).then_some(signal)).ok_or(DatagramOutcome::RateLimited)
     }
 
     /// Replaces `datagram` with the authenticated `message`. Returns its path, which is the member's own

@@ -248,6 +248,7 @@ impl MediaPipeline {
         &mut self,
         view: StreamView,
         message: Message,
+        connection: Option<ConnectionId>,
         can_upload: bool,
     ) -> DatagramOutcome {
         let (content, tag, slice) = match message {
@@ -257,7 +258,14 @@ impl MediaPipeline {
                 slice,
             } => (content, tag, slice),
             Message::Direct { content } => {
-                return self.handle_content(view, Arrival::from_splitter(view.now, content));
+                let arrival = Arrival::from_splitter(view.now, content);
+                return self.handle_content(
+                    view,
+                    Arrival {
+                        connection,
+                        ..arrival
+                    },
+                );
             }
             _ => return DatagramOutcome::Ignored,
         };
@@ -420,7 +428,8 @@ impl MediaPipeline {
         view: StreamView,
         arrival: Arrival,
     ) -> Result<DatagramOutcome, Rejection> {
-        let (sender, received_at) = (arrival.sender, arrival.received_at);
+        let (sender, connection, received_at) =
+            (arrival.sender, arrival.connection, arrival.received_at);
         let statement = RelayStatement::new(&arrival.content);
         let (id, index) = (statement.number.block(), statement.number.index());
         let block = self.blocks.get_block(id);
@@ -445,7 +454,7 @@ impl MediaPipeline {
         if is_new && completes_block && is_overdue {
             self.decode_blocks(view);
         }
-        self.record_delivery(view, statement, sender, received_at, is_new);
+        self.record_delivery(view, statement, sender, connection, received_at, is_new);
         if !is_new {
             return Ok(DatagramOutcome::Duplicate);
         }
@@ -475,7 +484,14 @@ impl MediaPipeline {
         let id = statement.number.block();
         let known = self.blocks.get_block(id).and_then(Block::manifest);
         if known.is_some_and(|manifest| manifest.as_bytes() == arrival.content.payload()) {
-            self.record_delivery(view, statement, arrival.sender, now, false);
+            self.record_delivery(
+                view,
+                statement,
+                arrival.sender,
+                arrival.connection,
+                now,
+                false,
+            );
             return Ok(DatagramOutcome::Duplicate);
         }
         if self.blocks.is_stale(id) {
@@ -484,7 +500,14 @@ impl MediaPipeline {
         let manifest = (self.verifier).verify_manifest(view, &arrival, known.is_some())?;
         self.store_manifest(view, manifest);
         self.advance_playout(view);
-        self.record_delivery(view, statement, arrival.sender, now, true);
+        self.record_delivery(
+            view,
+            statement,
+            arrival.sender,
+            arrival.connection,
+            now,
+            true,
+        );
         Ok(DatagramOutcome::Accepted)
     }
 
@@ -508,12 +531,13 @@ impl MediaPipeline {
         view: StreamView,
         statement: RelayStatement,
         sender: Option<Sender>,
+        connection: Option<ConnectionId>,
         received_at: Time,
         is_new: bool,
     ) {
         let id = statement.number.block();
         let source = match sender {
-            None => Some(Source::Splitter),
+            None => Some(connection.map_or(Source::Splitter, Source::Connection)),
             Some(Sender {
                 purpose: Purpose::Reply,
                 slot,

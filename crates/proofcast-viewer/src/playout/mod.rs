@@ -24,6 +24,10 @@ use media_order::{
 /// No block is skipped within this time of a join, although its own deadline may have passed.
 const STARTUP_GRACE: Duration = millis(3_000);
 
+/// The first grace period starts with the first played chunk if that takes up to this long, as it does
+/// while a viewer finds its UDP blocked. The splitter keeps no block beyond the end of that period.
+const MAX_GRACE_DELAY: Duration = millis(1_500);
+
 /// Blocks sealed within this time of a join get no bursts, because the relays lack the roster update.
 const BURST_LEAD_TIME: Duration = millis(100);
 
@@ -59,6 +63,8 @@ pub(crate) struct Playout {
     has_uncounted_gap: bool,
     start_block: BlockId,
     started_at: Time,
+    /// How much later than `started_at` the grace period starts.
+    grace_delay: Duration,
     /// Bytes from this position on follow the end of the match.
     end_position: Option<u64>,
 }
@@ -118,7 +124,7 @@ impl Playout {
             .and_then(|offset| self.landmarks.shift_positions(offset));
         (self.played_epoch, self.epoch_entry) = Default::default();
         self.start_block = block;
-        self.started_at = now;
+        (self.started_at, self.grace_delay) = (now, Duration::ZERO);
         self.end_position = None;
     }
 
@@ -166,7 +172,7 @@ impl Playout {
         {
             produced_at = played_sealed_at.clamp(produced_at, produced_at + MAX_BLOCK_SPAN);
         }
-        (produced_at + play_deadline).max(self.started_at + STARTUP_GRACE)
+        (produced_at + play_deadline).max(self.started_at + self.grace_delay + STARTUP_GRACE)
     }
 
     /// Returns whether the block lies between the first picture and the join. Those are fetched last.
@@ -189,6 +195,9 @@ impl Playout {
         epochs: &EpochTable,
     ) -> PlayoutOutput {
         let mut output = PlayoutOutput::default();
+        if self.played_sealed_at.is_none() {
+            self.grace_delay = (now - self.started_at).min(MAX_GRACE_DELAY);
+        }
         loop {
             let next = blocks
                 .iterate_from(self.block)

@@ -16,7 +16,7 @@ pub(crate) struct RequestView<'a> {
     pub stream: StreamView<'a>,
     /// `None` without a session.
     pub path: Option<PathStatus>,
-    /// The open media connections of a viewer without UDP.
+    /// The open media connections of a viewer whose UDP is blocked or throttled.
     pub connections: &'a [ConnectionId],
     pub blocks: &'a BlockBuffer,
     pub availability: &'a AvailabilityTable,
@@ -47,6 +47,10 @@ pub(super) struct Demand {
 impl RequestView<'_> {
     pub(super) fn get_round_trip(&self) -> Duration {
         self.path.map_or(Duration::ZERO, |path| path.round_trip)
+    }
+
+    pub(super) fn is_tunneled(&self) -> bool {
+        self.path.is_some_and(|path| path.is_tunneled)
     }
 
     /// Returns the live blocks, oldest first, and then the backlog of those sealed before

@@ -99,6 +99,11 @@ impl DownlinkEstimator {
         self.is_congested(now) || !self.accepts_bursts(now)
     }
 
+    /// Returns whether more has just arrived than the viewer needs, so that losses are those of a full link.
+    pub fn has_surplus(&self, stream_rate: f64) -> bool {
+        self.recent_rate >= stream_rate * MIN_CAPACITY
+    }
+
     /// Returns how many contents the downlink carries in `duration`, beside those that come unasked.
     /// Where it carries more, requests for that many raise the peak rate, and so the next result.
     pub fn count_capacity(&self, duration: Duration, stream_rate: f64) -> usize {

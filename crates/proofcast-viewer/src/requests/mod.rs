@@ -4,9 +4,11 @@
 //! all sources, so lateness never makes it request more than its downlink carries.
 
 mod burst_delay;
+mod connection_policy;
 mod demand;
 mod downlink;
 mod policy;
+mod request_budget;
 mod request_table;
 mod selection;
 mod sources;
@@ -17,7 +19,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use proofcast_proto::cache::BlockFetch;
-use proofcast_proto::wire::{BlockSignal, DeliveryMode, MAX_MEDIA_CONNECTION_COUNT};
+use proofcast_proto::wire::{BlockSignal, DeliveryMode};
 use proofcast_proto::{BlockId, ContentSet, STRIPE_SIZE, Slot, Time, millis};
 
 use crate::block_buffer::{Block, BlockBuffer};
@@ -26,10 +28,12 @@ use crate::peers::PeerTable;
 use crate::quota::Quota;
 use crate::stream_view::StreamView;
 
+use connection_policy::ConnectionPolicy;
 use demand::Demand;
 pub(crate) use demand::RequestView;
 use downlink::DownlinkEstimator;
 use policy::{Policy, PolicySelector, is_late};
+use request_budget::RequestBudget;
 use request_table::{Request, RequestTable};
 use selection::Selector;
 pub(crate) use sources::Source;
@@ -48,6 +52,9 @@ const POLL_INTERVAL: Duration = millis(150);
 /// The neighbors that one such poll goes to.
 const POLLED_NEIGHBOR_COUNT: usize = 8;
 
+/// Media connections stay open for this long after the deadline of a block that no fetch was free for.
+const CACHE_OVERFLOW_TIMEOUT: Duration = millis(10_000);
+
 /// Decides what to request, when, and from which source.
 pub(crate) struct RequestScheduler {
     is_enabled: bool,
@@ -60,8 +67,8 @@ pub(crate) struct RequestScheduler {
     /// As of the last poll.
     has_late_block: bool,
 
-    /// It grows with each timeout on a connection, because each one carries little on a lossy link.
-    connection_count: usize,
+    splitter_budget: RequestBudget,
+    connection_policy: ConnectionPolicy,
     /// The deadline of the latest block that the cache has failed or delayed.
     cache_failure_deadline: Option<Time>,
     request_count: u64,
@@ -87,7 +94,8 @@ impl RequestScheduler {
             policies: PolicySelector::new(has_cache),
             has_late_block: false,
 
-            connection_count: MAX_MEDIA_CONNECTION_COUNT / 2,
+            splitter_budget: RequestBudget::new(now),
+            connection_policy: ConnectionPolicy::default(),
             cache_failure_deadline: None,
             request_count: 0,
             failed_request_count: 0,
@@ -111,7 +119,18 @@ impl RequestScheduler {
         if self.has_reliable_cache() && self.cache_failure_deadline < Some(now) {
             0
         } else {
-            self.connection_count
+            self.connection_policy.count_connections(now)
+        }
+    }
+
+    /// Returns the same for a viewer that has joined with UDP. It first tests the splitter with one
+    /// connection, so that an audience does not open six each to a splitter that has failed.
+    pub fn count_backup_connections(&self, now: Time, is_udp_silent: bool) -> usize {
+        let count = self.count_media_connections(now);
+        match is_udp_silent || self.connection_policy.is_udp_throttled(now) {
+            true if self.connection_policy.has_recent_reply(now) => count,
+            true => count.min(1),
+            false => 0,
         }
     }
 
@@ -142,6 +161,7 @@ impl RequestScheduler {
     }
 
     pub fn record_queue_delay(&mut self, now: Time, delay: Duration, blocks: &BlockBuffer) {
+        self.connection_policy.record_datagram(now);
         self.downlink
             .record_queue_delay(now, delay, blocks.estimate_content_rate());
     }
@@ -169,6 +189,11 @@ impl RequestScheduler {
         id: BlockId,
         content: ContentSet,
     ) -> bool {
+        match sender {
+            Some(Source::Splitter) => self.connection_policy.record_datagram(received_at),
+            Some(Source::Connection(_)) => self.connection_policy.record_reply(received_at),
+            _ => {}
+        }
         let request = (sender.zip(self.requests.find_block_mut(id)))
             .and_then(|(sender, block)| block.resolve_contents(sender, content, Some(received_at)));
         self.downlink.record_content(request.is_some());
@@ -271,7 +296,8 @@ impl RequestScheduler {
             return outgoing;
         }
 
-        self.expire_requests(view);
+        let stream_rate = view.blocks.estimate_content_rate();
+        self.expire_requests(view, stream_rate);
         (self.sources).retain_sources(
             |source| !matches!(source, Source::Connection(id) if !view.connections.contains(&id)),
         );
@@ -281,8 +307,7 @@ impl RequestScheduler {
                 .limit_delay(path.max_burst_delay);
         }
 
-        let has_neighbors = self.has_reliable_neighbor(view.stream.peers);
-        let stream_rate = view.blocks.estimate_content_rate();
+        let has_neighbors = !view.is_tunneled() && self.has_reliable_neighbor(view.stream.peers);
         self.downlink.update_rates(now, stream_rate);
         let is_congested = self.downlink.is_congested(now);
         // A narrow downlink would take many seconds to catch up on what it missed while joining, with
@@ -328,6 +353,15 @@ impl RequestScheduler {
                 self.cache_failure_deadline =
                     self.cache_failure_deadline.max(Some(demand.deadline));
             }
+            // On a long path the parallel fetches carry less than a fast stream, and the splitter adds the rest.
+            if self.has_cache
+                && policy.uses_splitter
+                && demand.is_sealed
+                && !demand.is_backlog
+                && self.requests.get_block(demand.id).is_none()
+            {
+                self.cache_failure_deadline = Some(demand.deadline + CACHE_OVERFLOW_TIMEOUT);
+            }
             is_stream_stalled |= !demand.is_sealed && retry_at.is_some();
             self.has_late_block |= demand.is_sealed
                 && has_neighbors
@@ -339,6 +373,7 @@ impl RequestScheduler {
                 sources: &self.sources,
                 requests: &self.requests,
                 has_cache: self.has_cache,
+                splitter_request_count: self.splitter_budget.count_available(now),
             };
             let selection = selector.select_requests(&demand, policy, window, random);
             let signal = BlockSignal {
@@ -473,6 +508,9 @@ impl RequestScheduler {
                 progressed_at: None,
             });
         self.request_count += u64::from(source != Source::Cache);
+        if source.is_splitter() {
+            self.splitter_budget.record_request(now);
+        }
         match source {
             Source::Neighbor(slot) => OutgoingRequest::Signal(Recipient::Peer(slot), signal),
             Source::Splitter => OutgoingRequest::Signal(Recipient::Splitter, signal),
@@ -505,10 +543,11 @@ impl RequestScheduler {
         }
     }
 
-    fn expire_requests(&mut self, view: &RequestView) {
+    fn expire_requests(&mut self, view: &RequestView, stream_rate: f64) {
         let StreamView { now, delivery, .. } = view.stream;
         let queue_delay = self.downlink.get_queue_delay(now);
         for (id, block) in self.requests.iter_mut() {
+            block.retain_connections(view.connections);
             let expired = block.expire_requests(|request| {
                 let started_at = match view.blocks.get_block(id) {
                     _ if request.source != Source::Cache => request.sent_at,
@@ -542,9 +581,18 @@ impl RequestScheduler {
                         .record_mut(request.source)
                         .record_outcome(delivered_ratio);
                     self.failed_request_count += 1;
-                    if matches!(request.source, Source::Connection(_)) {
-                        self.connection_count =
-                            (self.connection_count + 1).min(MAX_MEDIA_CONNECTION_COUNT);
+                    let policy = &mut self.connection_policy;
+                    match request.source {
+                        Source::Connection(_) => {
+                            policy.record_connection_timeout(now, request.sent_at)
+                        }
+                        Source::Splitter
+                            if !self.sources.is_reliable(Source::Splitter)
+                                && !self.downlink.has_surplus(stream_rate) =>
+                        {
+                            policy.record_udp_loss(now, request.sent_at + view.get_round_trip(), missing_count as f64 / stream_rate)
+                        }
+                        _ => {}
                     }
                 }
                 // A full downlink loses parts of a reply, and a dead source all of it.
@@ -555,7 +603,7 @@ impl RequestScheduler {
                 if delivered_ratio < 0.5 && request.source.is_neighbor() {
                     block.exclude_source(request.source);
                 } else if missing_count > 0 && !request.source.is_neighbor() {
-                    block.set_retry_time(request.source.get_sender(), now);
+                    block.set_retry_time(request.source, now);
                 }
             }
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use proofcast_proto::{BlockId, ContentSet, Time};
+use proofcast_proto::{BlockId, ConnectionId, ContentSet, Time};
 
 use super::sources::Source;
 
@@ -57,10 +57,14 @@ impl RequestTable {
         self.blocks.iter_mut().map(|(id, block)| (*id, block))
     }
 
-    pub fn list_open_requests(&self) -> impl Iterator<Item = &Request> {
-        self.blocks
-            .values()
-            .flat_map(BlockRequests::list_open_requests)
+    /// Yields the incomplete requests to `source` that were sent after `sent_after`, expired or not.
+    pub fn list_incomplete_requests(
+        &self,
+        source: Source,
+        sent_after: Time,
+    ) -> impl Iterator<Item = &Request> + Clone {
+        (self.blocks.values().flat_map(|block| &block.requests))
+            .filter(move |request| request.source == source && request.sent_at > sent_after)
     }
 
     pub fn list_open_sources(&self, ids: RangeInclusive<BlockId>) -> impl Iterator<Item = Source> {
@@ -104,6 +108,11 @@ impl BlockRequests {
         self.excluded_sources.insert(source);
     }
 
+    /// Returns whether a connection or the cache may still deliver a request that has timed out.
+    pub fn has_expired_tcp_request(&self) -> bool {
+        (self.requests.iter()).any(|request| request.is_expired && request.source.uses_tcp())
+    }
+
     pub fn has_failure(&self) -> bool {
         !self.retry_times.is_empty() || !self.excluded_sources.is_empty()
     }
@@ -113,8 +122,16 @@ impl BlockRequests {
     }
 
     pub fn set_retry_time(&mut self, source: Source, time: Time) {
+        let source = source.get_sender();
         self.retry_times.retain(|(other, _)| *other != source);
         self.retry_times.push((source, time));
+    }
+
+    /// Removes the requests on every connection but `open_ids`, because no reply to them can arrive.
+    pub fn retain_connections(&mut self, open_ids: &[ConnectionId]) {
+        self.requests.retain(
+            |request| !matches!(request.source, Source::Connection(id) if !open_ids.contains(&id)),
+        );
     }
 
     pub fn add_request(&mut self, request: Request) {
@@ -129,9 +146,8 @@ impl BlockRequests {
         contents: ContentSet,
         received_at: Option<Time>,
     ) -> Option<(Request, usize)> {
-        let index = (self.requests.iter()).position(|request| {
-            request.source.get_sender() == sender && request.pending.intersects(contents)
-        })?;
+        let index = (self.requests.iter())
+            .position(|request| request.source == sender && request.pending.intersects(contents))?;
         let request = &mut self.requests[index];
         let removed_count = (request.pending & contents).len();
         request.pending -= contents;

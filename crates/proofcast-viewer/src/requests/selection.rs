@@ -8,7 +8,8 @@ use proofcast_proto::{
 
 use super::demand::{Demand, RequestView};
 use super::policy::Policy;
-use super::request_table::{Request, RequestTable};
+use super::request_budget::RESERVED_REQUEST_COUNT;
+use super::request_table::{BlockRequests, Request, RequestTable};
 use super::sources::{CHUNKS_PER_REQUEST, SOURCE_DELAY, Source, SourceTable};
 use crate::quota::Quota;
 
@@ -18,12 +19,17 @@ const MAX_FETCH_COUNT: usize = 6;
 /// A range includes up to this many held chunks in a row, because another request would cost more.
 const MAX_RANGE_GAP: usize = 2;
 
+/// The contents that may be outstanding on one connection. The splitter closes it when 256 KiB are queued.
+const MAX_CONNECTION_BACKLOG: usize = 180;
+
 /// The state that the choice depends on.
 pub(super) struct Selector<'a> {
     pub view: &'a RequestView<'a>,
     pub sources: &'a SourceTable,
     pub requests: &'a RequestTable,
     pub has_cache: bool,
+    /// How many more requests the splitter may be sent now.
+    pub splitter_request_count: usize,
 }
 
 pub(super) struct Selection {
@@ -103,6 +109,7 @@ impl Selector<'_> {
         }
         let (mut requests, mut manifest_count) =
             (Vec::new(), usize::from(pending.has_manifest()) * 2);
+        let mut splitter_request_count = self.splitter_request_count;
         for candidate in candidates {
             let (mut offer, mut source_count) = (candidate.offer, candidate.in_flight_count);
             if candidate.is_probe {
@@ -110,12 +117,22 @@ impl Selector<'_> {
                 continue;
             }
             while !is_covered(pending, in_flight_count, target_count) {
-                let count = target_count
+                let mut count = target_count
                     .min(max_count)
                     .saturating_sub(in_flight_count)
                     .min(candidate.max_chunk_count)
                     // The redundant chunks come from another source.
                     .min(missing_count.saturating_sub(source_count));
+                // The last requests of the budget are not divided, by the window or among connections.
+                if candidate.source.is_splitter()
+                    && splitter_request_count <= RESERVED_REQUEST_COUNT
+                {
+                    let is_window_full = count == 0 && in_flight_count < missing_count;
+                    if splitter_request_count == 0 || is_window_full {
+                        break;
+                    }
+                    count = count.max(missing_count.saturating_sub(in_flight_count));
+                }
                 // A chunk is requested twice only if the block has no other to offer.
                 let is_exhausted =
                     in_flight_count >= missing_count && (offer - pending).chunk_count() == 0;
@@ -143,6 +160,7 @@ impl Selector<'_> {
                     && policy.uses_splitter
                     && !self.sources.is_reliable(Source::Cache);
                 requests.push((candidate.source, contents, is_probe));
+                splitter_request_count -= usize::from(candidate.source.is_splitter());
                 manifest_count += usize::from(contents.has_manifest())
                     * if candidate.source.is_neighbor() { 1 } else { 2 };
                 in_flight_count += contents.chunk_count();
@@ -216,7 +234,7 @@ impl Selector<'_> {
 
         let availability = view.availability.get_block(demand.id);
         let neighbor_tier = if policy.prefers_fallback { 3 } else { 0 };
-        for (slot, quotas) in view.stream.peers.list_suppliers() {
+        for (slot, quotas) in (view.stream.peers.list_suppliers()).filter(|_| !view.is_tunneled()) {
             let source = Source::Neighbor(slot);
             let announced = availability.map_or(ContentSet::EMPTY, |block| block.get_offer(slot))
                 - demand.expected;
@@ -269,21 +287,41 @@ impl Selector<'_> {
             let is_small = demand.expected.has_manifest()
                 && demand.count_missing_chunks() <= CHUNKS_PER_REQUEST;
             let tier = if is_small && !path.is_tunneled { 0 } else { 2 };
-            if !path.is_tunneled {
-                add_candidate(Source::Splitter, data, MAX_BLOCK_CHUNKS, tier, 1.0);
-            }
-            for &connection in view.connections {
-                let source = Source::Connection(connection);
-                let open_count = self
-                    .requests
-                    .list_open_requests()
-                    .filter(|request| request.source == source)
-                    .count();
-                let chunk_count = MAX_BLOCK_CHUNKS / view.connections.len();
-                add_candidate(source, data, chunk_count, tier, (1 + open_count) as f64);
+            if self.selects_udp(demand) {
+                if path.is_address_proven {
+                    add_candidate(Source::Splitter, data, MAX_BLOCK_CHUNKS, tier, 1.0);
+                }
+            } else {
+                let sent_after = now - view.stream.delivery.play_deadline();
+                let is_repetition = block.is_some_and(BlockRequests::has_expired_tcp_request);
+                for source in view.connections.iter().copied().map(Source::Connection) {
+                    // TCP still delivers an expired request, ahead of any later one.
+                    let queued = self.requests.list_incomplete_requests(source, sent_after);
+                    let backlog: usize = queued.clone().map(|request| request.pending.len()).sum();
+                    // If all connections are late the link is full, and repetitions would keep it so.
+                    let is_late = queued.clone().any(|request| request.is_expired);
+                    if backlog + data.len() <= MAX_CONNECTION_BACKLOG && !(is_repetition && is_late)
+                    {
+                        let chunk_count = MAX_BLOCK_CHUNKS / view.connections.len();
+                        add_candidate(source, data, chunk_count, tier, (1 + queued.count()) as f64);
+                    }
+                }
             }
         }
         candidates
+    }
+
+    /// Returns whether the splitter is asked for `demand` by UDP. A viewer that has reliable connections as well
+    /// uses it only for a first request, and only now and then while it is unreliable.
+    fn selects_udp(&self, demand: &Demand) -> bool {
+        let record = self.sources.get_record(Source::Splitter);
+        let has_failed = (self.requests.get_block(demand.id))
+            .is_some_and(|block| block.get_retry_time(Source::Splitter).is_some());
+        let is_usable =
+            !has_failed && (record.is_reliable() || record.is_probe_due(self.view.stream.now));
+        let has_alternative = (self.view.connections.iter())
+            .any(|connection| self.sources.is_reliable(Source::Connection(*connection)));
+        !self.view.is_tunneled() && (is_usable || !has_alternative)
     }
 
     /// Counts the open fetches that precede one more for `demand`, so later blocks never delay it.

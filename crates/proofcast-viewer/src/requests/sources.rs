@@ -64,7 +64,11 @@ impl Source {
         matches!(self, Self::Connection(_) | Self::Cache)
     }
 
-    /// Returns the source that replies appear to come from. They do not name their connection.
+    pub fn is_splitter(self) -> bool {
+        self.get_sender() == Self::Splitter
+    }
+
+    /// Returns the same source for every path to the splitter.
     pub fn get_sender(self) -> Self {
         match self {
             Self::Connection(_) => Self::Splitter,

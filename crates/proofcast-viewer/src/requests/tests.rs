@@ -33,6 +33,7 @@ impl Harness {
                 round_trip: millis(30),
                 max_burst_delay: millis(1_000),
                 is_tunneled: false,
+                is_address_proven: true,
                 mode: Some(mode),
             },
             connections: Vec::new(),

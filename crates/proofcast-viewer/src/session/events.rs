@@ -42,7 +42,7 @@ pub(crate) enum SessionEvent {
     /// How long a pong waited in the downlink's queue.
     DownlinkSample(Duration),
     /// A datagram from a connection, not authenticated yet.
-    TunneledDatagram(Bytes),
+    TunneledDatagram(proofcast_proto::ConnectionId, Bytes),
     /// The splitter has attested an accusation, and the ban is not durable yet.
     BanPending {
         accused: PeerId,

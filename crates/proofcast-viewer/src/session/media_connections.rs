@@ -1,4 +1,4 @@
-//! The connections on which a viewer without UDP requests media from the splitter.
+//! The connections on which a viewer without working UDP requests media from the splitter.
 //!
 //! One lossy TCP connection carries less than the stream, and stalls on every loss. So media uses
 //! several, and none of them carries control messages.
@@ -54,6 +54,11 @@ impl MediaConnections {
             let ids = self.opening.drain(..).chain(self.open.drain(..));
             events.extend(ids.map(|connection| ViewerEvent::Disconnect { connection }));
             self.closed_at = None;
+        }
+        while self.opening.len() + self.open.len() > count
+            && let Some(connection) = self.opening.pop().or_else(|| self.open.pop())
+        {
+            events.push(ViewerEvent::Disconnect { connection });
         }
         if let Some(address) = address.filter(|_| self.closed_at <= Some(now - REOPEN_DELAY)) {
             for _ in self.opening.len() + self.open.len()..count {

@@ -261,7 +261,7 @@ impl SplitterSession {
         }
         match message {
             SplitterMessage::Tunnel(bytes) => {
-                self.push_event(SessionEvent::TunneledDatagram(bytes))
+                self.push_event(SessionEvent::TunneledDatagram(connection, bytes))
             }
             _ if !self.connector.is_current(connection) => {}
             SplitterMessage::OpenStream {
@@ -452,9 +452,10 @@ impl SplitterSession {
         }
     }
 
-    pub fn record_content(&mut self, size: usize) {
+    /// Records an authenticated datagram of any sender that has arrived by UDP.
+    pub fn record_datagram(&mut self, now: Time, content_size: usize) {
         if let Some(paths) = &mut self.paths {
-            paths.record_content(size);
+            paths.record_datagram(now, content_size);
         }
     }
 
@@ -542,18 +543,18 @@ impl SplitterSession {
         }
     }
 
-    /// Replaces `datagram` with `message` for the splitter at `address`, or for the active one.
+    /// Replaces `datagram` with `message` for `recipient`, which is a splitter.
     /// Returns `None` without an admission.
     pub fn seal_message(
         &mut self,
-        address: Option<SocketAddr>,
+        recipient: Recipient,
         message: &Message,
         datagram: &mut Vec<u8>,
     ) -> Option<SealedDatagram> {
         Some(
             self.paths
                 .as_mut()?
-                .seal_message(address, message, datagram),
+                .seal_message(recipient, message, datagram),
         )
     }
 
@@ -572,11 +573,9 @@ impl SplitterSession {
         self.media_connections.open_ids()
     }
 
-    /// Keeps `count` media connections open while the viewer has no UDP.
+    /// Keeps `count` media connections open to the active splitter.
     pub fn maintain_media_connections(&mut self, now: Time, count: usize) {
-        let paths = self
-            .paths()
-            .filter(|paths| count > 0 && paths.is_tunneled());
+        let paths = self.paths().filter(|_| count > 0);
         let address = paths.map(SplitterPaths::active_address);
         let events = (self.media_connections)
             .maintain_connections(now, address, count, || self.connector.allocate_id());
@@ -719,7 +718,7 @@ impl SplitterSession {
         let (Some(paths), mut datagram) = (&mut self.paths, Vec::new()) else {
             return;
         };
-        paths.seal_message(None, &Message::Signal(signal), &mut datagram);
+        paths.seal_message(Recipient::Splitter, &Message::Signal(signal), &mut datagram);
         let address = paths.active_address();
         match self.tunnel_datagram(Recipient::Splitter, &datagram) {
             Some(event) => self.notify_driver(event),
@@ -774,6 +773,8 @@ impl SplitterSession {
         {
             self.send_last_signal(notice);
         }
+        // The viewer's network blocks UDP in another session too, until a pong shows otherwise.
+        let was_tunneled = self.paths().is_some_and(SplitterPaths::is_tunneled);
         if self.paths().map(SplitterPaths::session_id) != Some(welcome.session) {
             self.end_admission();
             self.channel = ControlChannel::new(&welcome.session_key);
@@ -782,7 +783,7 @@ impl SplitterSession {
             return;
         };
         let paths = (self.paths).get_or_insert_with(|| SplitterPaths::new(now, welcome));
-        if !self.uses_udp {
+        if !self.uses_udp || was_tunneled {
             paths.start_tunnel(now);
         }
         paths.handle_welcome(now, address, welcome);
@@ -828,7 +829,7 @@ impl SplitterSession {
         let (mut new_paths, mut datagram) = (SplitterPaths::new(now, welcome), Vec::new());
         let paths = (self.paths.as_mut()).filter(|paths| paths.session_id() == welcome.session);
         paths.unwrap_or(&mut new_paths).seal_message(
-            Some(welcome.epoch.address),
+            Recipient::SplitterOn(connection),
             &Message::Signal(signal),
             &mut datagram,
         );

@@ -41,6 +41,10 @@ const UDP_TIMEOUT: Duration = millis(700);
 /// Without a pong for this long, which is six pings, the viewer searches for another splitter.
 const PONG_TIMEOUT: Duration = millis(1_200);
 
+/// If no datagram has followed a ping for this long plus a round trip, the standbys are pinged too.
+/// Most takeovers are announced sooner.
+const STANDBY_CHECK_DELAY: Duration = millis(400);
+
 /// A tunnel has failed after two block intervals without a datagram. A tunneled viewer must detect
 /// that itself, because takeovers are announced by UDP.
 const TUNNEL_SILENCE_TIMEOUT: Duration = millis(400);
@@ -78,6 +82,11 @@ pub(crate) struct SplitterPaths {
     downlink_clock: ClockOffset,
     /// When the last tunneled datagram or pong of the active splitter arrived.
     last_received_at: Time,
+    is_address_proven: bool,
+    /// When the last datagram of any sender arrived by UDP.
+    datagram_received_at: Option<Time>,
+    /// Since when no splitter answers by UDP, and no teammate sends.
+    silent_since: Option<Time>,
     /// When the oldest ping that the active splitter has not answered was sent.
     pong_awaited_since: Option<Time>,
     /// The report as the active splitter was last sent it.
@@ -156,6 +165,9 @@ impl SplitterPaths {
             uplink_clock: ClockOffset::default(),
             downlink_clock: ClockOffset::default(),
             last_received_at: now,
+            is_address_proven: false,
+            datagram_received_at: None,
+            silent_since: None,
             pong_awaited_since: None,
             last_report: Ping::default(),
             ping_interval: MIN_PING_INTERVAL,
@@ -234,6 +246,7 @@ impl SplitterPaths {
             round_trip: self.round_trip.unwrap_or_default(),
             max_burst_delay: self.max_burst_delay,
             is_tunneled: self.is_tunneled(),
+            is_address_proven: self.is_address_proven,
             mode: self.mode,
         }
     }
@@ -263,6 +276,12 @@ impl SplitterPaths {
 
     pub fn is_tunneled(&self) -> bool {
         self.timers.get_deadline(Timer::TunnelPing).is_some()
+    }
+
+    /// Returns whether the viewer's network may have begun to block UDP. Media is then requested on
+    /// connections, for as long as a rejoin takes to start the tunnel.
+    pub fn is_udp_silent(&self, now: Time) -> bool {
+        (self.silent_since).is_some_and(|since| now - since < MAX_TAKEOVER_DELAY)
     }
 
     pub fn is_mtu_known(&self) -> bool {
@@ -309,17 +328,20 @@ impl SplitterPaths {
         self.link.open(stream, datagram)
     }
 
-    /// Replaces `datagram` with `message` for the splitter at `address`, or for the active one.
+    /// Replaces `datagram` with `message` for `recipient`, which is a splitter.
     pub fn seal_message(
         &mut self,
-        address: Option<SocketAddr>,
+        recipient: Recipient,
         message: &Message,
         datagram: &mut Vec<u8>,
     ) -> SealedDatagram {
         let is_mtu_probe =
             matches!(message, Message::Signal(Signal::Ping(ping)) if ping.needs_padded_reply);
         let needs_split = self.needs_small_datagrams() && !is_mtu_probe;
-        let destination = address.or_else(|| (!self.is_tunneled()).then(|| self.active_address()));
+        let destination = match recipient {
+            Recipient::Splitter if !self.is_tunneled() => Some(self.active_address()),
+            _ => recipient.get_address(),
+        };
         let (link, origin) = (&mut self.link, Origin::Viewer(self.route, self.id));
         seal_datagram(link, origin, destination, needs_split, message, datagram)
     }
@@ -329,8 +351,9 @@ impl SplitterPaths {
         self.mtu.record_block(now, block_size);
     }
 
-    pub fn record_content(&mut self, size: usize) {
-        self.mtu.record_content(size);
+    pub fn record_datagram(&mut self, now: Time, content_size: usize) {
+        (self.datagram_received_at, self.silent_since) = (Some(now), None);
+        self.mtu.record_content(content_size);
     }
 
     pub fn record_tunneled_datagram(&mut self, now: Time) {
@@ -391,6 +414,7 @@ impl SplitterPaths {
         self.report.needs_block_keys = report.needs_block_keys;
         self.report.playback_report = report.playback_report;
         self.advance_pings(now);
+        self.detect_silence(now);
         if self.timers.poll_expired(Timer::UdpTimeout, now) {
             self.start_tunnel(now);
         }
@@ -560,6 +584,28 @@ impl SplitterPaths {
         }
     }
 
+    /// A standby's pong shows that the active splitter is at fault, which a takeover repairs.
+    fn detect_silence(&mut self, now: Time) {
+        let (Some(received_at), Some(awaited_since), None) = (
+            self.datagram_received_at,
+            self.pong_awaited_since,
+            self.silent_since,
+        ) else {
+            return;
+        };
+        let round_trip = self.round_trip.unwrap_or_default();
+        let check_at = received_at.max(awaited_since) + STANDBY_CHECK_DELAY + round_trip;
+        if now < check_at || self.is_tunneled() {
+            return;
+        }
+        (self.paths[1..].iter_mut())
+            .filter(|path| path.unanswered_count == 0)
+            .for_each(|path| path.advance_ping(Duration::ZERO));
+        if now >= check_at + PING_RETRY_INTERVAL + round_trip {
+            self.silent_since = Some(now);
+        }
+    }
+
     fn apply_active_state(&mut self, now: Time, pong: &Pong) {
         self.pong_awaited_since.take_if(|_| !pong.is_stream_unknown);
         self.ping_interval =
@@ -594,6 +640,7 @@ impl SplitterPaths {
         if path_index == 0 {
             self.pong_awaited_since.get_or_insert(now);
             self.last_report = self.report;
+            self.is_address_proven |= self.paths[0].cookie.is_some();
         }
         let path = &mut self.paths[path_index];
         path.pinged_at = now;

@@ -27,4 +27,5 @@ mod season;
 mod store_faults;
 mod streams;
 mod upgrade;
+mod viewer_limits;
 mod viewer_problems;

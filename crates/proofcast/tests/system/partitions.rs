@@ -7,10 +7,12 @@ use proofcast_lab::campaign::{
 };
 use proofcast_lab::scenario::{Criterion, Metric, Scenario};
 
-/// Two schedules of each kind. Seed 7 is an expected failure below, and 27 once rewound viewers.
+/// Two schedules of each kind. Seed 27 once rewound viewers, and the others once stalled those without UDP.
 #[test]
 fn random_partitions_spare_unaffected_viewers_and_end_with_all_playing() {
-    (1..7).chain(8..17).chain([27]).for_each(run_schedule);
+    (1..17)
+        .chain([27, 191, 327, 463, 71_239])
+        .for_each(run_schedule);
 }
 
 #[test]
@@ -18,12 +20,6 @@ fn standby_replaces_a_dead_splitter_whose_members_have_all_gone() {
     let create_scenario = |_| Scenario::parse(include_str!("departed_members.toml")).unwrap();
     let summary = run_campaign(create_scenario, 0..1, NonZeroUsize::MIN, |_| {});
     assert_eq!(summary.failures, []);
-}
-
-#[test]
-#[should_panic(expected = "playback_stall_max_ms")]
-fn drain_stalls_no_viewer_without_udp_for_over_a_second() {
-    [7, 191, 327].into_iter().for_each(run_schedule);
 }
 
 #[test]

@@ -194,6 +194,9 @@ impl LinkState {
         else {
             return;
         };
+        if !self.link.uplink.admit_datagram(now, payload.len()) {
+            return;
+        }
         let size = payload.len() + UDP_HEADER_SIZE;
         let copy_count = self.link.uplink.corrupt_datagram(now, &mut payload);
         for payload in std::iter::repeat_n(payload, copy_count) {
@@ -214,11 +217,17 @@ impl LinkState {
         }
     }
 
-    /// Returns whether the NAT lets in a datagram that has crossed the downlink.
-    pub(super) fn accept_datagram(&mut self, now: Time, header: &PacketHeader) -> bool {
+    /// Returns whether the router lets in a datagram of `size` bytes that has crossed the downlink.
+    pub(super) fn accept_datagram(
+        &mut self,
+        now: Time,
+        header: &PacketHeader,
+        size: usize,
+    ) -> bool {
         self.delivered_forgery = header.forgery;
         self.link
             .nat
             .accepts_inbound(now, header.source, header.destination)
+            && self.link.downlink.admit_datagram(now, size)
     }
 }

@@ -56,11 +56,11 @@ impl<S: PacketSocket> DatagramSocket for ShapedSocket<S> {
         while count < BATCH_SIZE
             && let Some((arrived_at, packet)) = self.in_downlink.pop_due_item(now)
         {
-            if self
-                .link
-                .lock_state()
-                .accept_datagram(arrived_at, &packet.header)
-            {
+            if self.link.lock_state().accept_datagram(
+                arrived_at,
+                &packet.header,
+                packet.payload.len(),
+            ) {
                 handle_datagram(packet.header.source, &packet.payload);
                 count += 1;
             }
