@@ -195,9 +195,7 @@ impl Playout {
         epochs: &EpochTable,
     ) -> PlayoutOutput {
         let mut output = PlayoutOutput::default();
-        if self.played_sealed_at.is_none() {
-            self.grace_delay = (now - self.started_at).min(MAX_GRACE_DELAY);
-        }
+        let had_played = self.played_sealed_at.is_some();
         loop {
             let next = blocks
                 .iterate_from(self.block)
@@ -227,6 +225,9 @@ impl Playout {
                 break;
             }
             self.move_to(id.get_next());
+        }
+        if !had_played && !output.chunks.is_empty() {
+            self.grace_delay = (now - self.started_at).min(MAX_GRACE_DELAY);
         }
         output
     }

@@ -122,9 +122,12 @@ mod tests {
 
     #[test]
     fn only_lasting_and_severe_losses_of_a_live_splitter_count_as_throttling_and_that_expires() {
-        for (duration_ms, lost_s, is_alive, expected) in
-            [(400, 0.1, true, false), (600, 0.1, true, true), (3_000, 0.01, true, false), (3_000, 0.1, false, false)]
-        {
+        for (duration_ms, lost_s, is_alive, expected) in [
+            (400, 0.1, true, false),
+            (600, 0.1, true, true),
+            (3_000, 0.01, true, false),
+            (3_000, 0.1, false, false),
+        ] {
             let mut policy = ConnectionPolicy::default();
             for now in (1_000..=1_000 + duration_ms).step_by(200).map(get_time) {
                 if is_alive {

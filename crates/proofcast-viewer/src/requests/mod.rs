@@ -590,7 +590,11 @@ impl RequestScheduler {
                             if !self.sources.is_reliable(Source::Splitter)
                                 && !self.downlink.has_surplus(stream_rate) =>
                         {
-                            policy.record_udp_loss(now, request.sent_at + view.get_round_trip(), missing_count as f64 / stream_rate)
+                            policy.record_udp_loss(
+                                now,
+                                request.sent_at + view.get_round_trip(),
+                                missing_count as f64 / stream_rate,
+                            )
                         }
                         _ => {}
                     }

@@ -19,6 +19,8 @@ struct Schedule {
     seed: usize,
     bitrate_kbps: u32,
     nat: &'static str,
+    /// The fields of the link class that set its delay and loss.
+    path: String,
     /// The fields of a fault at `FAULT_AT_S`.
     fault: Option<String>,
     standby_count: usize,
@@ -36,6 +38,36 @@ fn viewer_without_udp_joins_and_plays_every_stream_without_a_gap() {
             0,
             "seed {seed}"
         );
+    }
+}
+
+/// See journal/joins-of-fast-streams.md.
+#[test]
+#[should_panic(expected = "MISS-17")]
+fn viewer_without_udp_on_a_long_path_joins_a_fast_stream_without_a_gap() {
+    let report = Schedule {
+        bitrate_kbps: 20_000,
+        path: "delay_ms = 100".to_owned(),
+        recovered_at_s: 8.0,
+        ..Schedule::new(7, "udp_blocked")
+    }
+    .run_checked();
+    let skipped_count = get_counter(&report, "viewer.skipped_chunk_count");
+    assert_eq!(skipped_count, 0, "MISS-17: the join skips chunks");
+}
+
+#[test]
+fn viewer_without_udp_plays_on_a_lossy_link() {
+    let path = "delay_ms = 30\njitter_ms = 30\nloss_ratio = 0.015\n\
+                burst_loss_interval_s = 10\nburst_loss_duration_ms = 150";
+    for seed in [0, 7, 14] {
+        Schedule {
+            bitrate_kbps: 3_000,
+            path: path.to_owned(),
+            duration_s: 40.0,
+            ..Schedule::new(seed, "udp_blocked")
+        }
+        .run_checked();
     }
 }
 
@@ -113,6 +145,10 @@ impl Schedule {
             seed,
             bitrate_kbps: BITRATES_KBPS[seed % BITRATES_KBPS.len()],
             nat,
+            path: format!(
+                "delay_ms = {}\njitter_ms = 3\nloss_ratio = 0.0001",
+                DELAYS_MS[seed % DELAYS_MS.len()]
+            ),
             fault: None,
             standby_count: 0,
             duration_s: 12.0,
@@ -139,6 +175,7 @@ impl Schedule {
             seed,
             bitrate_kbps,
             nat,
+            path,
             standby_count,
             duration_s,
             recovered_at_s,
@@ -148,7 +185,6 @@ impl Schedule {
             format!("{{ at_s = {FAULT_AT_S}, {fields} }}")
         });
         let block_chunk_count = BLOCK_CHUNK_COUNTS[seed % BLOCK_CHUNK_COUNTS.len()];
-        let delay_ms = DELAYS_MS[seed % DELAYS_MS.len()];
         let join_at_s = 1.0 + (seed % 13) as f64 * 0.15;
         format!(
             "schema_version = 1
@@ -168,9 +204,7 @@ impl Schedule {
             share = 1
             uplink_kbps = 20000
             downlink_kbps = 100000
-            delay_ms = {delay_ms}
-            jitter_ms = 3
-            loss_ratio = 0.0001
+            {path}
             nat = '{nat}'"
         )
     }
