@@ -1,10 +1,13 @@
-# A drain stalls a viewer without UDP for just over 1 s
+# A drain stalled a viewer without UDP for just over 1 s
 
-**Open. Found by** `lab faults --kind partition`, in seeds 7, 191 and 327 of the first 400: 1,018 to 1,043 ms against a limit of 1,000. In seed 7 every chunk is on time.
+Found by `lab faults --kind partition`, in seeds 7, 191, 327, 463 and 71239: 1,018 to 1,043 ms against a limit of 1,000.
 
-Seed 7 passed with exactly 1,000 ms on commit 5cc6ed7. It has moved from the passing test to an expected failure, with its limit unchanged.
+**Cause.** The other group gives the viewer a new session, whose paths started on UDP again. It waited the 700 ms of `UDP_TIMEOUT` before it opened its media connections.
 
-**Wrong guess.** The retry after a refusal, which waits half of the play deadline. With `--set stream.play_deadline_ms=3000` the stall is still 1,032 ms.
-The cause is not known.
+**Wrong guess.** The retry after a refusal, which waits half of the play deadline. With `--set stream.play_deadline_ms=3000` the stall was still 1,032 ms.
 
-**Test.** The expected failure `drain_stalls_no_viewer_without_udp_for_over_a_second`.
+**Invariant.** What a viewer knows of its own network outlives a session.
+
+**Fix.** A tunneled viewer starts its new session tunneled. A pong by UDP ends that, as before. It costs nothing.
+
+**Test.** Those seeds are in `random_partitions_spare_unaffected_viewers_and_end_with_all_playing`; seed 7 was an expected failure. Seed 202 passes too. Seeds 290, 71026, 71226 and 90346 have another cause, in the heal after a minority site's takeover.

@@ -59,9 +59,9 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | `slow_log_disk_stops_video` | A blocked log stopped video | **Fixed** | `splitter_and_viewer_play_expel_and_exit_with_blocked_outputs` | [blocked-log](blocked-log.md) |
 | `stalled_shard_blocks_other_teams` | One stalled shard blocked every join | **Fixed** | `viewers_join_and_play_in_the_other_teams_while_a_shard_is_stalled` | [stalled-shard-blocked-joins](stalled-shard-blocked-joins.md) |
 | **Viewers without peers, and tabs** | | | | |
-| `tunnel_exceeds_message_budget` | Without UDP a viewer skips 70% at 12 Mb/s | **Open** | XF: `tunnel_exceeds_message_budget` | None |
-| `tunnel_never_recovers_from_stall` | Without UDP a viewer never recovers from a stall | **Open** | XF: `tunnel_never_recovers_from_stall` | None |
-| `tab_without_peers_high_rate` | A tab without peers decodes nothing at 12 Mb/s | **Open** | XF: `tab_without_peers_high_rate` | None |
+| `tunnel_exceeds_message_budget` | Without UDP a viewer skips 70% at 12 Mb/s | **Fixed** | `viewer_without_udp_joins_and_plays_every_stream_without_a_gap` | [tunnel-exceeded-message-budget](tunnel-exceeded-message-budget.md) |
+| `tunnel_never_recovers_from_stall` | Without UDP a viewer never recovers from a stall | **Fixed** | `viewer_without_udp_recovers_from_a_stall` | [tunnel-exceeded-message-budget](tunnel-exceeded-message-budget.md) |
+| `tab_without_peers_high_rate` | A tab without peers decodes nothing at 12 Mb/s | **Fixed** in the viewer that tabs share | `viewer_without_udp_joins_and_plays_every_stream_without_a_gap` | [tunnel-exceeded-message-budget](tunnel-exceeded-message-budget.md) |
 | `direct_team_serves_nobody_without_udp` | A short uplink gives each viewer 40% | **Fixed** | `viewers_are_served_in_full_or_refused_on_a_configured_uplink` | [served-in-full-or-refused](served-in-full-or-refused.md) |
 | `direct_team_collapses_on_small_uplink` | Ten viewers without peers black out a team | **Fixed** | `viewers_are_served_in_full_or_refused_on_a_configured_uplink` | [served-in-full-or-refused](served-in-full-or-refused.md) |
 | `low_rate_fallback_serves_nobody_in_full` | At 400 kb/s the fallback serves nobody in full | **Fixed** | `viewers_are_served_in_full_or_refused_on_a_configured_uplink` | [served-in-full-or-refused](served-in-full-or-refused.md) |
@@ -122,7 +122,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | `cache_only_failover_gap` | Cache viewers waited 3 s and lost packets in a pause | **Open**. The wait is fixed; the loss remains. | XF: `takeover_without_members_drops_no_media_of_cache_viewers` | [faulty-cache-responses](faulty-cache-responses.md) |
 | Lead | A stored corrupt body lost its block | **Fixed** | `viewer_gets_past_a_stored_corrupt_body` | [faulty-cache-responses](faulty-cache-responses.md) |
 | Lead | A 3.5 s failover for a tab without peers at a round trip of 600 ms | **Open**, unconfirmed. No attempt, no expected failure. | None | None |
-| `throttled_udp_never_uses_tls` | With throttled UDP a viewer plays 15% | **Open** | XF: `throttled_udp_never_uses_tls` | None |
+| `throttled_udp_never_uses_tls` | With throttled UDP a viewer plays 15% | **Fixed**. The change of path can cost chunks. | `viewer_with_throttled_udp_takes_the_rest_over_tls` | [throttled-udp](throttled-udp.md) |
 | `report_incomplete_after_match_end` | A report lacked the last bytes | **Fixed** | `figures_are_final_only_once_the_last_sample_is_stored` | [report-figures](report-figures.md) |
 | Lead | Tickets with `crit` or a malformed `aud` were admitted | **Fixed** | `every_configured_claim_is_required_and_checked` | [ticket-checks-that-the-library-skips](ticket-checks-that-the-library-skips.md) |
 | Lead | `NO_PROXY` ignored prefixes and subdomains | **Fixed** | `socks_proxy_is_an_error_unless_no_proxy_exempts_the_host` | [proxy-variables](proxy-variables.md) |
@@ -205,7 +205,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | SEC-14 | Gateways read tickets and session keys | **Not a correctness bug**: the threat model states that trust. | None | [gateway-injected-a-picture](gateway-injected-a-picture.md) |
 | SEC-15 | No authentication on `--http`, no origin rate limit, unencrypted media | **Not a correctness bug**: no document promises these. | None | [blocks-through-cdns](blocks-through-cdns.md) |
 | **Missed promises** | | | | |
-| MISS-1 | Promise 4 fails with blocked UDP on a lossy link | **Open**. No attempt, no expected failure. | None | [tunnel-throughput](tunnel-throughput.md) |
+| MISS-1 | Promise 4 fails with blocked UDP on a lossy link | **Fixed** on seeds 1 to 3 | `viewer_without_udp_plays_on_a_lossy_link` | [tunnel-exceeded-message-budget](tunnel-exceeded-message-budget.md) |
 | MISS-2 | Promise 4 fails on a flooded downlink | **Open**. No attempt, no expected failure. | None | [repair-as-the-main-path](repair-as-the-main-path.md) |
 | MISS-3 | Promise 4 fails after a flushed 5 s stall | **Open**. No attempt, no expected failure. | None | [request-window](request-window.md) |
 | MISS-4 | Promise 4 fails after a flushed 8 s stall | **Open**. No attempt. | XF: its file in `scaled_down_copy_of_every_scenario_passes` | [backlog-pacing](backlog-pacing.md) |
@@ -221,7 +221,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | MISS-14 | Expulsions in a takeover reached 4.8 s on satellite links | **Not a correctness bug**: within the 5 s. Not measured again. | None | [proofs-and-reports](proofs-and-reports.md) |
 | MISS-15 | A 12 Mb/s downlink missed chunks for 15 s after a takeover at 8 Mb/s | **Open**. No attempt, no expected failure. | None | [acknowledged-expulsions](acknowledged-expulsions.md) |
 | MISS-16 | 200,000 relaying viewers are not shown | **Not a correctness bug**: a missing measurement. The failed run is HANG-2. | None | [many-teams-across-machines](many-teams-across-machines.md) |
-| MISS-17 | Skips at a kickoff, and at a join at 20 Mb/s | **Open**. No attempt, no expected failure. | None | [viewer-cpu](viewer-cpu.md) |
+| MISS-17 | Skips at a kickoff, and at a join at 20 Mb/s | **Narrowed**. Kickoffs and long paths remain. | XF: `viewer_without_udp_on_a_long_path_joins_a_fast_stream_without_a_gap` | [joins-of-fast-streams](joins-of-fast-streams.md) |
 | MISS-18 | Missed targets for startup, CPU and memory | **Not a correctness bug**: speed targets. | None | [viewer-memory](viewer-memory.md) |
 | MISS-19 | Three relays are demoted without an attack | **Open**, unconfirmed. No attempt, no expected failure. | None | [attacks-on-our-own-design](attacks-on-our-own-design.md) |
 | **Weak tests** | | | | |
@@ -328,7 +328,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | Partition seed 71030 | 1,100 invalid chunks after a restart of all hosts | **Fixed** | `viewers_neither_freeze_nor_rewind_on_other_positions` | [small-first-block-rewinds](small-first-block-rewinds.md) |
 | Partition seeds 321, 441, 505, 553 | With a lagging active feed, the loss of a standby stalls all viewers for 4 to 6 s | **Impossible to fix**: no reachable process has the media. | XF: `isolated_standby_stalls_no_viewer_with_a_lagging_active_feed` | [lagging-active-feed](lagging-active-feed.md) |
 | Partition seeds 448, 504, 688 | With a lagging active feed, a cut between splitters causes a takeover | **Impossible to fix** without a stall of the lag. | XF: `cut_between_splitters_causes_no_takeover_with_a_lagging_feed` | [lagging-active-feed](lagging-active-feed.md) |
-| Partition seeds 7, 191, 327 | A drain stalls a viewer without UDP for just over 1 s | **Open**. The cause is unknown, and the test stops at seed 7. | XF: `drain_stalls_no_viewer_without_udp_for_over_a_second` | [drain-stalls-viewers-without-udp](drain-stalls-viewers-without-udp.md) |
+| Partition seeds 7, 191, 327 | A drain stalls a viewer without UDP for just over 1 s | **Fixed** | `random_partitions_spare_unaffected_viewers_and_end_with_all_playing` | [drain-stalls-viewers-without-udp](drain-stalls-viewers-without-udp.md) |
 | Partition seeds 340, 836 | A one-way cut stalls viewers for up to 3.4 s | **Fixed** | `cut_of_only_the_packets_to_viewers_stalls_them_for_at_most_3_s` | [unreachable-active-splitter](unreachable-active-splitter.md) |
 | Partition seeds 136, 480 | A cut with a lossy feed causes a takeover | **Open** | XF: `cut_between_splitters_causes_no_takeover_with_a_lossy_feed`, XF: `cut_between_splitters_causes_no_second_takeover_with_a_lossy_feed` | [link-cut-before-kickoff](link-cut-before-kickoff.md) |
 | Partition seed 90 | A stall of 5 s | **Fixed** | `viewers_neither_freeze_nor_rewind_on_other_positions` | [own-lineage-offset-unchecked](own-lineage-offset-unchecked.md) |
@@ -352,16 +352,16 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | Bans | A restored backup in which a host had stopped hides its later bans | **Open**. No attempt, no expected failure. | None | [ban-lapses-after-reboot](ban-lapses-after-reboot.md) |
 | Rewinds | A move repeats media in a short loop, or without timestamps | **Open**. No attempt, no expected failure. | None | [rewinds-on-lagging-feeds](rewinds-on-lagging-feeds.md) |
 | Cache | A new cache viewer waits up to 10 s for another encoder | **Open**. No attempt, no expected failure. | None | [separate-encoder-freezes-new-viewer](separate-encoder-freezes-new-viewer.md) |
-| Cache | A ticketed tab cannot follow a takeover without a gateway | **Open**: only a splitter has the next epoch's block keys. No attempt, no expected failure. | None | [cache-without-gateways](cache-without-gateways.md) |
+| Cache | A ticketed tab cannot follow a takeover without a gateway | **Open**: only a splitter has the next epoch's block keys. Argued, not attempted. | XF: `ticketed_tab_misses_takeover_without_gateways` | [ticketed-tab-without-gateways](ticketed-tab-without-gateways.md) |
 | Clocks | After a suspension, a cache viewer or a standby's feed report keeps a wrong offset | **Open**, unconfirmed. No attempt, no expected failure. | None | [suspended-splitter-clock](suspended-splitter-clock.md) |
 | MTU | One member with a smaller MTU loses its turns and repairs | **Open**. No attempt, no expected failure. | None | [smaller-mtu-stops-video](smaller-mtu-stops-video.md) |
 | RTP | A short change of address loses media if its first datagram is lost; a foreign sender can fill a gap | **Open**. No expected failure. | None | [rtp-senders-with-one-ssrc](rtp-senders-with-one-ssrc.md) |
 | UDP | A duplicate that equals legal data passes | **Impossible to fix**: nothing tells it from a legal one. No expected failure. | None | [udp-duplicates](udp-duplicates.md) |
 | HTTP | An origin that regroups its audio frames repeats them | **Open**. No attempt, no expected failure. | None | [http-restarted-timestamps](http-restarted-timestamps.md) |
 | Lab | The viewer fault `clock_step` has no effect, and the run can still pass | **Open**. No attempt, no expected failure. | None | [eased-tests](eased-tests.md) |
-| Lead | Blocking UDP in mid-session stalls a viewer for 5 s | **Open**, unconfirmed. No attempt, no expected failure. | None | None |
+| Lead | Blocking UDP in mid-session stalls a viewer for 5 s | **Narrowed** to under 2 s on ordinary paths | XF: `udp_that_is_blocked_on_a_long_path_costs_no_chunk` | [throttled-udp](throttled-udp.md) |
 | Lead | An SRT caller freezes for 2.6 s after an encoder restart | **Open**, unconfirmed. No attempt, no expected failure. | None | None |
 | Lead | A damaged `PATH.groups` breaks `match end` | **Open**, unconfirmed. No attempt, no expected failure. | None | None |
-| Lead | A small `block_chunk_count` exceeds the message limit | **Open**, unconfirmed. No attempt, no expected failure. | None | None |
+| Lead | A small `block_chunk_count` exceeds the message limit | **Fixed** | `viewer_without_udp_joins_and_plays_every_stream_without_a_gap` | [tunnel-exceeded-message-budget](tunnel-exceeded-message-budget.md) |
 | Lead | A paused tab plays by itself at the next match | **Open**, unconfirmed. No attempt, no expected failure. | None | None |
 | Lead | A waiting fifth device takes a playing device's session | **Open**, unconfirmed. No attempt, no expected failure. | None | None |

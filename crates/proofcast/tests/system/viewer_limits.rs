@@ -139,6 +139,19 @@ fn udp_that_is_blocked_in_mid_session_stalls_a_viewer_for_less_than_the_play_dea
     }
 }
 
+/// See journal/throttled-udp.md.
+#[test]
+#[should_panic(expected = "on_time_ratio=")]
+fn udp_that_is_blocked_on_a_long_path_costs_no_chunk() {
+    Schedule {
+        fault: Some("kind = 'udp_throttle', rate_kbps = 0".to_owned()),
+        path: "delay_ms = 100".to_owned(),
+        duration_s: 14.0,
+        ..Schedule::new(14, "port_restricted")
+    }
+    .run_checked();
+}
+
 impl Schedule {
     fn new(seed: usize, nat: &'static str) -> Self {
         Self {
