@@ -41,7 +41,7 @@ fn viewer_without_udp_joins_and_plays_every_stream_without_a_gap() {
     }
 }
 
-/// See journal/joins-of-fast-streams.md.
+/// The viewer joins 1.45 s after a keyframe. See journal/joins-of-fast-streams.md.
 #[test]
 #[should_panic(expected = "MISS-17")]
 fn viewer_without_udp_on_a_long_path_joins_a_fast_stream_without_a_gap() {
@@ -49,7 +49,7 @@ fn viewer_without_udp_on_a_long_path_joins_a_fast_stream_without_a_gap() {
         bitrate_kbps: 20_000,
         path: "delay_ms = 100".to_owned(),
         recovered_at_s: 8.0,
-        ..Schedule::new(7, "udp_blocked")
+        ..Schedule::new(16, "udp_blocked")
     }
     .run_checked();
     let skipped_count = get_counter(&report, "viewer.skipped_chunk_count");
