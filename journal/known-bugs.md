@@ -205,7 +205,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | SEC-14 | Gateways read tickets and session keys | **Not a correctness bug**: the threat model states that trust. | None | [gateway-injected-a-picture](gateway-injected-a-picture.md) |
 | SEC-15 | No authentication on `--http`, no origin rate limit, unencrypted media | **Not a correctness bug**: no document promises these. | None | [blocks-through-cdns](blocks-through-cdns.md) |
 | **Missed promises** | | | | |
-| MISS-1 | Promise 4 fails with blocked UDP on a lossy link | **Fixed** on seeds 1 to 3 | `viewer_without_udp_plays_on_a_lossy_link` | [tunnel-exceeded-message-budget](tunnel-exceeded-message-budget.md) |
+| MISS-1 | Promise 4 fails with blocked UDP on a lossy link | **Open**: 98.8% to 98.9% on four of five fresh seeds. No expected failure. | `viewer_without_udp_plays_on_a_lossy_link` covers the link alone | [tunnel-exceeded-message-budget](tunnel-exceeded-message-budget.md) |
 | MISS-2 | Promise 4 fails on a flooded downlink | **Open**. No attempt, no expected failure. | None | [repair-as-the-main-path](repair-as-the-main-path.md) |
 | MISS-3 | Promise 4 fails after a flushed 5 s stall | **Open**. No attempt, no expected failure. | None | [request-window](request-window.md) |
 | MISS-4 | Promise 4 fails after a flushed 8 s stall | **Open**. No attempt. | XF: its file in `scaled_down_copy_of_every_scenario_passes` | [backlog-pacing](backlog-pacing.md) |

@@ -18,7 +18,7 @@ A higher limit alone would have left the other six causes.
 
 **Tests.** `viewer_limits.rs`, and `count_rises_only_while_a_connection_delivers_and_falls_again`. They were not run without the fix. A scenario like theirs had 4% on time and 15,573 dropped signals on the old build. Of 495 wider random schedules, none had a dropped signal.
 
-**MISS-1.** `match_night_hard_nat` now passes at full size on seeds 1, 2 and 3, where every class without UDP has at least 99.99% on time. It was not rerun on the old build, nor on five fresh seeds. Six viewers on its lossiest link had 92 dropped signals before, and have none. `viewer_without_udp_plays_on_a_lossy_link` checks that.
+**MISS-1 stays open.** With these fixes alone, `match_night_hard_nat` passed at full size on seeds 1, 2 and 3, where the worst viewers missed chunks only around the takeover. Together with the splitter's reservations it fails on four of the fresh seeds 8100 to 8104: `fixed_wireless_udp_blocked` or `rural_dsl_udp_blocked` has 98.8% to 98.9% on time. Neither build ran on the other's seeds, so the cause is not known. A slow recovery from the takeover on a full uplink is likely. Six viewers on its lossiest link had 92 dropped signals before, and have none. `viewer_without_udp_plays_on_a_lossy_link` checks that.
 
 **Cost.** A member may send twice as many signals in all. Small blocks are larger than configured at high rates.
 
