@@ -7,7 +7,9 @@ with an offset of 0, without a lookup. The viewers had played for only 4 s and t
 
 **Invariant.** A welcome's offset rests on a packet that both sides have, if there is one.
 
-**Fix.** The splitter looks the landmarks up in every join. It answers 0 if any is at its own position, which keeps loops unambiguous. The viewer treats another offset like a move between groups.
+**Fix.** The splitter looks the landmarks up in every join. It prefers the newest one that is at its own position or a higher one, which keeps loops unambiguous. The viewer treats another offset like a move between groups.
+
+**First version.** It answered 0 if any landmark was at its own position. A viewer whose splitter had since skipped a feed loss was rewound by 0.9 s (seed 37 of `output_never_moves_backward_across_takeovers_between_partitioned_splitters`).
 
 **Rejected.** A timeout in the viewer for blocks below its position. With a short history it cannot tell them from a lagging copy, and would rewind.
 

@@ -233,6 +233,20 @@ impl ScheduleBuilder {
         self.cut_host_links(0);
         let delay_s = choose_item(&mut self.random, &[0.0, 0.3, 4.0]);
         self.cut_feed(0, self.start_s + delay_s);
+        if self.random.random_bool(0.5) {
+            // The feed returns during the cut, when the splitter has no reason to become active again.
+            let duration_s = self.random.random_range(1.5..4.0);
+            (self
+                .scenario
+                .faults
+                .last_mut()
+                .expect("a fault has just been added"))
+            .duration_s = Some(duration_s);
+            if self.host_count == 2 {
+                self.add_limit(Metric::ActivationCount, 1.0, self.start_s, &[])
+                    .end_s = Some(self.end_s);
+            }
+        }
         self.require_failover();
     }
 

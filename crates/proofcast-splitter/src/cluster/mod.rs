@@ -402,6 +402,11 @@ impl Cluster {
             self.feed_outage.record_feed(now);
             return None;
         }
+        // The joins of more members would show a standby a failure.
+        let member_count = match self.serves_minority {
+            true => REDIRECTED_MEMBER_COUNT,
+            false => (local.member_count / 3).clamp(1, REDIRECTED_MEMBER_COUNT),
+        };
         let server_indices = Vec::from_iter(
             (self.config.list_other_servers())
                 .filter(|index| self.servers.get_heartbeat(now, *index).is_none()),
@@ -412,7 +417,7 @@ impl Cluster {
             && self.feed_outage.poll_attempt(now))
         .then_some(GroupRedirect {
             server_indices,
-            member_count: Some(REDIRECTED_MEMBER_COUNT),
+            member_count: Some(member_count),
         })
     }
 

@@ -312,9 +312,11 @@ impl Standby {
             self.feed_missing_at = Some(now);
         }
         // A process that has lost the leader, most members, the feed and the store is itself cut off.
-        // One that has stepped down without a feed gets its former members' joins, which show no failure.
+        // One that has stepped down gets its former members' joins, which show no failure.
         let is_isolated = ((may_be_isolated && self.has_lost_stream(now))
-            || (is_cut_off && self.has_stepped_down && !local.ingest.has_steady_feed(now)))
+            || (is_cut_off
+                && self.has_stepped_down
+                && !(local.ingest.has_steady_feed(now) && reachability.has_stranded_viewer(now))))
             && !reachability.is_record_abandoned(now);
         if is_isolated || !(has_failed || is_leader_unusable) {
             self.takeover_needed_since = None;

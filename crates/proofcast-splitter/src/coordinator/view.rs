@@ -108,12 +108,12 @@ impl CoordinatorView<'_> {
         let timeline = self.source.ingest().timeline();
         // Two splitters of one lineage that were cut off from each other can differ in their positions.
         let position_offset = played.and_then(|played| {
-            let is_own_lineage = played.lineage == active.lineage();
-            match is_own_lineage && timeline.contains_any_landmark(&played.landmarks) {
-                true => Some(0),
-                false => {
-                    (timeline.find_offset(now, &played.landmarks)).or(is_own_lineage.then_some(0))
-                }
+            let find_offset = || timeline.find_offset(now, &played.landmarks);
+            match played.lineage == active.lineage() {
+                true => (timeline.find_forward_offset(&played.landmarks))
+                    .or_else(find_offset)
+                    .or(Some(0)),
+                false => find_offset(),
             }
         });
         let start_rule = match (played, position_offset) {

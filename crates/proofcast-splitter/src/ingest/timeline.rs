@@ -46,12 +46,22 @@ impl Timeline {
             .filter(|(_, packet)| packet.payload.is_none())
     }
 
-    /// Returns whether one of `landmarks` has the same position here.
-    pub fn contains_any_landmark(&self, landmarks: &[Landmark]) -> bool {
-        landmarks.iter().take(MAX_LANDMARK_COUNT).any(|landmark| {
-            (self.packets.get_packet(convert_to_index(landmark.position)))
-                .is_some_and(|packet| packet.summary.fingerprint == landmark.fingerprint)
-        })
+    /// Returns the offset of the newest of `landmarks` that is here at its own position or a higher one.
+    /// A lower one may belong to an earlier iteration of a loop.
+    pub fn find_forward_offset(&self, landmarks: &[Landmark]) -> Option<i64> {
+        landmarks
+            .iter()
+            .take(MAX_LANDMARK_COUNT)
+            .find_map(|landmark| {
+                let index = convert_to_index(landmark.position);
+                let packet = self.packets.get_packet(index);
+                if packet.is_some_and(|packet| packet.summary.fingerprint == landmark.fingerprint) {
+                    return Some(0);
+                }
+                let distance =
+                    (self.packets.find_unique(landmark.fingerprint)?).checked_sub(index)?;
+                i64::try_from(convert_to_position(distance)).ok()
+            })
     }
 
     /// Returns what to add to the positions of `landmarks` to get the same packets' positions here.
