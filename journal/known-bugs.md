@@ -101,17 +101,17 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | PAGE-7 | The page needed `localStorage`, and ignored a new ticket | **Fixed** | "plays without localStorage" | [page-without-storage](page-without-storage.md) |
 | PAGE-8 | Five false messages | **Fixed** | "names a rejected token", `problem_names_the_current_cause` | [false-page-messages](false-page-messages.md) |
 | **Simulator cases at 2dee207, each `proofcast lab run scenarios/FILE.toml OPTIONS`** | | | | |
-| `cache_outage --seed 7001` | A class gets 98.87% on time, the worst viewer 84% | **Open**. No attempt, no expected failure. | None | None |
-| `independent/long_paths --seed 7001` | The satellite class gets 98.74% | **Open**. No attempt, no expected failure. | None | None |
+| `cache_outage --seed 7001` | A class gets 98.87% on time, the worst viewer 84% | **Fixed**: the worst viewer gets 99.8%. | `symmetric_nats_get_the_stream_when_most_open_members_withhold` | [hostile-suppliers](hostile-suppliers.md) |
+| `independent/long_paths --seed 7001` | The satellite class gets 98.74% | **Narrowed**: the class gets 99.7%. **Open** for single viewers and longer paths. | XF: `every_viewer_gets_the_stream_with_400_ms_of_link_delay` | [long-paths](long-paths.md) |
 | `limits/long_flushed_stall --seed 7001` | 87% on time (MISS-4) | **Open**. No attempt. | XF: its file in `scaled_down_copy_of_every_scenario_passes` | [backlog-pacing](backlog-pacing.md) |
 | `independent/single_victim_unsolicited --seed 7001` | Three forgers stay | **Impossible to fix**: see SEC-2. | XF: its file in `scaled_down_copy_of_every_scenario_passes` | [forgery-of-a-number-never-issued](forgery-of-a-number-never-issued.md) |
-| `attacks/vdsl_starve_and_lie --seed 2 --set link_classes.4.nat=symmetric` | The worst viewer gets 89%; a regression since 110aa1e | **Open**. No attempt, no expected failure. | None | None |
-| `match_night_mixed --seed 2 --set link_classes.5.uplink_kbps=256 --set link_classes.5.downlink_kbps=5000` | The worst viewer gets 88% | **Open**. No attempt, no expected failure. | None | None |
-| `independent/isolated_minority_full_team --seed 7001` | The worst viewer gets 90% | **Open**. No attempt, no expected failure. | None | None |
-| `independent/partitioned_full_team --seed 7001` | The worst viewer gets 94% | **Open**. No attempt, no expected failure. | None | None |
+| `attacks/vdsl_starve_and_lie --seed 2 --set link_classes.4.nat=symmetric` | The worst viewer gets 89%; a regression since 110aa1e | **Narrowed** in smaller teams; not repeated at full size. **Open** where nearly all open members are hostile. | `symmetric_nats_get_the_stream_when_most_open_members_withhold`; XF: `every_symmetric_nat_gets_the_stream_when_nearly_all_open_members_withhold` | [hostile-suppliers](hostile-suppliers.md) |
+| `match_night_mixed --seed 2 --set link_classes.5.uplink_kbps=256 --set link_classes.5.downlink_kbps=5000` | The worst viewer gets 88% | **Narrowed** in smaller teams; not repeated at full size. **Open** for phones that need the cache. | `phones_with_slow_uplinks_get_the_stream_under_a_request_flood`; XF: `mostly_phones` | [slow-uplinks](slow-uplinks.md) |
+| `independent/isolated_minority_full_team --seed 7001` | The worst viewer gets 90% | **Open**: narrowed to 96%. | XF: `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [hostile-suppliers](hostile-suppliers.md) |
+| `independent/partitioned_full_team --seed 7001` | The worst viewer gets 94% | **Open**: not improved. | XF: `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [hostile-suppliers](hostile-suppliers.md) |
 | `independent/flushed_stall --seed 7001` | The worst viewer gets 96% | **Open**. No attempt, no expected failure. | None | None |
-| `independent/isolated_minority --seed 7001` | The worst viewer gets 96% | **Open**. No attempt, no expected failure. | None | None |
-| `independent/only_attackers_reachable --seed 7001` | The worst viewer gets 98% | **Open**. No attempt, no expected failure. | None | None |
+| `independent/isolated_minority --seed 7001` | The worst viewer gets 96% | **Open**: 99.4% on this seed, but 95% on seed 2. | XF: `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [hostile-suppliers](hostile-suppliers.md) |
+| `independent/only_attackers_reachable --seed 7001` | The worst viewer gets 98% | **Fixed**: 100%, on an intermediate build. | `symmetric_nats_get_the_stream_when_most_open_members_withhold` | [hostile-suppliers](hostile-suppliers.md) |
 | `saturated_splitter --seed 9402` | The worst viewer gets 89% | **Open**. No attempt, no expected failure. | None | None |
 | **Leads at 2dee207** | | | | |
 | Lead | Two forgers left 5.2 and 6.7 s after admission, in a splitter's pause | **Open**, unconfirmed. No attempt, no expected failure. | None | None |
@@ -131,7 +131,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | Lead | `--version` says 0.1.0, like earlier builds | **Open**. No expected failure. | None | None |
 | Lead | A second ticket moved a ban to another account | **Fixed**. Old seals remain, below. | `second_ticket_between_the_forgery_and_its_detection_does_not_divert_the_ban` | [second-ticket-diverts-ban](second-ticket-diverts-ban.md) |
 | Lead | A gateway could replay an earlier match | **Fixed** | `tab_rejects_the_recorded_welcome_of_an_earlier_join` | [gateway-injected-a-picture](gateway-injected-a-picture.md) |
-| Lead | A withholder that claims a round trip over 1.5 s is never demoted | **Open**, unconfirmed. No attempt, no expected failure. | None | None |
+| Lead | A withholder that claims a round trip over 1.5 s is never demoted | **Fixed** | `member_that_claims_a_long_round_trip_gets_no_stripes_and_cannot_postpone_its_judgment` | [long-claimed-round-trip](long-claimed-round-trip.md) |
 | Lead | A large lineage yielded between two rounds of pings | **Fixed** | `larger_lineage_stays_active_between_two_rounds_of_pings` | [synchronized-pings-lose-lineage](synchronized-pings-lose-lineage.md) |
 | Lead | A move into a group during its feed outage freezes the viewer | **Open**, unconfirmed. No attempt, no expected failure. | None | None |
 | Lead | `undrain` left a redirect pending | **Fixed** | `team_keeps_its_relays_while_a_drain_fails_and_its_members_after_an_undrain` | [drain-as-a-durable-record](drain-as-a-durable-record.md) |
@@ -206,13 +206,13 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | SEC-15 | No authentication on `--http`, no origin rate limit, unencrypted media | **Not a correctness bug**: no document promises these. | None | [blocks-through-cdns](blocks-through-cdns.md) |
 | **Missed promises** | | | | |
 | MISS-1 | Promise 4 fails with blocked UDP on a lossy link | **Open**: 98.8% to 98.9% on four of five fresh seeds. No expected failure. | `viewer_without_udp_plays_on_a_lossy_link` covers the link alone | [tunnel-exceeded-message-budget](tunnel-exceeded-message-budget.md) |
-| MISS-2 | Promise 4 fails on a flooded downlink | **Open**. No attempt, no expected failure. | None | [repair-as-the-main-path](repair-as-the-main-path.md) |
+| MISS-2 | Promise 4 fails on a flooded downlink | **Impossible to fix**: the flood leaves less than the stream. | XF: `every_viewer_gets_the_stream_on_a_flooded_downlink` | [hostile-suppliers](hostile-suppliers.md) |
 | MISS-3 | Promise 4 fails after a flushed 5 s stall | **Open**. No attempt, no expected failure. | None | [request-window](request-window.md) |
 | MISS-4 | Promise 4 fails after a flushed 8 s stall | **Open**. No attempt. | XF: its file in `scaled_down_copy_of_every_scenario_passes` | [backlog-pacing](backlog-pacing.md) |
 | MISS-5 | Promise 4 fails in small VDSL teams under request floods | **Open**. No attempt, no expected failure. | None | [searching-for-attacks](searching-for-attacks.md) |
 | MISS-6 | The worst viewer on a narrow downlink gets 92% | **Open**. No attempt, no expected failure. | None | [request-window](request-window.md) |
-| MISS-7 | Promise 4 failed with 30% of a full team cut off | **Open**. No attempt, no expected failure. | None | [repair-as-the-main-path](repair-as-the-main-path.md) |
-| MISS-8 | Five scenarios are marginal on promise 4 | **Open**. No attempt, no expected failure. | None | [one-delivery-mechanism](one-delivery-mechanism.md) |
+| MISS-7 | Promise 4 failed with 30% of a full team cut off | **Open**: not improved. | XF: `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [hostile-suppliers](hostile-suppliers.md) |
+| MISS-8 | Five scenarios are marginal on promise 4 | **Open** for single viewers. Each class kept 99% in its last run. | XF: `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [hostile-suppliers](hostile-suppliers.md) |
 | MISS-9 | Weak uplinks or symmetric NATs without attackers | **Open**. No attempt, no expected failure. | None | [searching-for-attacks](searching-for-attacks.md) |
 | MISS-10 | Promises 2, 4 and 5 need 8 streams of uplink for each team | **Not a correctness bug**: a stated requirement of capacity. | None | [splitter-uplink](splitter-uplink.md) |
 | MISS-11 | Viewers wait for the standby feed's lag | **Impossible to fix**: a successor cannot send what it has not received. No expected failure. | None | [feed-losses-that-pass](feed-losses-that-pass.md) |
@@ -340,7 +340,8 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | `padded_pongs_black_out_team` | Pings filled the uplink | **Fixed** | `pings_of_a_fifth_of_the_members_delay_no_other_member` | [ping-floods](ping-floods.md) |
 | `empty_messages_stall_shard` | Empty control messages stalled a shard | **Fixed** | `segment_of_empty_messages_blocks_the_stream_for_as_long_as_they_would_take` | [empty-stream-messages](empty-stream-messages.md) |
 | `start_waits_for_host_that_stops_cleanly`, `silence_record_overwrites_clean_stop` | A start waited for a host that had exited | **Fixed** | `clean_stop_after_the_first_read_ends_the_wait`, `earlier_record_of_another_host_does_not_replace_an_exit_record` | [clean-stop-still-awaited](clean-stop-still-awaited.md) |
-| `longer_route_stops_relaying` | A longer route stops relaying | **Open**. No attempt. Its script may also pass. | XF: `longer_route_stops_relaying` | [longer-route-stops-relaying](longer-route-stops-relaying.md) |
+| `longer_route_stops_relaying` | A longer route stops relaying | **Fixed** | `longer_route_stops_counting_as_a_queue` | [longer-route-stops-relaying](longer-route-stops-relaying.md) |
+| `upload_cap_exceeded_in_capped_team` | Capped viewers sent three times their caps | **Fixed** | `low_upload_limit_is_reported_before_any_calibration` | [upload-cap-exceeded](upload-cap-exceeded.md) |
 | `http_live_origin_with_length_stalls` | A live origin with a length stalls at a reconnect | **Open**: a regression. | XF: `http_live_origin_with_length_stalls` | [http-recording-restart](http-recording-restart.md) |
 | `http_restart_of_looping_clip_stalls` | A restarted loop loses 10 s | **Open**: a regression. | XF: `http_restart_of_looping_clip_stalls` | [http-restarted-timestamps](http-restarted-timestamps.md) |
 | Matches | A viewer that a stale group admits between matches exits | **Open** | XF: `viewer_that_a_stale_group_admits_between_matches_plays_the_next` | [stale-group-ends-next-match](stale-group-ends-next-match.md) |

@@ -24,9 +24,7 @@ TIMEOUT_S = 240
 JOBS_PER_CORE = 2
 
 # Their triggers depend on timing or on a hash, so they pass now and then.
-INTERMITTENT_NAMES = {
-    "longer_route_stops_relaying",
-}
+INTERMITTENT_NAMES = set()
 
 # The PID namespace ends every process of a script with it.
 ISOLATION_COMMAND = [

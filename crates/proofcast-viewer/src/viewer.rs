@@ -402,6 +402,8 @@ impl Viewer {
         if let Some(paths) = paths.filter(|paths| !paths.is_tunneled()) {
             let requests = self.media.requests();
             self.peers
+                .set_uplink(self.egress.uplink().estimate_link_kbps());
+            self.peers
                 .set_accepts_bursts(now, requests.accepts_bursts(now));
             for slot in requests.list_unreliable_neighbors(&self.peers) {
                 self.peers.check_reachability(now, slot);
@@ -412,6 +414,8 @@ impl Viewer {
                 self.egress.calibrate_uplink(now);
             }
         }
+        self.media
+            .set_link_rate(self.egress.uplink().estimate_link_kbps());
         let uplink_kbps = self.egress.uplink().estimate_capacity_kbps();
         let connections = self.session.media_connections().to_vec();
         let requests = self.run_pipeline(now, |media, view, random| {
@@ -615,6 +619,10 @@ impl Viewer {
             SessionEvent::DownlinkSample(delay) => self.media.record_queue_delay(now, delay),
             SessionEvent::SplitterChanged => self.reporter.schedule_resubmission(now),
             SessionEvent::AddressChanged => self.peers.reset_reachability(now),
+            SessionEvent::RouteGrown => {
+                self.egress.restart_calibration(now);
+                self.media.discard_queue_samples();
+            }
             SessionEvent::UplinkSample(sample) => self.egress.handle_sample(now, sample),
             SessionEvent::TunneledDatagram(connection, bytes) => {
                 if let Ok((origin, message)) = self.decode_datagram(&bytes) {

@@ -240,6 +240,60 @@ fn team_without_spare_uplink_recovers_from_a_defection() {
     run_passing_scenario("independent/weak_uplinks");
 }
 
+#[test]
+fn symmetric_nats_get_the_stream_when_most_open_members_withhold() {
+    run_passing_scenario("independent/few_open_nats");
+}
+
+#[test]
+fn phones_with_slow_uplinks_get_the_stream_under_a_request_flood() {
+    run_passing_scenario("independent/flooded_phones");
+}
+
+#[test]
+fn satellite_links_get_a_stream_that_travels_in_stripes() {
+    run_passing_scenario("independent/satellite_stripes");
+}
+
+#[test]
+#[should_panic(expected = "a viewer gets under 99%")]
+fn every_symmetric_nat_gets_the_stream_when_nearly_all_open_members_withhold() {
+    let overrides = [
+        "seed=1",
+        "link_classes.0.share=0.04",
+        "link_classes.1.share=0.41",
+    ];
+    assert_every_viewer_is_on_time("independent/few_open_nats", &overrides);
+}
+
+#[test]
+#[should_panic(expected = "a viewer gets under 99%")]
+fn every_viewer_gets_the_stream_with_400_ms_of_link_delay() {
+    let overrides = ["seed=1", "link_classes.3.delay_ms=400"];
+    assert_every_viewer_is_on_time("independent/satellite_stripes", &overrides);
+}
+
+/// MISS-2.
+#[test]
+#[should_panic(expected = "a viewer gets under 99%")]
+fn every_viewer_gets_the_stream_on_a_flooded_downlink() {
+    assert_every_viewer_is_on_time("limits/flooded_downlink", &["seed=1"]);
+}
+
+/// MISS-7 and MISS-8.
+#[test]
+#[should_panic(expected = "a viewer gets under 99%")]
+fn every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth() {
+    assert_every_viewer_is_on_time("independent/isolated_minority", &["seed=2"]);
+}
+
+fn assert_every_viewer_is_on_time(name: &str, overrides: &[&str]) {
+    let overrides = Vec::from_iter(overrides.iter().map(ToString::to_string));
+    let report = run_scenario(&load_plan(name, &overrides), NonZeroUsize::MIN, |_| {});
+    let ratio = report.metrics[&Metric::ViewerOnTimeRatioMin];
+    assert!(ratio >= 0.99, "a viewer gets under 99%: {ratio}");
+}
+
 /// Asserts that the scenario passes, and returns its history.
 fn run_passing_scenario(name: &str) -> Vec<Record> {
     let plan = load_plan(name, &[]);

@@ -63,7 +63,7 @@ const MIN_RELAY_RATIO: f64 = 0.4;
 const MAX_BURST_BUDGET_FACTOR: f64 = 1.75;
 
 /// The excess over this round trip counts as part of a burst.
-const TYPICAL_ROUND_TRIP: Duration = millis(100);
+pub const TYPICAL_ROUND_TRIP: Duration = millis(100);
 
 /// Parity beyond the typical member's loss, for members that lose more.
 const BASE_PARITY_RATIO: f64 = 0.03;

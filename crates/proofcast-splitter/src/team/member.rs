@@ -344,11 +344,20 @@ impl Member {
     }
 
     /// Adds a burst to `burst_size` members, and returns when it should have left the member's link.
-    pub fn schedule_burst(&mut self, now: Time, burst_size: usize) -> Time {
+    /// The member's claim of its round trip counts up to `max_round_trip`.
+    pub fn schedule_burst(
+        &mut self,
+        now: Time,
+        burst_size: usize,
+        max_round_trip: Duration,
+    ) -> Time {
         self.busy_until = self.busy_until.clamp(now, now + MAX_RELAY_BACKLOG)
             + compute_burst_duration(burst_size, self.claims.uplink_kbps);
         // Replies may take a third of the uplink during the burst.
-        self.busy_until + (self.busy_until - now) / 2 + self.round_trip + BURST_ALLOWANCE
+        self.busy_until
+            + (self.busy_until - now) / 2
+            + self.round_trip.min(max_round_trip)
+            + BURST_ALLOWANCE
     }
 
     /// Records one turn of `block`, which `miss_ratio` of the reporters missed.

@@ -37,6 +37,20 @@ const TOTAL_QUOTA_PERCENT: f64 = 450.0;
 /// A claim of more uplink attracts no larger part of a neighbor's quota.
 const MAX_QUOTA_WEIGHT_KBPS: u32 = 10_000;
 
+/// The weight of an edge that its member has reported. The other edges get nearly all of the quota,
+/// and a member that has reported every edge in an outage of its own keeps it.
+const REPORTED_WEIGHT_RATIO: f64 = 1.0 / 32.0;
+
+/// A member whose suppliers fail has not tested an edge of less than this age, so its weight is reduced too.
+const TRIAL_DURATION: Duration = millis(2_000);
+const TRIAL_WEIGHT_RATIO: f64 = 1.0 / 8.0;
+
+/// Paths that may fail take up to this share of a member's NAT entries. The rest is for paths that work.
+const MAX_UNCERTAIN_RATIO: f64 = 0.4;
+
+/// A member with so few working suppliers that one gets more than this needs the new quota at once.
+const MIN_URGENT_QUOTA_PERCENT: u8 = 60;
+
 /// Each change of a quota costs two roster deltas, so one within this factor is not made.
 const QUOTA_TOLERANCE: f64 = 1.4;
 
@@ -45,6 +59,8 @@ pub struct NeighborGraph {
     nodes: SlotMap<Node>,
     changes: Vec<EdgeChange>,
     is_uplink_busy: bool,
+    symmetric_count: usize,
+    open_count: usize,
 }
 
 /// What the graph knows of a member.
@@ -82,6 +98,8 @@ struct Node {
     removals: Vec<(u32, Time)>,
     /// Whether an edge between it and a symmetric NAT has failed.
     is_restricted: bool,
+    /// When it last reported a neighbor.
+    reported_at: Option<Time>,
     /// Whether this process has sent it a roster. Until then its edges are its neighbors' claims.
     is_synchronized: bool,
 }
@@ -147,6 +165,7 @@ impl NeighborGraph {
 
     /// Adds a member without edges, or updates one.
     pub fn set_profile(&mut self, now: Time, slot: Slot, profile: NodeProfile) {
+        self.count_nat_change(slot, profile.nat);
         let Some(node) = self.nodes.get_mut(slot) else {
             return self.nodes.insert(slot, Node::new(profile));
         };
@@ -164,6 +183,7 @@ impl NeighborGraph {
 
     pub fn remove_member(&mut self, now: Time, slot: Slot) {
         self.retain_edges(now, slot, &[]);
+        self.count_nat_change(slot, NatBehavior::Unknown);
         self.nodes.remove(slot);
     }
 
@@ -208,7 +228,7 @@ impl NeighborGraph {
             return;
         };
         let is_mutual = reverse.is_reported(now);
-        let is_symmetric = |slot| self.nodes[slot].profile.nat == NatBehavior::Symmetric;
+        let is_symmetric = |slot| self.nodes[slot].is_symmetric();
         let restrictions = [
             (slot, is_symmetric(neighbor)),
             (neighbor, is_symmetric(slot)),
@@ -216,6 +236,7 @@ impl NeighborGraph {
         for (end, is_restricted) in restrictions {
             self.nodes[end].is_restricted |= is_restricted;
         }
+        self.nodes[slot].reported_at = Some(now);
         let other = &self.nodes[neighbor];
         let node = &self.nodes[slot];
         // An edge that only one end reports may still work, so it needs a NAT entry for its replacement now.
@@ -244,7 +265,7 @@ impl NeighborGraph {
         };
         node.removals
             .retain(|(_, removed_at)| now - *removed_at < NAT_TIMEOUT);
-        if node.lacks_suppliers() {
+        if self.lacks_suppliers(now, slot) {
             self.add_suppliers(now, slot);
         } else if self.is_uplink_busy {
             return;
@@ -270,24 +291,41 @@ impl NeighborGraph {
             let order = (
                 node.predict_path(other),
                 other.profile.is_demoted,
-                !other.has_free_nat_entry(),
+                node.removals
+                    .iter()
+                    .any(|(nonce, _)| *nonce == other.profile.nonce),
+                !node.is_symmetric() && !self.has_unreserved_edge(other),
+                // Attackers always have free entries, so a member whose suppliers fail must not prefer those.
+                !other.has_free_nat_entry() && !node.has_reported(now),
                 node.get_rank(other),
             );
             (order, candidate)
         }));
         candidates.sort_unstable();
-        for (index, (_, candidate)) in candidates.into_iter().enumerate() {
+        for (index, ((forecast, ..), candidate)) in candidates.into_iter().enumerate() {
             let node = &self.nodes[slot];
             // A search of the whole team is worth its time only for a member with very few suppliers.
+            let supplier_count = self.count_working_suppliers(now, slot);
             let is_search_over = index >= MIN_SUPPLIER_COUNT * 2
-                && node.supplier_count * 3 >= node.get_min_supplier_count();
-            if is_search_over || !node.lacks_suppliers() || !node.has_free_nat_entry() {
+                && supplier_count * 3 >= node.get_min_supplier_count();
+            if is_search_over || !self.lacks_suppliers(now, slot) || !node.has_free_nat_entry() {
                 return;
             }
+            let is_hopeless = forecast == PathForecast::Fails && supplier_count > 0;
+            if is_hopeless || (forecast != PathForecast::Works && !self.can_risk_nat_entry(slot)) {
+                return;
+            }
+            if forecast != PathForecast::Works && !self.can_risk_nat_entry(candidate) {
+                continue;
+            }
             // Whoever loses a supplier keeps more than this member has, so evictions cannot cycle.
-            let min_count = node.supplier_count + 1;
+            let min_count = supplier_count + 1;
             let evictions = [slot, candidate].map(|end| {
-                let may_evict = |other: &Node| end != slot || !other.profile.is_supplier();
+                let may_evict = |other: &Node| match end == slot {
+                    true => !other.profile.is_supplier(),
+                    // A member behind a symmetric NAT has far fewer alternatives.
+                    false => node.is_symmetric() || !other.is_symmetric(),
+                };
                 (
                     end,
                     self.nodes[end]
@@ -311,17 +349,59 @@ impl NeighborGraph {
 
     fn find_optional_neighbor(&self, now: Time, slot: Slot) -> Option<Slot> {
         let has_vacancy = |node: &Node| !node.is_full() && node.has_free_nat_entry();
-        let node = Some(&self.nodes[slot]).filter(|node| has_vacancy(node))?;
+        let node = Some(&self.nodes[slot])
+            .filter(|node| has_vacancy(node) && self.has_unreserved_edge(node))?;
         let candidates = self.list_candidates(now, slot, |other| {
             has_vacancy(other)
                 && node.predict_path(other) == PathForecast::Works
                 && (node.profile.is_supplier() || other.profile.is_supplier())
+                // The reserve is for the suppliers that members need, including those who join later.
+                && match node.is_symmetric() {
+                    true => !other.profile.is_bounded,
+                    false => self.has_unreserved_edge(other),
+                }
         });
         // Members that a partition has cut off have the fewest edges, and can reach each other.
         let is_well_connected = |other: &Node| other.edges.len() * 3 > other.profile.max_degree * 2;
         let best =
             candidates.min_by_key(|(_, other)| (is_well_connected(other), node.get_rank(other)));
         Some(best?.0)
+    }
+
+    /// Members behind symmetric NATs reach only open ones, so each of those keeps its share of their
+    /// edges free, up to half of its own. Otherwise they would get only the members that have no peer limit.
+    fn has_unreserved_edge(&self, node: &Node) -> bool {
+        if node.profile.nat != NatBehavior::Open || self.symmetric_count == 0 {
+            return true;
+        }
+        let reserved_count = (self.symmetric_count * MIN_SUPPLIER_COUNT)
+            .div_ceil(self.open_count)
+            .min(node.profile.max_degree / 2);
+        let other_edges =
+            (node.edges.iter()).filter(|edge| !self.nodes[edge.neighbor].is_symmetric());
+        other_edges.count() + reserved_count < node.profile.max_degree
+    }
+
+    /// Returns whether the member may try one more path that is not known to work.
+    fn can_risk_nat_entry(&self, slot: Slot) -> bool {
+        let node = &self.nodes[slot];
+        let is_uncertain =
+            |edge: &&Edge| node.predict_path(&self.nodes[edge.neighbor]) != PathForecast::Works;
+        let risked_count = node.edges.iter().filter(is_uncertain).count() + node.removals.len();
+        !node.profile.is_bounded
+            || (risked_count as f64)
+                < (node.count_nat_entries() + node.removals.len()) as f64 * MAX_UNCERTAIN_RATIO
+    }
+
+    /// Call it before the member in `slot` changes to `nat`.
+    fn count_nat_change(&mut self, slot: Slot, nat: NatBehavior) {
+        let previous = self.nodes.get(slot).map(|node| node.profile.nat);
+        for (count, counted) in [
+            (&mut self.symmetric_count, NatBehavior::Symmetric),
+            (&mut self.open_count, NatBehavior::Open),
+        ] {
+            *count = *count + usize::from(nat == counted) - usize::from(previous == Some(counted));
+        }
     }
 
     fn list_candidates(
@@ -357,7 +437,11 @@ impl NeighborGraph {
         });
         neighbors.max_by_key(|&neighbor| {
             let rank = self.nodes[slot].get_rank(&self.nodes[neighbor]);
-            (self.can_lose_neighbor(neighbor, slot, usize::MAX), rank)
+            (
+                !self.nodes[neighbor].is_symmetric(),
+                self.can_lose_neighbor(neighbor, slot, usize::MAX),
+                rank,
+            )
         })
     }
 
@@ -375,28 +459,25 @@ impl NeighborGraph {
                 && node.supplier_count > min_count)
     }
 
-    /// Divides the member's quota over its edges, in proportion to its neighbors' uplinks. The edges
-    /// that it has reported do not count toward the total, so the others can supply it.
+    /// Divides the member's quota over its edges, in proportion to their weights.
     fn update_quotas(&mut self, now: Time, slot: Slot) {
         let total_weight = self.sum_quota_weights(now, slot);
+        let has_reports = self.nodes[slot].has_reported(now);
         for index in 0..self.nodes[slot].edges.len() {
-            let neighbor = self.nodes[slot].edges[index].neighbor;
-            let percent = self.nodes[neighbor].profile.compute_quota(total_weight);
-            let edge = &mut self.nodes[slot].edges[index];
-            // The smallest quota still allows probes.
-            let percent = if edge.is_reported(now) {
-                percent.min(1)
-            } else {
-                percent
-            };
-            let current = &mut edge.quota_percent;
+            let edge = &self.nodes[slot].edges[index];
+            let neighbor = edge.neighbor;
+            let percent = self.nodes[neighbor]
+                .profile
+                .compute_quota(self.get_edge_weight(now, slot, edge), total_weight);
+            let current = &mut self.nodes[slot].edges[index].quota_percent;
             if f64::from(percent.max(*current))
                 > f64::from(percent.min(*current)) * QUOTA_TOLERANCE + 1.0
             {
+                let is_urgent = has_reports && percent > MIN_URGENT_QUOTA_PERCENT.max(*current);
                 *current = percent;
                 self.changes.push(EdgeChange {
                     ends: [slot, neighbor],
-                    is_urgent: false,
+                    is_urgent,
                 });
             }
         }
@@ -404,27 +485,50 @@ impl NeighborGraph {
 
     fn sum_quota_weights(&self, now: Time, slot: Slot) -> f64 {
         (self.nodes[slot].edges.iter())
-            .filter(|edge| !edge.is_reported(now))
-            .map(|edge| self.nodes[edge.neighbor].profile)
-            .filter(|profile| !profile.is_silent)
-            .map(NodeProfile::get_quota_weight)
+            .filter(|edge| !self.nodes[edge.neighbor].profile.is_silent)
+            .map(|edge| self.get_edge_weight(now, slot, edge))
             .sum()
+    }
+
+    fn get_edge_weight(&self, now: Time, slot: Slot, edge: &Edge) -> f64 {
+        let weight = self.nodes[edge.neighbor].profile.get_quota_weight();
+        if edge.is_reported(now) {
+            weight * REPORTED_WEIGHT_RATIO
+        } else if self.nodes[slot].has_reported(now) && edge.created_at > now - TRIAL_DURATION {
+            weight * TRIAL_WEIGHT_RATIO
+        } else {
+            weight
+        }
+    }
+
+    /// Returns the suppliers of `slot` that it has not reported.
+    fn count_working_suppliers(&self, now: Time, slot: Slot) -> usize {
+        let node = &self.nodes[slot];
+        let is_failed =
+            |edge: &&Edge| edge.is_reported(now) && self.nodes[edge.neighbor].profile.is_supplier();
+        node.supplier_count - node.edges.iter().filter(is_failed).count()
+    }
+
+    fn lacks_suppliers(&self, now: Time, slot: Slot) -> bool {
+        self.count_working_suppliers(now, slot) < self.nodes[slot].get_min_supplier_count()
     }
 
     fn add_edge(&mut self, now: Time, created_at: Time, slot: Slot, neighbor: Slot) {
         for (end, neighbor) in [(slot, neighbor), (neighbor, slot)] {
             let profile = self.nodes[neighbor].profile;
-            let quota_percent = profile
-                .compute_quota(self.sum_quota_weights(now, end) + profile.get_quota_weight());
+            let mut edge = Edge {
+                neighbor,
+                created_at,
+                quota_percent: 0,
+                reported_at: None,
+            };
+            let weight = self.get_edge_weight(now, end, &edge);
+            edge.quota_percent =
+                profile.compute_quota(weight, self.sum_quota_weights(now, end) + weight);
             let node = &mut self.nodes[end];
             node.supplier_count += usize::from(profile.is_supplier());
             node.removals.retain(|(nonce, _)| *nonce != profile.nonce);
-            node.edges.push(Edge {
-                neighbor,
-                created_at,
-                quota_percent,
-                reported_at: None,
-            });
+            node.edges.push(edge);
         }
         self.changes.push(EdgeChange {
             ends: [slot, neighbor],
@@ -486,11 +590,10 @@ impl NodeProfile {
         }
     }
 
-    /// Returns the quota at this member of a neighbor whose own neighbors have `total_weight`.
-    fn compute_quota(self, total_weight: f64) -> u8 {
-        (TOTAL_QUOTA_PERCENT * self.get_quota_weight()
-            / total_weight.max(MAX_QUOTA_WEIGHT_KBPS.into()))
-        .ceil() as u8
+    /// Returns the quota at this member over an edge with `weight`, of a neighbor whose edges have `total_weight`.
+    fn compute_quota(self, weight: f64, total_weight: f64) -> u8 {
+        let max_share = self.get_quota_weight() / f64::from(MAX_QUOTA_WEIGHT_KBPS);
+        (TOTAL_QUOTA_PERCENT * max_share.min(weight / total_weight.max(1.0))).ceil() as u8
     }
 }
 
@@ -502,6 +605,7 @@ impl Node {
             supplier_count: 0,
             removals: Vec::new(),
             is_restricted: false,
+            reported_at: None,
             is_synchronized: false,
         }
     }
@@ -514,6 +618,14 @@ impl Node {
             ..
         } = self.profile;
         self.is_synchronized && is_ipv6.is_some() && !is_silent && max_degree > 0
+    }
+
+    fn is_symmetric(&self) -> bool {
+        self.profile.nat == NatBehavior::Symmetric
+    }
+
+    fn has_reported(&self, now: Time) -> bool {
+        self.reported_at > Some(now - REPORT_RETENTION)
     }
 
     fn is_full(&self) -> bool {
@@ -540,10 +652,6 @@ impl Node {
 
     fn get_min_supplier_count(&self) -> usize {
         MIN_SUPPLIER_COUNT.min((self.profile.max_degree * 3).div_ceil(4))
-    }
-
-    fn lacks_suppliers(&self) -> bool {
-        self.supplier_count < self.get_min_supplier_count()
     }
 
     /// Returns what the address families and the NATs say of a path between the two.

@@ -1,10 +1,13 @@
 //! Chooses the relays for a block that travels in stripes, from neighbor to neighbor.
 
+use std::time::Duration;
+
 use proofcast_proto::wire::DeliveryMode;
 use proofcast_proto::{STRIPE_SIZE, millis};
 
 use super::block_plan::{
-    BlockPlan, PlanInput, RelayProfile, compute_burst_duration, find_median, find_median_miss_rate,
+    BlockPlan, PlanInput, RelayProfile, TYPICAL_ROUND_TRIP, compute_burst_duration, find_median,
+    find_median_miss_rate,
 };
 use super::neighbor_graph::MIN_SUPPLIER_KBPS;
 use crate::record::RelayState;
@@ -38,11 +41,14 @@ pub fn plan_stripes(input: PlanInput) -> BlockPlan {
     let slice_count = (copy_count * median_degree * BURST_COVERAGE_DIVISOR)
         .div_ceil(member_count)
         .max(1);
+    // A stripe through a member that is much farther away than the others reaches the team late.
+    let round_trips = Vec::from_iter(members.clone().map(|member| member.round_trip));
+    let max_round_trip = find_median(round_trips, Duration::cmp) + TYPICAL_ROUND_TRIP;
     let get_burst_duration = |member: &RelayProfile| {
         compute_burst_duration(
             (STRIPE_SIZE + 1) * member.neighbor_count / slice_count,
             member.uplink_kbps,
-        )
+        ) + member.round_trip.saturating_sub(max_round_trip)
     };
     let burst_budget = millis(input.config.burst_budget_ms.into());
     let is_demoted =

@@ -250,3 +250,33 @@ fn block_gets_no_turns_while_earlier_turns_would_make_it_late() {
     team.dispatch_block(START, &create_block(0, 48, 8));
     assert_eq!(list_chunk_turns(&drain_outputs(&mut team)), []);
 }
+
+#[test]
+fn member_that_claims_a_long_round_trip_gets_no_stripes_and_cannot_postpone_its_judgment() {
+    let mut team = create_team(40);
+    for number in 0..40 {
+        team.create_roster(START, Slot(number), None);
+    }
+    for number in 0..40 {
+        let ping = Ping {
+            uplink_kbps: Some(20_000),
+            mesh_role: proofcast_proto::wire::MeshRole::Partial,
+            round_trip_ms: if number < 8 { 2_000 } else { 30 },
+            ..Ping::default()
+        };
+        team.handle_ping(
+            START,
+            Slot(number),
+            Some(([198, 51, 100, 1], number).into()),
+            &ping,
+        );
+    }
+    for _ in 0..10 {
+        (0..40).for_each(|_| _ = team.visit_next_slot(START, START));
+    }
+    let turns = list_chunk_turns(&send_block(&mut team));
+    assert_eq!(team.turns.plan().mode, DeliveryMode::Stripes);
+    assert!(!turns.is_empty() && turns.iter().all(|(relay, _)| *relay >= 8));
+    let due_at = team.members[Slot(0)].schedule_burst(START, 1, millis(400));
+    assert!(due_at < START + millis(600));
+}

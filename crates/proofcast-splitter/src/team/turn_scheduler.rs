@@ -339,6 +339,9 @@ impl TurnScheduler {
             context.now,
             context.now + context.config.delivery.parameters().play_deadline(),
         ) + send_duration;
+        // A turn that is due after the receipt window would never be judged.
+        let max_round_trip = self.planner.plan().median_round_trip
+            + context.config.delivery.parameters().get_receipt_window() / 4;
         let indices = contents.iter().filter(|content| content.kind() == kind);
         let assignment = Assignment {
             slot,
@@ -346,7 +349,11 @@ impl TurnScheduler {
             kind,
             index_mask: indices.map(|content| 1 << content.number().index()).sum(),
             slice,
-            due_at: member.schedule_burst(self.sent_until, recipient_count * contents.len()),
+            due_at: member.schedule_burst(
+                self.sent_until,
+                recipient_count * contents.len(),
+                max_round_trip,
+            ),
             is_in_grace_period: member.is_in_grace_period(context.now),
         };
         self.tracker

@@ -60,6 +60,10 @@ impl EgressScheduler {
         self.padding_count += self.uplink.poll_calibration(now);
     }
 
+    pub fn restart_calibration(&mut self, now: Time) {
+        self.uplink.restart_calibration(now);
+    }
+
     pub fn handle_sample(&mut self, now: Time, sample: UplinkSample) {
         self.uplink.handle_sample(now, sample);
     }

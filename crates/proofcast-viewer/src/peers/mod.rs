@@ -24,8 +24,11 @@ use crate::messages::{OutgoingSignal, Recipient};
 use crate::sealing::SealedDatagram;
 use peer::{KEEPALIVE_INTERVAL, Peer, SETTLING_TIME};
 
-/// Reaches a team of 500 in half a second with half of a 1 Mb/s uplink.
+/// Reaches a team of 500 in half a second.
 const MAX_HELLOS_PER_TICK: usize = 20;
+
+/// One hello of 70 bytes in every 10 ms takes about half of this.
+const UPLINK_KBPS_PER_HELLO: u32 = 100;
 
 /// The new teammates, by their count among the neighbors, that test whether the NAT is open. Members
 /// behind symmetric NATs can use only such neighbors. With fewer neighbors, the delay would cost too much.
@@ -52,6 +55,7 @@ pub(crate) struct PeerTable {
     mesh_count: usize,
     reachable_mesh_count: usize,
     accepts_bursts: bool,
+    hellos_per_tick: usize,
     /// Whether a teammate has reached the viewer from an address that the viewer had not sent to.
     has_open_nat: bool,
     added_neighbor_count: usize,
@@ -88,6 +92,7 @@ impl PeerTable {
             mesh_count: 0,
             reachable_mesh_count: 0,
             accepts_bursts: true,
+            hellos_per_tick: MAX_HELLOS_PER_TICK,
             has_open_nat: false,
             added_neighbor_count: 0,
             timers: TimerTable::default(),
@@ -141,10 +146,20 @@ impl PeerTable {
         self.neighbor_slots.iter().copied().filter(is_reachable)
     }
 
+    /// Returns the neighbors that have ignored the viewer's last hellos, and are not among its suppliers.
+    pub fn list_silent_neighbors(&self, now: Time) -> impl Iterator<Item = Slot> {
+        self.neighbor_slots.iter().copied().filter(move |slot| {
+            (self.get_peer(*slot)).is_some_and(|peer| !peer.is_confirmed() && peer.is_silent(now))
+        })
+    }
+
     /// Returns the reachable neighbors that the viewer may request media from, with their quotas.
     pub fn list_suppliers(&self) -> impl Iterator<Item = (Slot, EdgeQuotas)> {
         self.list_reachable_neighbors().filter_map(|slot| {
-            let entry = self.get_peer(slot)?.entry();
+            let entry = self
+                .get_peer(slot)
+                .filter(|peer| peer.is_confirmed())?
+                .entry();
             Some((
                 slot,
                 entry
@@ -329,6 +344,12 @@ impl PeerTable {
         self.timers.set_deadline(Timer::Hello, now);
     }
 
+    /// Hellos must leave room for the viewer's requests.
+    pub fn set_uplink(&mut self, uplink_kbps: u32) {
+        self.hellos_per_tick =
+            ((uplink_kbps / UPLINK_KBPS_PER_HELLO) as usize).clamp(1, MAX_HELLOS_PER_TICK);
+    }
+
     /// Tells the mesh whether to send its bursts to the viewer.
     pub fn set_accepts_bursts(&mut self, now: Time, accepts_bursts: bool) {
         if std::mem::replace(&mut self.accepts_bursts, accepts_bursts) != accepts_bursts {
@@ -368,7 +389,7 @@ impl PeerTable {
             let Some(peer) = &mut self.peers[index] else {
                 continue;
             };
-            if now >= peer.next_hello_at() && hellos.len() < MAX_HELLOS_PER_TICK {
+            if now >= peer.next_hello_at() && hellos.len() < self.hellos_per_tick {
                 let slot = Slot(index as u16);
                 if peer.expire_reachability(now) {
                     self.reachable_slots.retain(|reachable| *reachable != slot);

@@ -40,6 +40,8 @@ pub(crate) struct Peer {
     has_challenged_address: bool,
     /// Whether the first hello is held back, to find out whether its own get through the NAT unasked.
     is_nat_test: bool,
+    /// Whether it has become a neighbor after a silence, and nothing has arrived since.
+    is_unconfirmed: bool,
 }
 
 impl Peer {
@@ -54,6 +56,7 @@ impl Peer {
             accepts_bursts: true,
             has_challenged_address: false,
             is_nat_test: false,
+            is_unconfirmed: false,
         }
     }
 
@@ -67,6 +70,15 @@ impl Peer {
 
     pub fn is_reachable(&self) -> bool {
         self.last_received_at.is_some() && !self.entry.is_offline
+    }
+
+    pub fn is_heard_since(&self, time: Time) -> bool {
+        self.last_received_at >= Some(time)
+    }
+
+    /// A teammate of the mesh stays reachable for 32 s of a partition, so a new neighbor must answer first.
+    pub(super) fn is_confirmed(&self) -> bool {
+        self.is_reachable() && !self.is_unconfirmed
     }
 
     pub(super) fn has_spare_downlink(&self) -> bool {
@@ -115,8 +127,12 @@ impl Peer {
 
     /// Replaces the entry with a later one of the same membership.
     pub(super) fn update_entry(&mut self, now: Time, entry: RosterEntry) {
-        if std::mem::replace(&mut self.entry, entry).address != entry.address {
+        let previous = std::mem::replace(&mut self.entry, entry);
+        if previous.address != entry.address {
             self.restart_hellos(now);
+        } else if previous.quotas.is_none() && entry.quotas.is_some() {
+            self.is_unconfirmed = self.last_received_at < Some(now - SETTLING_TIME);
+            self.check_reachability(now);
         }
     }
 
@@ -130,6 +146,7 @@ impl Peer {
 
     /// Returns whether the teammate was unreachable before.
     pub(super) fn record_datagram(&mut self, now: Time) -> bool {
+        self.is_unconfirmed = false;
         self.last_received_at.replace(now).is_none()
     }
 

@@ -20,7 +20,7 @@ use crate::availability::AvailabilityTable;
 use crate::block_buffer::{Block, BlockBuffer};
 use crate::egress::MediaClass;
 use crate::messages::{
-    Arrival, Forgery, OutgoingSignal, PathStatus, PingUrgency, Sender, StreamUpdate,
+    Arrival, Forgery, OutgoingSignal, PathStatus, PingUrgency, Recipient, Sender, StreamUpdate,
 };
 use crate::playback_meter::{PlaybackMeter, Sources};
 use crate::playout::Playout;
@@ -148,6 +148,14 @@ impl MediaPipeline {
     /// Records how long a pong waited in the downlink's queue.
     pub fn record_queue_delay(&mut self, now: Time, delay: Duration) {
         self.requests.record_queue_delay(now, delay, &self.blocks);
+    }
+
+    pub fn discard_queue_samples(&mut self) {
+        self.requests.discard_queue_samples();
+    }
+
+    pub fn set_link_rate(&mut self, link_kbps: u32) {
+        self.relay.set_link_rate(link_kbps);
     }
 
     pub fn take_reply_token(&mut self, now: Time, slot: Slot) -> bool {
@@ -398,6 +406,10 @@ impl MediaPipeline {
                     self.events.push_back(PipelineEvent::FetchRequested(fetch))
                 }
             }
+        }
+        let failed_slots = self.requests.poll_failed_suppliers(view);
+        if !failed_slots.is_empty() {
+            signals.push((Recipient::Splitter, Signal::Unreachable(failed_slots)));
         }
         if self.requests.needs_queue_sample(now) {
             self.events

@@ -31,6 +31,10 @@ const ANNOUNCEMENTS_PER_REQUEST: usize = 4;
 const REPLIES_PER_SECOND: f64 = 400.0;
 const REPLY_BURST: f64 = 600.0;
 
+/// Both are halved for each halving of the uplink below this, or a flood of requests would fill it with
+/// refusals, and the viewer's own requests would be dropped.
+const FULL_REPLY_RATE_KBPS: u32 = 1_600;
+
 /// The size of the replay window for turns; exceeds what one relay gets while a block is retained.
 const MAX_REMEMBERED_TURNS: usize = 512;
 
@@ -41,6 +45,8 @@ pub(crate) struct RelayService {
     /// The datagrams that the uplink carries in `MAX_REPLY_DELAY`.
     reply_capacity: usize,
     reply_budget: FairBudget,
+    /// The power of two by which `reply_budget` is reduced.
+    reply_divisor: u32,
 
     /// The digest and slice of the latest turns, newest first.
     turns: VecDeque<([u8; 32], Slice)>,
@@ -65,6 +71,7 @@ impl RelayService {
             queue: MediaQueue::default(),
             reply_capacity: 0,
             reply_budget: FairBudget::new(REPLIES_PER_SECOND, REPLY_BURST),
+            reply_divisor: 1,
 
             turns: VecDeque::new(),
             turn_count: 0,
@@ -105,6 +112,16 @@ impl RelayService {
         self.reply_capacity = MAX_REPLY_DELAY
             .div_duration_f64(compute_send_duration(CHUNK_WIRE_SIZE, uplink_kbps))
             as usize;
+    }
+
+    /// `link_kbps` ignores the upload limit.
+    pub fn set_link_rate(&mut self, link_kbps: u32) {
+        let divisor = 1 << (FULL_REPLY_RATE_KBPS / link_kbps.max(1)).max(1).ilog2();
+        if std::mem::replace(&mut self.reply_divisor, divisor) != divisor {
+            let divisor = f64::from(divisor);
+            self.reply_budget =
+                FairBudget::new(REPLIES_PER_SECOND / divisor, REPLY_BURST / divisor);
+        }
     }
 
     /// Returns to how many neighbors the uplink can afford to announce a block now.

@@ -140,3 +140,13 @@ fn cached_signature_is_dropped_with_its_block() {
         assert_eq!(drain_media(&mut service, view), [(0, 0)]);
     }
 }
+
+#[test]
+fn refusals_to_a_flood_take_under_a_third_of_a_slow_uplink() {
+    let mut service = RelayService::new(get_stream(), create_key(VIEWER_KEY));
+    service.set_link_rate(256);
+    let reply_count = (0..10_000)
+        .filter(|time_ms| service.take_reply_token(get_time(*time_ms), Slot((time_ms % 8) as u16)))
+        .count();
+    assert!(reply_count * 70 * 8 < 256 * 10_000 / 3, "{reply_count}");
+}

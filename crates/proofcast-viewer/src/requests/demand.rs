@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use proofcast_proto::{BlockId, ConnectionId, ContentSet, Time};
 
+use super::sources::SOURCE_DELAY;
 use crate::availability::AvailabilityTable;
 use crate::block_buffer::{Block, BlockBuffer, MAX_LOOKAHEAD};
 use crate::messages::PathStatus;
@@ -53,6 +54,13 @@ impl RequestView<'_> {
         self.path.is_some_and(|path| path.is_tunneled)
     }
 
+    /// Returns whether the play deadline leaves a block's requests fewer than four round trips.
+    pub(super) fn is_path_long(&self) -> bool {
+        !self.is_tunneled()
+            && (self.get_round_trip() + SOURCE_DELAY) * 4
+                > self.stream.delivery.play_deadline() * 3 / 4
+    }
+
     /// Returns the live blocks, oldest first, and then the backlog of those sealed before
     /// `live_since`. The blocks after the newest known one are included, or a viewer that learns of
     /// blocks only by requesting them would never catch up. A block whose reply would wait in the
@@ -94,6 +102,12 @@ impl RequestView<'_> {
                     ..demand
                 }));
             }
+        }
+        // The manifest takes a round trip, and such a path leaves no time to wait for it.
+        for demand in demands.iter_mut().filter(|_| self.is_path_long()) {
+            let availability = self.availability.get_block(demand.id);
+            demand.is_sealed |= now >= demand.sealed_at
+                && availability.is_some_and(|block| block.first_offered_at().is_some());
         }
         demands.retain(|demand| demand.deadline - now > self.get_round_trip() + queue_delay);
         demands.sort_by_key(|demand| demand.is_backlog);

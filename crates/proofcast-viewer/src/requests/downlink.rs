@@ -143,6 +143,11 @@ impl DownlinkEstimator {
         }
     }
 
+    /// Takes back what was concluded from delays that were not the downlink's.
+    pub fn discard_queue_samples(&mut self) {
+        (self.queue_delay, self.bursts_refused_at) = (None, None);
+    }
+
     pub fn update_rates(&mut self, now: Time, stream_rate: f64) {
         let [previous, current] = self.periods;
         if now - current.started_at < PERIOD {

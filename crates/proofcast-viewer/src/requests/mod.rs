@@ -12,6 +12,7 @@ mod request_budget;
 mod request_table;
 mod selection;
 mod sources;
+mod supplier_reporter;
 
 use std::time::Duration;
 
@@ -38,6 +39,7 @@ use request_table::{Request, RequestTable};
 use selection::Selector;
 pub(crate) use sources::Source;
 use sources::{CHUNKS_PER_REQUEST, SOURCE_DELAY, SourceTable};
+use supplier_reporter::SupplierReporter;
 
 /// The queue that the window allows on a full downlink. Home routers hold at least this much.
 const TARGET_QUEUE_DELAY: Duration = millis(70);
@@ -55,6 +57,9 @@ const POLLED_NEIGHBOR_COUNT: usize = 8;
 /// Media connections stay open for this long after the deadline of a block that no fetch was free for.
 const CACHE_OVERFLOW_TIMEOUT: Duration = millis(10_000);
 
+/// A reply that misses its timeout by more does not count in favor of keeping its neighbor.
+const MAX_USEFUL_DELAY: Duration = millis(500);
+
 /// Decides what to request, when, and from which source.
 pub(crate) struct RequestScheduler {
     is_enabled: bool,
@@ -64,6 +69,7 @@ pub(crate) struct RequestScheduler {
     requests: RequestTable,
     downlink: DownlinkEstimator,
     policies: PolicySelector,
+    supplier_reporter: SupplierReporter,
     /// As of the last poll.
     has_late_block: bool,
 
@@ -92,6 +98,7 @@ impl RequestScheduler {
             requests: RequestTable::default(),
             downlink: DownlinkEstimator::new(now),
             policies: PolicySelector::new(has_cache),
+            supplier_reporter: SupplierReporter::default(),
             has_late_block: false,
 
             splitter_budget: RequestBudget::new(now),
@@ -150,6 +157,15 @@ impl RequestScheduler {
             .collect()
     }
 
+    /// Returns the suppliers that the splitter should replace.
+    pub fn poll_failed_suppliers(&mut self, view: StreamView) -> Vec<Slot> {
+        // A full downlink drops the replies of honest suppliers too.
+        match self.downlink.is_congested(view.now) {
+            true => Vec::new(),
+            false => self.supplier_reporter.poll_report(view, &self.sources),
+        }
+    }
+
     /// Returns false while the downlink is too narrow for bursts with their parity.
     pub fn accepts_bursts(&self, now: Time) -> bool {
         self.downlink.accepts_bursts(now)
@@ -164,6 +180,10 @@ impl RequestScheduler {
         self.connection_policy.record_datagram(now);
         self.downlink
             .record_queue_delay(now, delay, blocks.estimate_content_rate());
+    }
+
+    pub fn discard_queue_samples(&mut self) {
+        self.downlink.discard_queue_samples();
     }
 
     /// Discards what is known of the previous teammate in `slot`.
@@ -197,6 +217,11 @@ impl RequestScheduler {
         let request = (sender.zip(self.requests.find_block_mut(id)))
             .and_then(|(sender, block)| block.resolve_contents(sender, content, Some(received_at)));
         self.downlink.record_content(request.is_some());
+        if let Some((request, _)) = request
+            && received_at - request.sent_at < request.timeout + MAX_USEFUL_DELAY
+        {
+            self.sources.record_mut(request.source).record_delivery();
+        }
         if let Some((request, _)) = request.filter(|(request, _)| request.pending.is_empty()) {
             self.complete_request(request, received_at - request.sent_at, Duration::MAX);
         }

@@ -82,7 +82,26 @@ impl PolicySelector {
         } else if mode == Some(DeliveryMode::Direct) {
             burst_delay = Duration::ZERO;
         }
-        let are_bursts_over = now >= demand.sealed_at + burst_delay;
+        // Local seal times include the path from the splitter, but the promised deadline does not.
+        // Without its manifest, a block's deadline also lacks the time in which the block was filled.
+        let lacks_age = view.is_path_long() && !demand.expected.has_manifest();
+        let remaining_time = (demand.deadline - now).saturating_sub(
+            view.get_round_trip() / 2 + delivery.block_interval() * u32::from(lacks_age),
+        );
+        let response_time = view.get_round_trip() + SOURCE_DELAY;
+        let has_time_to_retry = remaining_time > response_time * 2;
+        // On a long path the first request is also the last.
+        let is_last_request =
+            view.is_path_long() && remaining_time < response_time * 2 + SOURCE_DELAY;
+        if view.is_path_long() && !gets_pushes {
+            // A request arrives a round trip after the announcements so far left, so most stripes have spread by then.
+            burst_delay = burst_delay.saturating_sub(view.get_round_trip() / 3);
+        }
+        let are_bursts_over = now >= demand.sealed_at + burst_delay
+            || (view.is_path_long()
+                && demand.is_sealed
+                && remaining_time < response_time + SOURCE_DELAY * 3
+                && now >= demand.sealed_at + burst_delay / 2);
         let is_late = is_late(view, demand) && (are_bursts_over || !gets_pushes);
 
         let fallback = sources.get_record(if self.has_cache {
@@ -100,10 +119,8 @@ impl PolicySelector {
         let lead_time = (fallback.get_timeout(view.get_round_trip()) * 2)
             .max(delivery.play_deadline().mul_f64(lead_ratio));
         // A block can be sealed late, as after a takeover. The team then still gets its time first.
-        let (remaining_time, has_team_had_time) = (
-            demand.deadline - now,
-            now >= demand.sealed_at + burst_delay * 2,
-        );
+        let has_team_had_time =
+            now >= demand.sealed_at + burst_delay * 2 || (is_last_request && are_bursts_over);
         let is_last_resort = demand.is_sealed
             && remaining_time <= lead_time
             && (has_team_had_time || !has_neighbors);
@@ -116,8 +133,6 @@ impl PolicySelector {
             && !(self.has_cache && sources.is_reliable(Source::Cache)))
             || (mode == Some(DeliveryMode::Direct) && are_bursts_over);
         // A large deficit that is late shows a lack of capacity, which redundancy would make worse.
-        // On a long path, however, the first request is also the last.
-        let has_time_to_retry = remaining_time > (view.get_round_trip() + SOURCE_DELAY) * 2;
         let is_deficit_small = demand.count_missing_chunks()
             <= match (is_congested, has_time_to_retry) {
                 (true, _) => 2,
@@ -149,7 +164,7 @@ impl PolicySelector {
                             .is_some_and(|block| block.has_failure()))),
             adds_redundancy: (is_late || demand.precedes_bursts)
                 && has_neighbors
-                && is_deficit_small
+                && (is_deficit_small || (is_last_request && are_bursts_over && !is_congested))
                 && !demand.is_backlog
                 && demand.is_sealed,
         };

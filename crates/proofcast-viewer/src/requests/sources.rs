@@ -22,6 +22,9 @@ const GAIN: f64 = 0.25;
 /// A source below this success ratio is only probed. Two failures in a row take it there.
 const MIN_SUCCESS_RATIO: f64 = 0.6;
 
+/// The two failures that make a source unreliable, and one probe.
+const MIN_REPORTED_FAILURE_COUNT: u32 = 3;
+
 /// The interval between probes of an unreliable source. It doubles each time that the source
 /// relapses, up to 16 s.
 const FIRST_PROBE_INTERVAL: Duration = millis(500);
@@ -49,6 +52,8 @@ pub(super) struct SourceRecord {
     success_ratio: f64,
     refusal_ratio: f64,
     relapse_count: u32,
+    /// The requests that have expired since the source last delivered content of use.
+    failure_count: u32,
     requested_at: Option<Time>,
     /// For the cache: the chunks that one connection delivers in time.
     fetch_size: usize,
@@ -102,6 +107,7 @@ impl Default for SourceRecord {
             success_ratio: 0.9,
             refusal_ratio: 0.0,
             relapse_count: 0,
+            failure_count: 0,
             requested_at: None,
             fetch_size: MAX_BLOCK_CHUNKS,
             quota_usage: QuotaUsage::default(),
@@ -120,6 +126,11 @@ impl SourceRecord {
 
     pub fn is_reliable(&self) -> bool {
         self.success_ratio >= MIN_SUCCESS_RATIO
+    }
+
+    /// Returns whether the source has also failed a probe, so that one burst of loss does not explain it.
+    pub fn has_failed_probe(&self) -> bool {
+        !self.is_reliable() && self.failure_count >= MIN_REPORTED_FAILURE_COUNT
     }
 
     /// Returns whether the source has refused about two requests in a row.
@@ -152,6 +163,11 @@ impl SourceRecord {
         }
     }
 
+    /// Records content that missed at most its timeout, which a queue at either end explains.
+    pub fn record_delivery(&mut self) {
+        self.failure_count = 0;
+    }
+
     /// Records the last content of a request. `max_duration` is what one fetch should take.
     pub fn record_response_time(&mut self, sample: Duration, max_duration: Duration) {
         let blend = |average: Duration, sample: Duration| {
@@ -178,6 +194,7 @@ impl SourceRecord {
         self.success_ratio =
             (self.success_ratio + (delivered_ratio - self.success_ratio) * GAIN).max(0.5);
         self.refusal_ratio *= 1.0 - GAIN;
+        self.failure_count += u32::from(delivered_ratio == 0.0);
         if self.success_ratio > 0.99 {
             self.relapse_count = 0;
         } else if was_reliable && !self.is_reliable() {

@@ -326,3 +326,28 @@ fn viewer_without_udp_asks_the_splitter_for_a_block_that_the_cache_delays() {
         "{request_age_ms:?}"
     );
 }
+
+#[test]
+fn suppliers_that_fail_a_probe_are_reported_once_few_are_reliable() {
+    for (failed_count, failure_count, expected_count) in [(4, 3, 0), (10, 2, 0), (10, 3, 10)] {
+        let mut harness = Harness::new(DeliveryMode::Stripes, 12, 0);
+        for slot in (0..failed_count).map(Slot) {
+            let record = harness.scheduler.sources.record_mut(Source::Neighbor(slot));
+            (0..failure_count).for_each(|_| record.record_outcome(0.0));
+        }
+        let counts = [0, 1_000, 2_100].map(|age_ms| {
+            let view = harness.fixture.create_view(SEALED_AT_MS + age_ms);
+            harness.scheduler.poll_failed_suppliers(view).len()
+        });
+        assert_eq!(counts, [expected_count, 0, expected_count]);
+    }
+}
+
+#[test]
+fn viewer_on_a_long_path_asks_twice_and_without_announcements_while_a_reply_is_in_time() {
+    let mut harness = Harness::new(DeliveryMode::Stripes, 20, DATA_COUNT);
+    harness.path.round_trip = millis(800);
+    let requests = harness.poll_requests(100);
+    let chunk_counts = requests.iter().map(|(_, contents)| contents.chunk_count());
+    assert_eq!(chunk_counts.sum::<usize>(), 2 * DATA_COUNT);
+}

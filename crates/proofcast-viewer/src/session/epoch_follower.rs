@@ -11,6 +11,7 @@ use proofcast_proto::{
 };
 
 use super::events::SessionEvent;
+use super::paths::PongResult;
 use crate::api::{ViewerConfig, ViewerEvent};
 use crate::epoch_table::{EpochBoundary, EpochTable};
 use crate::messages::StreamUpdate;
@@ -234,11 +235,16 @@ impl EpochFollower {
     pub fn handle_pong(
         &mut self,
         now: Time,
-        ping_sent_at: Time,
+        result: &PongResult,
         sent_at: Time,
         next_block: BlockId,
     ) -> Option<SessionEvent> {
-        self.epochs.detect_clock_step(sent_at, ping_sent_at);
+        // After a longer route, seal times must again be the times at which blocks can first arrive.
+        let earliest_at = match result.has_route_grown {
+            true => now,
+            false => result.ping_sent_at,
+        };
+        self.epochs.detect_clock_step(sent_at, earliest_at);
         Some(expect_block(
             next_block,
             self.epochs.add_clock_sample(now, sent_at)?,

@@ -38,6 +38,8 @@ pub(crate) enum SessionEvent {
     SplitterChanged,
     /// The NAT has given the viewer another public address.
     AddressChanged,
+    /// The route to the splitter has become longer, and the last samples took that for queues.
+    RouteGrown,
     UplinkSample(UplinkSample),
     /// How long a pong waited in the downlink's queue.
     DownlinkSample(Duration),

@@ -6,6 +6,7 @@ mod epoch_follower;
 mod events;
 mod media_connections;
 mod mtu_probe;
+mod path_delay;
 mod paths;
 mod played_match;
 mod ticket_renewal;
@@ -994,6 +995,9 @@ impl SplitterSession {
         if result.is_path_complete {
             self.connector.close_current();
         }
+        if result.has_route_grown {
+            self.push_event(SessionEvent::RouteGrown);
+        }
         if let Some(sequence) = pong.acknowledged_report {
             self.update_stream(StreamUpdate::PlaybackReportAcknowledged { sequence });
         }
@@ -1001,9 +1005,7 @@ impl SplitterSession {
             if result.is_from_active && !self.is_ahead_of_session() {
                 let (has_started, unsealed_at) = (pong.has_stream_started, result.ping_sent_at);
                 self.update_stream(StreamUpdate::StreamState { has_started });
-                let event =
-                    self.follower
-                        .handle_pong(now, result.ping_sent_at, pong.received_at, block);
+                let event = (self.follower).handle_pong(now, &result, pong.received_at, block);
                 self.push_events(event);
                 self.update_stream(StreamUpdate::BlockUnsealed { block, unsealed_at });
             } else if let Some(notice) = self.follower.create_superseded_notice(block.epoch()) {

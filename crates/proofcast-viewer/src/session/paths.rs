@@ -10,12 +10,13 @@ use proofcast_proto::wire::{
     PlaybackReport, Pong, RECEIPT_INTERVAL, Resume, Signal, Welcome,
 };
 use proofcast_proto::{
-    Acknowledgement, ClockOffset, ControlStreamId, DatagramOutcome, Epoch, MatchNumber, SessionId,
-    StreamId, Time, TimerTable, millis,
+    Acknowledgement, ControlStreamId, DatagramOutcome, Epoch, MatchNumber, SessionId, StreamId,
+    Time, TimerTable, millis,
 };
 
 use super::events::ResumeState;
 use super::mtu_probe::MtuProbe;
+use super::path_delay::{PathDelayEstimator, PingTimes};
 use crate::egress::{Train, UplinkSample};
 use crate::messages::{OutgoingSignal, PathStatus, PingUrgency, Recipient};
 use crate::sealing::{SealedDatagram, seal_datagram};
@@ -71,15 +72,14 @@ pub(crate) struct SplitterPaths {
     timers: TimerTable<Timer>,
     max_burst_delay: Duration,
     ping_interval: Duration,
-    /// The shortest round trip to a splitter.
+    /// The round trip of an empty path to the active splitter.
     round_trip: Option<Duration>,
     /// When the newest manifest arrived.
     manifest_received_at: Time,
     /// The active splitter first, then its predecessors. A search for a successor starts at the end.
     paths: Vec<Path>,
     pending_pings: VecDeque<PendingPing>,
-    uplink_clock: ClockOffset,
-    downlink_clock: ClockOffset,
+    delays: PathDelayEstimator,
     /// When the last tunneled datagram or pong of the active splitter arrived.
     last_received_at: Time,
     is_address_proven: bool,
@@ -123,6 +123,8 @@ pub(crate) struct PongResult {
     /// The pong's one-way delay in excess of that of an empty path.
     pub downlink_delay: Option<Duration>,
     pub has_address_changed: bool,
+    /// Whether the delays of earlier samples have turned out to be a longer route.
+    pub has_route_grown: bool,
     /// Whether the active splitter has proven the address and opened the control stream.
     pub is_path_complete: bool,
 }
@@ -162,8 +164,7 @@ impl SplitterPaths {
             max_burst_delay: millis(welcome.delivery.play_deadline_ms.into()) / 2,
             paths: Vec::new(),
             pending_pings: VecDeque::new(),
-            uplink_clock: ClockOffset::default(),
-            downlink_clock: ClockOffset::default(),
+            delays: PathDelayEstimator::default(),
             last_received_at: now,
             is_address_proven: false,
             datagram_received_at: None,
@@ -208,7 +209,7 @@ impl SplitterPaths {
             // The predecessor may be down during a rebinding, and must not report it on its return.
             self.paths[0].cookie = None;
             self.paths[..=index].rotate_right(1);
-            (self.uplink_clock, self.downlink_clock) = Default::default();
+            self.delays = PathDelayEstimator::default();
         }
         self.paths[0].next_ping_at = now;
         self.report.epoch = epoch;
@@ -471,11 +472,9 @@ impl SplitterPaths {
             .paths
             .iter()
             .position(|path| path.address == ping.address)?;
-        self.round_trip = self
-            .round_trip
-            .into_iter()
-            .chain([now - ping.sent_at])
-            .min();
+        if index == 0 {
+            self.round_trip = (self.round_trip.into_iter().chain([now - ping.sent_at])).min();
+        }
         let is_from_active = index == 0
             && pong
                 .next_block
@@ -487,6 +486,7 @@ impl SplitterPaths {
             uplink_sample: None,
             downlink_delay: None,
             has_address_changed: false,
+            has_route_grown: false,
             is_path_complete: false,
         };
         if is_from_active {
@@ -523,20 +523,27 @@ impl SplitterPaths {
         if index == 0 {
             self.timers.stop_timer(Timer::UdpTimeout);
             self.timers.stop_timer(Timer::TunnelPing);
-            let sent_at = pong.received_at + millis(pong.hold_time_ms.into());
-            self.downlink_clock
-                .detect_step(pong.received_at, ping.sent_at);
-            self.uplink_clock.detect_step(now, pong.received_at);
-            result.downlink_delay = Some(self.downlink_clock.add_sample(sent_at, now));
+            let delays = self.delays.add_sample(PingTimes {
+                ping_sent_at: ping.sent_at,
+                ping_received_at: pong.received_at,
+                pong_sent_at: pong.received_at + millis(pong.hold_time_ms.into()),
+                pong_received_at: now,
+                lost_ping_sent_at: (self.pending_pings.iter())
+                    .find(|other| other.address == ping.address && other.sent_at < ping.sent_at)
+                    .map(|other| other.sent_at),
+            });
+            self.round_trip = Some(delays.round_trip);
+            result.has_route_grown = delays.has_route_grown;
+            result.downlink_delay = Some(delays.downlink);
             result.uplink_sample = Some(UplinkSample {
-                queue_delay: self.uplink_clock.add_sample(ping.sent_at, pong.received_at),
+                queue_delay: delays.uplink,
                 train: ping.train,
                 ping_interval: self.ping_interval,
             });
             result.has_address_changed =
                 previous_cookie.is_some_and(|cookie| cookie != pong.cookie);
             if result.has_address_changed {
-                (self.uplink_clock, self.downlink_clock) = Default::default();
+                self.delays = PathDelayEstimator::default();
                 self.mtu.schedule_probe(now);
                 // A standby that is down now must not report the same rebinding when it takes over.
                 self.paths[1..]

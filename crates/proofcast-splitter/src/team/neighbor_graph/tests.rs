@@ -211,3 +211,48 @@ fn member_keeps_the_unreachable_neighbors_that_its_nat_has_no_room_to_replace() 
     assert!(node.edges.len() >= 12, "{} edges", node.edges.len());
     assert!(node.edges.len() + node.removals.len() <= 50);
 }
+
+fn sum_quotas(harness: &Harness, slot: Slot, neighbors: &[Slot]) -> u32 {
+    let quotas =
+        (neighbors.iter()).filter_map(|neighbor| harness.graph.get_quotas(slot, *neighbor));
+    quotas
+        .map(|quotas| u32::from(quotas.download_percent))
+        .sum()
+}
+
+#[test]
+fn member_may_request_the_stream_from_what_remains_whatever_it_reports() {
+    for working_count in [0, 1, 3] {
+        let (mut harness, slot) = (Harness::new(17, 30, |_| 10_000), Slot(0));
+        let neighbors = Vec::from_iter(harness.get_neighbors(slot));
+        let (working, failed) = neighbors.split_at(working_count);
+        for neighbor in failed {
+            (harness.graph).handle_unreachable(harness.now, slot, *neighbor);
+        }
+        let remaining = if working.is_empty() { failed } else { working };
+        let percent = sum_quotas(&harness, slot, remaining);
+        assert!(percent >= 150, "{working_count} working: {percent}%");
+    }
+}
+
+#[test]
+fn symmetric_nat_spends_few_nat_entries_on_paths_that_may_fail() {
+    let (mut harness, slot) = (Harness::new(100, 30, |_| 10_000), Slot(100));
+    let profile = NodeProfile {
+        max_degree: 16,
+        nat: NatBehavior::Symmetric,
+        nonce: 1,
+        ..harness.graph.nodes[Slot(0)].profile
+    };
+    harness.graph.set_profile(harness.now, slot, profile);
+    harness.graph.synchronize_member(harness.now, slot, &[]);
+    for _ in 0..10 {
+        harness.run_rounds(2);
+        for neighbor in harness.get_neighbors(slot) {
+            (harness.graph).handle_unreachable(harness.now, slot, neighbor);
+            (harness.graph).handle_unreachable(harness.now, neighbor, slot);
+        }
+    }
+    let entry_count = harness.graph.nodes[slot].count_nat_entries();
+    assert!(entry_count >= 12, "{entry_count} entries are left");
+}

@@ -37,6 +37,15 @@ const SAMPLE_TIMEOUT: Duration = millis(1_200);
 /// The datagram counts of the padding trains. Calibration ends with the first conclusive train.
 const CALIBRATION_TRAINS: [usize; 3] = [8, 32, 96];
 
+/// Replaces the first train on a slow uplink, whose queue of 300 ms at 256 kb/s holds under 8 datagrams.
+const SHORT_TRAIN: usize = 2;
+
+/// The first train takes 150 ms at this rate.
+const MAX_SLOW_RATE_KBPS: u32 = 600;
+
+/// The splitter makes no member below this rate a supplier, so a lower limit needs no measurement first.
+const MIN_SUPPLIER_KBPS: u32 = 1_500;
+
 /// A padding train that occupies the link for this long measures its rate despite jitter.
 const CONCLUSIVE_DURATION: Duration = millis(40);
 
@@ -56,6 +65,8 @@ pub(crate) struct UplinkEstimator {
     timers: TimerTable<Timer>,
     calibration_index: usize,
     is_calibrating: bool,
+    /// Whether the next or current padding train is `SHORT_TRAIN`.
+    uses_short_train: bool,
     is_calibration_unanswered: bool,
     last_calibration_kbps: u32,
     /// The higher of the last two calibrations.
@@ -110,13 +121,14 @@ impl UplinkEstimator {
         Self {
             max_rate_kbps,
             rate_kbps: INITIAL_UPLINK_KBPS.min(max_rate_kbps),
-            capacity_kbps: (max_rate_kbps == 0).then_some(0),
+            capacity_kbps: (max_rate_kbps < MIN_SUPPLIER_KBPS).then_some(max_rate_kbps),
             pacer: Pacer::new(),
             train: None,
             is_sample_unanswered: false,
             timers,
             calibration_index: 0,
             is_calibrating: false,
+            uses_short_train: false,
             is_calibration_unanswered: false,
             last_calibration_kbps: 0,
             calibrated_kbps: 0,
@@ -134,6 +146,16 @@ impl UplinkEstimator {
 
     pub fn estimate_capacity_kbps(&self) -> u32 {
         self.capacity_kbps.unwrap_or(self.rate_kbps)
+    }
+
+    /// The rate that signals share. An upload limit bounds only the media.
+    pub fn estimate_link_kbps(&self) -> u32 {
+        match self.estimate_capacity_kbps() {
+            capacity_kbps if capacity_kbps >= self.max_rate_kbps => {
+                capacity_kbps.max(INITIAL_UPLINK_KBPS)
+            }
+            capacity_kbps => capacity_kbps,
+        }
     }
 
     pub fn get_calibration_deadline(&self) -> Option<Time> {
@@ -177,7 +199,7 @@ impl UplinkEstimator {
     pub fn is_train_full(&self, now: Time) -> bool {
         self.train.is_some_and(|train| {
             if train.is_calibration {
-                train.byte_count >= CALIBRATION_TRAINS[self.calibration_index] * CHUNK_WIRE_SIZE
+                train.byte_count >= self.get_train_length() * CHUNK_WIRE_SIZE
             } else {
                 train.paced_duration >= MAX_TRAIN_DURATION && self.is_sample_due(now, &train)
             }
@@ -201,6 +223,14 @@ impl UplinkEstimator {
             ended_at: now,
             ..train
         })
+    }
+
+    /// Measures again at once, because the last samples included a delay that was not the uplink's.
+    pub fn restart_calibration(&mut self, now: Time) {
+        self.idle_delay = Duration::ZERO;
+        if self.get_calibration_deadline().is_some() && !self.is_calibration_unanswered {
+            (self.timers).set_deadline(Timer::Calibration, now - SAMPLE_TIMEOUT);
+        }
     }
 
     /// Returns the length of the padding train to send now, or 0.
@@ -231,11 +261,21 @@ impl UplinkEstimator {
         if std::mem::replace(&mut self.is_calibration_unanswered, true) {
             // The last ping was lost. If the queue is always full, the minimum rate is too high.
             self.calibrated_kbps /= 2;
-            self.calibration_index = 0;
+            (self.calibration_index, self.uses_short_train) = (0, true);
+            if self.capacity_kbps.is_none() {
+                self.rate_kbps = (self.rate_kbps / 4).max(self.get_min_rate());
+            }
             self.timers
                 .set_deadline(Timer::Calibration, now + SAMPLE_TIMEOUT * 2);
         }
-        CALIBRATION_TRAINS[self.calibration_index]
+        self.get_train_length()
+    }
+
+    fn get_train_length(&self) -> usize {
+        match self.uses_short_train {
+            true => SHORT_TRAIN,
+            false => CALIBRATION_TRAINS[self.calibration_index],
+        }
     }
 
     pub fn handle_sample(&mut self, now: Time, sample: UplinkSample) {
@@ -291,6 +331,18 @@ impl UplinkEstimator {
 
     fn handle_calibration(&mut self, now: Time, byte_count: usize, duration: Duration) {
         self.is_calibration_unanswered = false;
+        if std::mem::take(&mut self.uses_short_train) {
+            // The padded ping is a third of this train.
+            let measured_kbps = self.compute_rate(
+                byte_count + CHUNK_WIRE_SIZE,
+                duration.max(MIN_TRAIN_DURATION / 2),
+            );
+            if measured_kbps < MAX_SLOW_RATE_KBPS {
+                return self.finish_calibration(now, measured_kbps);
+            }
+            self.inconclusive_kbps = Some(measured_kbps);
+            return self.timers.set_deadline(Timer::Calibration, now);
+        }
         if duration < CONCLUSIVE_DURATION && self.calibration_index + 1 < CALIBRATION_TRAINS.len() {
             self.inconclusive_kbps =
                 Some(self.compute_rate(byte_count, duration.max(MIN_TRAIN_DURATION / 2)));
@@ -313,6 +365,7 @@ impl UplinkEstimator {
         let previous_kbps = std::mem::replace(&mut self.last_calibration_kbps, measured_kbps);
         self.calibrated_kbps = measured_kbps.max(previous_kbps);
         self.rate_kbps = self.calibrated_kbps;
+        self.uses_short_train = self.calibrated_kbps < MAX_SLOW_RATE_KBPS;
         self.capacity_kbps = Some(self.calibrated_kbps);
         let is_longest_train =
             std::mem::take(&mut self.calibration_index) + 1 == CALIBRATION_TRAINS.len();

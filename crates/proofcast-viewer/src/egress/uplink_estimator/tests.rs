@@ -136,3 +136,33 @@ fn shorter_train_counts_when_the_longer_one_overflows_the_queue() {
     );
     assert_within_10_percent(model.estimator.capacity_kbps(), 8_000);
 }
+
+#[test]
+fn uplink_whose_queue_drops_the_first_train_is_measured_with_a_shorter_one() {
+    let mut model = LinkModel {
+        estimator: UplinkEstimator::new(Time::ZERO, None),
+        link_kbps: 256,
+        now: Time::ZERO,
+    };
+    while model.now < Time::ZERO + millis(2_000) {
+        model.now = model.now + millis(20);
+        match model.estimator.poll_calibration(model.now) {
+            0 => {}
+            // A queue of 300 ms holds 6 datagrams.
+            chunk_count @ ..=6 => model.measure_train(chunk_count),
+            chunk_count => _ = model.send_train(chunk_count),
+        }
+    }
+    assert!(
+        model
+            .estimator
+            .capacity_kbps()
+            .is_some_and(|capacity_kbps| capacity_kbps < 400)
+    );
+}
+
+#[test]
+fn low_upload_limit_is_reported_before_any_calibration() {
+    let estimator = UplinkEstimator::new(Time::ZERO, Some(50));
+    assert_eq!(estimator.capacity_kbps(), Some(50));
+}
