@@ -19,7 +19,7 @@ In a datagram, damage also passes if the sender lost the next header too. Holdin
 
 ## Test
 
-`damaged_packet_at_the_end_of_a_read_or_datagram_is_dropped` and `damaged_packet_at_the_end_of_a_file_read_is_dropped`. `damaged_packet_before_a_pause_is_dropped` is expected to fail.
+`damaged_packet_at_the_end_of_a_read_or_datagram_is_dropped` and `damaged_packet_at_the_end_of_a_file_read_is_dropped`. `damaged_packet_before_a_pause_is_dropped` and `damaged_last_packet_of_a_datagram_is_dropped_if_the_next_header_is_lost_too` are expected to fail.
 
 ## Cost
 

@@ -16,7 +16,6 @@ The overlap is dropped if exactly one shift reaches the end of the history.
 One shift for a whole overlap failed the test, because an overlap can span several earlier responses. The search now starts again where its shifts end.
 
 In a still picture or in padding, an overlap and its absence give the same bytes. A replay of over 10 s in real time is a byte-exact loop, which must pass.
-An origin that also regroups its audio frames has no common anchors; that would need a comparison of elementary streams, which was not built.
 
 ## Test
 
@@ -26,7 +25,23 @@ An origin that also regroups its audio frames has no common anchors; that would 
 
 200 KiB of history.
 
-## Regression: a restarted loop (open)
+## Regression: a restarted loop
 
-A model tester found that a restarted encoder with a looping clip is held for up to 10 s, then dropped as an overlap (`http_restart_of_looping_clip_stalls`, an expected failure).
-Only the arrival rate tells the two apart, and the filter does not measure it. The search stays, because without it an origin that restarts its timestamps repeats frames at every reconnect.
+A model tester found that a restarted encoder with a looping clip was held for up to 10 s, then dropped as an overlap (`http_restart_of_looping_clip_stalls`).
+Only the arrival rate tells the two apart: a buffer gains on real time, and live output does not.
+
+A response with restarted timestamps is now released after a second in which it ran at under 1.1 times real time, if its mean is under 1.5.
+An untested earlier attempt had the mean alone, which repeats the overlap of an origin on a link of 1.25 streams. The interval alone would do so after a stall in the overlap.
+
+Test: `restarted_timestamps_are_live_output_only_at_the_rate_of_real_time`. Cost: such a restart pauses for 1 s, or 2 s with an initial burst of 0.5 s.
+A restart in the clip's first pass repeats the timestamps too. It equals an origin that replays its buffer slowly, and is dropped as documented.
+
+## Regrouped audio
+
+An origin that multiplexes each response anew begins its audio PES packets at other frames. The first such packet ended the comparison, so the whole overlap was repeated, with its video.
+
+The history now has the latest bytes of each audio stream. A PID whose unknown anchor begins with such bytes is regrouped: the video alone decides, and the audio continues with the first packet that has a later timestamp than the last relayed one.
+Ignoring every unknown audio anchor was rejected on paper, because a restarted encoder with a still picture would lose its new audio.
+
+Test: `origin_that_regroups_its_audio_has_exact_video_and_an_error_under_one_audio_packet`. Cost: up to 1 MiB for each audio stream.
+An exact cut would rewrite a packet, which no input does. `origin_that_regroups_its_audio_repeats_no_audio_frame` is expected to fail.

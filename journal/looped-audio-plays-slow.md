@@ -12,7 +12,7 @@ For audio with steps over 100 ms, the step across a discontinuity is at most the
 
 ## Failed attempts and what remains
 
-The 0.99 for video without a PCR was not measured again. A file does not state the duration of its last frame, so a seam stays an estimate.
+The 0.99 for video without a PCR does not reproduce: in `repeated_clip_without_a_pcr_stays_in_real_time`, ten loops of the demo clip take 80 s within 0.1 s. A file does not state the duration of its last frame, so a seam stays an estimate.
 
 ## Test
 

@@ -21,4 +21,9 @@ libsrt does not deliver or count the packets behind a gap that was still open at
 
 ## Cost
 
-Up to 500 wakeups a second and 2 ms of delay. A caller reconnects only after the drain.
+Up to 500 wakeups a second and 2 ms of delay.
+
+## Regression: a caller froze after an encoder restart
+
+A model tester measured 2.6 s without media at a latency of 2 s, and 0.7 s on commit 2dee207. The caller reconnected only after the drain, and the new connection then held its media for the latency again.
+It now connects while a thread drains the old connection, and forwards the new one afterwards. The test is `caller_reconnects_while_it_drains_the_previous_connection`.

@@ -5,8 +5,11 @@ Known from the designs of [start points](media-framing-and-start-points.md#an-ou
 ## WRONG-8
 
 A viewer that misses every PAT for 3 s began in mid-GOP. With a startup header that no longer happens, which `startup_header_prevents_a_start_in_mid_gop_when_every_pat_is_lost` shows.
-A viewer that joined before the feed has no tables in its header. Its input then equals that of `stream_without_tables_is_released_whole_after_3_seconds`, which must be output, so the viewer alone cannot fix it.
-Sending the header again at kickoff would; that change of the protocol was not built. `viewer_without_a_startup_header_awaits_a_keyframe_when_every_pat_is_lost` is expected to fail.
+A viewer that joined before the feed has no tables in its header. We first concluded that its input equals a stream without tables, and that only a change of the protocol could help.
+But a viewer misses a PAT only with the packets around it, and their continuity counters show that. The 3 s now count from the last such loss, up to 12 s (`viewer_without_a_startup_header_awaits_a_keyframe_while_losses_hide_the_tables`).
+The cost: a stream that has losses and no tables starts after up to 12 s.
+
+If no counter shows a loss in those 3 s, the input does equal that of `stream_without_tables_is_released_whole_after_3_seconds`. `viewer_without_a_startup_header_awaits_a_keyframe_when_every_pat_is_lost` is expected to fail.
 
 A stream without tables is not valid MPEG-TS, and loses its start to the same wait. A GOP over 4 MiB makes a late player wait for the next keyframe. Neither outputs a wrong byte.
 

@@ -25,7 +25,7 @@ A duplicate still passes if it cannot be told from legal data: one packet of eac
 
 ## Test
 
-`tests/streams/duplicates.rs`: 300 seeds each for duplicates, repetitive feeds and loops.
+`tests/streams/duplicates.rs`: 300 seeds each for duplicates, repetitive feeds and loops. `duplicate_of_a_datagram_with_one_packet_is_removed` is expected to fail.
 
 ## Cost
 

@@ -86,6 +86,13 @@ impl DatagramFramer {
         }
     }
 
+    /// Call it before [`Self::push`] of `next`, while `held` is the latest datagram that waits on another path.
+    pub fn expect_gap_repair(&mut self, held: &[u8], next: &[u8]) {
+        if let Some((held, next)) = RtpDatagram::parse(held).zip(RtpDatagram::parse(next)) {
+            self.reorder_buffer.expect_gap_repair(&held, &next);
+        }
+    }
+
     /// Returns the count of RTP datagrams that did not arrive in time, and resets it.
     pub fn take_lost_datagram_count(&mut self) -> usize {
         self.reorder_buffer.take_lost_count()

@@ -5,11 +5,14 @@
 //! still picture. Only their payloads are compared, so the origin may renumber the continuity counters,
 //! insert tables and interleave the streams differently. If it does not, the result is its stream
 //! byte for byte. An origin may also restart its timestamps, if only one shift explains the anchors.
+//! If it regroups its audio frames, the video decides, and the audio is cut by its timestamps.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 
+use crate::audio_history::AudioHistory;
 use crate::fingerprint::compute_fingerprint;
 use crate::packet::{PACKET_SIZE, Packet, split_packets};
 use crate::pes::PesHeader;
@@ -23,6 +26,14 @@ const MAX_TAIL_PACKET_COUNT: usize = 8192;
 /// The longest overlap: 33 s at 8 Mb/s.
 const MAX_HELD_SIZE: usize = 32 * 1024 * 1024;
 
+/// The rate of a response with restarted timestamps is measured over intervals of at least this length.
+const RATE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Live output stays below these multiples of real time: in one interval, and on average with its
+/// first burst. An origin's buffer exceeds the second also if it stalls for an interval.
+const MAX_LIVE_INTERVAL_RATE: f64 = 1.1;
+const MAX_LIVE_MEAN_RATE: f64 = 1.5;
+
 /// A summary of the packets that an input has passed on.
 #[derive(Clone, Debug, Default)]
 pub struct FeedHistory {
@@ -34,6 +45,7 @@ pub struct FeedHistory {
     stream_ends: BTreeMap<u16, StreamEnd>,
     /// The PID and fingerprint of each whole packet after the latest anchor.
     tail: VecDeque<(u16, u64)>,
+    audio: AudioHistory,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -47,6 +59,7 @@ impl FeedHistory {
     pub fn record_packets(&mut self, packets: &[u8]) {
         for packet in split_packets(packets) {
             let pid = packet.pid();
+            self.audio.record_packet(packet);
             if is_anchor(packet) {
                 let fingerprint = identify_anchor(packet);
                 push_bounded(&mut self.anchors, fingerprint, MAX_ANCHOR_COUNT);
@@ -113,6 +126,13 @@ impl FeedHistory {
         self.anchors.contains(&self.resolve_anchor(anchor))
     }
 
+    /// Returns whether `anchor` has recorded audio, at which no PES packet of its size began.
+    fn is_regrouped(&self, anchor: Packet<'_>) -> bool {
+        !self.contains_anchor(anchor)
+            && self.list_shifts(anchor).all(|shift| shift == 0)
+            && self.audio.contains_content(anchor)
+    }
+
     fn is_latest_anchor(&self, anchor: Packet<'_>) -> bool {
         self.anchors.back() == Some(&self.resolve_anchor(anchor))
     }
@@ -162,6 +182,8 @@ struct Comparison {
     has_repeated_anchor: bool,
     /// The PIDs whose last anchor has been repeated.
     completed_pids: BTreeSet<u16>,
+    /// The PIDs whose audio is divided into other PES packets than in the history.
+    regrouped_pids: BTreeSet<u16>,
     shift_search: Option<ShiftSearch>,
 }
 
@@ -172,6 +194,12 @@ struct ShiftSearch {
     fingerprints: HashMap<(u64, u64), u64>,
     /// The shifts under which each anchor so far is a repeat.
     shifts: Vec<u64>,
+    /// The PID and decoding time of the first anchor.
+    start: Option<(u16, u64)>,
+    /// The media time from `start` to the latest anchor of its PID.
+    held_duration: Duration,
+    /// The elapsed time and `held_duration` at the start of the current [`RATE_INTERVAL`].
+    interval_start: Option<(Duration, Duration)>,
 }
 
 /// How many more packets of each PID are repeats.
@@ -181,6 +209,7 @@ struct SkipCounts {
     streams: BTreeMap<u16, Option<usize>>,
     /// All other PIDs. `None` skips everything before the history's latest anchor.
     others: Option<BTreeMap<u16, usize>>,
+    regrouped_pids: BTreeSet<u16>,
 }
 
 impl OverlapFilter {
@@ -207,12 +236,37 @@ impl OverlapFilter {
         match is_overlap {
             Some(true) => {
                 let held_packets = std::mem::take(&mut comparison.held_packets);
-                self.state = FilterState::Skipping(SkipCounts::default());
+                self.state = FilterState::Skipping(SkipCounts {
+                    regrouped_pids: std::mem::take(&mut comparison.regrouped_pids),
+                    ..SkipCounts::default()
+                });
                 self.push(held_packets.into())
             }
             None if comparison.held_packets.len() < MAX_HELD_SIZE => Bytes::new(),
             _ => self.release_held_packets(),
         }
+    }
+
+    /// Returns whether the held packets have restarted timestamps and arrive in real time. They are then
+    /// a restarted encoder's output and no origin's buffer. Call it after each [`Self::push`], with the
+    /// time since the first.
+    pub fn detect_live_output(&mut self, elapsed: Duration) -> bool {
+        let FilterState::Comparing(Comparison {
+            shift_search: Some(search),
+            ..
+        }) = &mut self.state
+        else {
+            return false;
+        };
+        let sample = (elapsed, search.held_duration);
+        let (start_elapsed, start_duration) = *search.interval_start.get_or_insert(sample);
+        if elapsed - start_elapsed < RATE_INTERVAL {
+            return false;
+        }
+        search.interval_start = Some(sample);
+        search.held_duration < elapsed.mul_f64(MAX_LIVE_MEAN_RATE)
+            && search.held_duration.saturating_sub(start_duration)
+                < (elapsed - start_elapsed).mul_f64(MAX_LIVE_INTERVAL_RATE)
     }
 
     /// Ends an undecided comparison, and treats the response as new.
@@ -237,13 +291,21 @@ impl OverlapFilter {
 impl Comparison {
     /// Returns whether the response overlaps the history, if `anchor` decides that.
     fn compare_anchor(&mut self, anchor: Packet<'_>, history: &mut FeedHistory) -> Option<bool> {
+        if self.regrouped_pids.contains(&anchor.pid()) || history.is_regrouped(anchor) {
+            self.regrouped_pids.insert(anchor.pid());
+            return None;
+        }
         if self.shift_search.is_some()
             || !(self.has_repeated_anchor || history.contains_anchor(anchor))
         {
             let search = self
                 .shift_search
                 .get_or_insert_with(|| ShiftSearch::new(anchor, history));
-            return search.compare_anchor(anchor, history);
+            let last_anchor = match self.regrouped_pids.is_empty() {
+                true => history.anchors.back().copied(),
+                false => (history.stream_ends.get(&anchor.pid())).map(|end| end.last_anchor),
+            };
+            return search.compare_anchor(anchor, last_anchor, history);
         }
         if !history.contains_anchor(anchor) {
             return Some(self.completed_pids.contains(&anchor.pid()));
@@ -265,15 +327,27 @@ impl ShiftSearch {
         Self {
             fingerprints: history.timed_anchors.iter().copied().collect(),
             shifts: shifts.collect(),
+            start: None,
+            held_duration: Duration::ZERO,
+            interval_start: None,
         }
     }
 
-    /// Decides when a shift reaches the end of the history. In a still picture, several remain then.
-    fn compare_anchor(&mut self, anchor: Packet<'_>, history: &mut FeedHistory) -> Option<bool> {
+    /// Decides when a shift reaches `last_anchor`. In a still picture, several remain then.
+    fn compare_anchor(
+        &mut self,
+        anchor: Packet<'_>,
+        last_anchor: Option<u64>,
+        history: &mut FeedHistory,
+    ) -> Option<bool> {
         let Some((content, ticks)) = split_anchor(anchor).filter(|_| !self.shifts.is_empty())
         else {
             return Some(false);
         };
+        let (start_pid, start_ticks) = *self.start.get_or_insert((anchor.pid(), ticks));
+        if anchor.pid() == start_pid {
+            self.held_duration = Duration::from_millis(ticks.saturating_sub(start_ticks) / 90);
+        }
         let find_original =
             |shift: u64| self.fingerprints.get(&(content, ticks.wrapping_add(shift)));
         self.shifts.retain(|&shift| find_original(shift).is_some());
@@ -284,7 +358,7 @@ impl ShiftSearch {
         if !self
             .shifts
             .iter()
-            .any(|&shift| find_original(shift) == history.anchors.back())
+            .any(|&shift| find_original(shift) == last_anchor.as_ref())
         {
             return self.shifts.is_empty().then_some(false);
         }
@@ -309,6 +383,11 @@ impl SkipCounts {
 
     fn handle_anchor(&mut self, anchor: Packet<'_>, history: &FeedHistory) {
         let count = self.streams.entry(anchor.pid()).or_default();
+        if self.regrouped_pids.contains(&anchor.pid()) {
+            let shift = history.timestamp_shift.unwrap_or(0);
+            *count = count.or(history.audio.is_later(anchor, shift).then_some(0));
+            return;
+        }
         // Whatever follows the PID's last anchor is new, even if the origin plays a file in a loop.
         let is_new = count.is_some() || !history.contains_anchor(anchor);
         *count = if is_new {

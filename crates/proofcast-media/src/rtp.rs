@@ -24,7 +24,7 @@ const TICKS_PER_SECOND: u64 = 90_000;
 pub enum RtpRelation {
     /// The stream has had the same datagram.
     Duplicate,
-    /// The stream has had other content under its sequence number.
+    /// The stream has had other content under its sequence number, or has distant timestamps around it.
     Conflicting,
     /// The stream has continued without it, or it is the stream's RTCP.
     Obsolete,
@@ -100,6 +100,8 @@ pub(crate) struct ReorderBuffer {
     restart_candidate: Option<HeldDatagram>,
     /// The sequence number, timestamp and arrival time with which the sequence began.
     sequence_start: Option<(u16, u32, Instant)>,
+    /// The timestamp of the last released datagram.
+    released_timestamp: u32,
     /// The content of each released datagram, and the number of each lost one.
     history: FingerprintHistory,
     /// The numbers of both.
@@ -179,7 +181,36 @@ impl ReorderBuffer {
         if relation == RtpRelation::Next {
             self.last_redundant_arrival_time = Some(now);
         }
-        relation
+        match relation {
+            RtpRelation::Missing if !self.has_similar_timestamp(datagram) => {
+                RtpRelation::Conflicting
+            }
+            _ => relation,
+        }
+    }
+
+    /// Awaits the gap before `next` if `held`, the latest datagram from another address, lies in it.
+    /// That address has then stopped where this one continues, which a second sender would not. It
+    /// also confirms the jump.
+    pub(crate) fn expect_gap_repair(&mut self, held: &RtpDatagram<'_>, next: &RtpDatagram<'_>) {
+        let [held_index, next_index] = [held, next].map(|datagram| {
+            usize::from((datagram.sequence_number).wrapping_sub(self.next_sequence_number))
+        });
+        if [held.ssrc, next.ssrc].map(Some) == [self.ssrc; 2]
+            && held_index < next_index
+            && (self.slots.len()..MAX_SLOT_COUNT).contains(&next_index)
+        {
+            self.slots.resize_with(next_index, || None);
+        }
+    }
+
+    /// Each sender selects its first timestamp at random, so another one rarely has those of the stream.
+    fn has_similar_timestamp(&self, datagram: &RtpDatagram<'_>) -> bool {
+        let held_timestamps = self.slots.iter().flatten().map(|held| held.timestamp);
+        (std::iter::once(self.released_timestamp).chain(held_timestamps)).any(|timestamp| {
+            let distance = timestamp.wrapping_sub(datagram.timestamp).cast_signed();
+            u64::from(distance.unsigned_abs()) <= HISTORY_DURATION.as_secs() * TICKS_PER_SECOND
+        })
     }
 
     /// Also notes whether `datagram` shows that the stream has a redundant path.
@@ -289,6 +320,7 @@ impl ReorderBuffer {
         let fingerprint = match self.slots.pop_front().flatten() {
             Some(datagram) => {
                 self.released_payloads.extend(datagram.payload);
+                self.released_timestamp = datagram.timestamp;
                 datagram.fingerprint
             }
             None => {

@@ -14,7 +14,7 @@ use crate::video::{FrameType, ParameterSets, VideoTrack};
 /// The spacing of start points where keyframes define none.
 const FALLBACK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Exceeds the longest time for which [`StartPolicy`] is undecided, which is 3.5 s.
+/// Exceeds the longest time for which [`StartPolicy`] is undecided without losses, which is 3.5 s.
 const MAX_CANDIDATE_AGE: Duration = Duration::from_secs(4);
 
 /// [`MAX_CANDIDATE_AGE`] of video that consists of keyframes at 60 frames/s.

@@ -39,6 +39,10 @@ pub(crate) struct StartPolicy {
     /// Has an entry for each PID that has carried video.
     frame_times: BTreeMap<u16, FrameTimes>,
     expected_kind: Option<StartKind>,
+    /// The latest continuity counter of each PID, until [`FIRST_KEYFRAME_TIMEOUT`].
+    counters: BTreeMap<u16, u8>,
+    /// The stream time of the latest loss that they have shown. It may have included the tables.
+    loss_time: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +91,13 @@ impl StartPolicy {
         {
             self.stream_time += now.saturating_duration_since(previous).min(MAX_COUNTED_GAP);
         }
+        if self.stream_time < FIRST_KEYFRAME_TIMEOUT
+            && let Some(counter) = packet.continuity_counter()
+            && let Some(previous) = self.counters.insert(packet.pid(), counter)
+            && counter.wrapping_sub(previous) & 0x0f > 1
+        {
+            self.loss_time = self.stream_time;
+        }
         // A muxer keeps sending the PCR on a video PID that has no video.
         if !packet.payload().is_empty() {
             self.payload_times.insert(packet.pid(), self.stream_time);
@@ -127,7 +138,8 @@ impl StartPolicy {
     /// Follows the first declared video stream that is present, or else an undeclared one that has
     /// keyframes. Returns `None` while it is too early to tell.
     pub(crate) fn select_kind(&self, tables: &ProgramTables) -> Option<StartKind> {
-        if !tables.is_complete() && self.stream_time < TABLE_TIMEOUT {
+        let table_deadline = (self.loss_time + TABLE_TIMEOUT).min(FIRST_KEYFRAME_TIMEOUT);
+        if !tables.is_complete() && self.stream_time < table_deadline {
             return None;
         }
         for streams in tables.list_video_by_program() {

@@ -144,3 +144,16 @@ fn lost_datagram_in_filler_causes_no_further_loss() {
         );
     }
 }
+
+/// Known issue: MPEG-TS allows a packet to be sent twice in a row, and such a feed must pass unchanged.
+#[test]
+#[should_panic(expected = "a duplicate datagram was passed")]
+fn duplicate_of_a_datagram_with_one_packet_is_removed() {
+    let feed = get_clip_prefix(40);
+    let mut datagrams = Vec::from_iter(feed.chunks(PACKET_SIZE));
+    datagrams.insert(20, datagrams[20]);
+    assert!(
+        frame_datagrams(datagrams, 1) == feed,
+        "a duplicate datagram was passed"
+    );
+}

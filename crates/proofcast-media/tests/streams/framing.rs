@@ -160,7 +160,7 @@ fn damaged_packet_at_the_end_of_a_read_or_datagram_is_dropped() {
     }
 }
 
-/// Known issue: only the next header reveals lost bytes, and a packet does not wait out a pause for it.
+/// Known issue (WRONG-7): only the next header reveals lost bytes, and a packet does not wait out a pause for it.
 #[test]
 #[should_panic(expected = "a damaged packet was passed")]
 fn damaged_packet_before_a_pause_is_dropped() {
@@ -170,4 +170,22 @@ fn damaged_packet_before_a_pause_is_dropped() {
         .push(&[&feed[..DATAGRAM_SIZE - 9], &feed[DATAGRAM_SIZE..][..9]].concat())
         .unwrap();
     assert!(framer.flush().is_empty(), "a damaged packet was passed");
+}
+
+/// Known issue (WRONG-7): with the next header lost too, nothing in the datagram shows the damage.
+#[test]
+#[should_panic(expected = "a damaged packet was passed")]
+fn damaged_last_packet_of_a_datagram_is_dropped_if_the_next_header_is_lost_too() {
+    let feed = get_clip_prefix(50);
+    let offset = 49 * PACKET_SIZE;
+    let damaged = [
+        &feed[offset - DATAGRAM_SIZE..offset - 9],
+        &feed[offset + 4..][..9],
+    ]
+    .concat();
+    let packets = DatagramFramer::default().push(&damaged, Instant::now());
+    assert!(
+        packets.unwrap().len() < DATAGRAM_SIZE,
+        "a damaged packet was passed"
+    );
 }

@@ -1,4 +1,5 @@
 use std::ops::Range;
+use std::time::Duration;
 
 use proofcast_media::{FeedHistory, OverlapFilter, PACKET_SIZE, split_packets};
 
@@ -164,9 +165,99 @@ fn still_picture_with_restarted_timestamps_loses_no_frame() {
     assert_eq!(join_still_responses(40..70), 69);
 }
 
-/// Known issue: in a still picture with restarted timestamps, nothing shows the size of an overlap.
+/// Known issue (WRONG-9): in a still picture with restarted timestamps, nothing shows the size of an overlap.
 #[test]
 #[should_panic(expected = "frames were repeated")]
 fn still_picture_with_restarted_timestamps_repeats_no_frame() {
     assert_eq!(join_still_responses(30..70), 69, "frames were repeated");
+}
+
+#[test]
+fn restarted_timestamps_are_live_output_only_at_the_rate_of_real_time() {
+    let mut history = FeedHistory::default();
+    history.record_packets(&build_restamped_response(0..250, false));
+    let response = build_restamped_response(50..240, false);
+    // The arrival time of each frame in milliseconds, and the frame at which the response is released.
+    type Case = (fn(u64) -> u64, Option<usize>);
+    let cases: [Case; 5] = [
+        (|index| index * 40, Some(25)),
+        (|index| index.saturating_sub(12) * 40, Some(62)),
+        (|index| index * 32, None),
+        (|index| index / 100 * 1_500, None),
+        (|_| 0, None),
+    ];
+    for (case_index, (get_arrival_ms, expected)) in cases.into_iter().enumerate() {
+        let mut filter = OverlapFilter::new(history.clone());
+        let live_index = (response.chunks(4 * PACKET_SIZE).zip(0..)).position(|(frame, index)| {
+            assert!(filter.push(frame.to_vec().into()).is_empty());
+            filter.detect_live_output(Duration::from_millis(get_arrival_ms(index)))
+        });
+        assert_eq!(live_index, expected, "case {case_index}");
+    }
+}
+
+/// Builds a response with a video and an audio frame for each index, and five audio frames in a PES packet.
+/// Each frame has its index in 184 bytes, except for those that a header displaces.
+fn build_grouped_response(frame_indices: Range<u64>, first_ticks: u64) -> Vec<u8> {
+    let mut response = Vec::new();
+    for (offset, frame_index) in (0..).zip(frame_indices) {
+        let mut video = build_timed_packet(VIDEO_PID, first_ticks + offset * 3600);
+        video[9] = 0xe0;
+        video[20..].fill(frame_index as u8);
+        let mut audio = match offset % 5 {
+            0 => build_timed_packet(AUDIO_PID, first_ticks + offset * 3600),
+            _ => build_packet(AUDIO_PID, false, &[], &[]),
+        };
+        audio[if offset % 5 == 0 { 20 } else { 4 }..].fill(frame_index as u8);
+        response.extend([video, audio].concat());
+    }
+    response
+}
+
+fn list_frame_indices(output: &[u8], pid: u16) -> Vec<u8> {
+    let packets = split_packets(output).filter(|packet| packet.pid() == pid);
+    packets.map(|packet| packet.as_bytes()[100]).collect()
+}
+
+#[test]
+fn origin_that_regroups_its_audio_has_exact_video_and_an_error_under_one_audio_packet() {
+    for (start_index, end_index) in (20..26).flat_map(|start| (60..66).map(move |end| (start, end)))
+    {
+        for first_ticks in [0, start_index * 3600] {
+            let output = join_responses(&[
+                &build_grouped_response(0..end_index, 0),
+                &build_grouped_response(start_index..100, first_ticks),
+            ]);
+            let context = format!("overlap {start_index}..{end_index}, first_ticks {first_ticks}");
+            assert_eq!(
+                list_frame_indices(&output, VIDEO_PID),
+                Vec::from_iter(0..100),
+                "{context}"
+            );
+            let audio_indices = list_frame_indices(&output, AUDIO_PID);
+            let missing_count = (0..100)
+                .filter(|index| !audio_indices.contains(index))
+                .count();
+            let repeated_count = audio_indices.len() + missing_count - 100;
+            assert!(
+                missing_count + repeated_count < 5,
+                "{context}: {audio_indices:?}"
+            );
+        }
+    }
+}
+
+/// Known issue (WRONG-9): a PES packet that spans the end of the overlap would have to be rewritten.
+#[test]
+#[should_panic(expected = "audio frames were repeated")]
+fn origin_that_regroups_its_audio_repeats_no_audio_frame() {
+    let output = join_responses(&[
+        &build_grouped_response(0..60, 0),
+        &build_grouped_response(22..100, 0),
+    ]);
+    assert_eq!(
+        list_frame_indices(&output, AUDIO_PID).len(),
+        100,
+        "audio frames were repeated"
+    );
 }

@@ -218,3 +218,14 @@ fn short_last_audio_packet_does_not_slow_a_loop() {
     }
     assert_total_seconds(&play_file(&clip.repeat(10)), 81.0);
 }
+
+#[test]
+fn repeated_clip_without_a_pcr_stays_in_real_time() {
+    let mut clip = DEMO_CLIP.to_vec();
+    for (index, packet) in split_packets(DEMO_CLIP).enumerate() {
+        if packet.pcr().is_some() {
+            clip[index * proofcast_media::PACKET_SIZE + 5] &= !0x10;
+        }
+    }
+    assert_total_seconds(&play_file(&clip.repeat(10)), 80.0);
+}

@@ -446,7 +446,33 @@ fn startup_header_prevents_a_start_in_mid_gop_when_every_pat_is_lost() {
     replay.assert_start_at_next_keyframe(&mut gate);
 }
 
-/// Known issue: without a startup header, 3 s without a PAT look like a stream that has no tables.
+#[test]
+fn viewer_without_a_startup_header_awaits_a_keyframe_while_losses_hide_the_tables() {
+    for loss_interval in [3, 12, 50] {
+        let mut replay = Replay::new(1_000);
+        let mut gate = replay.buffer.create_gate();
+        for index in (1..=10 * 25).filter(|index| index % loss_interval != 0) {
+            let mut frame = build_delta_frame(index);
+            frame[3] |= index & 0x0f;
+            replay.push(&frame);
+        }
+        replay.assert_start_at_next_keyframe(&mut gate);
+    }
+}
+
+#[test]
+fn lossy_stream_without_tables_is_output() {
+    let mut replay = Replay::new(1_000);
+    let mut gate = replay.buffer.create_gate();
+    for index in 0..=12 * 25 {
+        let mut frame = build_delta_frame(0);
+        frame[3] |= (index * 2 % 16) as u8;
+        replay.push(&frame);
+    }
+    assert!(!replay.read_all(&mut gate).is_empty());
+}
+
+/// Known issue (WRONG-8): if no continuity counter shows the loss, the stream looks like one without tables.
 #[test]
 #[should_panic(expected = "the output began in mid-GOP")]
 fn viewer_without_a_startup_header_awaits_a_keyframe_when_every_pat_is_lost() {
@@ -459,7 +485,7 @@ fn viewer_without_a_startup_header_awaits_a_keyframe_when_every_pat_is_lost() {
     );
 }
 
-/// Known issue: for 30 s after its only keyframe, intra refresh without recovery points looks like a long GOP.
+/// Known issue (WRONG-19): for 30 s after its only keyframe, intra refresh without recovery points looks like a long GOP.
 #[test]
 #[should_panic(expected = "the viewer awaits a keyframe")]
 fn early_viewer_awaits_no_keyframe_in_video_that_has_only_one() {

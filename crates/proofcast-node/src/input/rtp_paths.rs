@@ -44,6 +44,11 @@ impl RtpPaths {
         let now = datagram.received_at;
         (self.paths)
             .retain(|_, path| !path.queue.is_empty() || is_recent(path.last_received_at, now));
+        if filter.current_sender() == Some(datagram.sender) {
+            for held in self.paths.values().filter_map(|path| path.queue.back()) {
+                framer.expect_gap_repair(&held.bytes, &datagram.bytes);
+            }
+        }
         let is_path = self.paths.contains_key(&datagram.sender)
             || (filter.current_sender() != Some(datagram.sender)
                 && self.paths.len() < MAX_PATH_COUNT

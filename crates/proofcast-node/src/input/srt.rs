@@ -79,9 +79,7 @@ pub(super) fn open_source(options: SrtOptions) -> Result<Source, InputError> {
     }
     if !endpoint.options.is_listener {
         return Ok(Box::new(move |sink| {
-            while let Err(error) = endpoint.connect_and_forward(sink) {
-                sink.wait_before_reconnect(error);
-            }
+            call_encoder(&endpoint, sink);
             Ok(())
         }));
     }
@@ -98,6 +96,31 @@ pub(super) fn open_source(options: SrtOptions) -> Result<Source, InputError> {
         serve_callers(&endpoint, &mut listener, sink);
         Ok(())
     }))
+}
+
+/// Connects again while an ended connection drains. Each holds its media for the latency, so the next
+/// connection's would otherwise be due that much later.
+fn call_encoder(endpoint: &Endpoint, sink: &mut PacketSink) {
+    let mut next = endpoint.retry_connect(sink);
+    while let Some(mut connection) = next {
+        sink.log_connection();
+        let mut result = Ok(0);
+        while result.is_ok() && connection.drain_deadline.is_none() && !sink.is_closed() {
+            result = connection.forward_window(sink);
+        }
+        next = thread::scope(|scope| {
+            let mut drain_sink = sink.clone();
+            if result.is_ok() {
+                scope.spawn(move || {
+                    while !drain_sink.is_closed()
+                        && connection.forward_window(&mut drain_sink).is_ok()
+                    {}
+                });
+            }
+            sink.wait_before_reconnect("the connection has ended");
+            endpoint.retry_connect(sink)
+        });
+    }
 }
 
 /// Forwards one caller at a time. A second caller replaces the first if that falls silent, and
@@ -150,26 +173,28 @@ struct Endpoint {
 }
 
 impl Endpoint {
-    /// Runs one connection. Returns `Ok` only when the sink has closed.
-    fn connect_and_forward(&self, sink: &mut PacketSink) -> io::Result<()> {
-        if sink.is_closed() {
-            return Ok(());
+    /// Returns `None` once the sink has closed.
+    fn retry_connect(&self, sink: &mut PacketSink) -> Option<Connection> {
+        while !sink.is_closed() {
+            match self.open_connection(sink) {
+                Ok(connection) => return Some(connection),
+                Err(error) => sink.wait_before_reconnect(error),
+            }
         }
+        None
+    }
+
+    fn open_connection(&self, sink: &PacketSink) -> io::Result<Connection> {
         let socket = self.create_socket()?;
         let address = self.options.address.resolve()?;
         socket.start_connect(address)?;
         while !socket.poll_connect()? {
             if sink.is_closed() {
-                return Ok(());
+                return Err(ErrorKind::Interrupted.into());
             }
             thread::sleep(POLL_INTERVAL);
         }
-        let mut connection = Connection::new(self, socket, address)?;
-        sink.log_connection();
-        while !sink.is_closed() {
-            connection.forward_window(sink)?;
-        }
-        Ok(())
+        Connection::new(self, socket, address)
     }
 
     /// Returns the size of the receive buffer in packets. It holds each packet for the whole latency.
@@ -245,13 +270,17 @@ impl Connection {
         })
     }
 
-    /// Forwards messages for one [`ACTIVITY_WINDOW`] and returns their count. Fails once the
-    /// connection has ended and its buffered messages have been forwarded.
+    /// Forwards messages for one [`ACTIVITY_WINDOW`] or until the drain begins, and returns their count.
+    /// Fails once the connection has ended and its buffered messages have been forwarded.
     fn forward_window(&mut self, sink: &mut PacketSink) -> io::Result<usize> {
         let deadline = Instant::now() + ACTIVITY_WINDOW;
         let mut buffer = [0; MAX_MESSAGE_SIZE];
         let mut message_count = 0;
-        while Instant::now() < deadline && !sink.is_closed() {
+        let drain_deadline = self.drain_deadline;
+        while Instant::now() < deadline
+            && self.drain_deadline == drain_deadline
+            && !sink.is_closed()
+        {
             match self.socket.receive(&mut buffer) {
                 Ok((0, _)) => self.wait_for_message(ErrorKind::ConnectionAborted.into(), sink)?,
                 Ok((size, sequence_number)) => {

@@ -216,3 +216,73 @@ async fn recording_without_ranges_continues_unless_it_has_changed() {
         assert!(receive_bytes(&mut input, usize::MAX).await == expected);
     }
 }
+
+const LIVE_HEAD: &str = "200 OK\r\nContent-Length: 99999999999";
+
+/// Builds padding packets that differ from each other.
+fn build_numbered_padding(indices: std::ops::Range<u32>) -> Vec<u8> {
+    let build_packet = |index: u32| {
+        [
+            &[0x47, 0x1f, 0xff, 0x10][..],
+            &index.to_be_bytes().repeat(46),
+        ]
+        .concat()
+    };
+    indices.flat_map(build_packet).collect()
+}
+
+#[tokio::test]
+async fn live_origin_with_a_length_loses_nothing_after_a_repeated_introduction() {
+    for introduction_count in [0, 3, 350, 7_000] {
+        let (listener, mut input) = open_origin("").await;
+        let introduction = build_numbered_padding(0..introduction_count);
+        let [first, second] = [10_000..11_000, 11_000..11_020 + introduction_count / 10]
+            .map(|indices| [introduction.clone(), build_numbered_padding(indices)].concat());
+        answer_request(&listener, LIVE_HEAD, &first).await;
+        let _open_request = answer_request(&listener, LIVE_HEAD, &second).await;
+        assert_receives(&mut input, &[first, second].concat()).await;
+    }
+}
+
+#[tokio::test]
+async fn live_origin_that_refuses_ranges_is_requested_without_one() {
+    for status in ["404 Not Found", "500 Cannot Seek", "503 Unavailable"] {
+        let (listener, mut input) = open_origin("").await;
+        let head = format!("{LIVE_HEAD}\r\nAccept-Ranges: bytes");
+        answer_request(&listener, &head, &build_numbered_padding(0..20)).await;
+        answer_request(&listener, status, b"").await;
+        let request = answer_request(&listener, &head, &build_numbered_padding(20..40)).await;
+        assert!(!request.head.contains("range:"), "{}", request.head);
+        assert_receives(&mut input, &build_numbered_padding(0..40)).await;
+    }
+}
+
+#[tokio::test]
+async fn long_recording_is_not_read_again_after_one_failed_range_request() {
+    let (listener, mut input) = open_origin("").await;
+    let body = build_numbered_padding(0..9_000);
+    let (offset, size) = (8_000 * PACKET_SIZE, body.len());
+    let head = format!("200 OK\r\nAccept-Ranges: bytes\r\nContent-Length: {size}");
+    answer_request(&listener, &head, &body[..offset]).await;
+    answer_request(&listener, "503 Service Unavailable", b"").await;
+    let mut request = answer_request(&listener, &head, b"").await;
+    // The input closes this connection before the end of the data.
+    let _ = request.stream.write_all(&body[..offset - 1_000]).await;
+    let head = format!(
+        "206 Partial Content\r\nContent-Range: bytes {offset}-{}/{size}\r\nContent-Length: {}",
+        size - 1,
+        size - offset
+    );
+    answer_request(&listener, &head, &body[offset..]).await;
+    assert!(receive_bytes(&mut input, usize::MAX).await == body);
+}
+
+/// See journal/http-first-request-hangs.md.
+#[tokio::test]
+#[should_panic(expected = "HANG-9")]
+async fn first_request_that_hangs_is_repeated_after_the_idle_timeout() {
+    let (listener, _input) = open_origin("").await;
+    let _request = accept_request(&listener).await;
+    let second = tokio::time::timeout(std::time::Duration::from_secs(6), listener.accept());
+    assert!(second.await.is_ok(), "HANG-9: no second request within 6 s");
+}

@@ -77,9 +77,13 @@ async fn caller_connects_whenever_the_encoder_listens() {
     }
 }
 
-/// Sends up to 4,000 packets a second, and closes the connection 1 s after the last.
 async fn send_and_close(port: u16, packets: &[u8]) {
-    let mut sender = spawn_forwarder(&format!("srt://127.0.0.1:{port}?linger=30"));
+    send_to_url_and_close(&format!("srt://127.0.0.1:{port}?linger=30"), packets).await;
+}
+
+/// Sends up to 4,000 packets a second, and closes the connection 1 s after the last.
+async fn send_to_url_and_close(url: &str, packets: &[u8]) {
+    let mut sender = spawn_forwarder(url);
     let mut stdin = sender.stdin.take().unwrap();
     for bytes in packets.chunks(20 * PACKET_SIZE) {
         await_with_timeout(stdin.write_all(bytes)).await.unwrap();
@@ -108,4 +112,23 @@ async fn latency_may_span_more_packets_than_the_default_buffer_of_libsrt() {
         send_and_close(port, expected),
         assert_receives(&mut input, expected)
     );
+}
+
+#[tokio::test]
+async fn caller_reconnects_while_it_drains_the_previous_connection() {
+    let port = find_free_udp_port();
+    let mut input = open_url(&format!("srt://127.0.0.1:{port}?latency_ms=8000")).unwrap();
+    let url = format!("srt://127.0.0.1:{port}?mode=listener&linger=30");
+    // Each part exceeds a pipe's buffer, so it is written only once the caller has connected.
+    let expected = &DEMO_CLIP[..4 * SECOND_SIZE];
+    let (first_part, second_part) = expected.split_at(2 * SECOND_SIZE);
+    send_to_url_and_close(&url, first_part).await;
+    let closed_at = std::time::Instant::now();
+    send_to_url_and_close(&url, second_part).await;
+    assert!(
+        closed_at.elapsed() < Duration::from_secs(7),
+        "the second part took {:?}",
+        closed_at.elapsed()
+    );
+    assert_receives(&mut input, expected).await;
 }

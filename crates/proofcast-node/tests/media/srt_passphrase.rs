@@ -15,6 +15,7 @@ const EXTENSION_MESSAGE: u32 = 0xffff_0000;
 const INDUCTION: u32 = 1;
 const CONCLUSION: u32 = u32::MAX;
 const OPTIONS_REQUEST: u32 = 1;
+const OPTIONS_RESPONSE: u32 = 2;
 const KEY_RESPONSE: u32 = 4;
 const OWN_SOCKET_ID: u32 = 77;
 
@@ -27,6 +28,7 @@ const TYPE_INDEX: usize = 9;
 const SOCKET_ID_INDEX: usize = 10;
 const COOKIE_INDEX: usize = 11;
 const OPTIONS_INDEX: usize = 16;
+const KEY_INDEX: usize = 20;
 
 /// Several times the delay from a handshake to the first delivery.
 const SEND_DURATION: Duration = Duration::from_secs(2);
@@ -63,8 +65,21 @@ async fn listener_refuses_a_caller_that_confirms_an_empty_key() {
 
 #[tokio::test]
 async fn caller_refuses_a_version_4_listener_only_with_a_passphrase() {
-    assert!(is_listener_accepted("mode=caller").await);
-    assert!(!is_listener_accepted(PASSPHRASE).await);
+    assert!(is_listener_accepted("mode=caller", None).await);
+    assert!(!is_listener_accepted(PASSPHRASE, None).await);
+}
+
+#[tokio::test]
+async fn caller_refuses_a_listener_that_confirms_no_key() {
+    assert!(!is_listener_accepted(PASSPHRASE, Some(|_| vec![0])).await);
+}
+
+#[tokio::test]
+async fn caller_refuses_a_listener_that_only_echoes_its_key() {
+    assert!(
+        !is_listener_accepted(PASSPHRASE, Some(|key| key)).await,
+        "unencrypted media was accepted"
+    );
 }
 
 async fn assert_caller_is_refused(caller: Caller) {
@@ -120,7 +135,11 @@ async fn is_caller_accepted(url: &str, caller: Caller) -> bool {
     is_media_accepted(&mut input, &socket, socket_id, request[SEQUENCE_INDEX]).await
 }
 
-async fn is_listener_accepted(query: &str) -> bool {
+/// It gets the caller's encrypted key.
+type CreateKeyResponse = fn(Vec<u32>) -> Vec<u32>;
+
+/// Without `create_key_response`, the listener has version 4.
+async fn is_listener_accepted(query: &str, create_key_response: Option<CreateKeyResponse>) -> bool {
     let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
     let address = socket.local_addr().unwrap();
     let mut input = open_url(&format!("srt://{address}?{query}")).unwrap();
@@ -130,6 +149,18 @@ async fn is_listener_accepted(query: &str) -> bool {
         let mut words = receive_handshake(&socket).await;
         let socket_id = std::mem::replace(&mut words[SOCKET_ID_INDEX], OWN_SOCKET_ID);
         words[DESTINATION_INDEX] = socket_id;
+        match create_key_response {
+            None => {}
+            Some(_) if words[TYPE_INDEX] == INDUCTION => {
+                (words[VERSION_INDEX], words[FLAGS_INDEX]) = (5, 0x4a17)
+            }
+            Some(create_key_response) => {
+                words[OPTIONS_INDEX] = OPTIONS_RESPONSE << 16 | 3;
+                let key_response = create_key_response(words.split_off(KEY_INDEX + 1));
+                words[KEY_INDEX] = KEY_RESPONSE << 16 | key_response.len() as u32;
+                words.extend(key_response);
+            }
+        }
         send_packet(&socket, &words, &[]).await;
         if words[TYPE_INDEX] == CONCLUSION {
             return is_media_accepted(&mut input, &socket, socket_id, words[SEQUENCE_INDEX]).await;

@@ -170,7 +170,9 @@ impl<'a> Downloader<'a> {
             }
             ResponseStart::NewResource(recording) => {
                 request.framer = Framer::with_lookahead();
-                if std::mem::replace(&mut request.recording, recording).is_some() {
+                if std::mem::replace(&mut request.recording, recording.map(|boxed| *boxed))
+                    .is_some()
+                {
                     (self.sink).log_warning("the response does not continue the interrupted one");
                 }
             }
@@ -282,9 +284,11 @@ impl Request {
         if packets.is_empty() {
             return packets;
         }
-        let first_packet_time = self.first_packet_time.get_or_insert_with(Instant::now);
+        let elapsed = (self.first_packet_time.get_or_insert_with(Instant::now)).elapsed();
         let new_packets = self.filter.push(packets);
-        if new_packets.is_empty() && first_packet_time.elapsed() >= OVERLAP_TIMEOUT {
+        if new_packets.is_empty()
+            && (elapsed >= OVERLAP_TIMEOUT || self.filter.detect_live_output(elapsed))
+        {
             return self.filter.release_held_packets();
         }
         new_packets

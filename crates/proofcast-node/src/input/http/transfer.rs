@@ -17,7 +17,7 @@ pub(super) struct Transfer {
 pub(super) enum TransferEvent {
     /// Precedes the first byte.
     Start(ResponseStart),
-    /// Empty for bytes that precede the offset at which a recording continues.
+    /// Empty while the response is compared with a recording, which precedes [`Self::Start`].
     Data(Vec<u8>),
     End(Result<(), HttpError>),
 }
@@ -55,19 +55,14 @@ fn read_resource(
     recording: Option<&Recording>,
     send_event: impl Fn(TransferEvent) -> bool,
 ) -> Result<(), HttpError> {
-    let mut body = open_body(client, recording)?;
+    let report_progress = || _ = send_event(TransferEvent::Data(Vec::new()));
+    let mut body = open_body(client, recording, &report_progress)?;
     let mut buffer = [0; READ_SIZE];
     let mut is_open = send_event(TransferEvent::Start(body.start));
     while is_open {
         match body.reader.read(&mut buffer) {
             Ok(0) => break,
-            Ok(size) => {
-                let skipped_size = body.repeated_size.min(size as u64);
-                body.repeated_size -= skipped_size;
-                is_open = send_event(TransferEvent::Data(
-                    buffer[skipped_size as usize..size].to_vec(),
-                ));
-            }
+            Ok(size) => is_open = send_event(TransferEvent::Data(buffer[..size].to_vec())),
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
             Err(error) => return Err(HttpError::Read(error)),
         }

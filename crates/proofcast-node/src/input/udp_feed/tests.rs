@@ -234,3 +234,74 @@ fn sender_change_at_20_mbps_in_small_datagrams_loses_nothing() {
             .eq((0..26_000).map(|index| (1, index)))
     );
 }
+
+#[test]
+fn change_of_address_loses_only_the_datagrams_that_never_arrive() {
+    for seed in 0..200 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let encoder = Encoder::generate(&mut rng);
+        let return_index = rng.random_range(51..65);
+        let mut second_part = encoder.send_frames(50..return_index, 2, rng.random_range(0..30));
+        let mut expected = encoder.list_packets(0..FRAME_COUNT);
+        let first_index = 50 * encoder.datagrams_per_frame as usize;
+        let [head_count, tail_count] =
+            [(); 2].map(|()| rng.random_range(0..=second_part.len() / 3));
+        for range in [
+            second_part.len() - tail_count..second_part.len(),
+            0..head_count,
+        ] {
+            expected.drain(first_index + range.start..first_index + range.end);
+            second_part.drain(range);
+        }
+        let arrivals = [
+            encoder.send_frames(0..50, 1, 0),
+            second_part,
+            encoder.send_frames(return_index..FRAME_COUNT, 1, 0),
+        ];
+        assert!(
+            receive_packets(arrivals.concat()) == expected,
+            "seed {seed}: return_index {return_index}, head_count {head_count}"
+        );
+    }
+}
+
+/// Returns whether a second sender that starts inside a gap of the feed gets a packet into it.
+fn is_gap_filled_by_second_sender(timestamp_offset: u32) -> bool {
+    let first = Encoder {
+        program: 1,
+        first_sequence_number: 0,
+        datagrams_per_frame: 5,
+    };
+    let mut second_arrivals = Encoder {
+        program: 2,
+        ..first
+    }
+    .send_frames(50..100, 2, 0);
+    for (_, _, datagram) in &mut second_arrivals {
+        let timestamp = u32::from_be_bytes(*datagram[4..].first_chunk().unwrap());
+        datagram[4..8].copy_from_slice(&timestamp.wrapping_add(timestamp_offset).to_be_bytes());
+    }
+    let arrivals = [
+        first.send_frames(0..50, 1, 0),
+        first.send_frames(52..FRAME_COUNT, 1, 0),
+        second_arrivals,
+    ];
+    (receive_packets(arrivals.concat()).iter()).any(|(program, _)| *program == 2)
+}
+
+#[test]
+fn second_sender_with_other_timestamps_fills_no_gap() {
+    for timestamp_offset in [900_000, 1 << 31, 900_000_u32.wrapping_neg()] {
+        assert!(!is_gap_filled_by_second_sender(timestamp_offset));
+    }
+}
+
+/// Known issue: with the SSRC, sequence numbers and timestamps of the gap, it equals a change of address.
+#[test]
+#[should_panic(expected = "a second sender filled the gap")]
+fn second_sender_with_the_same_timestamps_fills_no_gap() {
+    assert!(
+        !is_gap_filled_by_second_sender(0),
+        "a second sender filled the gap"
+    );
+}
