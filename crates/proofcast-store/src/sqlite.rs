@@ -110,18 +110,21 @@ impl SqliteStore {
                 schema: MAIN_SCHEMA,
                 version: SCHEMA_VERSION,
                 busy_timeout: Duration::ZERO,
+                is_replaceable: false,
             },
             directory: Database {
                 path: path.with_added_extension("groups"),
                 schema: DIRECTORY_SCHEMA,
                 version: 1,
                 busy_timeout: DIRECTORY_BUSY_TIMEOUT,
+                is_replaceable: true,
             },
             reports: Database {
                 path: path.with_added_extension("reports"),
                 schema: "",
                 version: 1,
                 busy_timeout: MAIN_BUSY_TIMEOUT,
+                is_replaceable: true,
             },
             has_full_checkpoint: false,
         };
@@ -326,7 +329,11 @@ impl Store for SqliteStore {
                 main.run_read(|connection| Ok(select_changed_reports(connection, batch)?))?;
             if !changed_rows.is_empty() {
                 main.run_write(|connection| {
-                    Ok(replace_rows(connection, Table::Reports, changed_rows)?)
+                    Ok(replace_rows(
+                        connection,
+                        Table::Reports,
+                        changed_rows.iter().copied(),
+                    )?)
                 })?;
             }
         }
@@ -483,6 +490,8 @@ struct Database {
     /// The schema version of a new file: that of the last change to its format.
     version: u32,
     busy_timeout: Duration,
+    /// Whether its content has other copies or is written again, so that a damaged file is set aside.
+    is_replaceable: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -496,19 +505,39 @@ enum TransactionError {
 impl Database {
     fn run_read<T>(
         &self,
-        body: impl FnOnce(&Connection) -> Result<T, TransactionError>,
+        body: impl FnMut(&Connection) -> Result<T, TransactionError>,
     ) -> Result<T, StoreError> {
-        self.run_transaction(TransactionBehavior::Deferred, body)
-            .map_err(|error| self.convert_error(error))
+        self.run_with_replacement(TransactionBehavior::Deferred, body)
     }
 
     /// Takes the write lock first: SQLite ignores the busy timeout when it upgrades a read lock.
     fn run_write<T>(
         &self,
-        body: impl FnOnce(&Connection) -> Result<T, TransactionError>,
+        body: impl FnMut(&Connection) -> Result<T, TransactionError>,
     ) -> Result<T, StoreError> {
-        self.run_transaction(TransactionBehavior::Immediate, body)
-            .map_err(|error| self.convert_error(error))
+        self.run_with_replacement(TransactionBehavior::Immediate, body)
+    }
+
+    /// Runs `body` again on a new file if a replaceable one is damaged.
+    fn run_with_replacement<T>(
+        &self,
+        behavior: TransactionBehavior,
+        mut body: impl FnMut(&Connection) -> Result<T, TransactionError>,
+    ) -> Result<T, StoreError> {
+        let mut run_body = || {
+            (self.run_transaction(behavior, &mut body)).map_err(|error| self.convert_error(error))
+        };
+        match run_body() {
+            Err(StoreError::Corrupt(cause)) if self.is_replaceable => {
+                let damaged_path = self.path.with_added_extension("damaged");
+                // Another process may have been first. Any other failure repeats the error.
+                if std::fs::rename(&self.path, &damaged_path).is_ok() {
+                    tracing::warn!("{cause}; moved the file to {}", damaged_path.display());
+                }
+                run_body()
+            }
+            result => result,
+        }
     }
 
     fn run_transaction<T>(

@@ -65,7 +65,7 @@ fn end_match(store: &mut dyn Store) -> anyhow::Result<()> {
 /// Keeps a command with a misspelled stream name from reporting success.
 fn ensure_stream_exists(store: &mut dyn Store) -> anyhow::Result<()> {
     ensure!(
-        !store.list_groups()?.is_empty(),
+        store.get_epoch_counter()? > 0 || !store.list_groups()?.is_empty(),
         "no splitter has served this stream from this store; check --config and --stream"
     );
     Ok(())
@@ -95,6 +95,11 @@ fn wait_for_groups(store: &mut dyn Store, state: MatchState) -> anyhow::Result<(
             if (groups.get(&group.name)).is_none_or(|(record, _)| *record != group.record) {
                 groups.insert(group.name, (group.record, Instant::now()));
             }
+        }
+        // A directory that was lost or damaged has no record until the groups publish again.
+        if groups.is_empty() && started_at.elapsed() < GROUP_SILENCE_TIMEOUT {
+            std::thread::sleep(POLL_INTERVAL);
+            continue;
         }
         let Some((name, _)) = groups.iter().find(|(_, (record, changed_at))| {
             !is_confirmation(record) && changed_at.elapsed() < GROUP_SILENCE_TIMEOUT

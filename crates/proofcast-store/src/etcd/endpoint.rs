@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use data_encoding::BASE64;
 use rustls::crypto::ring::sign::any_supported_type;
-use rustls::sign::CertifiedKey;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -17,6 +16,7 @@ use ureq::http::uri::Authority;
 use ureq::tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConfig, parse_pem};
 use ureq::unversioned::transport::DefaultConnector;
 
+use super::key_provider::OpaqueKeyProvider;
 use super::topology::{ClusterIdentity, Membership};
 use crate::{StoreConfig, StoreError};
 
@@ -295,21 +295,14 @@ fn load_tls_config(config: &StoreConfig) -> Result<TlsConfig, StoreError> {
         deprecated,
         reason = "rustls deprecates ring for its lack of post-quantum algorithms"
     )]
-    let provider = rustls::crypto::ring::default_provider();
+    let mut provider = rustls::crypto::ring::default_provider();
+    provider.key_provider = &OpaqueKeyProvider;
     let mut builder = TlsConfig::builder().unversioned_rustls_crypto_provider(provider.into());
     if let Some(path) = &config.ca_file {
         builder = builder.root_certs(RootCerts::new_with_certs(&read_certificates(path)?));
     }
     if let (Some(certificate_path), Some(key_path)) = (&config.certificate_file, &config.key_file) {
         let chain = read_certificates(certificate_path)?;
-        let leaf = rustls::pki_types::CertificateDer::from(chain[0].der());
-        rustls::server::ParsedCertificate::try_from(&leaf).map_err(|error| {
-            let cause = format!(
-                "expected an X.509 version 3 certificate, which is one with an extension such as \
-                 extendedKeyUsage=clientAuth: {error}"
-            );
-            build_file_error(certificate_path, cause)
-        })?;
         let key = read_private_key(key_path, &chain[0])?;
         builder = builder.client_cert(Some(ClientCert::new_with_certs(&chain, key)));
     }
@@ -337,21 +330,25 @@ fn read_private_key(
 ) -> Result<PrivateKey<'static>, StoreError> {
     let key = PrivateKey::from_pem(read_text(path)?.as_bytes())
         .map_err(|error| build_file_error(path, error))?;
-    // ureq panics on its first connection if rustls refuses the pair, so ask rustls now.
+    // ureq panics on its first connection if rustls refuses the key, so ask rustls now.
     let key_der = key
         .der()
         .to_vec()
         .try_into()
         .map_err(|error| build_file_error(path, error))?;
-    let chain = vec![certificate.der().to_vec().into()];
-    any_supported_type(&key_der)
-        .and_then(|signer| CertifiedKey::new(chain, signer).keys_match())
-        .map_err(|error| {
-            build_file_error(
-                path,
-                format!("not a usable key for certificate_file: {error}"),
-            )
-        })?;
+    let build_key_error = |cause: &dyn Display| {
+        build_file_error(
+            path,
+            format!("not a usable key for certificate_file: {cause}"),
+        )
+    };
+    let signer = any_supported_type(&key_der).map_err(|error| build_key_error(&error))?;
+    // DER has one encoding of a public key, in a certificate of any version.
+    if let Some(public_key) = signer.public_key()
+        && !(certificate.der().windows(public_key.len())).any(|bytes| bytes == &public_key[..])
+    {
+        return Err(build_key_error(&"the certificate has another public key"));
+    }
     Ok(key)
 }
 

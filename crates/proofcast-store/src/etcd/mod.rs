@@ -17,6 +17,7 @@
 
 mod endpoint;
 mod gateway;
+mod key_provider;
 mod keyspace;
 mod resolver;
 pub mod segment;

@@ -19,8 +19,11 @@ const CREATE_CHECKSUM_TABLE: &str = "
 impl SqliteStore {
     /// Passes each intact log entry to `visit`, and returns the count of the others. The file must
     /// hold only this broadcaster's bans.
-    pub fn visit_intact_entries(&self, visit: impl FnMut(LogEntry)) -> Result<usize, StoreError> {
-        (self.main).run_read(|connection| self.scan_log(connection, visit))
+    pub fn visit_intact_entries(
+        &self,
+        mut visit: impl FnMut(LogEntry),
+    ) -> Result<usize, StoreError> {
+        (self.main).run_read(|connection| self.scan_log(connection, &mut visit))
     }
 
     /// Rebuilds the log and its index from the intact entries.

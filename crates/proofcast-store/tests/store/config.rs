@@ -42,22 +42,3 @@ fn invalid_configuration_names_its_cause() {
         );
     }
 }
-
-#[test]
-fn version_1_client_certificate_is_named_in_the_error() {
-    let path = concat!(
-        env!("CARGO_MANIFEST_DIR"),
-        "/tests/store/x509_version_1.pem"
-    );
-    let config = StoreConfig {
-        ca_file: Some(path.into()),
-        certificate_file: Some(path.into()),
-        key_file: Some("client.key".into()),
-        ..StoreConfig::new("etcd://127.0.0.1:1")
-    };
-    let error = proofcast_store::open_store(&config, crate::STREAM_ID)
-        .err()
-        .unwrap();
-    let expected = "x509_version_1.pem: expected an X.509 version 3 certificate";
-    assert!(error.to_string().contains(expected), "{error}");
-}

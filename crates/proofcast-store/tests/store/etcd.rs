@@ -385,3 +385,29 @@ fn tls_and_authentication_are_enforced_and_the_token_is_renewed() {
     assert_stored(store.as_mut(), &build_bans(0..3));
     assert_eq!(store.list_newest_bans(Some(0), 10).unwrap().bans, []);
 }
+
+#[test]
+fn version_1_client_certificate_is_accepted() {
+    let cluster = EtcdCluster::start_with_tls();
+    // Since 3.2, OpenSSL writes version 3 unless it gets `-x509v1`, which earlier versions lack.
+    let [request, issue] = [
+        "openssl req -new -key client.key -subj /O=client -out client.csr",
+        "openssl x509 -req -in client.csr -CA ca.pem -CAkey ca.key -out client.pem",
+    ];
+    cluster.run_command(request).unwrap();
+    let version_1_issue = "openssl req -x509v1 -config /dev/null -in client.csr -CA ca.pem -CAkey ca.key -out client.pem";
+    (cluster.run_command(version_1_issue))
+        .or_else(|_| cluster.run_command(issue))
+        .unwrap();
+    let text = cluster.run_command("openssl x509 -in client.pem -noout -text");
+    assert!(text.unwrap().contains("Version: 1 "));
+    assert_eq!(cluster.open_stream(STREAM_ID).count_bans().unwrap(), 0);
+    let config = StoreConfig {
+        key_file: Some(cluster.get_path("server.key")),
+        ..cluster.build_config(0)
+    };
+    assert!(matches!(
+        open_store(&config, STREAM_ID),
+        Err(StoreError::InvalidConfig(cause)) if cause.contains("server.key")
+    ));
+}

@@ -233,7 +233,7 @@ impl EtcdCluster {
         ))
     }
 
-    fn run_command(&self, command_line: &str) -> Result<String, String> {
+    pub fn run_command(&self, command_line: &str) -> Result<String, String> {
         let output = self
             .build_command(command_line)
             .output()

@@ -177,3 +177,30 @@ fn foreign_file_is_refused_and_unchanged() {
         assert_eq!(fs::read(&path).unwrap(), content);
     }
 }
+
+#[test]
+fn damaged_groups_and_reports_files_are_replaced() {
+    let damages: [fn(&mut Vec<u8>); 3] = [
+        |bytes| bytes.fill(0x55),
+        |bytes| bytes.truncate(5_000),
+        |bytes| bytes[4_096..].fill(0x55),
+    ];
+    for damage in damages {
+        let directory = tempdir().unwrap();
+        let mut store = open_sqlite(directory.path(), STREAM_ID).unwrap();
+        store.put_group("main", b"first").unwrap();
+        store.put_record(Table::Reports, "1", b"first").unwrap();
+        store.checkpoint_reports().unwrap();
+        for extension in ["groups", "reports"] {
+            let path = directory.path().join(format!("{FILE_NAME}.{extension}"));
+            let mut bytes = fs::read(&path).unwrap();
+            damage(&mut bytes);
+            fs::write(path, bytes).unwrap();
+        }
+        assert_eq!(store.list_groups().unwrap(), []);
+        store.put_group("main", b"second").unwrap();
+        assert_eq!(store.list_groups().unwrap()[0].record, b"second");
+        store.put_record(Table::Reports, "2", b"second").unwrap();
+        assert_eq!(store.list_records(Table::Reports, "", 9).unwrap().len(), 2);
+    }
+}

@@ -70,7 +70,11 @@ fn backup_of_the_main_sqlite_file_has_the_report_of_an_ended_match() -> Result<(
     };
     wait_until("a backup has the whole report", || {
         is_backup_complete().unwrap_or(false)
-    })
+    })?;
+    // The backup has no directory, and a repeated start checks that the stream exists.
+    harness.run_command("match start --config backup.toml")?;
+    harness.run_command("match start --config backup.toml")?;
+    Ok(())
 }
 
 fn stop_after_release(harness: &mut Harness) -> Result<()> {
