@@ -17,3 +17,8 @@ After the end, a write to stdout that blocks for 20 s ends the output with a war
 ## Cost
 
 A player that stays paused for 20 s after the match misses its end, as an HTTP player does.
+
+## Two paused outputs
+
+A model tester found that a paused reader of stdout and a paused HTTP player delayed the exit by 40 s (`paused_outputs_add_exit_timeouts`). The HTTP timeout began after the other had expired.
+Both now count from the end. The test is `blocked_stdout_and_a_paused_http_player_share_one_timeout`.

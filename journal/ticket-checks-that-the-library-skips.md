@@ -9,3 +9,8 @@
 **Test.** `every_configured_claim_is_required_and_checked`.
 
 **Cost.** The header is parsed once more for each join.
+
+## An unknown algorithm was called a malformed ticket
+
+Found by a model tester (`unknown_ticket_algorithm_called_malformed`). The library fails to parse a header whose `alg` it lacks, such as ES512 or none. The splitter now reads `alg` first, and names it as the fault.
+The test is `every_configured_claim_is_required_and_checked`.

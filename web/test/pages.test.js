@@ -268,18 +268,27 @@ describe("a stream with tickets", () => {
     assert.ok(Math.abs(ends[0] - ends[1]) < 0.8, `the tracks end at ${ends} s`);
   });
 
-  test("plays the next match within 5 s of its start, and sends status events meanwhile", async () => {
+  test("plays the next match within 5 s of its start unless it is paused, and sends status events meanwhile", async () => {
     const tab = await openTab(browser, broadcast, { ticket: createTicket() });
     await waitUntil("frames are decoded", async () => (await getStatus(tab)).frameCount > 10);
     await tab.evaluate(() => {
       window.states = [];
       window.player.addEventListener("status", ({ detail }) => window.states.push(detail.state));
     });
+    const pausedTab = await openTab(browser, broadcast, { ticket: createTicket() });
+    await waitUntil("frames are decoded", async () => (await getStatus(pausedTab)).frameCount > 10);
+    await pausedTab.$eval("video", (video) => video.pause());
     await runMatchCommand("end");
     await tab.waitForFunction(() => window.states.filter((state) => state === "ended").length > 1);
     await runMatchCommand("start");
     await tab.waitForFunction(() => window.player.status.state === "watching", null, { timeout: 5000 });
     await tab.waitForFunction(() => document.querySelector("video").currentTime > 1 && !document.querySelector("video").ended);
+
+    await pausedTab.waitForFunction(() => window.player.status.state === "watching");
+    assert.ok(await pausedTab.$eval("video", (video) => video.paused), "the paused tab plays");
+    await pausedTab.$eval("video", (video) => void video.play().catch(() => {}));
+    await pausedTab.evaluate(() => window.player.addEventListener("playback", ({ detail }) => (window.playback = detail)));
+    await pausedTab.waitForFunction(() => window.playback?.condition === "playing" && window.playback.delaySeconds < 4);
   });
 
   test("says only that the match has ended until the next one starts", async () => {

@@ -26,6 +26,9 @@ const DEFAULT_HTTP_PORTS: [u16; 2] = [8470, 0];
 /// After the end of a match, a paused HTTP player delays the exit by at most this long.
 const HTTP_DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
 
+/// The viewer starts without addresses after this long, and repeats the lookups while it runs.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The stream link, or a file that holds it
@@ -136,18 +139,20 @@ async fn watch_stream(arguments: Arguments) -> anyhow::Result<()> {
     tracing::info!("the match has ended");
     tokio::select! {
         () = signal => Ok(()),
-        result = drain_outputs(outputs, http_server) => result,
+        result = drain_outputs(outputs, http_server, HTTP_DRAIN_TIMEOUT) => result,
     }
 }
 
 async fn drain_outputs(
     mut outputs: JoinSet<anyhow::Result<()>>,
     http_server: JoinHandle<()>,
+    http_timeout: Duration,
 ) -> anyhow::Result<()> {
+    let deadline = tokio::time::Instant::now() + http_timeout;
     while let Some(result) = outputs.join_next().await {
         result??;
     }
-    let _ = tokio::time::timeout(HTTP_DRAIN_TIMEOUT, http_server).await;
+    let _ = tokio::time::timeout_at(deadline, http_server).await;
     Ok(())
 }
 
@@ -157,9 +162,8 @@ async fn create_config(arguments: &Arguments) -> anyhow::Result<ViewerConfig> {
         Some(path) => load_or_create_key(path, KeyKind::Identity)?,
         None => generate_key(),
     };
-    // Name resolution may start to work later, as at boot or behind a captive portal.
-    let mut config = (resolve_link(&link, identity.clone()).await)
-        .unwrap_or_else(|_| proofcast_node::viewer::create_config(&link, identity));
+    let mut config = (wait_for_lookup(resolve_link(&link, identity.clone())).await)
+        .unwrap_or_else(|| proofcast_node::viewer::create_config(&link, identity));
     config.max_upload_kbps = arguments.max_upload_kbps;
     config.max_peer_count = arguments.max_peer_count.map(usize::from);
     if arguments.no_peers {
@@ -182,6 +186,14 @@ async fn create_config(arguments: &Arguments) -> anyhow::Result<ViewerConfig> {
     Ok(config)
 }
 
+/// Name resolution may start to work later, as at boot or behind a captive portal.
+async fn wait_for_lookup<T, E>(lookup: impl Future<Output = Result<T, E>>) -> Option<T> {
+    tokio::time::timeout(LOOKUP_TIMEOUT, lookup)
+        .await
+        .ok()?
+        .ok()
+}
+
 async fn bind_http_listener(address: Option<SocketAddr>) -> anyhow::Result<TcpListener> {
     let defaults = DEFAULT_HTTP_PORTS.map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
     let candidates = if address.is_some() {
@@ -192,4 +204,30 @@ async fn bind_http_listener(address: Option<SocketAddr>) -> anyhow::Result<TcpLi
     TcpListener::bind(candidates)
         .await
         .with_context(|| format!("cannot listen on the HTTP address {}", candidates[0]))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn blocked_stdout_and_a_paused_http_player_share_one_timeout() {
+        let (mut outputs, http_timeout) = (JoinSet::new(), Duration::from_secs(2));
+        outputs.spawn(async move {
+            sleep(http_timeout).await;
+            Ok(())
+        });
+        let drain = drain_outputs(outputs, tokio::spawn(pending()), http_timeout);
+        timeout(http_timeout * 7 / 4, drain).await.unwrap().unwrap();
+    }
+
+    #[tokio::test]
+    async fn silent_name_server_does_not_block_the_start() {
+        let lookup = wait_for_lookup(pending::<Result<(), ()>>());
+        assert_eq!(timeout(Duration::from_secs(2), lookup).await, Ok(None));
+    }
 }

@@ -61,7 +61,10 @@ export class LivePlayer {
   setMatchEnded(hasMatchEnded) {
     const isNextMatch = this.hasMatchEnded && !hasMatchEnded;
     this.hasMatchEnded = hasMatchEnded;
-    if (isNextMatch && this.#session) this.#restartSession();
+    if (!isNextMatch || !this.#session) return;
+    // A paused player opens the next match's stream when it is resumed.
+    if (this.#isPaused()) this.#session.suspendLoading();
+    else this.#restartSession();
   }
 
   returnToLive() {
@@ -94,9 +97,14 @@ export class LivePlayer {
     }
   }
 
+  #isPaused() {
+    const video = this.#video;
+    return video.paused && video.readyState > HTMLMediaElement.HAVE_NOTHING && !video.ended && !video.error;
+  }
+
   #checkPlayback() {
     const [video, session, nowMs] = [this.#video, this.#session, performance.now()];
-    const isPaused = video.paused && video.readyState > HTMLMediaElement.HAVE_NOTHING && !video.ended && !video.error;
+    const isPaused = this.#isPaused();
     const hasAdvanced = !video.paused && !video.seeking && video.currentTime > this.#position;
     this.#position = video.currentTime;
     if (hasAdvanced) this.#failure = null;

@@ -56,9 +56,10 @@ enum Audience {
     Multiple(Vec<String>),
 }
 
-/// What the library's header type lacks.
+/// What the library's header type lacks, or fails to parse.
 #[derive(Deserialize)]
 struct HeaderExtensions {
+    alg: String,
     crit: Option<IgnoredAny>,
 }
 
@@ -79,7 +80,7 @@ impl TicketConfig {
             validation.required_spec_claims.insert("aud".to_owned());
         }
         Ok(Arc::new(move |ticket| {
-            check_header(ticket).ok_or(TicketError::Malformed)?;
+            check_header(ticket)?;
             let token = (keys.iter())
                 .map(|key| {
                     jsonwebtoken::decode::<Claims>(ticket, key, &validation).map_err(classify_error)
@@ -147,13 +148,19 @@ impl From<TicketAlgorithm> for Algorithm {
 }
 
 /// RFC 7515, section 4.1.11: `crit` lists extensions that a verifier must implement, and this one has none.
-fn check_header(ticket: &str) -> Option<()> {
-    jsonwebtoken::decode_header(ticket).ok()?;
+fn check_header(ticket: &str) -> Result<(), TicketError> {
+    let extensions = parse_header_extensions(ticket)
+        .filter(|extensions| extensions.crit.is_none())
+        .ok_or(TicketError::Malformed)?;
+    (extensions.alg.parse::<Algorithm>()).or(Err(TicketError::WrongAlgorithm))?;
+    (jsonwebtoken::decode_header(ticket).map(drop)).or(Err(TicketError::Malformed))
+}
+
+fn parse_header_extensions(ticket: &str) -> Option<HeaderExtensions> {
     let json = data_encoding::BASE64URL_NOPAD
         .decode(ticket.split('.').next()?.as_bytes())
         .ok()?;
-    let extensions: HeaderExtensions = serde_json::from_slice(&json).ok()?;
-    extensions.crit.is_none().then_some(())
+    serde_json::from_slice(&json).ok()
 }
 
 /// The ticket's header has been parsed, so a JSON error is in its claims.
@@ -218,6 +225,14 @@ mod tests {
             Err(WrongAlgorithm)
         );
         assert_eq!(verify_ticket("a.b.c"), Err(Malformed));
+        for algorithm in ["ES512", "ES256K", "Ed25519", "none"] {
+            let header = json!({"alg": algorithm}).to_string();
+            let header = data_encoding::BASE64URL_NOPAD.encode(header.as_bytes());
+            assert_eq!(
+                verify_ticket(&format!("{header}.e30.")),
+                Err(WrongAlgorithm)
+            );
+        }
         let message = [
             &json!({"alg": "HS256", "crit": ["region"], "region": "eu"}),
             &claims,
