@@ -10,4 +10,11 @@ Found by model testers. The invariant: the operator's latest command counts.
 
 Cost: a drain request takes up to 0.5 s. A group that crashes during its drain is not listed.
 
-Open, from a model tester's reading: an earlier build writes no record. So after a drain, a rollback and an undrain, the next upgrade drains the group again. It has no test.
+## Regression: an undrain on an earlier build
+
+Found by a model tester. An earlier build writes no command, so after a drain, a rollback and an undrain, the next upgrade drained the group again. The reverse lost a drain.
+
+Such a build does publish its state, in a directory record without an extension. A process that is not active and reads one of its own group, as the first or as a changed record, stores a command for a state that differs.
+That command is dated 1 ms after the known ones, so any command of the operator outranks it. Deriving it from heartbeats was rejected on paper: a delayed one would undo a command, and the result would flip the leader's next heartbeat.
+
+Test: `upgrade_keeps_the_drain_state_of_an_earlier_build`. Cost: a drained group that starts on an etcd snapshot from before the upgrade takes the snapshot's state.

@@ -9,12 +9,12 @@ It ran the partition seeds below on that commit's binary, and no other test. No 
 |---|---|---|
 | Partition schedules with a lagging active feed (0ebcaf3) | The stall limit for unaffected viewers rose from 1 s by the lag, up to 8.5 s. A cut between splitters may cause a takeover. | Delete `active_lag_s` in `campaign/partition.rs`. Fix the failures below, or mark seeds 441 and 688 as expected failures. |
 | Seed lists in `system/partitions.rs` (c3e6ea7) | Seeds 480 (two activations) and 836 (3,260 ms) were dropped and still fail. Seed 35 was dropped and passes. Seed 7 moved to an expected failure, which stops at it, so 191 (1,043 ms) and 327 (1,018 ms) never run. | Assert the failure of each seed separately. Add 35 to the passing list, and 7 once it is fixed. Add 90 (4,969 ms) and 71030 (1,100 invalid chunks), which have no test. |
-| `every_viewer_ends_with_its_match_under_random_faults` (210f0e1) | In half of the seeds, a viewer that starts between matches may exit, even if both splitters have the store or it has only a cache. The exemption was added for seed 294, whose cause was another bug (8e4eb33). | Delete the condition on `last_started_at`, and add seed 294. While the bug between matches is open, exempt only a viewer that reaches a splitter without the store. |
+| `every_viewer_ends_with_its_match_under_random_faults` (210f0e1) | In half of the seeds, a viewer that starts between matches may exit, even if both splitters have the store or it has only a cache. The exemption was added for seed 294, whose cause was another bug (8e4eb33). | Restored, with seed 294. |
 | `playout/schedule_tests.rs` (1e103d1) | The default count of seeds fell from 100 to 60. The commit gives no reason. | Set it to 100. |
 | `takeover_needs_a_certified_later_epoch_and_is_never_undone` | It expected exactly a disconnect. It now accepts any control message, and then the disconnect. | Decode the message as a tunneled `Signal::Superseded`, and assert epoch 2. |
 | `larger_lineage_wins_although_it_is_between_two_rounds_of_pings` (1983dbc) | It failed with its fix, and became a unit test that sets `follower_count` itself. That test does not show that shards count followers between two pings. | Restore it, with the viewers added after the 5 s wait of a start. |
 | `every_viewer_plays_under_random_faults_of_one_group` (67fc5a3) | A dead feed has 13 s to recover, where it had 10 s. That is the cost of [another fix](drain-lost-on-restart.md). | Use `RECOVERY_TIMEOUT_MS` for every fault, with a dead feed as an expected failure. |
-| `caller_refuses_a_listener_that_confirms_no_key`, `caller_refuses_a_listener_that_only_echoes_its_key` (79c455c) | Removed because they passed without the fix. Their replacement covers only a version 4 listener. | Restore both. They guard against a libsrt that lacks Debian's patches. |
+| `caller_refuses_a_listener_that_confirms_no_key`, `caller_refuses_a_listener_that_only_echoes_its_key` (79c455c) | Removed because they passed without the fix. Their replacement covers only a version 4 listener. | Restored. |
 | `tests/known_bugs/run.py` | The three scripts in `INTERMITTENT_NAMES` may pass or fail. Any other script that passes gets a second run. | Give the three a deterministic trigger, or require a failure in one of several runs. |
 
 The lagging-feed limits apply to 33 of seeds 1 to 800, none of which CI runs. 13 of them fail the original limits:

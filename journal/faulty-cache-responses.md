@@ -12,6 +12,11 @@ Found by model testers. The invariant: one bad response costs no media while ano
 
 Cost: six TLS handshakes for a viewer without UDP whose cache is late, and a second origin fetch of a block that is retried. An entry for each alias was rejected, because any client could then send all its requests to the origin.
 
-## Open: loss in a takeover without members
+## Loss in a takeover without members
 
-After the fixes, six pauses gave gaps of 1.5 to 2.5 s and no loss, but another run lost 27 packets at every viewer. With no member to confirm the failure, the takeover took 1.3 to 1.9 s, and the successor dropped the part of its backlog that was past the play deadline. That is mostly media which had been played, and probably explains the loss. Expected failure: `takeover_without_members_drops_no_media_of_cache_viewers`.
+After the fixes, one run still lost 27 packets at every viewer. With no member to confirm the failure, the takeover waits up to 2 s for the store, and the successor dropped the part of its backlog that was past the play deadline.
+
+That deadline spares the mesh from relaying blocks that nobody can play. A group without members has no mesh, and a viewer of the cache gets a block whole and plays it at any age.
+So such a successor keeps a backlog of two play deadlines. The blocks keep their true age, because viewers use it to avoid a replay from another encoder.
+
+Test: `takeover_without_members_drops_no_media_of_cache_viewers`, formerly an expected failure. Cost: those viewers are up to 2 s further behind until the backlog is sealed.

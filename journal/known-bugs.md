@@ -119,7 +119,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | Lead | Blocked UDP at the splitter lost up to 512 packets | **Open**. One cause is fixed, but real processes still lost 505 under load. No expected failure. | `successor_sends_again_what_was_sealed_while_udp_was_blocked` | [resume-after-blocked-udp](resume-after-blocked-udp.md) |
 | Lead | Two forgers, perhaps alone in their teams, stayed for 15 s | **Open**, unconfirmed. No attempt, no expected failure. | None | None |
 | Lead | One failover of 200,000 load viewers took 4.4 s, and 5 lost their sessions | **Open**, unconfirmed. No attempt, no expected failure. | None | None |
-| `cache_only_failover_gap` | Cache viewers waited 3 s and lost packets in a pause | **Open**. The wait is fixed; the loss remains. | XF: `takeover_without_members_drops_no_media_of_cache_viewers` | [faulty-cache-responses](faulty-cache-responses.md) |
+| `cache_only_failover_gap` | Cache viewers waited 3 s and lost packets in a pause | **Fixed** | `takeover_without_members_drops_no_media_of_cache_viewers` | [faulty-cache-responses](faulty-cache-responses.md) |
 | Lead | A stored corrupt body lost its block | **Fixed** | `viewer_gets_past_a_stored_corrupt_body` | [faulty-cache-responses](faulty-cache-responses.md) |
 | Lead | A 3.5 s failover for a tab without peers at a round trip of 600 ms | **Open**, unconfirmed. No attempt, no expected failure. | None | None |
 | `throttled_udp_never_uses_tls` | With throttled UDP a viewer plays 15% | **Fixed**. The change of path can cost chunks. | `viewer_with_throttled_udp_takes_the_rest_over_tls` | [throttled-udp](throttled-udp.md) |
@@ -148,7 +148,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | LOSS-7 | A restore drops proofs | **Fixed** | `proof_that_another_process_adds_later_is_archived` | [restore-drops-proof](restore-drops-proof.md) |
 | LOSS-8 | Revocations and the match are lost with the store and every disk | **Impossible to fix**: no copy exists. | XF: `revocations_and_the_match_outlast_the_store_and_every_disk` | [records-after-total-loss](records-after-total-loss.md) |
 | LOSS-9 | A stray etcd member is used | **Impossible to fix**: its endpoints and keys equal those of a documented recovery. | XF: `stray_member_with_old_data_is_not_selected_while_its_cluster_is_unreachable` | [etcd-cluster-identity](etcd-cluster-identity.md) |
-| LOSS-10 | Reports lose figures | **Fixed** for a store outage and a restore. **Open** for the last second before a crash: no attempt, no expected failure. | `figures_outlast_a_stop_in_a_store_outage_and_a_restore` | [report-figures](report-figures.md) |
+| LOSS-10 | Reports lose figures | **Fixed** for a store outage and a restore. **Open** for the last second before a crash, which would need a write before each acknowledgement and datagram. No attempt. | `figures_outlast_a_stop_in_a_store_outage_and_a_restore`, XF: `figures_since_the_last_sample_outlast_a_crash` | [report-figures](report-figures.md) |
 | LOSS-11 | A takeover lost packets after a loss on each feed | **Fixed** | `takeover_keeps_every_packet_that_the_active_splitter_held_back` | [held-packets-at-takeover](held-packets-at-takeover.md) |
 | LOSS-12 | Feed losses pass although a standby has the bytes | **Open**. No attempt. A loss on both feeds in one run of filler has no expected failure. | XF: `single_loss_is_repaired_from_a_standby_that_lags_by_three_seconds`, XF: `first_loss_without_a_sign_is_repaired_or_marked` | [feed-losses-that-pass](feed-losses-that-pass.md) |
 | LOSS-13 | A cut at a loop's first seam | **Open**: it now stalls for 5 s and loses nothing. No attempt. | XF: `cut_at_the_first_seam_of_a_loop_causes_no_long_stall` | [feed-losses-that-pass](feed-losses-that-pass.md) |
@@ -161,9 +161,9 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | WRONG-5 | Replays under CPU starvation | **Open**, unconfirmed. No attempt, no expected failure. Last seen before the timeline was rewritten. | None | [one-timeline](one-timeline.md) |
 | WRONG-6 | A loss of only padding and PCR packets is not counted | **Open**. No attempt. | XF: `first_loss_without_a_sign_is_repaired_or_marked` | [feed-losses-that-pass](feed-losses-that-pass.md) |
 | WRONG-7 | A damaged last packet is signed | **Fixed** at the end of a read. **Impossible to fix** before a pause: a packet has no checksum. | `damaged_packet_at_the_end_of_a_read_or_datagram_is_dropped`, XF: `damaged_packet_before_a_pause_is_dropped` | [damaged-last-packet](damaged-last-packet.md) |
-| WRONG-8 | Output starts in mid-GOP | **Fixed** with a startup header. **Open** for a viewer that joins before the feed; a fix is known and was not built. | XF: `viewer_without_a_startup_header_awaits_a_keyframe_when_every_pat_is_lost` | [start-without-evidence](start-without-evidence.md) |
+| WRONG-8 | Output starts in mid-GOP | **Fixed** with a startup header, or a loss that a continuity counter shows. **Open** without both: the input equals a stream without tables. | `viewer_without_a_startup_header_awaits_a_keyframe_while_losses_hide_the_tables`, XF: `viewer_without_a_startup_header_awaits_a_keyframe_when_every_pat_is_lost` | [start-without-evidence](start-without-evidence.md) |
 | WRONG-9 | An HTTP reconnect repeats frames | **Fixed** for restarted timestamps. **Impossible to fix** in a still picture, whose overlap equals new media. | `origin_that_restarts_its_timestamps_repeats_no_frame`, XF: `still_picture_with_restarted_timestamps_repeats_no_frame` | [http-restarted-timestamps](http-restarted-timestamps.md) |
-| WRONG-10 | Errored seconds are miscounted | **Open**: argued, not attempted. Only the double count has an expected failure. | XF: `report_without_an_acknowledgement_counts_at_one_process` | [unverifiable-playback-reports](unverifiable-playback-reports.md) |
+| WRONG-10 | Errored seconds are miscounted | **Open**: argued, not attempted. | XF: `report_without_an_acknowledgement_counts_at_one_process`, `viewer_that_exits_in_an_outage_has_its_errored_seconds_counted`, `wait_for_a_first_splitter_that_starts_with_its_feed_is_no_outage` | [unverifiable-playback-reports](unverifiable-playback-reports.md) |
 | WRONG-11 | Hostile viewers falsify reports | **Open**: only a viewer sees its playback. No attempt. Crashed members no longer count in the offload. | XF: `identity_adds_no_more_errored_seconds_than_have_passed` | [unverifiable-playback-reports](unverifiable-playback-reports.md) |
 | WRONG-12 | A dead group raised no alert | **Fixed** | `dashboard_alerts_on_the_faults_of_every_group` | [wrong-group-states](wrong-group-states.md) |
 | WRONG-13 | Viewers did not know a ready standby | **Fixed** | `viewers_know_a_ready_standby_whose_name_the_active_splitter_cannot_resolve` | [wrong-group-states](wrong-group-states.md) |
@@ -173,7 +173,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | WRONG-17 | Two programmes under one name | **Impossible to fix**: they look like two encoders of one match. No attempt. | XF: `no_viewer_is_redirected_to_a_group_with_another_programme` | [two-feeds-under-one-name](two-feeds-under-one-name.md) |
 | WRONG-18 | `publish-revocation` misses a cut-off splitter | **Open**: it could be narrowed. No attempt. | XF: `revocation_misses_paused_splitter` | [limits-of-a-cut-off-process](limits-of-a-cut-off-process.md) |
 | WRONG-19 | A 12 s wait with x265 intra refresh | **Impossible to fix**: at first it equals a long GOP. No attempt. | XF: `early_viewer_awaits_no_keyframe_in_video_that_has_only_one` | [start-without-evidence](start-without-evidence.md) |
-| WRONG-20 | Looped files play slow | **Fixed** for audio. **Open** for video without a PCR (0.99): not measured again, no expected failure. | `short_last_audio_packet_does_not_slow_a_loop` | [looped-audio-plays-slow](looped-audio-plays-slow.md) |
+| WRONG-20 | Looped files play slow | **Fixed** for audio. **Not reproducible** for video: ten loops without a PCR take 80 s within 0.1 s. | `short_last_audio_packet_does_not_slow_a_loop`, `repeated_clip_without_a_pcr_stays_in_real_time` | [looped-audio-plays-slow](looped-audio-plays-slow.md) |
 | WRONG-21 | Documents disagreed on block keys and on bans at an address | **Fixed** in docs/cache.md and docs/monitoring.md. The code was right. | `forger_behind_a_carrier_nat_keeps_only_its_own_address_from_relaying_and_nobody_from_watching` | [receive-only-members](receive-only-members.md) |
 | **Crashes and hangs** | | | | |
 | HANG-1 | Once, a feed did not resume after its encoder's pause | **Open**, unconfirmed. No attempt, no expected failure. 96 reruns of its test passed, and the cause is unknown. | `ban_survives_a_crash_before_the_report_is_read` | [system-tests](system-tests.md) |
@@ -184,7 +184,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | HANG-6 | Start time and memory grow with bans | **Not a correctness bug**: a capacity limit. | None | [limits-of-a-cut-off-process](limits-of-a-cut-off-process.md) |
 | HANG-7 | A start waits for the end of a store outage | **Impossible to fix**: serving could repeat an epoch or admit a forger. | XF: `start_waits_for_locked_store` | [limits-of-a-cut-off-process](limits-of-a-cut-off-process.md) |
 | HANG-8 | A crash loop used up the epochs | **Fixed**. A certified key can still announce the last epoch. | `restart_every_second_leaves_epochs_for_ten_years` | [epoch-recurs-after-total-loss](epoch-recurs-after-total-loss.md) |
-| HANG-9 | A hanging first HTTP request is retried after 15 s | **Not a correctness bug**: a documented timeout. | `origin_may_respond_later_than_the_idle_timeout` | [http-first-request-hangs](http-first-request-hangs.md) |
+| HANG-9 | A hanging first HTTP request is retried after 15 s | **Not a correctness bug**: a documented timeout. | XF: `first_request_that_hangs_is_repeated_after_the_idle_timeout` | [http-first-request-hangs](http-first-request-hangs.md) |
 | HANG-10 | A store call on a cut-off host takes 10 s | **Not a correctness bug**: neither an expulsion nor a takeover waits for it. | None | [limits-of-a-cut-off-process](limits-of-a-cut-off-process.md) |
 | HANG-11 | `lab search` has no time limit for one candidate | **Open**. No attempt, no expected failure. | None | [searching-for-attacks](searching-for-attacks.md) |
 | HANG-12 | Four members behind 10.6 Mb/s played nothing for 17 s | Not reproducible: `lab run scenarios/independent/flash_join.toml --max-team-size 20 --max-duration 120 --set deployment.splitter_uplink_kbps=10600` has every chunk on time (one seed). | None | [comparing-builds](comparing-builds.md) |
@@ -309,7 +309,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | `waiting_pass_expires_between_matches` | A waiting pass expired | **Fixed** | `waiting_pass_stands_in_only_for_a_ticket_that_is_not_valid` | [waiting-pass-expired](waiting-pass-expired.md) |
 | `second_ticket_certificate_ignored` | A second ticket certificate was ignored | **Fixed** | `certificates_pkcs1_keys_and_concatenated_keys_are_accepted` | [second-ticket-certificate-ignored](second-ticket-certificate-ignored.md) |
 | Files | UTF-16 files were refused | **Fixed** | `each_encoding_with_a_byte_order_mark_reads_like_plain_text` | [utf-16-text-files](utf-16-text-files.md) |
-| `etcd_v1_client_certificate_refused` | A version 1 certificate was called a bad key | **Fixed**: the error names it. It is still refused. | `version_1_client_certificate_is_named_in_the_error` | [etcd-client-certificate-version](etcd-client-certificate-version.md) |
+| `etcd_v1_client_certificate_refused` | A version 1 certificate was refused | **Fixed** | `version_1_client_certificate_is_accepted` | [etcd-client-certificate-version](etcd-client-certificate-version.md) |
 | `rejected_welcome_counts_as_viewer` | A tab that rejected its welcome was counted | **Fixed** | `tab_that_rejects_a_welcome_is_not_counted` | [rejected-welcome-counted](rejected-welcome-counted.md) |
 | `rejected_welcome_hides_its_reason` | That tab showed a wrong reason | **Fixed** | `problem_names_the_current_cause` | [rejected-welcome-hid-its-reason](rejected-welcome-hid-its-reason.md) |
 | `tab_forgets_revocation_after_match` | A tab forgot its revocations | **Fixed** | "remembers a revocation after the end of the match" | [tab-forgot-revocations](tab-forgot-revocations.md) |
@@ -342,11 +342,19 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | `start_waits_for_host_that_stops_cleanly`, `silence_record_overwrites_clean_stop` | A start waited for a host that had exited | **Fixed** | `clean_stop_after_the_first_read_ends_the_wait`, `earlier_record_of_another_host_does_not_replace_an_exit_record` | [clean-stop-still-awaited](clean-stop-still-awaited.md) |
 | `longer_route_stops_relaying` | A longer route stops relaying | **Fixed** | `longer_route_stops_counting_as_a_queue` | [longer-route-stops-relaying](longer-route-stops-relaying.md) |
 | `upload_cap_exceeded_in_capped_team` | Capped viewers sent three times their caps | **Fixed** | `low_upload_limit_is_reported_before_any_calibration` | [upload-cap-exceeded](upload-cap-exceeded.md) |
-| `http_live_origin_with_length_stalls` | A live origin with a length stalls at a reconnect | **Open**: a regression. | XF: `http_live_origin_with_length_stalls` | [http-recording-restart](http-recording-restart.md) |
-| `http_restart_of_looping_clip_stalls` | A restarted loop loses 10 s | **Open**: a regression. | XF: `http_restart_of_looping_clip_stalls` | [http-restarted-timestamps](http-restarted-timestamps.md) |
-| Matches | A viewer that a stale group admits between matches exits | **Open** | XF: `viewer_that_a_stale_group_admits_between_matches_plays_the_next` | [stale-group-ends-next-match](stale-group-ends-next-match.md) |
-| Matches | A viewer that starts within 2 s of an end, in a store outage, may end | **Open**. No attempt, no expected failure. | None | [stale-group-ends-next-match](stale-group-ends-next-match.md) |
-| Drain | An undrain on an earlier build is undone by the upgrade | **Open**. No attempt, no expected failure. | None | [drain-as-a-durable-record](drain-as-a-durable-record.md) |
+| `http_live_origin_with_length_stalls` | A live origin with a length stalls at a reconnect | **Fixed** | `live_origin_with_a_length_loses_nothing_after_a_repeated_introduction` | [http-recording-restart](http-recording-restart.md) |
+| `http_restart_of_looping_clip_stalls` | A restarted loop loses 10 s | **Fixed** | `restarted_timestamps_are_live_output_only_at_the_rate_of_real_time` | [http-restarted-timestamps](http-restarted-timestamps.md) |
+| Cache | A member that only its cache could serve stalled 6.6 s when its group died | **Open**: shortened to 4.9 s. | `member_of_a_dead_group_follows_its_cache_to_a_full_one_within_5_5_s`, XF: `member_of_a_dead_group_follows_its_cache_to_a_full_one_within_4_s` | [cache-without-gateways](cache-without-gateways.md) |
+| `catching_up_group_shown_as_ready` | A group that admitted nobody was shown as serving | **Fixed** | `group_that_is_catching_up_is_listed_as_such` | [catching-up-group-shown-as-ready](catching-up-group-shown-as-ready.md) |
+| `restore_revives_removed_group` | A restore brought back a removed group | **Fixed** | `restored_directory_does_not_revive_a_removed_group` | [restore-revives-removed-group](restore-revives-removed-group.md) |
+| `match_commands_refuse_restored_sqlite` | `match` refused a restored SQLite store | **Fixed** | `backup_of_the_main_sqlite_file_has_the_report_of_an_ended_match` | [damaged-groups-file](damaged-groups-file.md) |
+| `paused_outputs_add_exit_timeouts` | Two paused outputs delayed the exit by 40 s | **Fixed** | `blocked_stdout_and_a_paused_http_player_share_one_timeout` | [stalled-stdout-at-the-end](stalled-stdout-at-the-end.md) |
+| `silent_name_server_delays_start` | A silent name server blocked the start of `watch` | **Fixed** | `silent_name_server_does_not_block_the_start` | [silent-name-server](silent-name-server.md) |
+| `unknown_ticket_algorithm_called_malformed` | A ticket with an unknown algorithm was called malformed | **Fixed** | `every_configured_claim_is_required_and_checked` | [ticket-checks-that-the-library-skips](ticket-checks-that-the-library-skips.md) |
+| Matches | A viewer that a stale group admits between matches exits | **Fixed** | `viewer_that_a_stale_group_admits_between_matches_plays_the_next` | [stale-group-ends-next-match](stale-group-ends-next-match.md) |
+| Matches | A viewer that starts within 2 s of an end, in a store outage, may end | **Open**: a fix would make every end depend on two clocks. No attempt. | XF: `viewer_that_starts_just_after_an_end_and_the_loss_of_the_store_waits` | [stale-group-ends-next-match](stale-group-ends-next-match.md) |
+| Matches | A member that wakes before its removal plays a block from after the end | **Open**. No attempt. | XF: `member_that_slept_through_the_announcement_plays_nothing_after_the_end` | [stale-group-ends-next-match](stale-group-ends-next-match.md) |
+| Drain | An undrain on an earlier build is undone by the upgrade | **Fixed** | `upgrade_keeps_the_drain_state_of_an_earlier_build` | [drain-as-a-durable-record](drain-as-a-durable-record.md) |
 | Groups | A dead feed costs its group's viewers 11 s, or all media if the store is down too | **Open**. A shorter wait moved viewers needlessly between feeds with a skew. | XF: `viewers_leave_a_group_without_a_feed_within_the_time_of_a_failover` | [drain-lost-on-restart](drain-lost-on-restart.md) |
 | Groups | A viewer of an earlier build with an expired ticket exits on that move | **Open**. No attempt, no expected failure. | None | [drain-lost-on-restart](drain-lost-on-restart.md) |
 | Bans | An old or missing seal bans the wrong account, or none | **Open**. No attempt, no expected failure. | None | [second-ticket-diverts-ban](second-ticket-diverts-ban.md) |
@@ -356,13 +364,13 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | Cache | A ticketed tab cannot follow a takeover without a gateway | **Open**: only a splitter has the next epoch's block keys. Argued, not attempted. | XF: `ticketed_tab_misses_takeover_without_gateways` | [ticketed-tab-without-gateways](ticketed-tab-without-gateways.md) |
 | Clocks | After a suspension, a cache viewer or a standby's feed report keeps a wrong offset | **Open**, unconfirmed. No attempt, no expected failure. | None | [suspended-splitter-clock](suspended-splitter-clock.md) |
 | MTU | One member with a smaller MTU loses its turns and repairs | **Open**. No attempt, no expected failure. | None | [smaller-mtu-stops-video](smaller-mtu-stops-video.md) |
-| RTP | A short change of address loses media if its first datagram is lost; a foreign sender can fill a gap | **Open**. No expected failure. | None | [rtp-senders-with-one-ssrc](rtp-senders-with-one-ssrc.md) |
-| UDP | A duplicate that equals legal data passes | **Impossible to fix**: nothing tells it from a legal one. No expected failure. | None | [udp-duplicates](udp-duplicates.md) |
-| HTTP | An origin that regroups its audio frames repeats them | **Open**. No attempt, no expected failure. | None | [http-restarted-timestamps](http-restarted-timestamps.md) |
+| RTP | A short change of address loses media if its first datagram is lost; a foreign sender can fill a gap | **Fixed**, except for a foreign sender with the timestamps of the gap too: that is **impossible to fix**. | `change_of_address_loses_only_the_datagrams_that_never_arrive`, XF: `second_sender_with_the_same_timestamps_fills_no_gap` | [rtp-senders-with-one-ssrc](rtp-senders-with-one-ssrc.md) |
+| UDP | A duplicate that equals legal data passes | **Impossible to fix**: nothing tells it from a legal one. | XF: `duplicate_of_a_datagram_with_one_packet_is_removed` | [udp-duplicates](udp-duplicates.md) |
+| HTTP | An origin that regroups its audio frames repeats them | **Fixed**, except for part of one audio packet, which would have to be rewritten. | `origin_that_regroups_its_audio_has_exact_video_and_an_error_under_one_audio_packet`, XF: `origin_that_regroups_its_audio_repeats_no_audio_frame` | [http-restarted-timestamps](http-restarted-timestamps.md) |
 | Lab | The viewer fault `clock_step` has no effect, and the run can still pass | **Open**. No attempt, no expected failure. | None | [eased-tests](eased-tests.md) |
 | Lead | Blocking UDP in mid-session stalls a viewer for 5 s | **Narrowed** to under 2 s on ordinary paths | XF: `udp_that_is_blocked_on_a_long_path_costs_no_chunk` | [throttled-udp](throttled-udp.md) |
-| Lead | An SRT caller freezes for 2.6 s after an encoder restart | **Open**, unconfirmed. No attempt, no expected failure. | None | None |
-| Lead | A damaged `PATH.groups` breaks `match end` | **Open**, unconfirmed. No attempt, no expected failure. | None | None |
+| Lead | An SRT caller freezes for 2.6 s after an encoder restart | **Fixed** | `caller_reconnects_while_it_drains_the_previous_connection` | [srt-close-drops-media](srt-close-drops-media.md) |
+| Lead | A damaged `PATH.groups` breaks `match end` | **Fixed** | `damaged_groups_and_reports_files_are_replaced` | [damaged-groups-file](damaged-groups-file.md) |
 | Lead | A small `block_chunk_count` exceeds the message limit | **Fixed** | `viewer_without_udp_joins_and_plays_every_stream_without_a_gap` | [tunnel-exceeded-message-budget](tunnel-exceeded-message-budget.md) |
-| Lead | A paused tab plays by itself at the next match | **Open**, unconfirmed. No attempt, no expected failure. | None | None |
-| Lead | A waiting fifth device takes a playing device's session | **Open**, unconfirmed. No attempt, no expected failure. | None | None |
+| Lead | A paused tab plays by itself at the next match | **Fixed** | "plays the next match within 5 s of its start unless it is paused" | [paused-tab-played-next-match](paused-tab-played-next-match.md) |
+| Lead | A waiting fifth device takes a playing device's session | **Fixed** | `waiting_device_takes_no_session_of_a_playing_one` | [waiting-device-takes-a-session](waiting-device-takes-a-session.md) |

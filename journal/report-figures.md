@@ -14,4 +14,4 @@ Rejected: taking the audience from the reported seconds, which arrive in bursts 
 ## Cost and limits
 
 One thread, a 2 kB file write each second, and up to 1 s in `match end`, or 5 s with splitters of an earlier build. While two matches have members, their bytes and seconds are not told apart.
-A crash still loses the second since the last sample. Avoiding that takes a write before each acknowledgement and datagram. The limit of 20,000 records is deliberate.
+A crash still loses the second since the last sample. Avoiding that takes a write before each acknowledgement and datagram. `figures_since_the_last_sample_outlast_a_crash` is expected to fail. The limit of 20,000 records is deliberate.

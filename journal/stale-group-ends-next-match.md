@@ -24,4 +24,20 @@ Seed 294 of the schedules then failed. We first blamed the open case below. The 
 
 ## Cost
 
-Three appended message variants, and one more read in each poll of the store. The command's clock is compared with the splitter's, but only for viewers that were admitted in an outage. One that began within 2 s of the end may still end. So does one that was admitted between matches, if its group learns of the end before the next start. That is open: `viewer_that_a_stale_group_admits_between_matches_plays_the_next` is its expected failure.
+Three appended message variants, and one more read in each poll of the store. The command's clock is compared with the splitter's, but only for viewers that were admitted in an outage. One that began within 2 s of the end may still end: the splitter takes 1 s to notice the outage.
+Comparing the clocks for every viewer would close that, but an operator's clock that is behind would then keep viewers running after every ordinary end. `viewer_that_starts_just_after_an_end_and_the_loss_of_the_store_waits` is expected to fail.
+
+## A viewer that was admitted between matches
+
+It exited if its group learned of the end before the next start, because the splitter sent the end's time only while a later match ran. It now always does.
+The viewer takes the next match's number, gets no `MatchEnd`, and is removed with `NoMatch`. It then discards the seconds that it has counted, so that its wait is no outage.
+A `MatchEnd` that was sent before its corrected join can arrive after it, so the preceding `MatchTimes` decides which match that notice ends.
+
+Resetting the whole viewer was rejected on paper: a new start point could repeat a GOP.
+
+Tests: `viewer_that_a_stale_group_admits_between_matches_plays_the_next`, and the random schedules, which no longer exempt the case. No message was added.
+
+## Open: a member that sleeps through the announcement
+
+Of seeds 0 to 399 of the schedules, 385 fails, and did before these fixes. A member wakes 4.5 s after the end, before its removal. Its team still relays the feed, and it plays a block of that before the lost `MatchEnd` is sent again. It then ends.
+No fix was attempted. Blocks do not name their match, so the splitter would have to stop relaying to the team at the end position. `member_that_slept_through_the_announcement_plays_nothing_after_the_end` is expected to fail.

@@ -9,4 +9,4 @@ Listed by a model tester from counting-errored-seconds.md. One part is fixed: me
 | A report counts at two processes if its acknowledgements are lost. | The viewer cannot know whether the first counted it. An exact count needs every viewer's sequence number in the same write as the figures: 200,000 entries a second. |
 | Hostile viewers claim false seconds and bytes. | Only the viewer sees its playback. Accepting less than twice real time would drop the backlog of honest viewers after an outage. |
 
-Expected failures: `report_without_an_acknowledgement_counts_at_one_process`, `identity_adds_no_more_errored_seconds_than_have_passed`.
+Expected failures, in that order: `viewer_that_exits_in_an_outage_has_its_errored_seconds_counted`, `wait_for_a_first_splitter_that_starts_with_its_feed_is_no_outage`, `report_without_an_acknowledgement_counts_at_one_process`, `identity_adds_no_more_errored_seconds_than_have_passed`.

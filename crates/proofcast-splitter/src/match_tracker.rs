@@ -106,18 +106,17 @@ impl MatchTracker {
     }
 
     pub fn get_times(&self, now: Time, unix_ms: Option<u64>, commands: &CommandLog) -> MatchTimes {
-        let previous_end_unix_ms = (self.state.get_last_ended_match())
-            .filter(|_| !self.state.has_ended)
-            .and_then(|number| {
-                commands.find_match_time(MatchState {
-                    number,
-                    has_ended: true,
-                })
-            });
+        let previous_end_unix_ms = (self.state.get_last_ended_match()).and_then(|number| {
+            commands.find_match_time(MatchState {
+                number,
+                has_ended: true,
+            })
+        });
         MatchTimes {
             unconfirmed_at_unix_ms: unix_ms
                 .filter(|_| self.confirmed_at < Some(now - CONFIRMATION_LIFETIME)),
-            running_match: previous_end_unix_ms.map(|unix_ms| (self.state.number, unix_ms)),
+            running_match: previous_end_unix_ms
+                .map(|unix_ms| (self.state.into_started().number, unix_ms)),
         }
     }
 

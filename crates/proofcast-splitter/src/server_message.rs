@@ -144,6 +144,7 @@ pub struct HeartbeatExtension {
     pub viewer_connected_at: Time,
     /// For how long a standby has had no sign of its leader.
     pub leader_silence: Option<Duration>,
+    pub is_catching_up: bool,
 }
 
 /// What decides which process becomes active, and under which epoch.

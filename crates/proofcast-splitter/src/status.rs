@@ -85,7 +85,7 @@ pub enum Readiness {
     ShuttingDown,
     /// Viewers and other splitters refuse new connections with this process.
     CertificateExpired,
-    /// See [`SplitterStatus::is_catching_up`]. No [`ProcessState`] has it, because older releases decode those.
+    /// See [`SplitterStatus::is_catching_up`]. Heartbeats and directory records have it in their extensions, because older releases cannot decode it.
     CatchingUp,
 }
 
@@ -242,6 +242,13 @@ impl SplitterStatus {
 }
 
 impl ProcessState {
+    pub(crate) fn with_catch_up(mut self, is_catching_up: bool) -> Self {
+        if is_catching_up && self.readiness == Readiness::Ready {
+            self.readiness = Readiness::CatchingUp;
+        }
+        self
+    }
+
     pub fn is_ready_standby(&self) -> bool {
         self.role == SplitterRole::Standby && self.readiness == Readiness::Ready
     }

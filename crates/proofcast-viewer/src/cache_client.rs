@@ -48,6 +48,8 @@ pub(crate) struct CacheClient {
     last_live_request: Option<(Time, CachePath)>,
     /// Whether the last live document has asked the viewer to follow another group.
     is_evacuating: bool,
+    /// A member's session decides when to leave a lineage, and needs an early document of any for that.
+    has_session: bool,
     block_received_at: Option<Time>,
 }
 
@@ -83,6 +85,7 @@ impl CacheClient {
             live_retry_tokens: [None; 2],
             last_live_request: None,
             is_evacuating: false,
+            has_session: false,
             block_received_at: None,
         }
     }
@@ -102,6 +105,10 @@ impl CacheClient {
 
     pub fn set_evacuating(&mut self, is_evacuating: bool) {
         self.is_evacuating = is_evacuating;
+    }
+
+    pub fn set_has_session(&mut self, has_session: bool) {
+        self.has_session = has_session;
     }
 
     /// Makes the next request for `block` use a new alias.
@@ -136,8 +143,13 @@ impl CacheClient {
             false => POLL_INTERVAL,
         };
         let (requested_at, last_path) = self.last_live_request.unzip();
+        // A member's request from before its silence has no effect on the order.
+        let last_path =
+            last_path.filter(|_| !self.has_session || requested_at > Some(now - POLL_INTERVAL));
         // The two documents alternate, because no other group may be available.
-        let needs_other_lineage = (self.is_evacuating || !has_block_within(LINEAGE_TIMEOUT))
+        let needs_other_lineage = (self.is_evacuating
+            || (self.has_session && is_stalled)
+            || !has_block_within(LINEAGE_TIMEOUT))
             && last_path != Some(CachePath::Live);
         let outstanding =
             Vec::from_iter(self.requests.values().filter_map(|request| match request {

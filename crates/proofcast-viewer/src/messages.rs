@@ -112,6 +112,8 @@ pub(crate) enum StreamUpdate {
     PlaybackReportAcknowledged {
         sequence: u16,
     },
+    /// The viewer's match has not started, so the media so far was no part of it.
+    MatchAwaited,
     /// The match stops before `position`. A refusal names no position.
     MatchEnd {
         position: Option<u64>,

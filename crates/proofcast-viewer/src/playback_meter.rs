@@ -113,6 +113,12 @@ impl PlaybackMeter {
         self.phase = phase;
     }
 
+    /// Counts anew from the next media.
+    pub fn discard_seconds(&mut self, now: Time) {
+        self.phase = StreamPhase::NotStarted;
+        self.handle_stream_state(now, false);
+    }
+
     pub fn set_match_ended(&mut self, has_match_ended: bool) {
         self.has_match_ended = has_match_ended;
     }
@@ -274,6 +280,17 @@ mod tests {
             play_media(&mut meter, 30_500..40_000, 0);
             assert_eq!(meter.totals().errored, expected_count);
         }
+    }
+
+    /// See journal/unverifiable-playback-reports.md.
+    #[test]
+    #[should_panic(expected = "WRONG-10")]
+    fn wait_for_a_first_splitter_that_starts_with_its_feed_is_no_outage() {
+        let mut meter = PlaybackMeter::new(Time::ZERO);
+        meter.handle_timeout(get_time(20_000), PLAY_DEADLINE);
+        meter.handle_stream_state(get_time(20_000), true);
+        play_media(&mut meter, 19_000..30_000, 20_000);
+        assert_eq!(meter.totals().errored, 0, "WRONG-10: the wait was counted");
     }
 
     #[test]

@@ -393,6 +393,7 @@ impl Viewer {
                 .epochs()
                 .current()
                 .map(|epoch| epoch.certificate().lineage);
+            cache.set_has_session(paths.is_some());
             self.events.extend(cache.poll_live_request(now, lineage));
         }
         let path = paths.map(|paths| PathStatus {

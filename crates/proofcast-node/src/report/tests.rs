@@ -282,3 +282,21 @@ fn figures_outlast_a_stop_in_a_store_outage_and_a_restore() {
         120
     );
 }
+
+/// See journal/report-figures.md.
+#[test]
+#[should_panic(expected = "LOSS-10")]
+fn figures_since_the_last_sample_outlast_a_crash() {
+    let store = &mut MemoryStore::new();
+    let mut process = Process::new("main", 60);
+    process.run_seconds(store, 0..20);
+    let counters = &mut process.status.group.counters;
+    counters.viewer_millisecond_count += 30_000;
+    let expected = counters.viewer_millisecond_count / 1_000;
+    drop(process);
+    assert_eq!(
+        read_report(store, 1).unwrap().totals.viewer_second_count,
+        expected,
+        "LOSS-10: acknowledged seconds were lost"
+    );
+}

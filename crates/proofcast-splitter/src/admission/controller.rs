@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use proofcast_proto::rate_limit::TokenBucket;
 use proofcast_proto::wire::{Join, Refusal, TicketError, WaitingPass};
 use proofcast_proto::{
-    AccountId, MatchNumber, PeerId, RevocationList, Role, SessionId, StreamId, Time,
+    AccountId, MatchNumber, PeerId, RevocationList, Role, SessionId, StreamId, Time, millis,
 };
 
 use super::bans::{Backoff, BanDebts};
@@ -64,6 +64,8 @@ pub struct Applicant {
     pub is_monitor: bool,
     pub is_receive_only: bool,
     pub max_peer_count: Option<u16>,
+    /// When the viewer last played, by its own account.
+    pub played_at: Option<Time>,
 }
 
 /// The sender of a join to a standby, as far as it cannot multiply itself.
@@ -337,6 +339,8 @@ impl AdmissionController {
             is_monitor,
             is_receive_only: false,
             max_peer_count: join.max_peer_count,
+            played_at: (join.played.as_ref())
+                .map(|played| conditions.now - millis(played.age_ms.into())),
         })
     }
 

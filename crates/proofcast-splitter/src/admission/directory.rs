@@ -16,7 +16,7 @@ use super::monitor_balance::Coverage;
 use super::placement::compute_group_rank;
 use crate::config::SplitterConfig;
 use crate::group_addresses::AddressVersion;
-use crate::status::{GroupStatus, StaleGroup};
+use crate::status::{GroupStatus, Readiness, StaleGroup};
 
 /// A group whose record has not changed for this long is down, or the store is.
 const GROUP_TIMEOUT: Duration = millis(3_500);
@@ -49,7 +49,8 @@ pub struct Directory {
     own_entry: Option<Entry>,
     /// Whether the operator has drained this group. `None` until a command, the leader or the store says.
     is_draining: Option<bool>,
-    has_drain_command: bool,
+    /// The effect of the latest command.
+    drain_command: Option<bool>,
     /// As of the active splitter's last heartbeat.
     is_leader_draining: Option<bool>,
     has_stream: bool,
@@ -91,16 +92,35 @@ pub fn encode_record(
     now: Time,
     addresses: Vec<SocketAddr>,
     has_vacancy: bool,
-    status: GroupStatus,
+    mut status: GroupStatus,
     failure_counts: &FailureCounts,
 ) -> Bytes {
+    let mut catching_up_indices = Vec::new();
+    for (index, process) in status.splitters.iter_mut().enumerate() {
+        if let Some(state) = &mut process.state
+            && state.readiness == Readiness::CatchingUp
+        {
+            state.readiness = Readiness::Ready;
+            catching_up_indices.push(index);
+        }
+    }
     let record = GroupRecord {
         published_at: now,
         addresses,
         has_vacancy,
         status,
     };
-    encode_message(&(record, failure_counts))
+    encode_message(&(record, failure_counts, catching_up_indices))
+}
+
+fn decode_record(bytes: &[u8]) -> Option<(GroupRecord, FailureCounts)> {
+    let (mut record, (counts, catching_up_indices)) =
+        decode_extended_message::<GroupRecord, (FailureCounts, Vec<usize>)>(bytes).ok()?;
+    for (index, process) in record.status.splitters.iter_mut().enumerate() {
+        let is_catching_up = catching_up_indices.contains(&index);
+        process.state = (process.state.take()).map(|state| state.with_catch_up(is_catching_up));
+    }
+    Some((record, counts))
 }
 
 impl Directory {
@@ -112,7 +132,7 @@ impl Directory {
             own_entry: None,
             is_draining: None,
             has_stream: false,
-            has_drain_command: false,
+            drain_command: None,
             is_leader_draining: None,
             stream_elsewhere_since: None,
             stream_missing_since: None,
@@ -257,14 +277,14 @@ impl Directory {
 
     pub fn set_draining(&mut self, is_draining: bool) {
         self.is_draining = Some(is_draining);
-        self.has_drain_command = true;
+        self.drain_command = Some(is_draining);
     }
 
     /// A heartbeat can predate a command, so only a change of `is_draining` overrides one. An
     /// earlier release announces a drain in no other way.
     pub fn handle_leader_draining(&mut self, is_draining: bool) {
         let previous = self.is_leader_draining.replace(is_draining);
-        if !self.has_drain_command || previous == Some(!is_draining) {
+        if self.drain_command.is_none() || previous == Some(!is_draining) {
             self.is_draining = Some(is_draining);
         }
     }
@@ -287,16 +307,28 @@ impl Directory {
     }
 
     /// Takes a result of [`encode_record`] from the store. One of another version is ignored.
-    pub fn handle_record(&mut self, now: Time, record: &[u8]) {
-        match decode_extended_message::<GroupRecord, _>(record) {
-            Ok((record, counts)) if record.status.name == self.own_name => {
+    ///
+    /// A release that stores no commands writes records without an extension. Returns `is_draining` of
+    /// such a record of this group, if it is the first or has changed, and contradicts the command.
+    pub fn handle_record(&mut self, now: Time, bytes: &[u8]) -> Option<bool> {
+        let mut earlier_build_state = None;
+        match decode_record(bytes) {
+            Some((record, counts)) if record.status.name == self.own_name => {
+                let is_new = (self.own_entry.as_ref())
+                    .is_none_or(|entry| entry.record.published_at != record.published_at);
+                earlier_build_state = Some(record.status.is_draining).filter(|is_draining| {
+                    is_new
+                        && self.drain_command == Some(!is_draining)
+                        && encode_message(&record).len() == bytes.len()
+                });
                 // A drain outlasts a restart of the whole group.
                 self.is_draining.get_or_insert(record.status.is_draining);
                 self.own_entry = Some(Entry::new(now, record, counts, self.own_entry.as_ref()));
             }
-            Ok((record, counts)) => self.insert_record(now, record, counts),
-            Err(_) => {}
+            Some((record, counts)) => self.insert_record(now, record, counts),
+            None => {}
         }
+        earlier_build_state
     }
 
     fn has_lacked_stream_for(&self, now: Time, duration: Duration) -> bool {
@@ -333,7 +365,13 @@ impl Directory {
         }) {
             self.failure_reported_at = Some(now);
         }
-        let entry = Entry::new(now, record, counts, previous);
+        let mut entry = Entry::new(now, record, counts, previous);
+        // A restore brings back an earlier record of a stopped group. A new process counts from its second.
+        if let Some(previous) = previous.filter(|previous| !previous.is_live(now))
+            && entry.record.published_at < previous.record.published_at
+        {
+            entry.changed_at = previous.changed_at;
+        }
         let previous_addresses = previous
             .into_iter()
             .flat_map(Entry::list_confirmed_addresses);

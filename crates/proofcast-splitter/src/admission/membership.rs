@@ -19,6 +19,7 @@ use super::controller::Applicant;
 use super::directory::Directory;
 use super::member_table::MemberTable;
 use super::monitor_balance::{Coverage, plan_monitor_moves};
+use super::newcomers::Newcomers;
 use super::placement::{Assignment, Placement};
 use super::redirect_limiter::RedirectLimiter;
 use super::remote_sessions::{AccountMessage, AccountQuery, RemoteSessions};
@@ -55,6 +56,7 @@ pub struct Membership {
     placement: Placement,
     redirects: RedirectLimiter,
     remote_sessions: RemoteSessions,
+    newcomers: Newcomers,
     random: StdRng,
 }
 
@@ -80,6 +82,7 @@ impl Membership {
             placement: Placement::new(config),
             redirects: RedirectLimiter::default(),
             remote_sessions: RemoteSessions::default(),
+            newcomers: Newcomers::default(),
             random: StdRng::from_seed(seed),
         }
     }
@@ -118,6 +121,7 @@ impl Membership {
             is_monitor,
             is_receive_only,
             max_peer_count,
+            played_at,
         } = applicant;
         if let Some(previous) = self.members.find_record(peer_id) {
             // A member that leaves a stalled shard replaces itself.
@@ -139,6 +143,12 @@ impl Membership {
                 (!is_stalled).then_some(Refusal::Replaced),
                 outbox,
             );
+        }
+        let sessions = self.members.list_account_sessions(account);
+        if self.is_account_full(now, account, peer_id)
+            && let Some(session) = self.newcomers.select_displaced(now, sessions, played_at)
+        {
+            self.remove_member(now, session, Some(Refusal::RateLimited), outbox);
         }
         if self.is_account_full(now, account, peer_id) {
             self.remote_sessions.queue_query(account, None);
@@ -190,6 +200,9 @@ impl Membership {
         let team_index = self.vacate_slot(now, assignment, outbox);
         self.insert_member(now, self.find_free_location(team_index), record, outbox);
         self.remote_sessions.queue_query(account, Some(session));
+        if account.is_some() {
+            self.newcomers.record_admission(now, session, played_at);
+        }
         for other in self
             .members
             .list_account_sessions(account)
@@ -235,7 +248,7 @@ impl Membership {
         match message {
             AccountMessage::Queries(queries) => {
                 let answers = Vec::from_iter(queries.into_iter().filter_map(|query| {
-                    let peer_ids = Vec::from_iter(self.list_account_peers(Some(query.account)));
+                    let peer_ids = self.list_confirmed_peers(now, query);
                     // A refusal may rest on an earlier answer, which an empty one withdraws.
                     (!peer_ids.is_empty() || query.session.is_none()).then_some((query, peer_ids))
                 }));
@@ -401,6 +414,9 @@ impl Membership {
     /// Runs once per tick in every role.
     pub fn expire_entries(&mut self, now: Time, outbox: &mut Outbox) {
         self.members.expire_departures(now);
+        for AccountQuery { account, session } in self.newcomers.poll_queries(now) {
+            self.remote_sessions.queue_query(Some(account), session);
+        }
         while let Some(id) = self.connections.poll_expired_join(now) {
             self.close_connection(id, outbox);
         }
@@ -496,6 +512,20 @@ impl Membership {
     fn list_account_peers(&self, account: Option<AccountId>) -> impl Iterator<Item = PeerId> {
         (self.members.list_account_sessions(account).iter())
             .filter_map(|session| Some(self.members.get_record(*session)?.peer_id))
+    }
+
+    /// Returns the answer to `query`. A session that may yet end as a surplus one ends no other.
+    fn list_confirmed_peers(&mut self, now: Time, query: AccountQuery) -> Vec<PeerId> {
+        let sessions = self.members.list_account_sessions(Some(query.account));
+        let confirmed = sessions.iter().filter(|session| {
+            let own_query = AccountQuery {
+                session: Some(**session),
+                ..query
+            };
+            query.session.is_none() || !self.newcomers.defer_query(now, own_query)
+        });
+        let records = confirmed.filter_map(|session| self.members.get_record(*session));
+        records.map(|record| record.peer_id).collect()
     }
 
     /// Returns whether identities other than `peer_id` hold all sessions of `account`, in any groups.
@@ -613,23 +643,21 @@ impl Membership {
     ) -> bool {
         let session = record.session;
         // A member can claim any later match, so that does not keep it in its team between matches.
-        let end = (input.end_phases.iter())
-            .find(|(state, _)| state.has_match_ended(record.match_number))
-            .or(input
-                .end_phases
-                .last()
-                .filter(|_| input.match_state.has_ended));
-        match end.map(|(_, phase)| *phase) {
-            Some(EndPhase::Announcing { position }) => {
+        let end =
+            (input.end_phases.iter()).find(|(state, _)| state.has_match_ended(record.match_number));
+        let last_end = (input.end_phases.last()).filter(|_| input.match_state.has_ended);
+        match end.or(last_end).map(|(_, phase)| *phase) {
+            Some(EndPhase::Announcing { position }) if end.is_some() => {
                 if input.match_times.running_match.is_some() {
                     outbox.send_notice(session, Notice::MatchTimes(input.match_times));
                 }
                 outbox.send_notice(session, Notice::MatchEnd { position })
             }
             Some(EndPhase::Removing) => {
-                self.remove_member(now, session, Some(Refusal::MatchEnded), outbox)
+                let refusal = end.map_or(Refusal::NoMatch, |_| Refusal::MatchEnded);
+                self.remove_member(now, session, Some(refusal), outbox)
             }
-            Some(EndPhase::Sealing) | None => {}
+            _ => {}
         }
         let has_resumed = self.notices.contains_member(session);
         if !has_resumed && now - input.resumed_at > RESUME_TIMEOUT {

@@ -11,6 +11,7 @@ mod join_processor;
 mod member_table;
 mod membership;
 mod monitor_balance;
+mod newcomers;
 mod notice_table;
 mod placement;
 mod prefix_table;
@@ -59,7 +60,7 @@ use crate::message::{MemberInput, Report, ShardInput};
 use crate::outbox::Outbox;
 use crate::record::MemberState;
 use crate::server_message::{ServerMessage, TeamUpdate};
-use crate::status::{GroupStatus, SplitterCounters};
+use crate::status::{GroupStatus, SplitterCounters, StaleGroup};
 
 const PRUNE_INTERVAL: Duration = millis(10_000);
 const PUBLISH_INTERVAL: Duration = millis(1_000);
@@ -190,6 +191,20 @@ impl Admission {
         self.matches.state()
     }
 
+    /// A restored directory can predate a drain, which the commands keep.
+    pub fn list_stale_groups(&self, now: Time) -> Vec<StaleGroup> {
+        let is_drained = |name: &str| {
+            let effect = CommandEffect::Drain {
+                group_hash: hash_name(name),
+                is_draining: true,
+            };
+            (self.commands.commands().iter()).any(|command| command.effect == effect)
+        };
+        (self.directory.list_stale_groups(now))
+            .filter(|group| !is_drained(&group.last_status.name))
+            .collect()
+    }
+
     pub fn get_match_times(&self, now: Time) -> MatchTimes {
         (self.matches).get_times(now, self.records.get_unix_ms(now), &self.commands)
     }
@@ -263,7 +278,18 @@ impl Admission {
             AdmissionInput::Debts(debts) => self.enforcer.merge_debts(now, debts),
             AdmissionInput::WallClock { unix_ms } => self.records.set_wall_clock(now, unix_ms),
             AdmissionInput::UnixTime { seconds } => self.records.set_unix_time(seconds),
-            AdmissionInput::GroupRecord(record) => self.directory.handle_record(now, &record),
+            AdmissionInput::GroupRecord(record) => {
+                if let Some(is_draining) = self.directory.handle_record(now, &record)
+                    && !self.is_active
+                {
+                    let effect = CommandEffect::Drain {
+                        group_hash: self.group_hash,
+                        is_draining,
+                    };
+                    // Its time is unknown, so it follows only the known commands.
+                    self.merge_command(now, self.commands.create_command(effect, 0), outbox);
+                }
+            }
             AdmissionInput::Draining(is_draining) => {
                 let effect = CommandEffect::Drain {
                     group_hash: self.group_hash,

@@ -70,6 +70,11 @@ impl ActiveEpoch {
         }
     }
 
+    /// See [`BlockSealer::extend_backlog_deadline`].
+    pub fn extend_backlog_deadline(&mut self) {
+        self.sealer.extend_backlog_deadline(self.started_at);
+    }
+
     pub fn epoch(&self) -> &VerifiedEpoch {
         &self.epoch
     }

@@ -218,6 +218,7 @@ impl Cluster {
 
     pub fn create_heartbeat_extension(&self, now: Time, local: LocalState) -> HeartbeatExtension {
         HeartbeatExtension {
+            is_catching_up: false,
             follower_count: local.follower_count,
             viewer_connected_at: self.viewer_connected_at,
             leader_silence: self.get_leader_silence(now),
@@ -591,15 +592,12 @@ impl Cluster {
             &mut self.next_epoch_key,
             SecretKey::from_bytes(&self.random.random()),
         );
+        let mut active = ActiveEpoch::new(now, &self.config, key, epoch, predecessor, timeline);
+        if matches!(&self.role, Role::Standby(standby) if !standby.has_leader_viewers()) {
+            active.extend_backlog_deadline();
+        }
         self.role = Role::Active {
-            epoch: Box::new(ActiveEpoch::new(
-                now,
-                &self.config,
-                key,
-                epoch,
-                predecessor,
-                timeline,
-            )),
+            epoch: Box::new(active),
             replicator: Replicator::new(epoch),
         };
         self.epochs.record_use(epoch);

@@ -101,6 +101,10 @@ impl Standby {
         self.replica
     }
 
+    pub fn has_leader_viewers(&self) -> bool {
+        self.has_leader_viewers
+    }
+
     pub fn is_successor(&self) -> bool {
         self.is_successor
     }

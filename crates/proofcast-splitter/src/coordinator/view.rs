@@ -14,7 +14,7 @@ use crate::cluster::{Cluster, LocalState};
 use crate::config::{MAX_STREAM_KBPS, SplitterConfig};
 use crate::ingest::Ingest;
 use crate::message::ShardStatus;
-use crate::server_message::{ActiveState, Heartbeat};
+use crate::server_message::{ActiveState, Heartbeat, HeartbeatExtension};
 use crate::status::{
     GroupStatus, ProcessState, ProcessStatus, Readiness, SplitterCounters, SplitterRole,
     SplitterStatus, TeamStatus,
@@ -180,7 +180,10 @@ impl CoordinatorView<'_> {
         Heartbeat {
             candidacy: cluster.create_candidacy(now, local),
             state: self.get_process_state(),
-            extension: Some(cluster.create_heartbeat_extension(now, local)),
+            extension: Some(HeartbeatExtension {
+                is_catching_up: admission.records().is_catching_up(now),
+                ..cluster.create_heartbeat_extension(now, local)
+            }),
             active: cluster.role().as_active().map(|active| ActiveState {
                 certificate: active.epoch().certificate().clone(),
                 sent_at: now,
@@ -219,10 +222,7 @@ impl CoordinatorView<'_> {
         let is_unreachable = (self.admission).is_unreachable(self.now, self.shard.member_heard_at);
         let records = self.admission.records();
         let is_catching_up = records.is_catching_up(self.now);
-        let readiness = match state.readiness {
-            Readiness::Ready if is_catching_up => Readiness::CatchingUp,
-            readiness => readiness,
-        };
+        let readiness = state.clone().with_catch_up(is_catching_up).readiness;
         SplitterStatus {
             role: state.role,
             readiness,
@@ -246,7 +246,7 @@ impl CoordinatorView<'_> {
             teams: teams.collect(),
             group: self.get_group_status(),
             other_groups: directory.list_live_groups(self.now).cloned().collect(),
-            stale_groups: directory.list_stale_groups(self.now).collect(),
+            stale_groups: self.admission.list_stale_groups(self.now),
             is_directory_current: directory.is_current(self.now),
             is_unreachable,
             silent_viewer_count: members.member_count() - self.count_audience(),
@@ -277,10 +277,14 @@ impl CoordinatorView<'_> {
             admission.members(),
         );
         let get_state = |index| match index == config.server_index {
-            true => Some(own_state.clone()),
-            false => servers
-                .get_heartbeat(now, index)
-                .map(|heartbeat| heartbeat.state.clone()),
+            true => {
+                Some((own_state.clone()).with_catch_up(admission.records().is_catching_up(now)))
+            }
+            false => servers.get_heartbeat(now, index).map(|heartbeat| {
+                let is_catching_up =
+                    (heartbeat.extension).is_some_and(|extension| extension.is_catching_up);
+                heartbeat.state.clone().with_catch_up(is_catching_up)
+            }),
         };
         let active_state = match own_state.role {
             SplitterRole::Active => own_state.clone(),

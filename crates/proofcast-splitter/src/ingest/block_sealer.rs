@@ -39,6 +39,8 @@ pub struct BlockSealer {
     inherited_end_index: u64,
     /// Whether those waited for a lagging feed. Viewers have then waited too, so no deadline applies.
     has_awaited_payload: bool,
+    /// Packets from before this time have twice the play deadline.
+    extended_until: Time,
     sealed_at: Option<Time>,
     earliest_seal_at: Time,
     /// The packets that the seal rate allows in `MIN_BLOCK_INTERVAL`.
@@ -67,11 +69,18 @@ impl BlockSealer {
             next_index: first_index,
             inherited_end_index: timeline.packets().end_index(),
             has_awaited_payload: false,
+            extended_until: Time::MIN,
             sealed_at: None,
             earliest_seal_at,
             paced_packet_count: 0,
             remainder: Remainder::LivePackets,
         }
+    }
+
+    /// Keeps the backlog of a takeover at `now` that no member has confirmed. Such a takeover takes most
+    /// of the play deadline, and the viewers of a cache play a whole block however late it is.
+    pub fn extend_backlog_deadline(&mut self, now: Time) {
+        self.extended_until = now;
     }
 
     /// Returns the most packets that any sealer cuts within `duration`.
@@ -124,7 +133,10 @@ impl BlockSealer {
         let timely_index = if is_awaited {
             packets.start_index()
         } else {
-            packets.find_index(now - millis(delivery.play_deadline_ms.into()))
+            let play_deadline = millis(delivery.play_deadline_ms.into());
+            let is_extended = (packets.get_packet(self.next_index))
+                .is_some_and(|packet| packet.time < self.extended_until);
+            packets.find_index(now - play_deadline * (1 + u32::from(is_extended)))
         };
         let dropped_count = timely_index.saturating_sub(self.next_index.max(packets.start_index()));
         let mut start = self.next_index.max(timely_index);

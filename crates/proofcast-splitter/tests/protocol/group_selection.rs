@@ -7,8 +7,8 @@ use bytes::Bytes;
 use proofcast_proto::wire::{Refusal, TicketError};
 use proofcast_proto::{AccountId, MatchNumber};
 use proofcast_splitter::{
-    Command, DurableRecord, Limits, MatchState, ServerEvent, SplitterConfig, SplitterEvent,
-    SplitterStatus, StoreEvent,
+    Command, DurableRecord, Limits, MatchState, Readiness, ServerEvent, SplitterConfig,
+    SplitterEvent, SplitterStatus, StoreEvent, decode_group_status,
 };
 use proofcast_viewer::ViewerEvent;
 use rand::rngs::StdRng;
@@ -278,6 +278,24 @@ fn no_viewer_is_redirected_to_a_group_that_is_catching_up() {
 }
 
 #[test]
+fn group_that_is_catching_up_is_listed_as_such() {
+    let groups = Groups::start(1, |index, config| {
+        if index == 1 {
+            config.servers.push(vec![get_splitter_address(2)]);
+        }
+    });
+    let [other_status, own_status] = [0, 1].map(|index| groups.get_status(index));
+    for group in [&own_status.group, &other_status.other_groups[0]] {
+        let state = group.splitters[0].state.as_ref().unwrap();
+        assert_eq!(state.readiness, Readiness::CatchingUp);
+    }
+    // An earlier release decodes only this part, and lacks that variant.
+    let stored = decode_group_status(&groups.records["1"]).unwrap();
+    let state = stored.splitters[0].state.as_ref().unwrap();
+    assert_eq!(state.readiness, Readiness::Ready);
+}
+
+#[test]
 fn drain_outlasts_a_restart_of_the_group_until_an_undrain() {
     let mut groups = Groups::start(1, |_, _| {});
     for is_draining in [true, false] {
@@ -427,6 +445,38 @@ fn account_has_four_sessions_in_all_groups_and_keeps_them_in_a_move() {
         assert_eq!(groups.list_idle_viewers(), [4, 5, 6]);
     }
     assert_eq!(groups.count_members(), [0, 4]);
+}
+
+#[test]
+fn waiting_device_takes_no_session_of_a_playing_one() {
+    let seed_count = std::env::var("PROOFCAST_SEED_COUNT").map_or(12, |text| text.parse().unwrap());
+    for seed in 0..seed_count {
+        let mut groups = Groups::start(seed, |_, config| {
+            config.ticket_verifier = Some(Arc::new(|_| Ok(AccountId([1; 32]))))
+        });
+        let network = &mut groups.network;
+        (network.has_two_groups, network.drops_server_messages) = (true, false);
+        for splitter in &mut network.splitters {
+            splitter.handle_server(network.now, 1, ServerEvent::Opened);
+        }
+        network.configure_viewer = |_, config| config.ticket = Some("valid".to_owned());
+        for (count, duration_ms) in [(4, 5_000), (4, 250 * (seed % 16 + 1))] {
+            groups.network.add_viewers(count);
+            groups.run_for(duration_ms);
+        }
+        let index = usize::from(groups.count_members() == [0, 4]);
+        let faults: &[Fault] = match seed % 3 {
+            0 => &[Fault::Drain],
+            1 => &[Fault::Unreachable],
+            _ => &[Fault::Unreachable, Fault::NoStore],
+        };
+        groups.network.drops_server_messages = faults.len() > 1;
+        (faults.iter()).for_each(|fault| groups.set_fault(index, *fault, true));
+        groups.run_for(RECOVERY_TIMEOUT_MS);
+        for _ in 0..8 {
+            assert_eq!(groups.list_idle_viewers(), [4, 5, 6, 7], "seed {seed}");
+        }
+    }
 }
 
 #[test]

@@ -36,6 +36,8 @@ struct Broadcast {
     played_times: BTreeMap<usize, (Time, Time)>,
     seal_times: BTreeMap<BlockId, Time>,
     paused_viewers: BTreeMap<usize, Viewer>,
+    /// The cache does not reach the origin of this lineage's first epoch.
+    dead_lineage: Option<Epoch>,
 }
 
 impl Broadcast {
@@ -54,6 +56,7 @@ impl Broadcast {
             played_times: BTreeMap::new(),
             seal_times: BTreeMap::new(),
             paused_viewers: BTreeMap::new(),
+            dead_lineage: None,
         };
         broadcast.run_for(3_000);
         broadcast
@@ -227,6 +230,7 @@ impl Broadcast {
                 continue;
             };
             match path {
+                _ if Some(*lineage) == self.dead_lineage => {}
                 _ if self.network.now - *published_at
                     >= millis(next_block.map_or(5_000, |_| 1_000)) => {}
                 CachePath::Block(block)
@@ -240,7 +244,9 @@ impl Broadcast {
             }
         }
         Some(match path {
-            CachePath::Block(block) => self.blocks.get(&block).cloned(),
+            CachePath::Block(block) if Some(block.epoch()) != self.dead_lineage => {
+                self.blocks.get(&block).cloned()
+            }
             _ => None,
         })
     }
@@ -289,7 +295,6 @@ fn run_schedule(seed: u64) {
     let (mut random, is_one_group) = (StdRng::seed_from_u64(seed), seed.is_multiple_of(2));
     let (mut broadcast, has_outages) = (Broadcast::start(seed, is_one_group), seed % 4 >= 2);
     let (mut end_times, mut start_times) = (Vec::new(), Vec::new());
-    let mut last_started_at = Time::ZERO;
     for step in 0..24 {
         let now = broadcast.network.now;
         match if step < 5 {
@@ -303,7 +308,6 @@ fn run_schedule(seed: u64) {
             }
             3..7 => {
                 broadcast.toggle_match();
-                last_started_at = now;
                 end_times.extend(broadcast.match_state.has_ended.then_some(now));
             }
             7 => {
@@ -319,7 +323,6 @@ fn run_schedule(seed: u64) {
         broadcast.run_for(random.random_range(POLL_INTERVAL_MS..2_500));
     }
     if broadcast.match_state.has_ended {
-        last_started_at = broadcast.network.now;
         broadcast.toggle_match();
     }
     broadcast.resume_viewers();
@@ -333,12 +336,10 @@ fn run_schedule(seed: u64) {
         let context = format!(
             "seed {seed}, viewer {index} from {started_at:?}, media {played_times:?}, ends {end_times:?}"
         );
-        // A splitter notices the loss of the store after 1 s, and its clock has whole seconds. One that
-        // admits a viewer between matches ends it, if it learns of the end before the next start.
-        if (!has_outages || started_at >= last_started_at)
-            && end_times
-                .iter()
-                .all(|time| *time + millis(2_000) < started_at)
+        // A splitter notices the loss of the store after 1 s, and its clock has whole seconds.
+        if end_times
+            .iter()
+            .all(|time| *time + millis(2_000) < started_at)
         {
             assert_eq!(state, ViewerState::Watching, "{context}");
         }
@@ -369,6 +370,18 @@ fn every_viewer_ends_with_its_match_under_random_faults() {
     let seed_count = std::env::var("PROOFCAST_SEED_COUNT").map_or(8, |text| text.parse().unwrap());
     let first_seed = std::env::var("PROOFCAST_FIRST_SEED").map_or(0, |text| text.parse().unwrap());
     (first_seed..first_seed + seed_count).for_each(run_schedule);
+}
+
+/// See journal/stale-group-ends-next-match.md.
+#[test]
+#[should_panic(expected = "seed 385, viewer 2")]
+fn member_that_slept_through_the_announcement_plays_nothing_after_the_end() {
+    run_schedule(385);
+}
+
+#[test]
+fn viewers_that_start_between_matches_wait_in_schedule_294() {
+    run_schedule(294);
 }
 
 #[test]
@@ -426,13 +439,50 @@ fn cache_viewer_discards_held_media_that_has_the_number_of_an_ended_match() {
     assert_eq!(run_late_viewer(false, true, 500), ViewerState::Watching);
 }
 
+#[test]
+fn viewer_that_a_stale_group_admits_between_matches_plays_the_next() {
+    for reaches_splitters in [true, false] {
+        for (delay_ms, pause_ms) in [(2_000, 1_000), (5_000, 3_000), (5_000, 20_000)] {
+            let mut broadcast = Broadcast::start(1, true);
+            broadcast.has_store = [false; 2];
+            broadcast.toggle_match();
+            broadcast.run_for(4_000);
+            let index = broadcast.add_viewer(reaches_splitters);
+            broadcast.run_for(delay_ms);
+            broadcast.has_store = [true; 2];
+            broadcast.run_for(pause_ms);
+            assert!(pause_ms < 8_000 || broadcast.get_status(0).viewer_count == 0);
+            broadcast.toggle_match();
+            broadcast.run_for(12_000);
+            let status = broadcast.network.viewers[index].viewer.get_status();
+            assert_eq!(
+                (status.state, status.errored_second_count),
+                (ViewerState::Watching, 0),
+                "reaches_splitters {reaches_splitters}, pause_ms {pause_ms}"
+            );
+            broadcast.toggle_match();
+            broadcast.run_for(8_000);
+            assert_eq!(broadcast.get_viewer_state(index), ViewerState::Ended);
+        }
+    }
+}
+
 /// See journal/stale-group-ends-next-match.md.
 #[test]
 #[should_panic(expected = "the viewer exits instead of waiting")]
-fn viewer_that_a_stale_group_admits_between_matches_plays_the_next() {
-    assert_eq!(
-        run_late_viewer(true, false, 2_000),
-        ViewerState::Watching,
+fn viewer_that_starts_just_after_an_end_and_the_loss_of_the_store_waits() {
+    let mut broadcast = Broadcast::start(1, true);
+    broadcast.has_store = [false; 2];
+    broadcast.toggle_match();
+    broadcast.run_for(500);
+    let index = broadcast.add_viewer(true);
+    broadcast.run_for(2_000);
+    broadcast.has_store = [true; 2];
+    broadcast.run_for(8_000);
+    let state = broadcast.get_viewer_state(index);
+    assert_ne!(
+        state,
+        ViewerState::Ended,
         "the viewer exits instead of waiting"
     );
 }
@@ -611,6 +661,59 @@ fn drain_that_only_the_spool_has_outlasts_a_restart() {
 }
 
 #[test]
+fn upgrade_keeps_the_drain_state_of_an_earlier_build() {
+    for is_draining in [false, true] {
+        let mut broadcast = Broadcast::start(1, false);
+        broadcast.set_draining(0, is_draining);
+        broadcast.run_for(500);
+        // An earlier build stores no command, and its record lacks the last two bytes: the empty extension.
+        let record = &broadcast.group_records["0"];
+        let earlier_record = record.slice(..record.len() - 2);
+        broadcast.set_draining(0, !is_draining);
+        broadcast.run_for(500);
+        broadcast.group_records.insert("0".into(), earlier_record);
+        for seed in [2, 3] {
+            broadcast.network = create_network(seed, false);
+            broadcast.run_for(3_000);
+            assert_eq!(broadcast.get_status(0).group.is_draining, is_draining);
+        }
+    }
+}
+
+#[test]
+fn member_of_a_dead_group_follows_its_cache_to_a_full_one_within_5_5_s() {
+    assert_member_of_dead_group_plays_after(5_500);
+}
+
+/// See journal/cache-without-gateways.md.
+#[test]
+#[should_panic(expected = "idle for")]
+fn member_of_a_dead_group_follows_its_cache_to_a_full_one_within_4_s() {
+    assert_member_of_dead_group_plays_after(4_000);
+}
+
+fn assert_member_of_dead_group_plays_after(duration_ms: u64) {
+    let mut broadcast = Broadcast::start(1, false);
+    broadcast.network.add_viewers(7);
+    broadcast.run_for(3_000);
+    let index = broadcast.add_viewer(true);
+    broadcast.run_for(5_000);
+    let epoch = broadcast.network.viewers[index].viewer.get_status().epoch;
+    let statuses = [0, 1].map(|index| broadcast.get_status(index));
+    assert_eq!(
+        statuses.each_ref().map(|status| status.viewer_count),
+        [4, 4]
+    );
+    let group_index = usize::from(epoch == Some(statuses[1].epoch));
+    broadcast.network.unreachable_index = Some(group_index);
+    broadcast.dead_lineage = epoch;
+    broadcast.run_for(duration_ms);
+    let idle_duration = broadcast.network.now - broadcast.played_times[&index].1;
+    // Media that was sealed within the play deadline is the other group's.
+    assert!(idle_duration < millis(2_000), "idle for {idle_duration:?}");
+}
+
+#[test]
 fn stopped_group_is_stale_unless_it_was_drained() {
     for is_drained in [false, true] {
         let mut broadcast = Broadcast::start(1, false);
@@ -623,6 +726,20 @@ fn stopped_group_is_stale_unless_it_was_drained() {
         broadcast.run_for(5_000);
         assert_eq!(broadcast.get_status(1).stale_groups.is_empty(), is_drained);
     }
+}
+
+#[test]
+fn restored_directory_does_not_revive_a_removed_group() {
+    let mut broadcast = Broadcast::start(1, false);
+    let restored_records = broadcast.group_records.clone();
+    broadcast.set_draining(0, true);
+    broadcast.run_for(1_000);
+    broadcast.network.active_index = 1;
+    broadcast.run_for(5_000);
+    broadcast.group_records = restored_records;
+    broadcast.run_for(500);
+    let status = broadcast.get_status(1);
+    assert_eq!((status.other_groups, status.stale_groups), (vec![], vec![]));
 }
 
 #[test]
@@ -708,9 +825,31 @@ fn report_without_an_acknowledgement_counts_at_one_process() {
     );
 }
 
-/// See journal/faulty-cache-responses.md.
+/// See journal/unverifiable-playback-reports.md.
 #[test]
-#[should_panic(expected = "cache_only_failover_gap")]
+#[should_panic(expected = "WRONG-10")]
+fn viewer_that_exits_in_an_outage_has_its_errored_seconds_counted() {
+    let mut network = start_team(|_| {}, 1);
+    network.is_dropped = |_| true;
+    network.drops_connection_attempts = true;
+    network.run_for(8_000);
+    let expected = network.viewers[0].viewer.get_status().errored_second_count;
+    assert!(expected > 0);
+    network.viewers[0].viewer.leave(network.now);
+    network.run_for(2_000);
+    let counted: u64 = (network.splitters.iter())
+        .map(|splitter| {
+            splitter
+                .get_status(network.now)
+                .group
+                .counters
+                .errored_viewer_second_count
+        })
+        .sum();
+    assert_eq!(counted, expected, "WRONG-10: seconds are missing");
+}
+
+#[test]
 fn takeover_without_members_drops_no_media_of_cache_viewers() {
     for (has_store, delay_ms) in [(true, 4_000), (true, 4_350), (true, 4_700), (false, 4_000)] {
         let mut broadcast = Broadcast::start(1, true);
@@ -731,7 +870,7 @@ fn takeover_without_members_drops_no_media_of_cache_viewers() {
         assert_eq!(
             (counters.skipped_chunk_count, dropped_count),
             (0, 0),
-            "cache_only_failover_gap"
+            "has_store {has_store}, delay_ms {delay_ms}"
         );
     }
 }

@@ -242,6 +242,7 @@ impl MediaPipeline {
             StreamUpdate::PlaybackReportAcknowledged { sequence } => {
                 self.meter.acknowledge_report(sequence)
             }
+            StreamUpdate::MatchAwaited => self.meter.discard_seconds(now),
             StreamUpdate::MatchEnd { position } => {
                 self.meter.set_match_ended(true);
                 if let Some(position) = position {

@@ -57,6 +57,9 @@ const REVOCATION_RECONNECT_DELAY_MS: std::ops::Range<u64> = 500..1_500;
 /// takeovers are announced sooner.
 const CACHE_FALLBACK_DELAY: std::time::Duration = millis(1_200);
 
+/// A group has at least this long to answer a member after the first live document of a silence.
+const MIN_ANSWER_WAIT: std::time::Duration = millis(1_000);
+
 /// The viewer's relation to its splitters. Call [`Self::poll_event`] after each input.
 pub(crate) struct SplitterSession {
     stream: StreamId,
@@ -79,7 +82,7 @@ pub(crate) struct SplitterSession {
     /// Whether an active splitter has answered a join.
     has_join_answer: bool,
     is_cache_check_finished: bool,
-    /// When the first live document arrived that no manifest has followed.
+    /// Since when the cache is known to have been reachable, while no manifest has arrived.
     idle_cache_since: Option<Time>,
     /// These precede the events that `connector` holds.
     events: VecDeque<SessionEvent>,
@@ -341,10 +344,16 @@ impl SplitterSession {
     }
 
     /// Notes a live document. After an outage of its own, a member first gives its group time to answer.
+    /// A document within the time of a takeover rules a long outage out.
     fn has_lineage_stalled(&mut self, now: Time) -> bool {
         self.paths.as_ref().is_none_or(|paths| {
-            (self.idle_cache_since).take_if(|since| *since < paths.manifest_received_at());
-            now - *self.idle_cache_since.get_or_insert(now) >= paths::MAX_TAKEOVER_DELAY
+            let received_at = paths.manifest_received_at();
+            (self.idle_cache_since).take_if(|since| *since < received_at);
+            let since = match now - received_at < paths::MAX_TAKEOVER_DELAY {
+                true => received_at.max(now + MIN_ANSWER_WAIT - paths::MAX_TAKEOVER_DELAY),
+                false => now,
+            };
+            now - *self.idle_cache_since.get_or_insert(since) >= paths::MAX_TAKEOVER_DELAY
         })
     }
 
@@ -367,10 +376,14 @@ impl SplitterSession {
             self.end_playback();
             return false;
         }
+        let is_last = live.end_position.is_some();
         if self.played_match.follows(live.match_number) {
+            if is_last {
+                self.await_corrected_match();
+            }
             return false;
         }
-        let is_last = live.end_position.is_some();
+        self.played_match.record_running_match(live.match_number);
         if is_last
             && self.played_match.number().is_some()
             && !self.follower.is_current_lineage(&live.certificate)
@@ -627,6 +640,10 @@ impl SplitterSession {
                     return self.end_match(None);
                 }
                 if refusal == Refusal::NoMatch {
+                    if self.played_match.may_be_unstarted() {
+                        self.end_admission();
+                    }
+                    self.await_corrected_match();
                     self.update_stream(StreamUpdate::StreamState { has_started: false });
                 }
                 self.handle_refusal(now, refusal);
@@ -675,6 +692,13 @@ impl SplitterSession {
         }
         if self.played_match.handle_times(times) {
             self.restart_join(now);
+        }
+    }
+
+    /// A viewer that a stale group has served between two matches waits for the next like a new one.
+    fn await_corrected_match(&mut self) {
+        if self.played_match.may_be_unstarted() {
+            self.update_stream(StreamUpdate::MatchAwaited);
         }
     }
 
@@ -779,6 +803,7 @@ impl SplitterSession {
         if self.paths().map(SplitterPaths::session_id) != Some(welcome.session) {
             self.end_admission();
             self.channel = ControlChannel::new(&welcome.session_key);
+            self.played_match.record_running_match(welcome.match_number);
         }
         let Some(address) = self.connector.complete_join(connection) else {
             return;
@@ -891,9 +916,12 @@ impl SplitterSession {
                     false => self.connector.start_search(now, addresses, false),
                 }
             }
-            Notice::MatchTimes(times) => self.handle_match_times(now, times),
+            Notice::MatchTimes(times) => {
+                self.played_match.record_end_times(times);
+                self.handle_match_times(now, times)
+            }
             Notice::MatchEnd { position } => {
-                if !self.is_session_misnumbered() {
+                if !self.played_match.take_earlier_end() && !self.is_session_misnumbered() {
                     self.end_match(Some(position));
                 }
             }

@@ -10,6 +10,10 @@ pub(super) struct PlayedMatch {
     /// A wall time of a splitter at which `number` was not set yet.
     unassigned_at_unix_ms: Option<u64>,
     has_ended: bool,
+    /// Whether `number` is a correction, and no new session or live document has shown that match to run.
+    may_be_unstarted: bool,
+    /// The match after the one to which the next `MatchEnd` notice refers, if a notice has named it.
+    announced_next_match: Option<MatchNumber>,
 }
 
 impl PlayedMatch {
@@ -36,6 +40,24 @@ impl PlayedMatch {
         self.number = self.number.or(number);
     }
 
+    pub fn may_be_unstarted(&self) -> bool {
+        self.may_be_unstarted
+    }
+
+    pub fn record_running_match(&mut self, number: MatchNumber) {
+        self.may_be_unstarted &= self.follows(number);
+    }
+
+    /// Takes the times that precede a `MatchEnd` notice.
+    pub fn record_end_times(&mut self, times: MatchTimes) {
+        self.announced_next_match = times.running_match.map(|(number, _)| number);
+    }
+
+    /// Returns whether a `MatchEnd` notice is for an earlier match. It may arrive after a corrected join.
+    pub fn take_earlier_end(&mut self) -> bool {
+        (self.announced_next_match.take()).is_some_and(|number| Some(number) <= self.number)
+    }
+
     pub fn mark_ended(&mut self) {
         self.has_ended = true;
     }
@@ -55,6 +77,7 @@ impl PlayedMatch {
                     && self.unassigned_at_unix_ms > Some(previous_end_unix_ms)
             });
         self.number = corrected.map(|(number, _)| number).or(self.number);
+        self.may_be_unstarted |= corrected.is_some();
         corrected.is_some()
     }
 }

@@ -27,6 +27,7 @@ const isFlowing = (idleMs) => idleMs !== null && idleMs <= STALL_THRESHOLD_MS;
 const formatSeconds = (durationMs) => `${Math.round(durationMs / 1000)} s`;
 const isExpectedToRun = ({ record_age_ms, is_configured }) => record_age_ms !== null || is_configured;
 const hasActiveSplitter = (group) => group.splitters.some(({ state }) => state?.role === "active");
+const isCatchingUp = (group) => group.splitters.some(({ state }) => state?.role === "active" && state.readiness === "catching_up");
 
 /** Unlike `standby_count`, it includes the process that reports. */
 export const countReadyStandbys = (group) =>
@@ -34,6 +35,7 @@ export const countReadyStandbys = (group) =>
 
 export function getGroupState(group) {
   if (!hasActiveSplitter(group)) return ["critical", "no active splitter"];
+  if (isCatchingUp(group)) return ["critical", "catching up"];
   if (group.match.has_ended) return ["info", "match ended"];
   if (!hasStream(group)) return ["critical", "no stream"];
   if (group.is_draining) return ["info", "draining"];
@@ -92,6 +94,7 @@ function* generateGroupAlerts(group) {
   } else if (!hasStream(group)) {
     yield ["critical", `the stream has had no media for ${formatSeconds(stream_idle_ms)}`];
   }
+  if (isCatchingUp(group)) yield ["critical", "no viewer is admitted until the hosts that may hold bans have answered"];
   if (countReadyStandbys(group) === 0) yield ["warning", "no standby is ready to take over"];
   for (const { address, state } of group.splitters) {
     const dayCount = (state?.certificate_remaining_s ?? Infinity) / SECONDS_PER_DAY;

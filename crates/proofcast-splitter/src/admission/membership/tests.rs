@@ -43,6 +43,7 @@ impl Process {
         let applicant = Applicant {
             is_receive_only: false,
             max_peer_count: None,
+            played_at: None,
             peer_id,
             account,
             placement_hash,
