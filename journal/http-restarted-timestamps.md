@@ -32,16 +32,16 @@ Only the arrival rate tells the two apart: a buffer gains on real time, and live
 
 A response with restarted timestamps is now released after a second in which it ran at under 1.1 times real time, if its mean is under 1.5.
 An untested earlier attempt had the mean alone, which repeats the overlap of an origin on a link of 1.25 streams. The interval alone would do so after a stall in the overlap.
+A model tester showed that both together still did after an early stall (`http_stall_in_overlap_repeats_media`), so a gap of over 0.5 s now restarts the interval.
 
 Test: `restarted_timestamps_are_live_output_only_at_the_rate_of_real_time`. Cost: such a restart pauses for 1 s, or 2 s with an initial burst of 0.5 s.
 A restart in the clip's first pass repeats the timestamps too. It equals an origin that replays its buffer slowly, and is dropped as documented.
 
-## Regrouped audio
+## Open: an origin that multiplexes each response anew
 
-An origin that multiplexes each response anew begins its audio PES packets at other frames. The first such packet ended the comparison, so the whole overlap was repeated, with its video.
+Its audio PES packets begin at other frames. The first such packet ends the comparison, so the whole overlap is repeated (`origin_that_regroups_its_audio_repeats_no_video_frame`, expected to fail).
 
-The history now has the latest bytes of each audio stream. A PID whose unknown anchor begins with such bytes is regrouped: the video alone decides, and the audio continues with the first packet that has a later timestamp than the last relayed one.
-Ignoring every unknown audio anchor was rejected on paper, because a restarted encoder with a still picture would lose its new audio.
+An attempt kept the latest bytes of each audio stream, let the video decide, and cut the audio by its timestamps. It passed synthetic tests, and was reverted after a model tester ran it against ffmpeg.
+After two reconnects it compared timestamps of different responses and muted the audio, which was worse than a repeat. It also missed silent audio, and anchors whose size a moved PCR changes.
 
-Test: `origin_that_regroups_its_audio_has_exact_video_and_an_error_under_one_audio_packet`. Cost: up to 1 MiB for each audio stream.
-An exact cut would rewrite a packet, which no input does. `origin_that_regroups_its_audio_repeats_no_audio_frame` is expected to fail.
+The tester's `http_remuxed_overlap_with_moved_pcr_repeats` and `http_remuxed_overlap_drops_silent_audio` show faults that the attempt did not cause, as expected failures. Hashing a fixed prefix of an anchor should fix the first.

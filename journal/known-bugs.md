@@ -354,6 +354,10 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | Matches | A viewer that a stale group admits between matches exits | **Fixed** | `viewer_that_a_stale_group_admits_between_matches_plays_the_next` | [stale-group-ends-next-match](stale-group-ends-next-match.md) |
 | Matches | A viewer that starts within 2 s of an end, in a store outage, may end | **Open**: a fix would make every end depend on two clocks. No attempt. | XF: `viewer_that_starts_just_after_an_end_and_the_loss_of_the_store_waits` | [stale-group-ends-next-match](stale-group-ends-next-match.md) |
 | Matches | A member that wakes before its removal plays a block from after the end | **Open**. No attempt. | XF: `member_that_slept_through_the_announcement_plays_nothing_after_the_end` | [stale-group-ends-next-match](stale-group-ends-next-match.md) |
+| `http_remuxed_overlap_with_moved_pcr_repeats` | A moved PCR hides an overlap | **Open**. No attempt. | XF: `http_remuxed_overlap_with_moved_pcr_repeats` | [http-restarted-timestamps](http-restarted-timestamps.md) |
+| `http_remuxed_overlap_drops_silent_audio` | Silent audio is dropped after an overlap | **Open**. No attempt. | XF: `http_remuxed_overlap_drops_silent_audio` | [http-restarted-timestamps](http-restarted-timestamps.md) |
+| `repeated_match_end_ends_later_viewer` | A repeated `match end` ends a later viewer | **Open**. No attempt. | XF: `repeated_match_end_ends_later_viewer` | [stale-group-ends-next-match](stale-group-ends-next-match.md) |
+| `waiting_device_keeps_session_after_second_fault` | A waiting device keeps a session at a second fault | **Open**. No attempt. | XF: `waiting_device_keeps_session_after_second_fault` | [waiting-device-takes-a-session](waiting-device-takes-a-session.md) |
 | Drain | An undrain on an earlier build is undone by the upgrade | **Fixed** | `upgrade_keeps_the_drain_state_of_an_earlier_build` | [drain-as-a-durable-record](drain-as-a-durable-record.md) |
 | Groups | A dead feed costs its group's viewers 11 s, or all media if the store is down too | **Open**. A shorter wait moved viewers needlessly between feeds with a skew. | XF: `viewers_leave_a_group_without_a_feed_within_the_time_of_a_failover` | [drain-lost-on-restart](drain-lost-on-restart.md) |
 | Groups | A viewer of an earlier build with an expired ticket exits on that move | **Open**. No attempt, no expected failure. | None | [drain-lost-on-restart](drain-lost-on-restart.md) |
@@ -366,7 +370,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | MTU | One member with a smaller MTU loses its turns and repairs | **Open**. No attempt, no expected failure. | None | [smaller-mtu-stops-video](smaller-mtu-stops-video.md) |
 | RTP | A short change of address loses media if its first datagram is lost; a foreign sender can fill a gap | **Fixed**, except for a foreign sender with the timestamps of the gap too: that is **impossible to fix**. | `change_of_address_loses_only_the_datagrams_that_never_arrive`, XF: `second_sender_with_the_same_timestamps_fills_no_gap` | [rtp-senders-with-one-ssrc](rtp-senders-with-one-ssrc.md) |
 | UDP | A duplicate that equals legal data passes | **Impossible to fix**: nothing tells it from a legal one. | XF: `duplicate_of_a_datagram_with_one_packet_is_removed` | [udp-duplicates](udp-duplicates.md) |
-| HTTP | An origin that regroups its audio frames repeats them | **Fixed**, except for part of one audio packet, which would have to be rewritten. | `origin_that_regroups_its_audio_has_exact_video_and_an_error_under_one_audio_packet`, XF: `origin_that_regroups_its_audio_repeats_no_audio_frame` | [http-restarted-timestamps](http-restarted-timestamps.md) |
+| HTTP | An origin that regroups its audio frames repeats them | **Open**. An attempt muted the audio, and was reverted. | XF: `origin_that_regroups_its_audio_repeats_no_video_frame` | [http-restarted-timestamps](http-restarted-timestamps.md) |
 | Lab | The viewer fault `clock_step` has no effect, and the run can still pass | **Open**. No attempt, no expected failure. | None | [eased-tests](eased-tests.md) |
 | Lead | Blocking UDP in mid-session stalls a viewer for 5 s | **Narrowed** to under 2 s on ordinary paths | XF: `udp_that_is_blocked_on_a_long_path_costs_no_chunk` | [throttled-udp](throttled-udp.md) |
 | Lead | An SRT caller freezes for 2.6 s after an encoder restart | **Fixed** | `caller_reconnects_while_it_drains_the_previous_connection` | [srt-close-drops-media](srt-close-drops-media.md) |

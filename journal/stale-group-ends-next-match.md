@@ -30,8 +30,12 @@ Comparing the clocks for every viewer would close that, but an operator's clock 
 ## A viewer that was admitted between matches
 
 It exited if its group learned of the end before the next start, because the splitter sent the end's time only while a later match ran. It now always does.
-The viewer takes the next match's number, gets no `MatchEnd`, and is removed with `NoMatch`. It then discards the seconds that it has counted, so that its wait is no outage.
+The viewer takes the next match's number, ignores the end and its removal, and is then refused with `NoMatch`. It then discards the seconds that it has counted, so that its wait is no outage.
 A `MatchEnd` that was sent before its corrected join can arrive after it, so the preceding `MatchTimes` decides which match that notice ends.
+
+A first version had the splitter spare every member with a later number. A model tester broke it (`viewer_misses_end_after_store_loss`): after the loss of the store and the spools, a playing viewer has such a number, and played the next match. Only a viewer with a corrected number now ignores an end.
+
+Open, from the same tester: repeating `match end` dates the end anew, so such a viewer exits after all (`repeated_match_end_ends_later_viewer`, an expected failure). No fix was attempted.
 
 Resetting the whole viewer was rejected on paper: a new start point could repeat a GOP.
 

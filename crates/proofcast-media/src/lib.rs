@@ -7,7 +7,6 @@
 //! - At a viewer, verified packets enter one [`ReplayBuffer`], which each output reads through its
 //!   own [`StartGate`]. A [`StartupHeader`] supplies what the feed sent only before the viewer joined.
 
-mod audio_history;
 mod datagram;
 mod duplicates;
 mod fingerprint;

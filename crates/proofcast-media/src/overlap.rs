@@ -5,14 +5,12 @@
 //! still picture. Only their payloads are compared, so the origin may renumber the continuity counters,
 //! insert tables and interleave the streams differently. If it does not, the result is its stream
 //! byte for byte. An origin may also restart its timestamps, if only one shift explains the anchors.
-//! If it regroups its audio frames, the video decides, and the audio is cut by its timestamps.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::audio_history::AudioHistory;
 use crate::fingerprint::compute_fingerprint;
 use crate::packet::{PACKET_SIZE, Packet, split_packets};
 use crate::pes::PesHeader;
@@ -28,6 +26,9 @@ const MAX_HELD_SIZE: usize = 32 * 1024 * 1024;
 
 /// The rate of a response with restarted timestamps is measured over intervals of at least this length.
 const RATE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Live output arrives with shorter gaps than this.
+const MAX_LIVE_GAP: Duration = Duration::from_millis(500);
 
 /// Live output stays below these multiples of real time: in one interval, and on average with its
 /// first burst. An origin's buffer exceeds the second also if it stalls for an interval.
@@ -45,7 +46,6 @@ pub struct FeedHistory {
     stream_ends: BTreeMap<u16, StreamEnd>,
     /// The PID and fingerprint of each whole packet after the latest anchor.
     tail: VecDeque<(u16, u64)>,
-    audio: AudioHistory,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -59,7 +59,6 @@ impl FeedHistory {
     pub fn record_packets(&mut self, packets: &[u8]) {
         for packet in split_packets(packets) {
             let pid = packet.pid();
-            self.audio.record_packet(packet);
             if is_anchor(packet) {
                 let fingerprint = identify_anchor(packet);
                 push_bounded(&mut self.anchors, fingerprint, MAX_ANCHOR_COUNT);
@@ -126,13 +125,6 @@ impl FeedHistory {
         self.anchors.contains(&self.resolve_anchor(anchor))
     }
 
-    /// Returns whether `anchor` has recorded audio, at which no PES packet of its size began.
-    fn is_regrouped(&self, anchor: Packet<'_>) -> bool {
-        !self.contains_anchor(anchor)
-            && self.list_shifts(anchor).all(|shift| shift == 0)
-            && self.audio.contains_content(anchor)
-    }
-
     fn is_latest_anchor(&self, anchor: Packet<'_>) -> bool {
         self.anchors.back() == Some(&self.resolve_anchor(anchor))
     }
@@ -182,8 +174,6 @@ struct Comparison {
     has_repeated_anchor: bool,
     /// The PIDs whose last anchor has been repeated.
     completed_pids: BTreeSet<u16>,
-    /// The PIDs whose audio is divided into other PES packets than in the history.
-    regrouped_pids: BTreeSet<u16>,
     shift_search: Option<ShiftSearch>,
 }
 
@@ -200,6 +190,8 @@ struct ShiftSearch {
     held_duration: Duration,
     /// The elapsed time and `held_duration` at the start of the current [`RATE_INTERVAL`].
     interval_start: Option<(Duration, Duration)>,
+    /// The elapsed time at the previous push.
+    previous_elapsed: Duration,
 }
 
 /// How many more packets of each PID are repeats.
@@ -209,7 +201,6 @@ struct SkipCounts {
     streams: BTreeMap<u16, Option<usize>>,
     /// All other PIDs. `None` skips everything before the history's latest anchor.
     others: Option<BTreeMap<u16, usize>>,
-    regrouped_pids: BTreeSet<u16>,
 }
 
 impl OverlapFilter {
@@ -236,10 +227,7 @@ impl OverlapFilter {
         match is_overlap {
             Some(true) => {
                 let held_packets = std::mem::take(&mut comparison.held_packets);
-                self.state = FilterState::Skipping(SkipCounts {
-                    regrouped_pids: std::mem::take(&mut comparison.regrouped_pids),
-                    ..SkipCounts::default()
-                });
+                self.state = FilterState::Skipping(SkipCounts::default());
                 self.push(held_packets.into())
             }
             None if comparison.held_packets.len() < MAX_HELD_SIZE => Bytes::new(),
@@ -259,6 +247,10 @@ impl OverlapFilter {
             return false;
         };
         let sample = (elapsed, search.held_duration);
+        // An interval with a stall says nothing of the rate at which the origin sends.
+        if elapsed - std::mem::replace(&mut search.previous_elapsed, elapsed) > MAX_LIVE_GAP {
+            search.interval_start = None;
+        }
         let (start_elapsed, start_duration) = *search.interval_start.get_or_insert(sample);
         if elapsed - start_elapsed < RATE_INTERVAL {
             return false;
@@ -291,21 +283,13 @@ impl OverlapFilter {
 impl Comparison {
     /// Returns whether the response overlaps the history, if `anchor` decides that.
     fn compare_anchor(&mut self, anchor: Packet<'_>, history: &mut FeedHistory) -> Option<bool> {
-        if self.regrouped_pids.contains(&anchor.pid()) || history.is_regrouped(anchor) {
-            self.regrouped_pids.insert(anchor.pid());
-            return None;
-        }
         if self.shift_search.is_some()
             || !(self.has_repeated_anchor || history.contains_anchor(anchor))
         {
             let search = self
                 .shift_search
                 .get_or_insert_with(|| ShiftSearch::new(anchor, history));
-            let last_anchor = match self.regrouped_pids.is_empty() {
-                true => history.anchors.back().copied(),
-                false => (history.stream_ends.get(&anchor.pid())).map(|end| end.last_anchor),
-            };
-            return search.compare_anchor(anchor, last_anchor, history);
+            return search.compare_anchor(anchor, history);
         }
         if !history.contains_anchor(anchor) {
             return Some(self.completed_pids.contains(&anchor.pid()));
@@ -330,16 +314,12 @@ impl ShiftSearch {
             start: None,
             held_duration: Duration::ZERO,
             interval_start: None,
+            previous_elapsed: Duration::ZERO,
         }
     }
 
-    /// Decides when a shift reaches `last_anchor`. In a still picture, several remain then.
-    fn compare_anchor(
-        &mut self,
-        anchor: Packet<'_>,
-        last_anchor: Option<u64>,
-        history: &mut FeedHistory,
-    ) -> Option<bool> {
+    /// Decides when a shift reaches the end of the history. In a still picture, several remain then.
+    fn compare_anchor(&mut self, anchor: Packet<'_>, history: &mut FeedHistory) -> Option<bool> {
         let Some((content, ticks)) = split_anchor(anchor).filter(|_| !self.shifts.is_empty())
         else {
             return Some(false);
@@ -358,7 +338,7 @@ impl ShiftSearch {
         if !self
             .shifts
             .iter()
-            .any(|&shift| find_original(shift) == last_anchor.as_ref())
+            .any(|&shift| find_original(shift) == history.anchors.back())
         {
             return self.shifts.is_empty().then_some(false);
         }
@@ -383,11 +363,6 @@ impl SkipCounts {
 
     fn handle_anchor(&mut self, anchor: Packet<'_>, history: &FeedHistory) {
         let count = self.streams.entry(anchor.pid()).or_default();
-        if self.regrouped_pids.contains(&anchor.pid()) {
-            let shift = history.timestamp_shift.unwrap_or(0);
-            *count = count.or(history.audio.is_later(anchor, shift).then_some(0));
-            return;
-        }
         // Whatever follows the PID's last anchor is new, even if the origin plays a file in a loop.
         let is_new = count.is_some() || !history.contains_anchor(anchor);
         *count = if is_new {

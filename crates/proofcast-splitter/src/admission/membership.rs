@@ -643,21 +643,23 @@ impl Membership {
     ) -> bool {
         let session = record.session;
         // A member can claim any later match, so that does not keep it in its team between matches.
-        let end =
-            (input.end_phases.iter()).find(|(state, _)| state.has_match_ended(record.match_number));
-        let last_end = (input.end_phases.last()).filter(|_| input.match_state.has_ended);
-        match end.or(last_end).map(|(_, phase)| *phase) {
-            Some(EndPhase::Announcing { position }) if end.is_some() => {
+        let end = (input.end_phases.iter())
+            .find(|(state, _)| state.has_match_ended(record.match_number))
+            .or(input
+                .end_phases
+                .last()
+                .filter(|_| input.match_state.has_ended));
+        match end.map(|(_, phase)| *phase) {
+            Some(EndPhase::Announcing { position }) => {
                 if input.match_times.running_match.is_some() {
                     outbox.send_notice(session, Notice::MatchTimes(input.match_times));
                 }
                 outbox.send_notice(session, Notice::MatchEnd { position })
             }
             Some(EndPhase::Removing) => {
-                let refusal = end.map_or(Refusal::NoMatch, |_| Refusal::MatchEnded);
-                self.remove_member(now, session, Some(refusal), outbox)
+                self.remove_member(now, session, Some(Refusal::MatchEnded), outbox)
             }
-            _ => {}
+            Some(EndPhase::Sealing) | None => {}
         }
         let has_resumed = self.notices.contains_member(session);
         if !has_resumed && now - input.resumed_at > RESUME_TIMEOUT {

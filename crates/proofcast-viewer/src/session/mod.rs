@@ -757,7 +757,8 @@ impl SplitterSession {
         self.reconnect_control(now);
         let has_replaced_itself =
             refusal == Some(Refusal::Replaced) && self.connector.may_replace_itself(now);
-        let is_other_match = refusal == Some(Refusal::MatchEnded) && self.is_session_misnumbered();
+        let is_other_match = refusal == Some(Refusal::MatchEnded)
+            && (self.is_session_misnumbered() || self.played_match.is_earlier_end());
         if let Some(refusal) = refusal.filter(|_| !has_replaced_itself && !is_other_match) {
             self.handle_refusal(now, refusal);
         }
@@ -921,7 +922,7 @@ impl SplitterSession {
                 self.handle_match_times(now, times)
             }
             Notice::MatchEnd { position } => {
-                if !self.played_match.take_earlier_end() && !self.is_session_misnumbered() {
+                if !self.played_match.is_earlier_end() && !self.is_session_misnumbered() {
                     self.end_match(Some(position));
                 }
             }

@@ -12,7 +12,7 @@ pub(super) struct PlayedMatch {
     has_ended: bool,
     /// Whether `number` is a correction, and no new session or live document has shown that match to run.
     may_be_unstarted: bool,
-    /// The match after the one to which the next `MatchEnd` notice refers, if a notice has named it.
+    /// The match after the one to which the latest `MatchEnd` notice refers, if a notice has named it.
     announced_next_match: Option<MatchNumber>,
 }
 
@@ -53,9 +53,10 @@ impl PlayedMatch {
         self.announced_next_match = times.running_match.map(|(number, _)| number);
     }
 
-    /// Returns whether a `MatchEnd` notice is for an earlier match. It may arrive after a corrected join.
-    pub fn take_earlier_end(&mut self) -> bool {
-        (self.announced_next_match.take()).is_some_and(|number| Some(number) <= self.number)
+    /// Returns whether the announced end is that of the match which a correction has replaced.
+    pub fn is_earlier_end(&self) -> bool {
+        self.may_be_unstarted
+            && (self.announced_next_match).is_some_and(|number| Some(number) <= self.number)
     }
 
     pub fn mark_ended(&mut self) {
