@@ -103,16 +103,16 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | **Simulator cases at 2dee207, each `proofcast lab run scenarios/FILE.toml OPTIONS`** | | | | |
 | `cache_outage --seed 7001` | A class gets 98.87% on time, the worst viewer 84% | **Fixed**: the worst viewer gets 99.8%. | `symmetric_nats_get_the_stream_when_most_open_members_withhold` | [hostile-suppliers](hostile-suppliers.md) |
 | `independent/long_paths --seed 7001` | The satellite class gets 98.74% | **Narrowed**: the class gets 99.7%. **Open** for single viewers and longer paths. | XF: `every_viewer_gets_the_stream_with_400_ms_of_link_delay` | [long-paths](long-paths.md) |
-| `limits/long_flushed_stall --seed 7001` | 87% on time (MISS-4) | **Open**. No attempt. | XF: its file in `scaled_down_copy_of_every_scenario_passes` | [backlog-pacing](backlog-pacing.md) |
+| `limits/long_flushed_stall --seed 7001` | 87% on time (MISS-4) | **Open**. The narrowest downlinks cannot carry it, but other viewers lose too. | XF: its file in `scaled_down_copy_of_every_scenario_passes` | [backlog-pacing](backlog-pacing.md) |
 | `independent/single_victim_unsolicited --seed 7001` | Three forgers stay | **Impossible to fix**: see SEC-2. | XF: its file in `scaled_down_copy_of_every_scenario_passes` | [forgery-of-a-number-never-issued](forgery-of-a-number-never-issued.md) |
 | `attacks/vdsl_starve_and_lie --seed 2 --set link_classes.4.nat=symmetric` | The worst viewer gets 89%; a regression since 110aa1e | **Narrowed** in smaller teams; not repeated at full size. **Open** where nearly all open members are hostile. | `symmetric_nats_get_the_stream_when_most_open_members_withhold`; XF: `every_symmetric_nat_gets_the_stream_when_nearly_all_open_members_withhold` | [hostile-suppliers](hostile-suppliers.md) |
 | `match_night_mixed --seed 2 --set link_classes.5.uplink_kbps=256 --set link_classes.5.downlink_kbps=5000` | The worst viewer gets 88% | **Narrowed** in smaller teams; not repeated at full size. **Open** for phones that need the cache. | `phones_with_slow_uplinks_get_the_stream_under_a_request_flood`; XF: `mostly_phones` | [slow-uplinks](slow-uplinks.md) |
 | `independent/isolated_minority_full_team --seed 7001` | The worst viewer gets 90% | **Open**: narrowed to 96%. | XF: `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [hostile-suppliers](hostile-suppliers.md) |
 | `independent/partitioned_full_team --seed 7001` | The worst viewer gets 94% | **Open**: not improved. | XF: `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [hostile-suppliers](hostile-suppliers.md) |
-| `independent/flushed_stall --seed 7001` | The worst viewer gets 96% | **Open**. No attempt, no expected failure. | None | None |
+| `independent/flushed_stall --seed 7001` | The worst viewer gets 96% | **Open**. An attempt failed. | XF: `flushed_stall_leaves_every_viewer_99_percent` | [backlog-pacing](backlog-pacing.md) |
 | `independent/isolated_minority --seed 7001` | The worst viewer gets 96% | **Open**: 99.4% on this seed, but 95% on seed 2. | XF: `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [hostile-suppliers](hostile-suppliers.md) |
 | `independent/only_attackers_reachable --seed 7001` | The worst viewer gets 98% | **Fixed**: 100%, on an intermediate build. | `symmetric_nats_get_the_stream_when_most_open_members_withhold` | [hostile-suppliers](hostile-suppliers.md) |
-| `saturated_splitter --seed 9402` | The worst viewer gets 89% | **Open**. No attempt, no expected failure. | None | None |
+| `saturated_splitter --seed 9402` | The worst viewer gets 89% | Not reproducible on later builds: the worst viewer gets 99.5%. No change aimed at it. | None | [backlog-pacing](backlog-pacing.md) |
 | **Leads at 2dee207** | | | | |
 | Lead | Two forgers left 5.2 and 6.7 s after admission, in a splitter's pause | **Open**, unconfirmed. No attempt, no expected failure. | None | None |
 | Lead | Two takeovers lost about 75 packets with intact feeds | **Open**, unconfirmed. No attempt, no expected failure. | None | None |
@@ -177,7 +177,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | WRONG-21 | Documents disagreed on block keys and on bans at an address | **Fixed** in docs/cache.md and docs/monitoring.md. The code was right. | `forger_behind_a_carrier_nat_keeps_only_its_own_address_from_relaying_and_nobody_from_watching` | [receive-only-members](receive-only-members.md) |
 | **Crashes and hangs** | | | | |
 | HANG-1 | Once, a feed did not resume after its encoder's pause | **Open**, unconfirmed. No attempt, no expected failure. 96 reruns of its test passed, and the cause is unknown. | `ban_survives_a_crash_before_the_report_is_read` | [system-tests](system-tests.md) |
-| HANG-2 | A host link below `uplink_kbps` fails its group | **Fixed**. **Open** for the first congestion of a link with a short queue, and for a policer in a full team. | `viewers_are_served_in_full_or_refused_on_a_link_below_the_configured_uplink`; XF: `first_congestion_of_a_link_with_a_short_queue_costs_no_chunk` | [narrow-host-link](narrow-host-link.md) |
+| HANG-2 | A host link below `uplink_kbps` fails its group | **Fixed**. **Open** for the first congestion of a link with a short queue, and for a policer or a takeover in a full team. | `viewers_are_served_in_full_or_refused_on_a_link_below_the_configured_uplink`; XF: `first_congestion_of_a_link_with_a_short_queue_costs_no_chunk` | [narrow-host-link](narrow-host-link.md) |
 | HANG-3 | Collapse under CPU starvation | **Open**. No attempt, no expected failure. | None | [takeovers-under-load](takeovers-under-load.md) |
 | HANG-4 | The coordinator stalled at 4,000 joins a second | **Open**. No attempt, no expected failure. The symptom went without a known cause. | None | [shards](shards.md) |
 | HANG-5 | Splitter memory grew under overload | **Open**. No attempt, no expected failure. | None | [splitter-memory](splitter-memory.md) |
@@ -187,7 +187,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | HANG-9 | A hanging first HTTP request is retried after 15 s | **Not a correctness bug**: a documented timeout. | XF: `first_request_that_hangs_is_repeated_after_the_idle_timeout` | [http-first-request-hangs](http-first-request-hangs.md) |
 | HANG-10 | A store call on a cut-off host takes 10 s | **Not a correctness bug**: neither an expulsion nor a takeover waits for it. | None | [limits-of-a-cut-off-process](limits-of-a-cut-off-process.md) |
 | HANG-11 | `lab search` has no time limit for one candidate | **Open**. No attempt, no expected failure. | None | [searching-for-attacks](searching-for-attacks.md) |
-| HANG-12 | Four members behind 10.6 Mb/s played nothing for 17 s | Not reproducible: `lab run scenarios/independent/flash_join.toml --max-team-size 20 --max-duration 120 --set deployment.splitter_uplink_kbps=10600` has every chunk on time (one seed). | None | [comparing-builds](comparing-builds.md) |
+| HANG-12 | Four members behind 10.6 Mb/s played nothing for 17 s | Not reproducible: `lab run scenarios/independent/flash_join.toml --max-team-size 20 --max-duration 120 --set deployment.splitter_uplink_kbps=10600` has 99.9% to 100% of the chunks on time (seeds 1 to 3). | None | [comparing-builds](comparing-builds.md) |
 | **Security limits** | | | | |
 | SEC-1 | Unsigned garbage, silence and delay expel nobody | **Impossible to fix**: they equal a bad link, so an expulsion would break promise 3. No expected failure. | None | [detection-implies-a-proof](detection-implies-a-proof.md) |
 | SEC-2 | A forgery of a number that a dying splitter never issues | **Impossible to fix** in wire protocol 3: an honest relay can produce the same messages. | XF: its file in `scaled_down_copy_of_every_scenario_passes` | [forgery-of-a-number-never-issued](forgery-of-a-number-never-issued.md) |
@@ -207,10 +207,10 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | **Missed promises** | | | | |
 | MISS-1 | Promise 4 fails with blocked UDP on a lossy link | **Open**: 98.8% to 98.9% on four of five fresh seeds. No expected failure. | `viewer_without_udp_plays_on_a_lossy_link` covers the link alone | [tunnel-exceeded-message-budget](tunnel-exceeded-message-budget.md) |
 | MISS-2 | Promise 4 fails on a flooded downlink | **Impossible to fix**: the flood leaves less than the stream. | XF: `every_viewer_gets_the_stream_on_a_flooded_downlink` | [hostile-suppliers](hostile-suppliers.md) |
-| MISS-3 | Promise 4 fails after a flushed 5 s stall | **Open**. No attempt, no expected failure. | None | [request-window](request-window.md) |
-| MISS-4 | Promise 4 fails after a flushed 8 s stall | **Open**. No attempt. | XF: its file in `scaled_down_copy_of_every_scenario_passes` | [backlog-pacing](backlog-pacing.md) |
+| MISS-3 | Promise 4 fails after a flushed 5 s stall | **Open**. An attempt failed. | XF: `flushed_stall_leaves_every_viewer_99_percent` | [backlog-pacing](backlog-pacing.md) |
+| MISS-4 | Promise 4 fails after a flushed 8 s stall | **Open**. The narrowest downlinks cannot carry it, but other viewers lose too. | XF: its file in `scaled_down_copy_of_every_scenario_passes` | [backlog-pacing](backlog-pacing.md) |
 | MISS-5 | Promise 4 fails in small VDSL teams under request floods | **Open**. No attempt, no expected failure. | None | [searching-for-attacks](searching-for-attacks.md) |
-| MISS-6 | The worst viewer on a narrow downlink gets 92% | **Open**. No attempt, no expected failure. | None | [request-window](request-window.md) |
+| MISS-6 | The worst viewer on a narrow downlink gets 92% | **Open** for the chunks around a failover. No attempt, no expected failure of its own. | None | [backlog-pacing](backlog-pacing.md) |
 | MISS-7 | Promise 4 failed with 30% of a full team cut off | **Open**: not improved. | XF: `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [hostile-suppliers](hostile-suppliers.md) |
 | MISS-8 | Five scenarios are marginal on promise 4 | **Open** for single viewers. Each class kept 99% in its last run. | XF: `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [hostile-suppliers](hostile-suppliers.md) |
 | MISS-9 | Weak uplinks or symmetric NATs without attackers | **Open**. No attempt, no expected failure. | None | [searching-for-attacks](searching-for-attacks.md) |
@@ -244,7 +244,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | TEST-17 | The lab is optimistic about CPU and TCP | **Not a correctness bug**: limits of a model. | None | [simulator](simulator.md) |
 | TEST-18 | Untested platforms and deployments | **Not a correctness bug**: missing coverage. | None | [operator-trial](operator-trial.md) |
 | **Limits in the documents of 2dee207** | | | | |
-| N1 | A narrow host link fails its group | **Fixed**. **Open** for the first congestion of a link with a short queue, and for a policer in a full team. | `viewers_are_served_in_full_or_refused_on_a_link_below_the_configured_uplink`; XF: `first_congestion_of_a_link_with_a_short_queue_costs_no_chunk` | [narrow-host-link](narrow-host-link.md) |
+| N1 | A narrow host link fails its group | **Fixed**. **Open** for the first congestion of a link with a short queue, and for a policer or a takeover in a full team. | `viewers_are_served_in_full_or_refused_on_a_link_below_the_configured_uplink`; XF: `first_congestion_of_a_link_with_a_short_queue_costs_no_chunk` | [narrow-host-link](narrow-host-link.md) |
 | N2 | The 200,000 viewers relay nothing | **Not a correctness bug**: MISS-16. | None | [many-teams-across-machines](many-teams-across-machines.md) |
 | N3 | 8 streams of uplink for each team | **Not a correctness bug**: MISS-10. | None | [splitter-uplink](splitter-uplink.md) |
 | N4 | A stolen key signs any stream | **Not a correctness bug**: the threat model trusts these keys. | None | [key-revocation](key-revocation.md) |
@@ -259,7 +259,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | N13 | Four conditions break promise 4 | **Open**: MISS-1 to MISS-5. Only MISS-4 has an expected failure. | XF: its file in `scaled_down_copy_of_every_scenario_passes` | [request-window](request-window.md) |
 | N14 | Narrow, satellite and split links | **Open**: MISS-6 and MISS-8. No expected failure. | None | [request-window](request-window.md) |
 | N15 | The on-time figure pools viewers and omits failovers | **Open**: TEST-4 and MISS-13. No expected failure. | None | [checker-exclusions](checker-exclusions.md) |
-| N16 | Attacks that are not defended | **Not a correctness bug** for SEC-7. **Open** for SEC-11, with no expected failure. | None | [relay-score](relay-score.md) |
+| N16 | Attacks that are not defended | **Not a correctness bug** for SEC-7. See SEC-11 for the rest. | None | [relay-score](relay-score.md) |
 | N17 | A chunk number can recur | **Open**: WRONG-1. | XF: `new_site_that_is_rebuilt_at_any_later_second_repeats_no_epoch` | [epoch-recurs-after-total-loss](epoch-recurs-after-total-loss.md) |
 | N18 | A standby lags, or cannot take over | **Impossible to fix** for MISS-11 and HANG-7. An expired certificate and differing address lists are faults of configuration. | XF: `start_waits_for_locked_store` | [limits-of-a-cut-off-process](limits-of-a-cut-off-process.md) |
 | N19 | Feed losses reach viewers | **Fixed** for LOSS-11. **Open** for LOSS-12, WRONG-6 and MISS-12. | XF: `first_loss_without_a_sign_is_repaired_or_marked` | [feed-losses-that-pass](feed-losses-that-pass.md) |

@@ -34,8 +34,15 @@ trial would have served it in part.
   All members now share the padding in that case.
 - A full tail-drop queue has a constant delay, like a longer route. The sum of the reported bytes tells them apart. One liar can falsify that
   sum, so it justifies only two cuts, and only while two thirds report the delay.
+- An outage of 1.3 s looked like a queue that drains, because connections deliver the probes late. The limit then refused viewers for 6 s on a link of
+  100 Mb/s (`lab faults --kind partition`, seed 68). Samples are now ignored for 3 s after a pause between them. The test is
+  `growing_queue_sets_a_limit_and_the_aftermath_of_an_outage_does_not`.
 
 ## What is left
+- `match_night` for 40 s with the default `uplink_kbps` is error-free on a link of 25 Mb/s. On one of 12 Mb/s it has 94.1% error-free seconds, and
+  100% if that rate is configured. Nearly all of the loss follows the takeover, and the run ends before a recovery. The likely cause is that the
+  successor's first probes already meet a full queue. It has no test in CI:
+  `lab run scenarios/match_night.toml --max-duration 40 --set deployment.configured_uplink_kbps=10000000 --set deployment.splitter_uplink_kbps=12000`.
 - A queue shorter than a block interval overflows before any delay stands on it. Members with UDP then lose about half a second of media once, until
   the loss shows. `first_congestion_of_a_link_with_a_short_queue_costs_no_chunk` is the expected failure.
 - A member of a full team gets too few turns for its loss to be measured. A policer without a queue is therefore not noticed there.

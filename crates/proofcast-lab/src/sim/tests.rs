@@ -235,6 +235,18 @@ fn flushed_stall_fits_narrow_downlinks() {
     run_passing_scenario("independent/flushed_stall");
 }
 
+/// MISS-3: a narrow downlink also carries chunks twice, and falls behind in a flush.
+#[test]
+#[should_panic(expected = "MISS-3")]
+fn flushed_stall_leaves_every_viewer_99_percent() {
+    for seed in [7001, 2, 3] {
+        let plan = load_plan("independent/flushed_stall", &[format!("seed={seed}")]);
+        let report = run_scenario(&plan, NonZeroUsize::MIN, |_| {});
+        let ratio = report.metrics[&Metric::ViewerOnTimeRatioMin];
+        assert!(ratio >= 0.99, "MISS-3: {ratio} with seed {seed}");
+    }
+}
+
 #[test]
 fn team_without_spare_uplink_recovers_from_a_defection() {
     run_passing_scenario("independent/weak_uplinks");

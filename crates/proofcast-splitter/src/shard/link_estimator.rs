@@ -74,6 +74,12 @@ const MAX_CUT_RATIO: f64 = 0.92;
 /// Without a sample for this long, nothing is known of the link any more.
 const SAMPLE_TIMEOUT: Duration = millis(5_000);
 
+/// A congested link keeps delivering, so a longer pause between samples after one without a delay is an outage.
+const MIN_OUTAGE_DURATION: Duration = millis(600);
+
+/// For this long after an outage, connections still retransmit and viewers catch up.
+const OUTAGE_RECOVERY_DURATION: Duration = millis(3_000);
+
 /// Carries the signals of a small team.
 const MIN_LIMIT_KBPS: f64 = 200.0;
 
@@ -127,6 +133,8 @@ pub struct LinkEstimator {
     history: VecDeque<LinkSample>,
     /// When the last sample was handled.
     sampled_at: Time,
+    /// Until then the samples show the aftermath of an outage.
+    recovered_at: Option<Time>,
     /// The sending times of the recent samples that showed a queue.
     delayed_times: Vec<Time>,
     loss_check: Option<LossCheck>,
@@ -203,9 +211,17 @@ impl LinkEstimator {
         sample: LinkSample,
         load: LinkLoad,
     ) -> Option<Reset> {
-        self.sampled_at = now;
+        let pause = now - std::mem::replace(&mut self.sampled_at, now);
+        if pause >= MIN_OUTAGE_DURATION
+            && (self.history.front()).is_some_and(|last| last.delay < DRAINED_DELAY)
+        {
+            (self.state, self.recovered_at) = (State::Idle, Some(now + OUTAGE_RECOVERY_DURATION));
+        }
         self.history.truncate(HISTORY_LENGTH);
         self.history.push_front(sample);
+        if self.recovered_at > Some(now) {
+            return Some(Reset::Loss);
+        }
         let previous = *self.history.get(1)?;
         // A link that is known to be narrow gets no benefit of the doubt.
         let has_queue = sample.delay >= self.limit_kbps.map_or(QUEUE_DELAY, |_| DRAINED_DELAY);
@@ -413,5 +429,39 @@ impl LinkSample {
             .div_duration_f64(send_duration)
             .clamp(0.5, 3.0);
         self.compute_sent_kbps(earlier) * self.compute_delivery_ratio(earlier) / stretch
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the limit after 5 s without a delay, and then samples with `delays_ms` that begin after `pause_ms`.
+    fn estimate_limit(pause_ms: u64, delays_ms: &[u64]) -> Option<u32> {
+        let (mut estimator, mut now) = (LinkEstimator::default(), Time::ZERO);
+        let load = LinkLoad {
+            min_kbps: 1_000.0,
+            max_kbps: 100_000.0,
+            has_refused_members: false,
+        };
+        for (index, delay_ms) in (0..).zip([0; 30].iter().chain(delays_ms)) {
+            now = now + millis(if index == 30 { pause_ms } else { 170 });
+            let sample = LinkSample {
+                sent_at: Time::ZERO + millis(170 * index),
+                wire_byte_count: 200_000 * index,
+                delay: millis(*delay_ms),
+                loss_ratio: Some(0.0),
+                sent_byte_count: 0,
+                received_byte_count: 0,
+            };
+            estimator.handle_sample(now, sample, load);
+        }
+        estimator.poll_control(now).limit_kbps
+    }
+
+    #[test]
+    fn growing_queue_sets_a_limit_and_the_aftermath_of_an_outage_does_not() {
+        assert!(estimate_limit(250, &[80, 160, 240]).is_some());
+        assert_eq!(estimate_limit(1_300, &[1_200, 900, 600, 300, 0]), None);
     }
 }

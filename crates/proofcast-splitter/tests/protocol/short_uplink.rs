@@ -32,7 +32,7 @@ struct Schedule {
     has_takeover: bool,
     /// Whether the link widens at the end. Otherwise viewers leave.
     widens_link: bool,
-    /// Whether the losses that the two expected failures show are allowed.
+    /// Whether the losses that the first two expected failures show are allowed.
     excuses_known_losses: bool,
 }
 
@@ -58,6 +58,14 @@ fn first_congestion_of_a_link_with_a_short_queue_costs_no_chunk() {
 #[should_panic(expected = "a served viewer lost")]
 fn takeover_on_a_full_uplink_costs_served_viewers_at_most_3_s() {
     run_schedule(&create_schedule(5, false)).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "a served viewer lost")]
+fn wave_of_joins_at_a_low_bitrate_costs_served_viewers_nothing() {
+    for seed in [37, 31] {
+        run_schedule(&create_schedule(seed, false)).unwrap();
+    }
 }
 
 #[test]
