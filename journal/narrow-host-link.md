@@ -37,8 +37,17 @@ trial would have served it in part.
 - An outage of 1.3 s looked like a queue that drains, because connections deliver the probes late. The limit then refused viewers for 6 s on a link of
   100 Mb/s (`lab faults --kind partition`, seed 68). Samples are now ignored for 3 s after a pause between them. The test is
   `growing_queue_sets_a_limit_and_the_aftermath_of_an_outage_does_not`.
+- A model tester showed three more false alarms among viewers without UDP: outages of 0.4 s, 20% random loss, and two slow downlinks out of three.
+  Each refused a served viewer. A connection turns all three into a delay that responds to the rate. The attempt was a floor
+  at what the established reservations need, while at most a third of the members have UDP. It failed: reservations that had begun on an overloaded
+  link kept it overloaded, and in seeds 3 and 5 no viewer without UDP was served in full. It was undone.
 
 ## What is left
+- Those three false alarms are regressions of this fix, which stays because the old bug failed a whole group. Their scripts are
+  `short_outage_refuses_served_viewers`, `random_loss_refuses_served_viewers` and `slow_viewers_lower_splitter_rate`. A floor that lasts only
+  for the first seconds of a congestion is untried.
+- `lab faults --kind partition` seed 491 stalls for 4.2 s after a heal. It passed before this change and those to the viewer's connections, and the
+  cause is unknown. It has no test.
 - `match_night` for 40 s with the default `uplink_kbps` is error-free on a link of 25 Mb/s. On one of 12 Mb/s it has 94.1% error-free seconds, and
   100% if that rate is configured. Nearly all of the loss follows the takeover, and the run ends before a recovery. The likely cause is that the
   successor's first probes already meet a full queue. It has no test in CI:

@@ -24,7 +24,11 @@ TIMEOUT_S = 240
 JOBS_PER_CORE = 2
 
 # Their triggers depend on timing or on a hash, so they pass now and then.
-INTERMITTENT_NAMES = set()
+INTERMITTENT_NAMES = {
+    "random_loss_refuses_served_viewers",
+    "short_outage_refuses_served_viewers",
+    "slow_viewers_lower_splitter_rate",
+}
 
 # The PID namespace ends every process of a script with it.
 ISOLATION_COMMAND = [

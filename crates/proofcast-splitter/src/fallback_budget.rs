@@ -35,7 +35,7 @@ const PEAK_DECAY_SECONDS: f64 = 10.0;
 const PROBATION_PERIOD: Duration = millis(3_000);
 
 /// A refused member without UDP stays refused, however little it requests, until it is silent for this long.
-const WAIT_TIMEOUT: Duration = millis(3_000);
+const WAIT_TIMEOUT: Duration = millis(20_000);
 
 /// In streams: the demand with which a member that has UDP gets a reservation, and with which it keeps one.
 const WHOLE_DEMAND_RATIOS: [f64; 2] = [0.8, 0.5];
@@ -93,6 +93,8 @@ struct Demand {
     amount: f64,
     requested_at: Time,
     is_refused: bool,
+    /// Whether its last request was denied. A member without UDP may then pause before it has a heavy demand.
+    is_starved: bool,
     reservation: Option<Reservation>,
 }
 
@@ -221,7 +223,7 @@ impl FallbackBudget {
         let (max_light_demand, flood_demand) = (self.max_light_demand, self.get_flood_demand());
         let mut heavy = Vec::new();
         for demand in self.demands.values_mut() {
-            let is_waiting = demand.is_refused
+            let is_waiting = (demand.is_refused || demand.is_starved)
                 && !demand.requester.has_udp
                 && now - demand.requested_at < WAIT_TIMEOUT;
             if is_waiting || demand.amount > max_light_demand {
@@ -313,6 +315,7 @@ impl FallbackBudget {
             amount: 0.0,
             requested_at: now,
             is_refused: false,
+            is_starved: false,
             reservation: None,
         });
         (demand.requester, demand.requested_at) = (requester, now);
@@ -353,6 +356,9 @@ impl FallbackBudget {
             || priority.is_some_and(|priority| {
                 (self.bucket).try_take_above(now, amount, RESERVE_STEP * f64::from(priority as u8))
             });
+        if content_count > 0 {
+            demand.is_starved = !is_granted;
+        }
         *match is_granted {
             true => &mut self.granted_chunk_count,
             false => &mut self.refused_chunk_count,

@@ -184,8 +184,10 @@ fn run_schedule(schedule: &Schedule) -> Result<(), String> {
             (was_refused, _) => was_refused,
         };
         if !is_consistent {
+            let status = run.network.viewers[index].viewer.get_status();
             return Err(format!(
-                "newcomer {index} is neither served nor refused: {ratios:.3?}"
+                "newcomer {index} is neither served nor refused, and is {:?} (refused before: {was_refused}): {ratios:.3?}",
+                status.state
             ));
         }
     }
