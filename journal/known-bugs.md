@@ -177,7 +177,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | WRONG-21 | Documents disagreed on block keys and on bans at an address | **Fixed** in docs/cache.md and docs/monitoring.md. The code was right. | `forger_behind_a_carrier_nat_keeps_only_its_own_address_from_relaying_and_nobody_from_watching` | [receive-only-members](receive-only-members.md) |
 | **Crashes and hangs** | | | | |
 | HANG-1 | Once, a feed did not resume after its encoder's pause | **Open**, unconfirmed. No attempt, no expected failure. 96 reruns of its test passed, and the cause is unknown. | `ban_survives_a_crash_before_the_report_is_read` | [system-tests](system-tests.md) |
-| HANG-2 | A host link below `uplink_kbps` fails its group | **Fixed**. **Open** for the first congestion of a link with a short queue, and for a policer or a takeover in a full team. | `viewers_are_served_in_full_or_refused_on_a_link_below_the_configured_uplink`; XF: `first_congestion_of_a_link_with_a_short_queue_costs_no_chunk` | [narrow-host-link](narrow-host-link.md) |
+| HANG-2 | A host link below `uplink_kbps` fails its group | **Fixed**. **Open** for the first congestion of a link with a short queue, for a policer or a takeover in a full team, and for three false alarms. | `viewers_are_served_in_full_or_refused_on_a_link_below_the_configured_uplink`; XF: `first_congestion_of_a_link_with_a_short_queue_costs_no_chunk` | [narrow-host-link](narrow-host-link.md) |
 | HANG-3 | Collapse under CPU starvation | **Open**. No attempt, no expected failure. | None | [takeovers-under-load](takeovers-under-load.md) |
 | HANG-4 | The coordinator stalled at 4,000 joins a second | **Open**. No attempt, no expected failure. The symptom went without a known cause. | None | [shards](shards.md) |
 | HANG-5 | Splitter memory grew under overload | **Open**. No attempt, no expected failure. | None | [splitter-memory](splitter-memory.md) |

@@ -46,15 +46,16 @@ A rule that gives its share to a later viewer gives an honest viewer's share to 
 `earlier_liars_from_many_prefixes_leave_room_for_an_honest_member` is the expected failure.
 
 ## What is left
-Of the fresh seeds 8 to 39, all pass on a narrow link and 24 on a configured uplink (`PROOFCAST_SEEDS=8..40`). In six, a newcomer is neither served
+Before the viewer's requests were limited, all of the fresh seeds 8 to 39 passed on a narrow link and 24 on a configured uplink (`PROOFCAST_SEEDS=8..40`). In six, a newcomer is neither served
 nor told so 6 s after a takeover. In the two that were traced, the successor had admitted one viewer too many and dropped it again.
-In seeds 31 and 37, at 300 and 200 kb/s, served viewers lose 5% to 15% of 22 s to a wave of 13 or 15 joins. The cause was not traced.
-`wave_of_joins_at_a_low_bitrate_costs_served_viewers_nothing` is the expected failure.
+Seed 4 has shown this since, and moved from the passing test to the expected failure `every_viewer_is_served_or_refused_6_s_after_a_takeover`.
+In seeds 31 and 37, at 300 and 200 kb/s, served viewers lost 5% to 15% of 22 s to a wave of 13 or 15 joins. The cause was not traced.
+They no longer do, which `wave_of_joins_at_a_low_bitrate_costs_served_viewers_nothing` checks.
 
 ## Cost
 Each team keeps 2.9 streams for its turns, at most 40% of its uplink, even while it needs less. A team of one or two therefore serves about two
 fewer viewers without UDP than would fit. After a takeover on a full uplink, those viewers can lose chunks for 6 s, because 15% of it is all that they can catch up with.
-The schedules allow that, and `takeover_on_a_full_uplink_costs_served_viewers_at_most_3_s` is the expected failure.
+The schedules allow that. Seed 5 showed it until the viewer's requests changed, and a model tester saw 1.5 to 3.7 s skipped on real processes. It has no expected failure.
 
 ## Tests
 `viewers_are_served_in_full_or_refused_on_a_configured_uplink`, `full_queue_sends_only_what_is_still_in_time` and

@@ -18,6 +18,9 @@ use crate::network::{Network, ShapedLink};
 /// Promise 4.
 const MIN_PLAYED_RATIO: f64 = 0.99;
 
+/// On a configured uplink, this seed is an expected failure.
+const OVERFULL_SUCCESSOR_SEED: u64 = 4;
+
 #[derive(Debug)]
 struct Schedule {
     seed: u64,
@@ -32,7 +35,7 @@ struct Schedule {
     has_takeover: bool,
     /// Whether the link widens at the end. Otherwise viewers leave.
     widens_link: bool,
-    /// Whether the losses that the first two expected failures show are allowed.
+    /// Whether served viewers may lose packets until a short queue is noticed, and for 6 s after a takeover.
     excuses_known_losses: bool,
 }
 
@@ -53,15 +56,19 @@ fn first_congestion_of_a_link_with_a_short_queue_costs_no_chunk() {
     run_schedule(&create_schedule(3, true)).unwrap();
 }
 
-/// The uplink leaves 15% to catch up with, so the served viewers stay close to their deadlines.
+/// A successor admits one viewer too many, which then gets nothing and is not told so for seconds.
 #[test]
-#[should_panic(expected = "a served viewer lost")]
+#[should_panic(expected = "neither served nor refused")]
+fn every_viewer_is_served_or_refused_6_s_after_a_takeover() {
+    run_schedule(&create_schedule(OVERFULL_SUCCESSOR_SEED, false)).unwrap();
+}
+
+#[test]
 fn takeover_on_a_full_uplink_costs_served_viewers_at_most_3_s() {
     run_schedule(&create_schedule(5, false)).unwrap();
 }
 
 #[test]
-#[should_panic(expected = "a served viewer lost")]
 fn wave_of_joins_at_a_low_bitrate_costs_served_viewers_nothing() {
     for seed in [37, 31] {
         run_schedule(&create_schedule(seed, false)).unwrap();
@@ -90,6 +97,7 @@ fn run_schedules(seeds: Range<u64>, has_narrow_link: bool) {
             .expect("PROOFCAST_SEEDS is FIRST..END");
         first.parse().unwrap()..end.parse().unwrap()
     });
+    let seeds = seeds.filter(|seed| has_narrow_link || *seed != OVERFULL_SUCCESSOR_SEED);
     let failures = Vec::from_iter(seeds.filter_map(|seed| {
         let mut schedule = create_schedule(seed, has_narrow_link);
         schedule.excuses_known_losses = true;
