@@ -19,7 +19,7 @@ Without a feed and a heartbeat it now waits for the store. Ignored joins were st
 A renewal also repeated the 600 ms without admissions that follow a takeover, although it is the rival's viewers that need them (25).
 And a viewer that had moved waited 2 s for its old splitter's next block, although that had sealed no media for longer than the play deadline.
 
-**A model tester** then showed that the splitter which had stepped down became active again once its feed returned (`stepped_down_splitter_activates_again`). It now also needs a viewer that keeps joining.
+**A model tester** then showed that the splitter which had stepped down became active again once its feed returned (`stepped_down_splitter_activates_again`). It now also needs replies to its probes, or a viewer that keeps joining.
 It suspected that three redirected members of three caused a takeover after an encoder stall, so at most a third are redirected.
 
 **Left.** A splitter whose feed has never run redirects nobody. So after a cut before kickoff, viewers without UDP miss a feed that only the standby gets. Of seeds 1 to 200, 49 and 105 stalled for up to 3.9 s, and 75 and 121 for up to 1.5 s.

@@ -11,6 +11,9 @@ The viewer took the failed lookup for "not played yet".
 
 **Fix.** Blocks of an epoch whose positions jump are skipped until they add up to twice the distance between landmarks.
 
+**The same mistake elsewhere.** A discontinuity put only its own block in doubt. If that block was skipped for another reason, the next one played although it lay in the viewer's gap
+(seed 24 of `output_never_moves_backward_across_takeovers_between_partitioned_splitters`). The doubt now lasts until a chunk of the epoch plays.
+
 **Tests.** `small_first_block_of_a_lagging_lineage_without_timestamps_is_not_repeated`, and the seed in `viewers_neither_freeze_nor_rewind_on_other_positions`.
 
 **Cost.** Up to 31 more packets are skipped after a gap, in a stream without timestamps.

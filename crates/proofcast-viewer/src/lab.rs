@@ -41,6 +41,15 @@ pub trait ViewerHooks {
         message: Message,
     ) -> DatagramOutcome;
 
+    /// The same for a datagram that has arrived on `connection`, whose request it may answer.
+    fn handle_tunneled_message(
+        &mut self,
+        now: Time,
+        connection: ConnectionId,
+        origin: Origin,
+        message: Message,
+    ) -> DatagramOutcome;
+
     /// Handles `notice` as if it had arrived on the control stream.
     fn handle_notice(&mut self, now: Time, notice: Notice);
 
@@ -103,6 +112,16 @@ impl ViewerHooks for Viewer {
         message: Message,
     ) -> DatagramOutcome {
         self.dispatch_message(now, source, None, origin, message)
+    }
+
+    fn handle_tunneled_message(
+        &mut self,
+        now: Time,
+        connection: ConnectionId,
+        origin: Origin,
+        message: Message,
+    ) -> DatagramOutcome {
+        self.dispatch_message(now, None, Some(connection), origin, message)
     }
 
     fn handle_notice(&mut self, now: Time, notice: Notice) {

@@ -33,6 +33,16 @@ pub(crate) trait GatedViewer: ViewerProtocol {
         origin: Origin,
         message: Message,
     ) -> DatagramOutcome;
+
+    fn handle_tunneled_message(
+        &mut self,
+        now: Time,
+        _connection: ConnectionId,
+        origin: Origin,
+        message: Message,
+    ) -> DatagramOutcome {
+        self.handle_message(now, None, origin, message)
+    }
 }
 
 /// Its methods replace those of [`ViewerProtocol`] that have the same name.
@@ -49,6 +59,7 @@ pub(crate) struct Gate<'a> {
 
 struct Arrival {
     source: Option<SocketAddr>,
+    connection: Option<ConnectionId>,
     origin: Origin,
     message: Message,
     chunk: Content,
@@ -79,6 +90,17 @@ impl<'a> Gate<'a> {
         source: Option<SocketAddr>,
         bytes: &[u8],
     ) {
+        self.receive_datagram(viewer, now, source, None, bytes);
+    }
+
+    fn receive_datagram(
+        &mut self,
+        viewer: &mut dyn GatedViewer,
+        now: Time,
+        source: Option<SocketAddr>,
+        connection: Option<ConnectionId>,
+        bytes: &[u8],
+    ) {
         let (authenticator, datagram) = unwrap_datagram(self.authority.config.scheme, bytes);
         let (origin, mut message) = match viewer.open_datagram(now, source, datagram) {
             Ok(opened) => opened,
@@ -92,7 +114,7 @@ impl<'a> Gate<'a> {
                 ContentSet::from_chunks(!self.verifier.get_servable_mask(request.block));
         }
         let Some(chunk) = get_chunk(&message).cloned() else {
-            viewer.handle_message(now, source, origin, message);
+            deliver_message(viewer, now, source, connection, origin, message);
             return;
         };
         let find_in_fragments = || {
@@ -110,6 +132,7 @@ impl<'a> Gate<'a> {
                 now,
                 Arrival {
                     source,
+                    connection,
                     origin,
                     message,
                     chunk,
@@ -129,7 +152,7 @@ impl<'a> Gate<'a> {
         if let ControlEvent::Message(message) = event
             && let Ok(SplitterMessage::Tunnel(datagram)) = decode_message(message)
         {
-            self.handle_datagram(viewer, now, None, &datagram);
+            self.receive_datagram(viewer, now, None, Some(connection), &datagram);
         } else {
             viewer.handle_control(now, connection, event);
         }
@@ -228,9 +251,11 @@ impl<'a> Gate<'a> {
                 manifest.as_bytes().clone(),
             );
             // A viewer ignores an epoch that was not announced to it yet.
-            if viewer.handle_message(
+            if deliver_message(
+                viewer,
                 now,
                 arrival.source,
+                arrival.connection,
                 Origin::Splitter,
                 Message::Direct { content },
             ) != DatagramOutcome::Ignored
@@ -240,12 +265,43 @@ impl<'a> Gate<'a> {
         }
         // Stands for a MAC that covers the authenticator, and so drops one that was corrupted.
         if is_valid || !self.authority.is_genuine(&arrival.chunk) {
-            viewer.handle_message(now, arrival.source, arrival.origin, arrival.message);
+            deliver_message(
+                viewer,
+                now,
+                arrival.source,
+                arrival.connection,
+                arrival.origin,
+                arrival.message,
+            );
         }
     }
 }
 
+fn deliver_message(
+    viewer: &mut dyn GatedViewer,
+    now: Time,
+    source: Option<SocketAddr>,
+    connection: Option<ConnectionId>,
+    origin: Origin,
+    message: Message,
+) -> DatagramOutcome {
+    match connection {
+        Some(connection) => viewer.handle_tunneled_message(now, connection, origin, message),
+        None => viewer.handle_message(now, source, origin, message),
+    }
+}
+
 impl GatedViewer for Viewer {
+    fn handle_tunneled_message(
+        &mut self,
+        now: Time,
+        connection: ConnectionId,
+        origin: Origin,
+        message: Message,
+    ) -> DatagramOutcome {
+        lab::ViewerHooks::handle_tunneled_message(self, now, connection, origin, message)
+    }
+
     fn open_datagram(
         &mut self,
         _now: Time,

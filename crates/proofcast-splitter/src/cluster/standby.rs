@@ -320,7 +320,8 @@ impl Standby {
         let is_isolated = ((may_be_isolated && self.has_lost_stream(now))
             || (is_cut_off
                 && self.has_stepped_down
-                && !(local.ingest.has_steady_feed(now) && reachability.has_stranded_viewer(now))))
+                && !(local.ingest.has_steady_feed(now)
+                    && (self.detector.has_replies() || reachability.has_stranded_viewer(now)))))
             && !reachability.is_record_abandoned(now);
         if is_isolated || !(has_failed || is_leader_unusable) {
             self.takeover_needed_since = None;

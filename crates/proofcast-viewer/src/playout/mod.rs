@@ -316,8 +316,9 @@ impl Playout {
             (alignment.as_ref().map(|alignment| alignment.end_position)).or(self.position);
         self.gap_search
             .take_if(|search| search.epoch != self.block.epoch());
-        let may_differ =
-            self.gap_search.is_some() || is_confirmed == Some(false) || header.has_discontinuity;
+        let may_differ = self.gap_search.is_some()
+            || is_confirmed == Some(false)
+            || self.epoch_entry.has_discontinuity;
         match alignment.map(|alignment| alignment.landmark_before_gap) {
             None if self.may_precede_playback(block, positions.start, may_differ) => {
                 PositionCheck::InsideGap
