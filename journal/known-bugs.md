@@ -108,7 +108,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | `attacks/vdsl_starve_and_lie --seed 2 --set link_classes.4.nat=symmetric` | The worst viewer gets 89%; a regression since 110aa1e | **Narrowed** in smaller teams; not repeated at full size. **Open** where nearly all open members are hostile. | `symmetric_nats_get_the_stream_when_most_open_members_withhold`; XF: `every_symmetric_nat_gets_the_stream_when_nearly_all_open_members_withhold` | [hostile-suppliers](hostile-suppliers.md) |
 | `match_night_mixed --seed 2 --set link_classes.5.uplink_kbps=256 --set link_classes.5.downlink_kbps=5000` | The worst viewer gets 88% | **Narrowed** in smaller teams; not repeated at full size. **Open** for phones that need the cache. | `phones_with_slow_uplinks_get_the_stream_under_a_request_flood`; XF: `mostly_phones` | [slow-uplinks](slow-uplinks.md) |
 | `independent/isolated_minority_full_team --seed 7001` | The worst viewer gets 90% | **Open**: narrowed to 96%. | XF: `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [hostile-suppliers](hostile-suppliers.md) |
-| `independent/partitioned_full_team --seed 7001` | The worst viewer gets 94% | **Open**: not improved. | XF: `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [hostile-suppliers](hostile-suppliers.md) |
+| `independent/partitioned_full_team --seed 7001` | The worst viewer gets 94% | **Open**, and worse: 84%, and 97.7% for a class. The cause is not isolated. | XF: `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [hostile-suppliers](hostile-suppliers.md) |
 | `independent/flushed_stall --seed 7001` | The worst viewer gets 96% | **Open**. An attempt failed. | XF: `flushed_stall_leaves_every_viewer_99_percent` | [backlog-pacing](backlog-pacing.md) |
 | `independent/isolated_minority --seed 7001` | The worst viewer gets 96% | **Open**: 99.4% on this seed, but 95% on seed 2. | XF: `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [hostile-suppliers](hostile-suppliers.md) |
 | `independent/only_attackers_reachable --seed 7001` | The worst viewer gets 98% | **Fixed**: 100%, on an intermediate build. | `symmetric_nats_get_the_stream_when_most_open_members_withhold` | [hostile-suppliers](hostile-suppliers.md) |
@@ -336,6 +336,10 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | `heal_stalls_minority_site` | A heal stalls the smaller site | **Fixed** | `viewers_move_to_the_splitter_that_has_the_feed` | [heal-stalls-minority-site](heal-stalls-minority-site.md) |
 | `minority_successor_keeps_viewers` | A successor without a feed keeps its viewers | **Fixed** | `viewers_move_to_the_splitter_that_has_the_feed` | [feedless-splitter-keeps-viewers](feedless-splitter-keeps-viewers.md) |
 | `renewed_standby_never_replaces_expired`, `renewal_after_expiry_splits_group` | A renewed standby admits nobody beside an expired splitter | **Fixed** for new viewers. The expired splitter keeps its own until it stops. | `host_of_the_group_without_a_link_is_awaited_until_the_store_has_its_bans` | [renewal-after-expiry](renewal-after-expiry.md) |
+| Partition seed 491 | A viewer stalls for 4.2 s, 7 s after a heal | **Open**: a regression whose cause is unknown. | XF: `every_viewer_plays_7_s_after_the_isolation_of_most_viewers` | [narrow-host-link](narrow-host-link.md) |
+| Feed partition seeds 49, 105 | Viewers leave a successor without a feed after up to 3.9 s | **Open** | XF: `every_viewer_leaves_a_successor_without_a_feed_within_3_s` | [feedless-splitter-keeps-viewers](feedless-splitter-keeps-viewers.md) |
+| `stepped_down_splitter_activates_again` | A splitter became active again when its feed returned | **Fixed** | `viewers_move_to_the_splitter_that_has_the_feed` | [feedless-splitter-keeps-viewers](feedless-splitter-keeps-viewers.md) |
+| `takeover_on_short_uplink_skips_media` | A takeover beside refused viewers costs the served ones media | **Open**. Its script may also pass. | XF: `takeover_on_short_uplink_skips_media` | [served-in-full-or-refused](served-in-full-or-refused.md) |
 | `churn_blocks_takeover` | No takeover while other viewers join an unreachable splitter | **Fixed**, unless only its replies are lost. | `stranded_majority_counts_while_other_viewers_connect` | [churn-blocks-takeover](churn-blocks-takeover.md) |
 | `padded_pongs_black_out_team` | Pings filled the uplink | **Fixed** | `pings_of_a_fifth_of_the_members_delay_no_other_member` | [ping-floods](ping-floods.md) |
 | `empty_messages_stall_shard` | Empty control messages stalled a shard | **Fixed** | `segment_of_empty_messages_blocks_the_stream_for_as_long_as_they_would_take` | [empty-stream-messages](empty-stream-messages.md) |
@@ -363,7 +367,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | Groups | A viewer of an earlier build with an expired ticket exits on that move | **Open**. No attempt, no expected failure. | None | [drain-lost-on-restart](drain-lost-on-restart.md) |
 | Bans | An old or missing seal bans the wrong account, or none | **Open**. No attempt, no expected failure. | None | [second-ticket-diverts-ban](second-ticket-diverts-ban.md) |
 | Bans | A restored backup in which a host had stopped hides its later bans | **Open**. No attempt, no expected failure. | None | [ban-lapses-after-reboot](ban-lapses-after-reboot.md) |
-| Rewinds | A move repeats media in a short loop, or without timestamps | **Open**. No attempt, no expected failure. | None | [rewinds-on-lagging-feeds](rewinds-on-lagging-feeds.md) |
+| Rewinds | A move repeats media in a short loop, or without timestamps | **Open**. Short loops have no attempt and no expected failure. | XF: `takeover_right_after_a_gap_repeats_nothing` | [rewinds-on-lagging-feeds](rewinds-on-lagging-feeds.md) |
 | Cache | A new cache viewer waits up to 10 s for another encoder | **Open**. No attempt, no expected failure. | None | [separate-encoder-freezes-new-viewer](separate-encoder-freezes-new-viewer.md) |
 | Cache | A ticketed tab cannot follow a takeover without a gateway | **Open**: only a splitter has the next epoch's block keys. Argued, not attempted. | XF: `ticketed_tab_misses_takeover_without_gateways` | [ticketed-tab-without-gateways](ticketed-tab-without-gateways.md) |
 | Clocks | After a suspension, a cache viewer or a standby's feed report keeps a wrong offset | **Open**, unconfirmed. No attempt, no expected failure. | None | [suspended-splitter-clock](suspended-splitter-clock.md) |

@@ -1,6 +1,6 @@
 # A withholder that claims a long round trip is never demoted
 
-**Fixed. Found by** a model tester, from reading only. We confirmed it by reading too, and have no run that shows it.
+**Fixed. Found by** a model tester, from reading. Another showed it on real processes, where two such members dropped 33 turns each. With the fix they get none, so that script still sees no demotion.
 
 **Cause.** A turn is due one claimed round trip after its burst, and a block is forgotten 1.5 s after its dispatch. A larger claim therefore kept every turn from being judged.
 A mesh already gave such a member no turns, but stripes did.

@@ -28,6 +28,7 @@ INTERMITTENT_NAMES = {
     "random_loss_refuses_served_viewers",
     "short_outage_refuses_served_viewers",
     "slow_viewers_lower_splitter_rate",
+    "takeover_on_short_uplink_skips_media",
 }
 
 # The PID namespace ends every process of a script with it.

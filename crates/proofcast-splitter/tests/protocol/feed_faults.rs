@@ -147,6 +147,16 @@ fn output_never_moves_backward_across_takeovers_between_partitioned_splitters() 
     assert_eq!(Vec::from_iter(failed_seeds), [0; 0]);
 }
 
+/// See journal/own-lineage-offset-unchecked.md.
+#[test]
+#[should_panic(expected = "known issue: a lossy stream without timestamps can rewind")]
+fn takeover_right_after_a_gap_repeats_nothing() {
+    assert!(
+        run_random_takeovers(37).is_sorted_by(|a, b| a < b),
+        "known issue: a lossy stream without timestamps can rewind"
+    );
+}
+
 /// Cuts each splitter off in turn while the feeds lag and fail. Returns the played packets' indices.
 fn run_random_takeovers(seed: u64) -> Vec<usize> {
     let mut random = StdRng::seed_from_u64(seed);

@@ -75,6 +75,18 @@ fn cut_between_splitters_causes_no_takeover_with_a_lagging_feed() {
     );
 }
 
+#[test]
+#[should_panic(expected = "playback_stall_max_ms")]
+fn every_viewer_plays_7_s_after_the_isolation_of_most_viewers() {
+    run_schedule(491);
+}
+
+#[test]
+#[should_panic(expected = "playback_stall_max_ms")]
+fn every_viewer_leaves_a_successor_without_a_feed_within_3_s() {
+    run_scenario(create_feed_partition_scenario, 49);
+}
+
 /// Adds a limit that holds from the start of the fault.
 fn create_with_limit(seed: u64, metric: Metric, max: f64) -> Scenario {
     let mut scenario = create_partition_scenario(seed);
