@@ -101,18 +101,18 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | PAGE-7 | The page needed `localStorage`, and ignored a new ticket | **Fixed** | "plays without localStorage" | [page-without-storage](page-without-storage.md) |
 | PAGE-8 | Five false messages | **Fixed** | "names a rejected token", `problem_names_the_current_cause` | [false-page-messages](false-page-messages.md) |
 | **Simulator cases at 2dee207, each `proofcast lab run scenarios/FILE.toml OPTIONS`** | | | | |
-| `cache_outage --seed 7001` | A class gets 98.87% on time, the worst viewer 84% | **Fixed**: the worst viewer gets 99.8%. | `symmetric_nats_get_the_stream_when_most_open_members_withhold` | [hostile-suppliers](hostile-suppliers.md) |
+| `cache_outage --seed 7001` | A class gets 98.87% on time, the worst viewer 84% | **Fixed**: the worst viewer gets 98.9%, and every class 99%. | `symmetric_nats_get_the_stream_when_most_open_members_withhold` | [hostile-suppliers](hostile-suppliers.md) |
 | `independent/long_paths --seed 7001` | The satellite class gets 98.74% | **Narrowed**: the class gets 99.7%. **Open** for single viewers and longer paths. | XF: `every_viewer_gets_the_stream_with_400_ms_of_link_delay` | [long-paths](long-paths.md) |
 | `limits/long_flushed_stall --seed 7001` | 87% on time (MISS-4) | **Open**. The narrowest downlinks cannot carry it, but other viewers lose too. | XF: its file in `scaled_down_copy_of_every_scenario_passes` | [backlog-pacing](backlog-pacing.md) |
 | `independent/single_victim_unsolicited --seed 7001` | Three forgers stay | **Impossible to fix**: see SEC-2. | XF: its file in `scaled_down_copy_of_every_scenario_passes` | [forgery-of-a-number-never-issued](forgery-of-a-number-never-issued.md) |
-| `attacks/vdsl_starve_and_lie --seed 2 --set link_classes.4.nat=symmetric` | The worst viewer gets 89%; a regression since 110aa1e | **Narrowed** in smaller teams; not repeated at full size. **Open** where nearly all open members are hostile. | `symmetric_nats_get_the_stream_when_most_open_members_withhold`; XF: `every_symmetric_nat_gets_the_stream_when_nearly_all_open_members_withhold` | [hostile-suppliers](hostile-suppliers.md) |
-| `match_night_mixed --seed 2 --set link_classes.5.uplink_kbps=256 --set link_classes.5.downlink_kbps=5000` | The worst viewer gets 88% | **Narrowed** in smaller teams; not repeated at full size. **Open** for phones that need the cache. | `phones_with_slow_uplinks_get_the_stream_under_a_request_flood`; XF: `mostly_phones` | [slow-uplinks](slow-uplinks.md) |
-| `independent/isolated_minority_full_team --seed 7001` | The worst viewer gets 90% | **Open**: narrowed to 96%. | XF: `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [hostile-suppliers](hostile-suppliers.md) |
+| `attacks/vdsl_starve_and_lie --seed 2 --set link_classes.4.nat=symmetric` | The worst viewer gets 89%; a regression since 110aa1e | **Narrowed** in smaller teams, but **worse** at full size: the class gets 96.3%, and 98.8% at c3e6ea7. **Open** also where nearly all open members are hostile. | `symmetric_nats_get_the_stream_when_most_open_members_withhold`; XF: `every_symmetric_nat_gets_the_stream_when_nearly_all_open_members_withhold` | [hostile-suppliers](hostile-suppliers.md) |
+| `match_night_mixed --seed 2 --set link_classes.5.uplink_kbps=256 --set link_classes.5.downlink_kbps=5000` | The worst viewer gets 88% | **Narrowed**: the worst viewer gets 92.6%. **Open** for phones that need the cache. | `phones_with_slow_uplinks_get_the_stream_under_a_request_flood`; XF: `mostly_phones` | [slow-uplinks](slow-uplinks.md) |
+| `independent/isolated_minority_full_team --seed 7001` | The worst viewer gets 90% | **Open**: narrowed to 94%. | XF: `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [hostile-suppliers](hostile-suppliers.md) |
 | `independent/partitioned_full_team --seed 7001` | The worst viewer gets 94% | **Open**, and worse: 84%, and 97.7% for a class. The cause is not isolated. | XF: `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [hostile-suppliers](hostile-suppliers.md) |
 | `independent/flushed_stall --seed 7001` | The worst viewer gets 96% | **Open**. An attempt failed. | XF: `flushed_stall_leaves_every_viewer_99_percent` | [backlog-pacing](backlog-pacing.md) |
 | `independent/isolated_minority --seed 7001` | The worst viewer gets 96% | **Open**: 99.4% on this seed, but 95% on seed 2. | XF: `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [hostile-suppliers](hostile-suppliers.md) |
 | `independent/only_attackers_reachable --seed 7001` | The worst viewer gets 98% | **Fixed**: 100%, on an intermediate build. | `symmetric_nats_get_the_stream_when_most_open_members_withhold` | [hostile-suppliers](hostile-suppliers.md) |
-| `saturated_splitter --seed 9402` | The worst viewer gets 89% | Not reproducible on later builds: the worst viewer gets 99.5%. No change aimed at it. | None | [backlog-pacing](backlog-pacing.md) |
+| `saturated_splitter --seed 9402` | The worst viewer gets 89% | **Open**: the worst viewer gets 98.5%. No attempt, no expected failure. | None | [backlog-pacing](backlog-pacing.md) |
 | **Leads at 2dee207** | | | | |
 | Lead | Two forgers left 5.2 and 6.7 s after admission, in a splitter's pause | **Open**, unconfirmed. No attempt, no expected failure. | None | None |
 | Lead | Two takeovers lost about 75 packets with intact feeds | **Open**, unconfirmed. No attempt, no expected failure. | None | None |
@@ -205,7 +205,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | SEC-14 | Gateways read tickets and session keys | **Not a correctness bug**: the threat model states that trust. | None | [gateway-injected-a-picture](gateway-injected-a-picture.md) |
 | SEC-15 | No authentication on `--http`, no origin rate limit, unencrypted media | **Not a correctness bug**: no document promises these. | None | [blocks-through-cdns](blocks-through-cdns.md) |
 | **Missed promises** | | | | |
-| MISS-1 | Promise 4 fails with blocked UDP on a lossy link | **Open**: 98.8% to 98.9% on four of five fresh seeds. No expected failure. | `viewer_without_udp_plays_on_a_lossy_link` covers the link alone | [tunnel-exceeded-message-budget](tunnel-exceeded-message-budget.md) |
+| MISS-1 | Promise 4 fails with blocked UDP on a lossy link | **Open**: 98.8% to 98.9% on four of five fresh seeds before d6a9b2a. One of them was repeated since, and passes. No expected failure. | `viewer_without_udp_plays_on_a_lossy_link` covers the link alone | [tunnel-exceeded-message-budget](tunnel-exceeded-message-budget.md) |
 | MISS-2 | Promise 4 fails on a flooded downlink | **Impossible to fix**: the flood leaves less than the stream. | XF: `every_viewer_gets_the_stream_on_a_flooded_downlink` | [hostile-suppliers](hostile-suppliers.md) |
 | MISS-3 | Promise 4 fails after a flushed 5 s stall | **Open**. An attempt failed. | XF: `flushed_stall_leaves_every_viewer_99_percent` | [backlog-pacing](backlog-pacing.md) |
 | MISS-4 | Promise 4 fails after a flushed 8 s stall | **Open**. The narrowest downlinks cannot carry it, but other viewers lose too. | XF: its file in `scaled_down_copy_of_every_scenario_passes` | [backlog-pacing](backlog-pacing.md) |
@@ -340,6 +340,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | Feed partition seeds 49, 105 | Viewers leave a successor without a feed after up to 3.9 s | **Open** | XF: `every_viewer_leaves_a_successor_without_a_feed_within_3_s` | [feedless-splitter-keeps-viewers](feedless-splitter-keeps-viewers.md) |
 | `stepped_down_splitter_activates_again` | A splitter became active again when its feed returned | **Fixed** | `viewers_move_to_the_splitter_that_has_the_feed` | [feedless-splitter-keeps-viewers](feedless-splitter-keeps-viewers.md) |
 | `takeover_on_short_uplink_skips_media` | A takeover beside refused viewers costs the served ones media | **Open**. Its script may also pass. | XF: `takeover_on_short_uplink_skips_media` | [served-in-full-or-refused](served-in-full-or-refused.md) |
+| Keys | `publish-revocation` missed a splitter while the directory was empty | **Fixed** | `key_that_another_stream_uses_is_revoked_only_after_its_splitter_has_stopped` | [revocation-with-an-empty-directory](revocation-with-an-empty-directory.md) |
 | `churn_blocks_takeover` | No takeover while other viewers join an unreachable splitter | **Fixed**, unless only its replies are lost. | `stranded_majority_counts_while_other_viewers_connect` | [churn-blocks-takeover](churn-blocks-takeover.md) |
 | `padded_pongs_black_out_team` | Pings filled the uplink | **Fixed** | `pings_of_a_fifth_of_the_members_delay_no_other_member` | [ping-floods](ping-floods.md) |
 | `empty_messages_stall_shard` | Empty control messages stalled a shard | **Fixed** | `segment_of_empty_messages_blocks_the_stream_for_as_long_as_they_would_take` | [empty-stream-messages](empty-stream-messages.md) |

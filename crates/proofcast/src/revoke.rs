@@ -92,7 +92,11 @@ pub fn publish_revocation(arguments: PublishArguments) -> anyhow::Result<()> {
 fn ensure_key_is_unused(store: &mut dyn Store, key: PublicKey) -> anyhow::Result<()> {
     let (started_at, key) = (Instant::now(), key.to_string());
     let mut unchanged_groups = store.list_all_groups()?;
-    while !unchanged_groups.is_empty() && started_at.elapsed() < GROUP_SILENCE_TIMEOUT {
+    // A directory that is new or was lost has no record until a running group publishes one.
+    let is_directory_empty = unchanged_groups.is_empty();
+    while (is_directory_empty || !unchanged_groups.is_empty())
+        && started_at.elapsed() < GROUP_SILENCE_TIMEOUT
+    {
         std::thread::sleep(POLL_INTERVAL);
         let running_groups: Vec<_>;
         (unchanged_groups, running_groups) = (store.list_all_groups()?.into_iter())
