@@ -71,6 +71,10 @@ impl MediaSource {
         history.clone()
     }
 
+    pub fn handle_pause(&mut self, now: Time, duration: std::time::Duration) {
+        self.ingest.handle_pause(now, duration);
+    }
+
     pub fn handle_media(&mut self, now: Time, packets: &bytes::Bytes, is_start_point: bool) {
         self.ingested_byte_count += packets.len() as u64;
         self.feed_meter.record_bytes(now, packets.len());

@@ -137,7 +137,12 @@ impl Coordinator {
     /// It precedes every input, so that none is handled on bans from before a pause. A
     /// pause lasts until the next tick, so the messages that queued up during it refresh nothing.
     fn detect_pause(&mut self, now: Time) {
-        if was_paused(now, self.timers.get_deadline(Timer::Tick)) {
+        let tick_deadline = self.timers.get_deadline(Timer::Tick);
+        if was_paused(now, tick_deadline) {
+            // Without another process, viewers have not played the input's backlog.
+            if self.config.servers.len() > 1 {
+                (self.source).handle_pause(now, now - tick_deadline.unwrap_or(now));
+            }
             self.cluster.handle_interruption(now);
             self.update_records(now, RecordInput::Paused);
         }

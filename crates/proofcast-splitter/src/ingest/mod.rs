@@ -5,6 +5,7 @@
 //! role. Standbys replicate the timeline and lock their own feeds to it, so a successor knows where
 //! to continue before any failure. They also copy the packets that the active splitter holds back.
 
+mod backlog_filter;
 mod block_sealer;
 mod block_search;
 mod feed_buffer;
@@ -26,6 +27,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use proofcast_media::split_packets;
 
+use self::backlog_filter::BacklogFilter;
 pub use self::block_sealer::BlockSealer;
 pub use self::block_search::KnownBlock;
 use self::block_search::find_block;
@@ -67,6 +69,7 @@ const HELD_REPORT_DURATION: Duration = millis(2_000);
 
 pub struct Ingest {
     feeds: Feeds,
+    backlog_filter: BacklogFilter,
     loss_detector: LossDetector,
     /// When the own feed last began to deliver.
     feed_started_at: Time,
@@ -112,6 +115,7 @@ impl Ingest {
     pub fn new() -> Self {
         Self {
             feeds: Feeds::from([(Source::Own, FeedBuffer::default())]),
+            backlog_filter: BacklogFilter::default(),
             loss_detector: LossDetector::default(),
             feed_started_at: Time::ZERO,
             timeline: Timeline::default(),
@@ -133,7 +137,16 @@ impl Ingest {
         self.own_feed().lock().skew()
     }
 
+    /// Notes that the process resumes from a pause of `duration`, in which another may have served.
+    pub fn handle_pause(&mut self, now: Time, duration: Duration) {
+        let lag = self.skew().unwrap_or_default().lag();
+        self.backlog_filter.handle_pause(now, duration, lag);
+    }
+
     pub fn handle_media(&mut self, now: Time, packets: &Bytes, mut is_start_point: bool) {
+        if (self.backlog_filter).check_backlog(now, packets.len(), self.timeline.rate_kbps()) {
+            return;
+        }
         let feed = self.feeds.entry(Source::Own).or_default();
         if !feed.is_live_at(now) {
             self.feed_started_at = now;

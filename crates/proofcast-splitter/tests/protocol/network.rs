@@ -56,6 +56,8 @@ pub struct Network {
     pub drops_commits: bool,
     /// The splitter that exchanges no datagram and accepts no connection.
     pub unreachable_index: Option<usize>,
+    /// The splitter whose timers do not run.
+    pub paused_index: Option<usize>,
     /// Changes the config of each new viewer, by its index.
     pub configure_viewer: fn(usize, &mut ViewerConfig),
     /// The viewer, its number for the connection and the splitter, by the splitter's number.
@@ -177,6 +179,7 @@ impl Network {
             has_two_groups: false,
             drops_commits: false,
             unreachable_index: None,
+            paused_index: None,
             configure_viewer: |_, _| {},
             connections: Vec::new(),
             source: Vec::new(),
@@ -472,6 +475,9 @@ impl Network {
     }
 
     fn drive_splitter(&mut self, index: usize) {
+        if self.paused_index == Some(index) {
+            return;
+        }
         let (now, mut bytes) = (self.now - self.splitter_clock_lag, Vec::new());
         self.splitters[index].handle_timeout(now);
         while let Some(destination) = self.splitters[index].poll_transmit(now, &mut bytes) {

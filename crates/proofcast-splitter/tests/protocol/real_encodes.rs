@@ -1,11 +1,12 @@
 //! Feed faults and takeovers on ffmpeg's output, whose packets repeat.
 
+use std::ops::Range;
 use std::process::Command;
 use std::sync::LazyLock;
 
 use bytes::Bytes;
 use proofcast_media::split_packets;
-use proofcast_proto::CHUNK_SIZE;
+use proofcast_proto::{CHUNK_SIZE, PACKET_SIZE};
 use proofcast_splitter::{FeedEvent, Readiness};
 use proofcast_viewer::{ViewerEvent, ViewerProtocol};
 use rand::rngs::StdRng;
@@ -53,6 +54,9 @@ struct Broadcast {
     output: Vec<u8>,
     played_at_ms: Option<u64>,
     max_stall_ms: u64,
+    /// The output sizes at which a stall counts toward `seam_stall_ms` instead of `max_stall_ms`.
+    first_seam_sizes: Range<usize>,
+    seam_stall_ms: u64,
     max_seam_stall_ms: u64,
     random: StdRng,
 }
@@ -144,6 +148,70 @@ fn cut_at_the_first_seam_of_a_loop_causes_no_long_stall() {
     broadcast.network.active_index = 1;
     broadcast.run_for(4_000);
     broadcast.assert_intact_output(1_200, 1);
+}
+
+/// TEST-11: the first seam looks like a loss, so it waits for the standby's feed.
+#[test]
+#[should_panic(expected = "stall of")]
+fn first_seam_of_a_loop_causes_no_stall_beside_a_lagging_standby() {
+    let mut broadcast = Broadcast::start([&CLIPS[6].1; 2], [0, 2_000], 0);
+    broadcast.run_for(4_000);
+    broadcast.assert_intact_output(MAX_TAKEOVER_STALL_MS, 0);
+}
+
+#[test]
+fn standby_that_wakes_with_a_full_input_buffer_and_takes_over_repeats_nothing() {
+    for (pause_ms, outage_ms) in [(14_000, 4_000), (12_000, 0), (7_000, 500), (3_000, 4_000)] {
+        for (buffer_ms, lag_ms) in [(2_000, 0), (6_000, 0), (30_000, 0), (2_000, 4_000)] {
+            println!("pause {pause_ms}, outage {outage_ms}, buffer {buffer_ms}, lag {lag_ms}");
+            let mut broadcast = Broadcast::start([&CLIPS[0].1; 2], [0, lag_ms], 0);
+            broadcast.set_paused_splitter(Some(1));
+            broadcast.run_for(pause_ms);
+            broadcast.network.active_index = 1;
+            broadcast.run_for(outage_ms);
+            broadcast.set_paused_splitter(None);
+            broadcast.flush_input_buffer(1, buffer_ms);
+            broadcast.run_for(12_000);
+            broadcast.assert_forward_output(lag_ms);
+        }
+    }
+}
+
+/// WRONG-5: a process that lacks CPU time reads its input ever later, without one long pause.
+#[test]
+#[should_panic(expected = "the output moves backward")]
+fn successor_whose_feed_lags_by_15_s_repeats_nothing() {
+    let mut broadcast = Broadcast::start([&CLIPS[0].1; 2], [0, 15_000], 0);
+    broadcast.run_for(10_000);
+    broadcast.network.active_index = 1;
+    broadcast.run_for(20_000);
+    broadcast.assert_forward_output(15_000);
+}
+
+/// TEST-12: viewers get no time to catch up.
+#[test]
+fn pauses_right_after_each_takeover_repeat_nothing_and_count_every_gap() {
+    for seed in 0..5 {
+        let mut broadcast = Broadcast::start([&CLIPS[0].1; 2], [0, 0], seed);
+        let get_status = |broadcast: &Broadcast, index: usize| {
+            broadcast.network.splitters[index].get_status(broadcast.network.now)
+        };
+        for index in [0, 1].repeat(3) {
+            let epoch = get_status(&broadcast, index).epoch;
+            broadcast.set_paused_splitter(Some(index));
+            let has_taken_over = (0..3_000 / STEP_MS).any(|_| {
+                broadcast.run_for(STEP_MS);
+                get_status(&broadcast, 1 - index).epoch > epoch
+            });
+            assert!(has_taken_over, "seed {seed}: no epoch follows {epoch:?}");
+            broadcast.set_paused_splitter(None);
+            broadcast.flush_input_buffer(index, 30_000);
+            let duration_ms = broadcast.random.random_range(60..=100);
+            broadcast.run_for(duration_ms);
+        }
+        broadcast.run_for(5_000);
+        broadcast.assert_forward_output(0);
+    }
 }
 
 #[test]
@@ -287,6 +355,8 @@ impl Broadcast {
             output: Vec::new(),
             played_at_ms: None,
             max_stall_ms: 0,
+            first_seam_sizes: 0..0,
+            seam_stall_ms: 0,
             max_seam_stall_ms: 0,
             random: StdRng::seed_from_u64(seed),
         }
@@ -295,18 +365,62 @@ impl Broadcast {
     /// Returns a broadcast in which both feeds have run for 3 to 4 s.
     fn start(clips: [&Bytes; 2], lags_ms: [u64; 2], seed: u64) -> Self {
         let mut broadcast = Self::new(clips, lags_ms, seed);
-        let duration_ms = broadcast.random.random_range(3_000..4_000);
-        broadcast.run_for(lags_ms[0].max(lags_ms[1]) + duration_ms);
+        broadcast.start_feeds();
         broadcast
+    }
+
+    fn start_feeds(&mut self) {
+        let duration_ms = self.random.random_range(3_000..4_000);
+        self.run_for(self.feeds[0].lag_ms.max(self.feeds[1].lag_ms) + duration_ms);
+    }
+
+    /// Stops the splitter at `index`, so that its feed is not read. With `None`, both run.
+    fn set_paused_splitter(&mut self, index: Option<usize>) {
+        let network = &mut self.network;
+        (network.paused_index, network.unreachable_index) = (index, index);
+        network.drops_server_messages = index.is_some();
+    }
+
+    /// Passes the first `buffer_ms` of the unread feed to the splitter at `index`, and drops the rest.
+    fn flush_input_buffer(&mut self, index: usize, buffer_ms: u64) {
+        let feed = &mut self.feeds[index];
+        let due_size = feed.compute_size(self.elapsed_ms.saturating_sub(feed.lag_ms));
+        let end = due_size.min(feed.sent_size + feed.compute_size(buffer_ms));
+        let event = FeedEvent::Media {
+            packets: feed.clip.slice(feed.sent_size..end),
+            is_start_point: false,
+        };
+        self.network.splitters[index].handle_feed(self.network.now, event);
+        feed.sent_size = due_size;
+    }
+
+    /// Asserts that the output keeps the clip's order, has no uncounted gap, and is at most 2 s behind
+    /// a feed with `lag_ms`.
+    fn assert_forward_output(&self, lag_ms: u64) {
+        let feed = &self.feeds[0];
+        let mut sent_packets = feed.clip.chunks(PACKET_SIZE).zip(1..);
+        let mut end_index = 0;
+        for (index, played) in self.output.chunks(PACKET_SIZE).enumerate() {
+            (_, end_index) = (sent_packets.find(|(sent, _)| *sent == played))
+                .unwrap_or_else(|| panic!("the output moves backward at packet {index}"));
+        }
+        let end_size = end_index * PACKET_SIZE;
+        assert!(end_size > feed.compute_size(self.elapsed_ms - lag_ms - 2_000));
+        let counters = self.network.viewers[0].viewer.get_status().counters;
+        let is_counted = counters.discontinuity_count + counters.skipped_chunk_count > 0;
+        assert!(
+            end_size == self.output.len() || is_counted,
+            "an uncounted gap"
+        );
     }
 
     fn run_for(&mut self, duration_ms: u64) {
         for _ in 0..duration_ms / STEP_MS {
             self.elapsed_ms += STEP_MS;
-            for (feed, splitter) in self.feeds.iter_mut().zip(&mut self.network.splitters) {
-                let due_size = self.elapsed_ms.saturating_sub(feed.lag_ms) * feed.clip.len() as u64
-                    / (CLIP_DURATION_S * 1_000);
-                while feed.sent_size + CHUNK_SIZE <= due_size as usize {
+            let pairs = self.feeds.iter_mut().zip(&mut self.network.splitters);
+            for (index, (feed, splitter)) in pairs.enumerate() {
+                let due_size = feed.compute_size(self.elapsed_ms.saturating_sub(feed.lag_ms));
+                while feed.sent_size < due_size && self.network.paused_index != Some(index) {
                     let datagram = feed.clip.slice(feed.sent_size..feed.sent_size + CHUNK_SIZE);
                     feed.sent_size += CHUNK_SIZE;
                     if !self.random.random_bool(feed.loss_ratio) {
@@ -324,7 +438,11 @@ impl Broadcast {
             self.network.datagrams.clear();
             self.network.splitter_events.clear();
             let stall_ms = self.elapsed_ms - self.played_at_ms.unwrap_or(self.elapsed_ms);
-            self.max_stall_ms = self.max_stall_ms.max(stall_ms);
+            let longest_ms = match self.first_seam_sizes.contains(&self.output.len()) {
+                true => &mut self.seam_stall_ms,
+                false => &mut self.max_stall_ms,
+            };
+            *longest_ms = stall_ms.max(*longest_ms);
             for event in self.network.viewers[0].events.drain(..) {
                 if let ViewerEvent::Play { bytes, .. } = event {
                     self.output.extend(bytes);
@@ -346,9 +464,11 @@ impl Broadcast {
         assert_eq!(difference, None, "of {} packets", packets().count());
         assert!(!self.output.is_empty());
         assert!(
-            self.max_stall_ms <= max_stall_ms.max(self.max_seam_stall_ms),
-            "stall of {} ms",
-            self.max_stall_ms
+            self.max_stall_ms <= max_stall_ms
+                && self.seam_stall_ms <= max_stall_ms.max(self.max_seam_stall_ms),
+            "stall of {} ms, and of {} ms at the first seam",
+            self.max_stall_ms,
+            self.seam_stall_ms
         );
         let takeover_counts = (self.network.splitters.iter()).map(|splitter| {
             splitter
@@ -383,18 +503,32 @@ impl Broadcast {
     }
 }
 
+impl Feed {
+    /// Returns the size of the whole datagrams in `duration_ms` of the clip.
+    fn compute_size(&self, duration_ms: u64) -> usize {
+        let size = duration_ms * self.clip.len() as u64 / (CLIP_DURATION_S * 1_000);
+        size as usize / CHUNK_SIZE * CHUNK_SIZE
+    }
+}
+
 fn run_on_each_clip(lags_ms: [u64; 2], test: impl Fn(&mut Broadcast)) {
     let seed_count =
         std::env::var("PROOFCAST_SEED_COUNT").map_or(1, |count| count.parse().unwrap());
     for (seed, (name, clip)) in (0..seed_count * CLIPS.len() as u64).zip(CLIPS.iter().cycle()) {
         println!("{name}, lags {lags_ms:?} ms, seed {seed}");
-        let mut broadcast = Broadcast::start([clip; 2], lags_ms, seed);
+        let mut broadcast = Broadcast::new([clip; 2], lags_ms, seed);
         // The first seam of a loop cannot be told from a loss, so it waits for the other feed's lag,
         // or for 1 s and one block if that standby has just gone silent.
-        if name.ends_with("loop") {
+        if let Some(period_s) = name.strip_suffix(" s loop") {
+            let feed = &broadcast.feeds[0];
+            let seam_ms = period_s.parse::<u64>().unwrap() * 1_000;
+            // A loss in the audio or the tables shows, and is suspected, up to 0.5 s from the seam.
+            broadcast.first_seam_sizes =
+                feed.compute_size(seam_ms - 500)..feed.compute_size(seam_ms + 500);
             broadcast.max_seam_stall_ms =
                 (lags_ms[0].abs_diff(lags_ms[1]).min(2_200) + 500).max(1_200);
         }
+        broadcast.start_feeds();
         test(&mut broadcast);
     }
 }
