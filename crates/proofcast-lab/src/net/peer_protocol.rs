@@ -126,6 +126,11 @@ impl ViewerProtocol for PeerProtocol<'_> {
     }
 
     fn handle_fetch(&mut self, now: Time, request: FetchId, body: Option<Bytes>, unix_time_s: u64) {
+        let PeerContext { plan, clock, .. } = self.context;
+        let unix_time_s = match self.node {
+            Node::Peer(index) => plan.read_peer_clock(clock.now(), index, unix_time_s),
+            Node::Host(_) => unix_time_s,
+        };
         self.machine
             .as_dyn_mut()
             .handle_fetch(now, request, body, unix_time_s);

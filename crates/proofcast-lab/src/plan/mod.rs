@@ -89,6 +89,15 @@ pub struct PeerFault {
 }
 
 impl Plan {
+    /// Returns what the wall clock of the peer at `index` reads at `now`, when the right time is `unix_time_s`.
+    pub fn read_peer_clock(&self, now: Time, index: usize, unix_time_s: u64) -> u64 {
+        let offsets_s = (self.peers[index].faults.iter()).filter_map(|fault| match fault.kind {
+            FaultKind::ClockStep { offset_s } if fault.interval.start <= now => Some(offset_s),
+            _ => None,
+        });
+        (unix_time_s as f64 + offsets_s.sum::<f64>()) as u64
+    }
+
     /// `scenario` must have passed [`Scenario::validate`].
     pub fn new(scenario: Scenario) -> Self {
         let root_key = SecretKey::from_bytes(&derive_seed(scenario.seed, "root key", 0));

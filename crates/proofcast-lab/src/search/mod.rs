@@ -13,6 +13,7 @@ mod score;
 mod shrink;
 #[cfg(test)]
 mod tests;
+mod watchdog;
 
 use std::io;
 use std::num::NonZeroUsize;
@@ -81,6 +82,10 @@ pub fn run_search(
         report_progress(progress, findings);
         output.write_findings(findings)
     })?;
+    // Each further run of such a scenario would occupy another core for good.
+    if findings.iter().any(|finding| finding.score.has_hung()) {
+        return Ok(findings);
+    }
 
     // Different findings can shrink to the same cause.
     let mut archive = Archive::new(config.max_finding_count);
@@ -108,16 +113,14 @@ fn evolve_scenarios(
             .time_limit
             .is_none_or(|limit| started_at.elapsed() < limit)
     });
-    let mut run_count = 0;
+    let (mut run_count, mut has_hung) = (0, false);
     std::thread::scope(|scope| {
         let mut pool = OrderedPool::new(scope, config.thread_count, |scenario| {
             evaluator.evaluate_candidate(scenario)
         });
         loop {
-            for index in indices
-                .by_ref()
-                .take(config.window_size.get() - pool.count_pending_jobs())
-            {
+            let free_count = config.window_size.get() - pool.count_pending_jobs();
+            for index in indices.by_ref().take(if has_hung { 0 } else { free_count }) {
                 pool.submit_job(create_candidate(bases, config, &archive, index));
             }
             let Some(finding) = pool.receive_output() else {
@@ -126,6 +129,7 @@ fn evolve_scenarios(
                 return Ok(findings);
             };
             run_count += 1;
+            has_hung |= finding.score.has_hung();
             archive.insert_finding(finding);
             publish_findings(Progress::Evaluated { run_count }, &archive.list_findings())?;
         }

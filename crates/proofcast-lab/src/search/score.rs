@@ -2,8 +2,9 @@
 
 use std::fmt;
 use std::num::NonZeroUsize;
-use std::panic::catch_unwind;
+use std::time::Duration;
 
+use super::watchdog::{JobError, run_with_watchdog};
 use crate::plan::Plan;
 use crate::report::{INFINITE, Report};
 use crate::scenario::{Metric, Scenario};
@@ -23,9 +24,14 @@ const LATENCY_WEIGHT_PER_MS: f64 = 1e-9;
 /// The largest `play_deadline_ms`. It replaces an infinite latency.
 const MAX_LATENCY_MS: f64 = 10_000.0;
 
+/// A window of virtual time takes milliseconds, and the check of a full team's history takes seconds.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+
+const HANG_VIOLATION: &str = "simulator_hang";
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Score {
-    /// The metrics that show a crash or a broken promise 1, 2, 3 or 5, or `simulator_panic`.
+    /// The metrics that show a crash or a broken promise 1, 2, 3 or 5, `simulator_panic` or `simulator_hang`.
     pub violations: Vec<String>,
     pub error_free_second_ratio: f64,
     pub worst_class_error_free_ratio: f64,
@@ -33,14 +39,22 @@ pub struct Score {
     pub delivery_latency_p99_ms: f64,
 }
 
-/// Simulates the validated `scenario` on the calling thread.
+/// Simulates the validated `scenario` on one thread.
 pub(super) fn measure_score(scenario: &Scenario) -> Score {
-    match catch_unwind(|| run_scenario(&Plan::new(scenario.clone()), NonZeroUsize::MIN, |_| {})) {
-        Ok(report) => Score::from_report(&report),
-        Err(_) => Score {
-            violations: vec!["simulator_panic".into()],
-            ..Score::PERFECT
-        },
+    let scenario = scenario.clone();
+    let result = run_with_watchdog(IDLE_TIMEOUT, move |report_progress| {
+        run_scenario(&Plan::new(scenario), NonZeroUsize::MIN, |_| {
+            report_progress()
+        })
+    });
+    let violation = match result {
+        Ok(report) => return Score::from_report(&report),
+        Err(JobError::Panicked) => "simulator_panic",
+        Err(JobError::Hung) => HANG_VIOLATION,
+    };
+    Score {
+        violations: vec![violation.into()],
+        ..Score::PERFECT
     }
 }
 
@@ -80,6 +94,10 @@ impl Score {
             + WORST_CLASS_WEIGHT * (1.0 - self.worst_class_error_free_ratio)
             + WORST_VIEWER_WEIGHT * (1.0 - self.viewer_on_time_ratio_min)
             + LATENCY_WEIGHT_PER_MS * self.delivery_latency_p99_ms.min(MAX_LATENCY_MS)
+    }
+
+    pub(super) fn has_hung(&self) -> bool {
+        self.violations == [HANG_VIOLATION]
     }
 
     pub(super) fn has_errors(&self) -> bool {

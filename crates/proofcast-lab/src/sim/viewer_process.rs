@@ -30,6 +30,7 @@ const FLOOD_DATAGRAM_COUNT: usize = 90;
 
 pub(super) struct ViewerProcess<'a> {
     plan: &'a Plan,
+    peer_index: usize,
     protocol: Metered<Protocol<'a>>,
     pub peer_id: PeerId,
     /// Set for an honest viewer.
@@ -53,6 +54,7 @@ impl<'a> ViewerProcess<'a> {
             plan.create_attacker_config(peer_index, &context.coalition, clock.to_local(Time::ZERO));
         Self {
             plan,
+            peer_index,
             peer_id: plan.create_identity(peer_index, generation).public_key(),
             recorder: attack
                 .is_none()
@@ -139,6 +141,7 @@ impl<'a> ViewerProcess<'a> {
         self.read_datagrams(now, endpoint, outbox);
         while let Some((request, body)) = endpoint.cache.poll_response() {
             let unix_time_s = (START_UNIX_SECONDS + convert_to_seconds(now)) as u64;
+            let unix_time_s = self.plan.read_peer_clock(now, self.peer_index, unix_time_s);
             self.protocol.call(|protocol| {
                 protocol
                     .machine
