@@ -2,6 +2,7 @@
 
 use rand::Rng;
 
+use super::outage::limit_recovery;
 use super::{choose_item, create_fault, create_outage_scenario};
 use crate::random::create_generator;
 use crate::scenario::{Direction, FaultKind, Scenario};
@@ -109,6 +110,7 @@ fn create_long_outage_scenario(seed: u64) -> Scenario {
     faults.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
     scenario.faults = faults;
     scenario.duration_s = (end_s + TAIL_S).ceil();
+    limit_recovery(&mut scenario);
     scenario
 }
 

@@ -6,7 +6,9 @@ use rand::rngs::SmallRng;
 
 use super::{choose_item, create_fault};
 use crate::random::create_generator;
-use crate::scenario::{Direction, ExpectedOutcome, Fault, FaultKind, Scenario};
+use crate::scenario::{
+    Criterion, Direction, ExpectedOutcome, Fault, FaultKind, Metric, Scenario, Selector,
+};
 
 /// A process needs this long beside another one, or with the store, to learn its records.
 const EXCHANGE_S: f64 = 1.0;
@@ -15,11 +17,14 @@ const EXCHANGE_S: f64 = 1.0;
 /// tries to join within this time.
 const TAIL_S: f64 = 6.0;
 
+/// Every viewer plays again this long after the last fault's end.
+const RECOVERY_S: f64 = 7.0;
+
 /// Returns a small team with forgers and an operator's commands, and then an outage in which every
 /// standby restarts and the active host fails. The store may return with old contents, or none.
 ///
 /// Some process or disk holds each record at all times. No host can serve for a while, so the
-/// criteria cover what must never happen, and not how soon service resumes.
+/// criteria cover what must never happen, and that viewers play once every fault has ended.
 pub fn create_outage_scenario(seed: u64) -> Scenario {
     let random = &mut create_generator(seed, "outage schedule", 0);
     let mut scenario =
@@ -76,7 +81,32 @@ pub fn create_outage_scenario(seed: u64) -> Scenario {
     scenario.faults = faults;
     scenario.criteria =
         toml::from_str(include_str!("outage.toml")).expect("outage.toml is a valid criteria table");
+    limit_recovery(&mut scenario);
     scenario
+}
+
+/// Sets the limit on stalls after the recovery, if the run gets that far with a match and all hosts.
+pub(super) fn limit_recovery(scenario: &mut Scenario) {
+    let (faults, criteria) = (&scenario.faults, &mut scenario.criteria.required);
+    criteria.retain(|criterion| criterion.metric != Metric::PlaybackStallMaxMs);
+    let find_last = |kind: FaultKind| faults.iter().rposition(|fault| fault.kind == kind);
+    let is_permanent = find_last(FaultKind::MatchEnd {}).is_some()
+        || find_last(FaultKind::SplitterPowerLoss {}) > find_last(FaultKind::StandbyReplacement {})
+        || (faults.iter()).any(|fault| matches!(fault.kind, FaultKind::LinkOutage { .. }));
+    let end_times = (faults.iter()).map(|fault| fault.at_s + fault.duration_s.unwrap_or(0.0));
+    let start_s = end_times.fold(0.0, f64::max) + RECOVERY_S;
+    let is_reached = !is_permanent && start_s + 2.0 < scenario.duration_s;
+    criteria.extend(is_reached.then_some(Criterion {
+        metric: Metric::PlaybackStallMaxMs,
+        min: None,
+        max: Some(1_000.0),
+        promise: None,
+        start_s: Some(start_s),
+        end_s: None,
+        viewers: Selector::All,
+        exclude_classes: Vec::new(),
+        group_by: None,
+    }));
 }
 
 /// Returns a revocation, and up to three commands that end and start matches, all before `end_s`.

@@ -3,6 +3,8 @@
 mod cache;
 mod cache_connections;
 mod endpoint;
+#[cfg(test)]
+mod fault_tests;
 mod heap;
 mod host;
 mod interner;

@@ -46,6 +46,23 @@ const EXCEPTIONS: [(&str, Metric); 4] = [
     ),
 ];
 
+/// Promise 4 holds for every viewer of the other files. In these, the worst viewer has come within
+/// 0.8% of that limit or missed it, depending on the seed (MISS-1 to MISS-8).
+const MARGINAL_FILES: [&str; 12] = [
+    "attacks/vdsl_starve_and_lie_100.toml",
+    "cache_outage.toml",
+    "independent/fast_class_outage.toml",
+    "independent/flooded_phones.toml",
+    "independent/flushed_stall.toml",
+    "independent/household_traffic.toml",
+    "independent/isolated_minority.toml",
+    "independent/isolated_minority_full_team.toml",
+    "independent/partitioned_full_team.toml",
+    "independent/satellite_stripes.toml",
+    "independent/split_team.toml",
+    "limits",
+];
+
 #[test]
 fn scaled_down_copy_of_every_scenario_passes() {
     let paths = list_scenario_files(Path::new(SCENARIO_DIRECTORY));
@@ -95,7 +112,12 @@ fn list_violations(path: &Path, report: &Report) -> Vec<String> {
     let failed_criteria = (report.criteria.iter())
         .filter(|result| result.fails_run())
         .map(|result| result.criterion.metric);
-    let failed = BTreeSet::from_iter(broken_promises.chain(failed_criteria));
+    let mut failed = BTreeSet::from_iter(broken_promises.chain(failed_criteria));
+    if report.metrics[&Metric::ViewerOnTimeRatioMin] < 0.99
+        && !MARGINAL_FILES.iter().any(|prefix| has_prefix(path, prefix))
+    {
+        failed.insert(Metric::ViewerOnTimeRatioMin);
+    }
     let expected = BTreeSet::from_iter(
         (EXCEPTIONS.into_iter())
             .filter_map(|(prefix, metric)| has_prefix(path, prefix).then_some(metric)),

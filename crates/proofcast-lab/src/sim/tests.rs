@@ -316,7 +316,7 @@ fn run_passing_scenario(name: &str) -> Vec<Record> {
     records
 }
 
-fn load_plan(name: &str, overrides: &[String]) -> Plan {
+pub(super) fn load_plan(name: &str, overrides: &[String]) -> Plan {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
     Plan::new(Scenario::load_with_overrides(&path, overrides).unwrap())
 }

@@ -130,6 +130,22 @@ fn team_with_spare_uplink_only_probes_unproven_members_and_omits_demoted_ones() 
 }
 
 #[test]
+fn demoted_fifth_of_a_team_gets_no_stripes() {
+    for count in [2, 4, 20, 100] {
+        let members = create_members(&[(count * 4, 6_000, Proven), (count, 6_000, Demoted)]);
+        let members = Vec::from_iter(members.into_iter().map(|member| RelayProfile {
+            is_in_mesh: false,
+            neighbor_count: 32.min(count * 5 - 1),
+            ..member
+        }));
+        let plan = create_plan(&members, 0.0);
+        assert_eq!(plan.mode, DeliveryMode::Stripes);
+        let slots = plan.relays.iter().map(|(slot, _)| usize::from(slot.0));
+        assert_eq!(slots.max(), Some(count * 4 - 1));
+    }
+}
+
+#[test]
 fn parity_follows_the_loss_only_as_far_as_the_uplinks_allow() {
     let members = create_members(&[(100, 20_000, Proven)]);
     let ratios = [0.0, 0.1, 0.9].map(|loss_ratio| create_plan(&members, loss_ratio).parity_ratio);

@@ -94,6 +94,21 @@ fn three_hops_reach_200_of_500_members_at_any_join_rate() {
     }
 }
 
+/// TEST-10: members that join together stay a cluster. No promise depends on this reach.
+#[test]
+#[should_panic(expected = "TEST-10")]
+fn two_hops_reach_half_of_500_members_at_any_join_rate() {
+    for joins_per_round in [2, 30, 500] {
+        let harness = Harness::new(500, joins_per_round, |_| 10_000);
+        for slot in harness.list_slots() {
+            let neighbors = harness.get_neighbors(slot).into_iter();
+            let reached =
+                BTreeSet::from_iter(neighbors.flat_map(|other| harness.get_neighbors(other)));
+            assert!(reached.len() >= 250, "TEST-10: {} members", reached.len());
+        }
+    }
+}
+
 #[test]
 fn scarce_suppliers_are_shared_evenly_and_quotas_add_up_to_a_few_streams() {
     let harness = Harness::new(500, 5, |index| if index % 10 < 3 { 50_000 } else { 300 });
