@@ -90,7 +90,14 @@ pub(super) fn limit_recovery(scenario: &mut Scenario) {
     let (faults, criteria) = (&scenario.faults, &mut scenario.criteria.required);
     criteria.retain(|criterion| criterion.metric != Metric::PlaybackStallMaxMs);
     let find_last = |kind: FaultKind| faults.iter().rposition(|fault| fault.kind == kind);
-    let is_permanent = find_last(FaultKind::MatchEnd {}).is_some()
+    // A start waits for a revoked host if a restore has removed the record of its stop.
+    let awaits_revoked_host = find_last(FaultKind::KeyRevocation {
+        is_key_in_use: true,
+    })
+    .is_some()
+        && (faults.iter()).any(|fault| matches!(fault.kind, FaultKind::StoreRestore { .. }));
+    let is_permanent = awaits_revoked_host
+        || find_last(FaultKind::MatchEnd {}).is_some()
         || find_last(FaultKind::SplitterPowerLoss {}) > find_last(FaultKind::StandbyReplacement {})
         || (faults.iter()).any(|fault| matches!(fault.kind, FaultKind::LinkOutage { .. }));
     let end_times = (faults.iter()).map(|fault| fault.at_s + fault.duration_s.unwrap_or(0.0));

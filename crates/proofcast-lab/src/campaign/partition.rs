@@ -13,6 +13,9 @@ use crate::scenario::{
 /// A viewer that no fault affects plays a block at least this often.
 const MAX_USUAL_STALL_S: f64 = 1.0;
 
+/// Up to this lag of the active splitter's feed, a cut from its standby must not affect viewers.
+const MAX_HARMLESS_LAG_S: f64 = 2.0;
+
 /// Promise 5.
 const MAX_FAILOVER_STALL_S: f64 = 3.0;
 
@@ -111,7 +114,9 @@ impl ScheduleBuilder {
         };
         self.feed_skew_s = lag_s;
         let host_index = self.random.random_range(0..2);
-        self.active_lag_s = if host_index == 0 { lag_s } else { 0.0 };
+        if host_index == 0 && lag_s > MAX_HARMLESS_LAG_S {
+            self.active_lag_s = lag_s;
+        }
         let kind = FaultKind::FeedImpairment {
             host_index,
             lag_s,

@@ -12,12 +12,14 @@ fn clock_step_makes_a_viewer_without_a_splitter_reject_its_cache() {
     let [usual, stepped] = [0, 3600].map(|offset_s| {
         let faults = format!(
             "faults=[
-                {{ at_s = 0, kind = 'host_partition', host_index = 0, link_classes = ['office'] }},
-                {{ at_s = 0, kind = 'host_partition', host_index = 1, link_classes = ['office'] }},
-                {{ at_s = 0, kind = 'clock_step', offset_s = {offset_s} }},
+                {{ at_s = 0, kind = 'host_partition', host_index = 0, link_classes = ['cable', 'office'] }},
+                {{ at_s = 0, kind = 'host_partition', host_index = 1, link_classes = ['cable', 'office'] }},
+                {{ at_s = 2.01, kind = 'clock_step', offset_s = {offset_s} }},
             ]"
         );
-        run_at_low_bitrate("small/http_cache", &[&faults]).metrics[&Metric::ViewerOnTimeRatioMin]
+        let audience = "population={ events = [{ at_s = 2, action = 'join', count = 1 }] }";
+        let report = run_at_low_bitrate("small/http_cache", &[&faults, audience]);
+        report.metrics[&Metric::ViewerOnTimeRatioMin]
     });
     assert!(usual > 0.5 && stepped == 0.0, "{usual}, {stepped}");
 }

@@ -56,6 +56,12 @@ fn cut_between_splitters_causes_no_second_takeover_with_a_lossy_feed() {
     run_schedule(480);
 }
 
+/// The lags are 0.6 to 1.9 s.
+#[test]
+fn cut_from_a_standby_has_no_effect_if_the_active_feed_lags_by_under_2_s() {
+    [48, 144, 641].into_iter().for_each(run_schedule);
+}
+
 /// See journal/lagging-active-feed.md.
 #[test]
 #[should_panic(expected = "playback_stall_max_ms")]
