@@ -3,7 +3,7 @@
 A model that wrote none of these tests checked them at commit c3e6ea7. It read every removed or altered test line in `git diff 2dee207 c3e6ea7`, and the later edits of the Rust tests that were added in between.
 It ran the partition seeds below on that commit's binary, and no other test. No test of 2dee207 has been deleted.
 
-## Weaker since 2dee207, worst first
+## Weaker from 2dee207 to c3e6ea7, worst first
 
 | Test | Change | What restores it |
 |---|---|---|
@@ -33,7 +33,7 @@ proofcast lab run 441.toml    # passes, with playback_stall_max_ms = 6150
 **Restored since.** The playout schedules have 100 seeds, the takeover test decodes its notice, and the lineage test is back. `member_floods.rs` mutates all three kinds of member message (TEST-15).
 Seeds 35, 90, 836 and 71030 pass in CI. Seed 480, and seeds 441 and 688 with their original limits, are [expected failures](lagging-active-feed.md).
 
-## As strict since 2dee207
+## As strict from 2dee207 to c3e6ea7
 
 | Test | Why |
 |---|---|
@@ -49,6 +49,27 @@ Seeds 35, 90, 836 and 71030 pass in CI. Seed 480, and seeds 441 and 688 with the
 | `lost_record_count`, the long outage seeds, the ticket refusal of another group | Each checks more than before. |
 
 All other changed lines add a field, an argument or a helper.
+
+## From c3e6ea7 to d202635
+
+A second model, which wrote none of these tests, read every removed or altered test line of each of the 28 commits. That includes later edits of the tests that they added.
+
+| Test | Verdict | Reason, and what was done |
+|---|---|---|
+| `short_uplink.rs`: served viewers may lose packets until a short queue is noticed | Weaker, and paired | `first_congestion_of_a_link_with_a_short_queue_costs_no_chunk` is its expected failure. |
+| `short_uplink.rs`: 6 s after a takeover, where promise 5 allows 3 s | Weaker | Seed 5 was its expected failure, and passes without the allowance since b3d555a. That left only an intermittent script. [The bug's file](served-in-full-or-refused.md) has its present state. |
+| `short_uplink.rs`: seed 4 left the passing seeds (b3d555a) | Weaker, and paired | It was a regression, and became an expected failure with the stricter limit. |
+| The cache member's 5.5 s | Weaker, and paired | Both tests came in 2bff104, and the one with 4 s is the expected failure. |
+| The exemption of `limits/mostly_phones` | As strict | The file is new, and must fail. Every other metric is still required of it. |
+| The shaped link and the chunk rate in `network.rs` | As strict | Without a link every message takes its old path, and 50 chunks a second are written at the same instants. |
+| `system/partitions.rs` | Stricter, with one new expected failure | Seeds 7, 191, 327 and 340 moved from expected failures to passing tests, and no seed or limit was removed. Seed 491 is a regression that became an expected failure. |
+| The limits for a lagging active feed, at small lags | Weaker; **restored** | The allowance applied to any lag, but [its argument](lagging-active-feed.md) only above the play deadline. In seeds 1 to 4,999, the 44 cuts and isolations of a standby with a lag under 2 s stall for at most 0.67 s, and no cut causes a takeover. The first takeover has 2.46 s. The allowance now starts at 2 s, and CI runs three such seeds. |
+| `viewer_limits.rs`: the expected failure of MISS-17 moved from seed 7 to 16 (189e280) | As strict | The seed only selects a join that still shows the bug. |
+| `origin_that_regroups_its_audio_has_exact_video_and_an_error_under_one_audio_packet` (4a64f56) | Removed with its fix | The fix was reverted, and an expected failure took the test's place. |
+| `version_1_client_certificate_is_named_in_the_error` (d663be0) | As strict | Such a certificate is now accepted, which a test with a real etcd checks. |
+| `holder_tests.rs`, `match_schedules.rs`, `restore.rs`, `session/tests.rs`, `schedule_tests.rs`, `srt_passphrase.rs`, `pages.test.js` | Stricter | They gained cases or assertions, or lost an exemption. |
+| `INTERMITTENT_NAMES` | Weaker | Three names left with their fixed bugs, and four new ones may pass or fail. Requiring a failure would make CI itself intermittent. |
+| The 15 deleted scripts of known bugs | As strict | Each has a fix and a regression test in [the table](known-bugs.md). |
 
 ## Older changes
 
@@ -73,4 +94,20 @@ All other changed lines add a field, an argument or a helper.
 | TEST-15: 40 test names of 110aa1e that are gone | Compared by name only | Most have a renamed successor, or tested removed code. That includes the three that [an earlier check](one-delivery-mechanism.md#left) found missing. |
 | TEST-16: tests that fail under load | As strict | Their limits and workloads are those of 2dee207. |
 
-The lab accepts the viewer fault `clock_step` and does nothing with it in either mode, although viewers judge certificates and live documents by the wall clock. So `every_fault.toml` does not test it.
+### What was restored
+
+| Id | State |
+|---|---|
+| TEST-2 | Narrowed. The files that break promise 4 have expected failures in `sim/tests.rs`, at a size and seed that shows it. Full teams and further seeds still exceed CI's time. With seed 2, one more scaled file failed a criterion: `saturated_splitter` had 99.5% error-free seconds. |
+| TEST-3 | Restored for two files at 10.6 Mb/s. `flash_join` must pass, and `partitioned_full_team` is an expected failure. At 12 Mb/s, 4 of the 41 files with 25 Mb/s fail only there, all with a partition or a flush. |
+| TEST-4 | Restored: the worst viewer of each scaled file must get 99%, except in `MARGINAL_FILES`. Those had under 99.8% on one of two seeds, so any change of timing can move them across the limit. |
+| TEST-7 | Restored: viewers must play 7 s after the last fault of an outage schedule, if the run gets that far with a match and all hosts. Of seeds 1 to 400, only 200 failed. Its revoked host never returns, and a restore removes the record of its stop, so the [documented wait](../docs/store.md#catching-up) has no end. Such schedules now count as lacking a host. |
+| TEST-8 | Not restored. On 2 pinned cores, `fault_run.py --duration 30` passed 6 of 6 runs, in 60 s each. Side by side with both cases of `compound_faults.py`, 1 of 18 runs failed: both splitters were briefly active, and `check_epochs` saw the later epoch first. That is too often for CI. The first runs found [a rewind](woken-splitter-signs-its-backlog.md), which now has a deterministic test. Tests that need root are still skipped without it. |
+| TEST-10 | The first expectation is the expected failure `two_hops_reach_half_of_500_members_at_any_join_rate`. |
+| TEST-11 | Restored: the higher limit applies only within 0.5 s of the first seam. `first_seam_of_a_loop_causes_no_stall_beside_a_lagging_standby` is the expected failure. |
+| TEST-12 | Restored in virtual time, as `pauses_right_after_each_takeover_repeat_nothing_and_count_every_gap`. |
+| TEST-13 | Not restored. The benchmarks measure speed and are not in CI. The skips that their warm-up hides are MISS-17. |
+| TEST-14 | Not restored. On 2 cores, those 4 s measure the start of a second browser, and not the relay. |
+| TEST-15 | Restored by `member_floods.rs`. |
+
+The viewer fault `clock_step` [had no effect](lab-clock-step.md) until then.

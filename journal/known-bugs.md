@@ -114,26 +114,26 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | `independent/only_attackers_reachable --seed 7001` | The worst viewer gets 98% | **Fixed**: 100%, on an intermediate build. | `symmetric_nats_get_the_stream_when_most_open_members_withhold` | [hostile-suppliers](hostile-suppliers.md) |
 | `saturated_splitter --seed 9402` | The worst viewer gets 89% | **Open**: the worst viewer gets 98.5%. No attempt, no expected failure. | None | [backlog-pacing](backlog-pacing.md) |
 | **Leads at 2dee207** | | | | |
-| Lead | Two forgers left 5.2 and 6.7 s after admission, in a splitter's pause | **Open**, unconfirmed. No attempt, no expected failure. | None | None |
-| Lead | Two takeovers lost about 75 packets with intact feeds | **Open**, unconfirmed. No attempt, no expected failure. | None | None |
+| Lead | Two forgers left 5.2 and 6.7 s after admission, in a splitter's pause | **Not reproducible** as a broken promise: 89 forgers left within 2.1 s of their detection. | None | [unconfirmed-leads](unconfirmed-leads.md) |
+| Lead | Two takeovers lost about 75 packets with intact feeds | **Not reproducible** in 118 activations. | None | [unconfirmed-leads](unconfirmed-leads.md) |
 | Lead | Blocked UDP at the splitter lost up to 512 packets | **Open**. One cause is fixed, but real processes still lost 505 under load. No expected failure. | `successor_sends_again_what_was_sealed_while_udp_was_blocked` | [resume-after-blocked-udp](resume-after-blocked-udp.md) |
-| Lead | Two forgers, perhaps alone in their teams, stayed for 15 s | **Open**, unconfirmed. No attempt, no expected failure. | None | None |
+| Lead | Two forgers, perhaps alone in their teams, stayed for 15 s | **Not reproducible** with 252 forgers. | None | [unconfirmed-leads](unconfirmed-leads.md) |
 | Lead | One failover of 200,000 load viewers took 4.4 s, and 5 lost their sessions | **Open**, unconfirmed. No attempt, no expected failure. | None | None |
 | `cache_only_failover_gap` | Cache viewers waited 3 s and lost packets in a pause | **Fixed** | `takeover_without_members_drops_no_media_of_cache_viewers` | [faulty-cache-responses](faulty-cache-responses.md) |
 | Lead | A stored corrupt body lost its block | **Fixed** | `viewer_gets_past_a_stored_corrupt_body` | [faulty-cache-responses](faulty-cache-responses.md) |
-| Lead | A 3.5 s failover for a tab without peers at a round trip of 600 ms | **Open**, unconfirmed. No attempt, no expected failure. | None | None |
+| Lead | A 3.5 s failover for a tab without peers at a round trip of 600 ms | **Not reproducible**: at most 2.9 s in 8 runs. | None | [unconfirmed-leads](unconfirmed-leads.md) |
 | `throttled_udp_never_uses_tls` | With throttled UDP a viewer plays 15% | **Fixed**. The change of path can cost chunks. | `viewer_with_throttled_udp_takes_the_rest_over_tls` | [throttled-udp](throttled-udp.md) |
 | `report_incomplete_after_match_end` | A report lacked the last bytes | **Fixed** | `figures_are_final_only_once_the_last_sample_is_stored` | [report-figures](report-figures.md) |
 | Lead | Tickets with `crit` or a malformed `aud` were admitted | **Fixed** | `every_configured_claim_is_required_and_checked` | [ticket-checks-that-the-library-skips](ticket-checks-that-the-library-skips.md) |
 | Lead | `NO_PROXY` ignored prefixes and subdomains | **Fixed** | `socks_proxy_is_an_error_unless_no_proxy_exempts_the_host` | [proxy-variables](proxy-variables.md) |
 | Lead | nginx marked a 416 `immutable` | **Fixed** | `nginx_fetches_each_block_once_and_follows_a_failover` | [faulty-cache-responses](faulty-cache-responses.md) |
-| Lead | A demoted relay keeps 5% of its turns with stripes | **Open**, unconfirmed. No attempt, no expected failure. | None | None |
+| Lead | A demoted relay keeps 5% of its turns with stripes | **Not reproducible**: it gets none while its demotion lasts. | `demoted_fifth_of_a_team_gets_no_stripes` | [unconfirmed-leads](unconfirmed-leads.md) |
 | Lead | `--version` says 0.1.0, like earlier builds | **Open**. No expected failure. | None | None |
 | Lead | A second ticket moved a ban to another account | **Fixed**. Old seals remain, below. | `second_ticket_between_the_forgery_and_its_detection_does_not_divert_the_ban` | [second-ticket-diverts-ban](second-ticket-diverts-ban.md) |
 | Lead | A gateway could replay an earlier match | **Fixed** | `tab_rejects_the_recorded_welcome_of_an_earlier_join` | [gateway-injected-a-picture](gateway-injected-a-picture.md) |
 | Lead | A withholder that claims a round trip over 1.5 s is never demoted | **Fixed** | `member_that_claims_a_long_round_trip_gets_no_stripes_and_cannot_postpone_its_judgment` | [long-claimed-round-trip](long-claimed-round-trip.md) |
 | Lead | A large lineage yielded between two rounds of pings | **Fixed** | `larger_lineage_stays_active_between_two_rounds_of_pings` | [synchronized-pings-lose-lineage](synchronized-pings-lose-lineage.md) |
-| Lead | A move into a group during its feed outage freezes the viewer | **Open**, unconfirmed. No attempt, no expected failure. | None | None |
+| Lead | A move into a group during its feed outage freezes the viewer | **Open**: it stalls for the 11 s of a group without a feed. | XF: `drain_into_a_group_that_loses_its_feed_stalls_the_moved_viewers_for_at_most_3_s` | [unconfirmed-leads](unconfirmed-leads.md) |
 | Lead | `undrain` left a redirect pending | **Fixed** | `team_keeps_its_relays_while_a_drain_fails_and_its_members_after_an_undrain` | [drain-as-a-durable-record](drain-as-a-durable-record.md) |
 | Lead | A play deadline over 4.5 s outlasted the blocks | **Fixed** | `blocks_are_repaired_throughout_a_long_play_deadline` | [block-retention](block-retention.md) |
 | Lead | 2,700 revocations overflowed a join | **Fixed** | `viewer_joins_a_splitter_that_has_loaded_6000_revocations` | [revocations-overflow-a-join](revocations-overflow-a-join.md) |
@@ -158,7 +158,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | WRONG-2 | Replays after takeovers between lossy feeds | **Fixed**. The run across machines was not repeated. | `takeover_between_lossy_feeds_never_moves_backward` | [rewinds-on-lagging-feeds](rewinds-on-lagging-feeds.md) |
 | WRONG-3 | A new viewer rewinds | **Fixed** with timestamps. Streams without them remain, below. | `new_viewer_of_a_stream_without_timestamps_skips_what_preceded_its_join`, `output_moves_forward_without_a_freeze_and_counts_every_gap` | [rewinds-on-lagging-feeds](rewinds-on-lagging-feeds.md) |
 | WRONG-4 | A gap is played late | **Fixed** | `output_moves_forward_without_a_freeze_and_counts_every_gap` | [rewinds-on-lagging-feeds](rewinds-on-lagging-feeds.md) |
-| WRONG-5 | Replays under CPU starvation | **Open**, unconfirmed. No attempt, no expected failure. Last seen before the timeline was rewritten. | None | [one-timeline](one-timeline.md) |
+| WRONG-5 | Replays under CPU starvation | **Fixed** for one long pause. **Open** under starvation, where it recurred in 1 of 5 runs: the age of an input's backlog is then unknown. | XF: `successor_whose_feed_lags_by_15_s_repeats_nothing` | [woken-splitter-signs-its-backlog](woken-splitter-signs-its-backlog.md) |
 | WRONG-6 | A loss of only padding and PCR packets is not counted | **Open**. No attempt. | XF: `first_loss_without_a_sign_is_repaired_or_marked` | [feed-losses-that-pass](feed-losses-that-pass.md) |
 | WRONG-7 | A damaged last packet is signed | **Fixed** at the end of a read. **Impossible to fix** before a pause: a packet has no checksum. | `damaged_packet_at_the_end_of_a_read_or_datagram_is_dropped`, XF: `damaged_packet_before_a_pause_is_dropped` | [damaged-last-packet](damaged-last-packet.md) |
 | WRONG-8 | Output starts in mid-GOP | **Fixed** with a startup header, or a loss that a continuity counter shows. **Open** without both: the input equals a stream without tables. | `viewer_without_a_startup_header_awaits_a_keyframe_while_losses_hide_the_tables`, XF: `viewer_without_a_startup_header_awaits_a_keyframe_when_every_pat_is_lost` | [start-without-evidence](start-without-evidence.md) |
@@ -176,20 +176,20 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | WRONG-20 | Looped files play slow | **Fixed** for audio. **Not reproducible** for video: ten loops without a PCR take 80 s within 0.1 s. | `short_last_audio_packet_does_not_slow_a_loop`, `repeated_clip_without_a_pcr_stays_in_real_time` | [looped-audio-plays-slow](looped-audio-plays-slow.md) |
 | WRONG-21 | Documents disagreed on block keys and on bans at an address | **Fixed** in docs/cache.md and docs/monitoring.md. The code was right. | `forger_behind_a_carrier_nat_keeps_only_its_own_address_from_relaying_and_nobody_from_watching` | [receive-only-members](receive-only-members.md) |
 | **Crashes and hangs** | | | | |
-| HANG-1 | Once, a feed did not resume after its encoder's pause | **Open**, unconfirmed. No attempt, no expected failure. 96 reruns of its test passed, and the cause is unknown. | `ban_survives_a_crash_before_the_report_is_read` | [system-tests](system-tests.md) |
+| HANG-1 | Once, a feed did not resume after its encoder's pause | **Not reproducible** in 177 runs of its test. The cause of the one failure is unknown. | `ban_survives_a_crash_before_the_report_is_read` | [system-tests](system-tests.md), [unconfirmed-leads](unconfirmed-leads.md) |
 | HANG-2 | A host link below `uplink_kbps` fails its group | **Fixed**. **Open** for the first congestion of a link with a short queue, for a policer or a takeover in a full team, and for three false alarms. | `viewers_are_served_in_full_or_refused_on_a_link_below_the_configured_uplink`; XF: `first_congestion_of_a_link_with_a_short_queue_costs_no_chunk` | [narrow-host-link](narrow-host-link.md) |
-| HANG-3 | Collapse under CPU starvation | **Open**. No attempt, no expected failure. | None | [takeovers-under-load](takeovers-under-load.md) |
+| HANG-3 | Collapse under CPU starvation | **Not a correctness bug**: it recurs when a process gets under 4% of a core, which is a lack of capacity. The rewinds are WRONG-5. | None | [unconfirmed-leads](unconfirmed-leads.md) |
 | HANG-4 | The coordinator stalled at 4,000 joins a second | **Open**. No attempt, no expected failure. The symptom went without a known cause. | None | [shards](shards.md) |
-| HANG-5 | Splitter memory grew under overload | **Open**. No attempt, no expected failure. | None | [splitter-memory](splitter-memory.md) |
+| HANG-5 | Splitter memory grew under overload | **Not reproducible** as growth without a bound: it levels off near 50 MiB in starved runs of up to 5 minutes. | None | [splitter-memory](splitter-memory.md), [unconfirmed-leads](unconfirmed-leads.md) |
 | HANG-6 | Start time and memory grow with bans | **Not a correctness bug**: a capacity limit. | None | [limits-of-a-cut-off-process](limits-of-a-cut-off-process.md) |
 | HANG-7 | A start waits for the end of a store outage | **Impossible to fix**: serving could repeat an epoch or admit a forger. | XF: `start_waits_for_locked_store` | [limits-of-a-cut-off-process](limits-of-a-cut-off-process.md) |
 | HANG-8 | A crash loop used up the epochs | **Fixed**. A certified key can still announce the last epoch. | `restart_every_second_leaves_epochs_for_ten_years` | [epoch-recurs-after-total-loss](epoch-recurs-after-total-loss.md) |
 | HANG-9 | A hanging first HTTP request is retried after 15 s | **Not a correctness bug**: a documented timeout. | XF: `first_request_that_hangs_is_repeated_after_the_idle_timeout` | [http-first-request-hangs](http-first-request-hangs.md) |
 | HANG-10 | A store call on a cut-off host takes 10 s | **Not a correctness bug**: neither an expulsion nor a takeover waits for it. | None | [limits-of-a-cut-off-process](limits-of-a-cut-off-process.md) |
-| HANG-11 | `lab search` has no time limit for one candidate | **Open**. No attempt, no expected failure. | None | [searching-for-attacks](searching-for-attacks.md) |
-| HANG-12 | Four members behind 10.6 Mb/s played nothing for 17 s | Not reproducible: `lab run scenarios/independent/flash_join.toml --max-team-size 20 --max-duration 120 --set deployment.splitter_uplink_kbps=10600` has 99.9% to 100% of the chunks on time (seeds 1 to 3). | None | [comparing-builds](comparing-builds.md) |
+| HANG-11 | `lab search` has no time limit for one candidate | **Fixed** | `job_is_abandoned_only_without_progress` | [search-hang](search-hang.md) |
+| HANG-12 | Four members behind 10.6 Mb/s played nothing for 17 s | Not reproducible: `lab run scenarios/independent/flash_join.toml --max-team-size 20 --max-duration 120 --set deployment.splitter_uplink_kbps=10600` has 99.9% to 100% of the chunks on time (seeds 1 to 3). | `small_team_plays_through_a_flash_join_on_under_4_streams_of_uplink` | [comparing-builds](comparing-builds.md) |
 | **Security limits** | | | | |
-| SEC-1 | Unsigned garbage, silence and delay expel nobody | **Impossible to fix**: they equal a bad link, so an expulsion would break promise 3. No expected failure. | None | [detection-implies-a-proof](detection-implies-a-proof.md) |
+| SEC-1 | Unsigned garbage, silence and delay expel nobody | **Impossible to fix**: they equal a bad link, so an expulsion would break promise 3. | XF: `sender_of_unsigned_garbage_is_expelled` | [unconfirmed-leads](unconfirmed-leads.md) |
 | SEC-2 | A forgery of a number that a dying splitter never issues | **Impossible to fix** in wire protocol 3: an honest relay can produce the same messages. | XF: its file in `scaled_down_copy_of_every_scenario_passes` | [forgery-of-a-number-never-issued](forgery-of-a-number-never-issued.md) |
 | SEC-3 | Forgers that flood joins stay | **Not a correctness bug**: their datagrams fail authentication, and nobody reads them. | `forgery_under_a_replaced_session_is_unread_and_the_next_one_is_proven` | [forgers-that-flood-joins](forgers-that-flood-joins.md) |
 | SEC-4 | Beyond 750 checks a second, suspects' content is dropped unread | **Not a correctness bug**: nothing is played or detected. | `forgery_in_a_flood_beyond_the_budget_is_proven_or_unread_and_honest_relays_are_read` | [forgers-that-flood-joins](forgers-that-flood-joins.md) |
@@ -215,8 +215,8 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | MISS-8 | Five scenarios are marginal on promise 4 | **Open** for single viewers. Each class kept 99% in its last run. | XF: `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [hostile-suppliers](hostile-suppliers.md) |
 | MISS-9 | Weak uplinks or symmetric NATs without attackers | **Open**. No attempt, no expected failure. | None | [searching-for-attacks](searching-for-attacks.md) |
 | MISS-10 | Promises 2, 4 and 5 need 8 streams of uplink for each team | **Not a correctness bug**: a stated requirement of capacity. | None | [splitter-uplink](splitter-uplink.md) |
-| MISS-11 | Viewers wait for the standby feed's lag | **Impossible to fix**: a successor cannot send what it has not received. No expected failure. | None | [feed-losses-that-pass](feed-losses-that-pass.md) |
-| MISS-12 | A move after the loss of a group skips 1.5 s | **Fixed** for a viewer that alone cannot reach its group. **Open** for the skip: no attempt, no expected failure. | `every_viewer_plays_under_random_faults_of_one_group` | [unreachable-group](unreachable-group.md), [moving-between-groups](moving-between-groups.md) |
+| MISS-11 | Viewers wait for the standby feed's lag | **Impossible to fix**: a successor cannot send what it has not received. | XF: `standby_whose_feed_lags_by_5_s_resumes_within_3_s` | [unconfirmed-leads](unconfirmed-leads.md) |
+| MISS-12 | A move after the loss of a group skips 1.5 s | **Fixed** for a viewer that alone cannot reach its group. **Open** for the skip: no attempt. | `every_viewer_plays_under_random_faults_of_one_group`; XF: `loss_of_a_whole_group_costs_its_viewers_no_chunk` | [moving-between-groups](moving-between-groups.md), [unconfirmed-leads](unconfirmed-leads.md) |
 | MISS-13 | Failovers miss chunks | **Open**. No attempt, no expected failure. | None | [request-window](request-window.md) |
 | MISS-14 | Expulsions in a takeover reached 4.8 s on satellite links | **Not a correctness bug**: within the 5 s. Not measured again. | None | [proofs-and-reports](proofs-and-reports.md) |
 | MISS-15 | A 12 Mb/s downlink missed chunks for 15 s after a takeover at 8 Mb/s | **Open**. No attempt, no expected failure. | None | [acknowledged-expulsions](acknowledged-expulsions.md) |
@@ -226,20 +226,20 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | MISS-19 | Three relays are demoted without an attack | **Open**, unconfirmed. No attempt, no expected failure. | None | [attacks-on-our-own-design](attacks-on-our-own-design.md) |
 | **Weak tests** | | | | |
 | TEST-1 | Three scenario exemptions | **Fixed**: each now must fail. | `scaled_down_copy_of_every_scenario_passes` | [eased-tests](eased-tests.md) |
-| TEST-2 | Scenarios run small, on one seed | **Open**: still weaker. | None | [eased-tests](eased-tests.md) |
-| TEST-3 | A floor on the scaled uplink | **Open**: still weaker. | None | [eased-tests](eased-tests.md) |
-| TEST-4 | Promise 4 is required for classes, not viewers | **Open**: still weaker. | None | [eased-tests](eased-tests.md) |
+| TEST-2 | Scenarios run small, on one seed | **Open** for full teams and further seeds, which exceed CI's time. The known failures have expected failures. | XF: `every_viewer_gets_the_stream_on_a_flooded_downlink`, and others in its file | [eased-tests](eased-tests.md) |
+| TEST-3 | A floor on the scaled uplink | **Fixed** for two files, of which one is an expected failure. | `small_team_plays_through_a_flash_join_on_under_4_streams_of_uplink`; XF: `small_team_plays_through_a_partition_on_under_4_streams_of_uplink` | [eased-tests](eased-tests.md) |
+| TEST-4 | Promise 4 is required for classes, not viewers | **Fixed**, except for the files in `MARGINAL_FILES`. | `scaled_down_copy_of_every_scenario_passes` | [eased-tests](eased-tests.md) |
 | TEST-5 | The checker's exclusions | **Not a correctness bug**: the check found it as strict. | None | [eased-tests](eased-tests.md) |
 | TEST-6 | The checker counts unread forgeries | **Not a correctness bug**: it errs toward a failure. | None | [eased-tests](eased-tests.md) |
-| TEST-7 | Schedules avoided the known failures | **Fixed** for long silences and full disks. **Open**: outage schedules have no time limits. | `long_silences_and_restores_lose_no_ban`, `full_disks_and_clean_stops_lose_no_ban` | [eased-tests](eased-tests.md) |
-| TEST-8 | Fault runs and fuzzing are not in CI | **Open**: still weaker. | None | [eased-tests](eased-tests.md) |
-| TEST-9 | Unexplained failures of soaks | **Open**, unconfirmed. No attempt, no expected failure. | None | [eased-tests](eased-tests.md), [independent-check](independent-check.md) |
-| TEST-10 | The neighbor graph's reach was lowered | **Open**: still weaker. | `three_hops_reach_200_of_500_members_at_any_join_rate` | [eased-tests](eased-tests.md) |
-| TEST-11 | Looped clips have a higher stall limit | **Open**: still weaker. | None | [eased-tests](eased-tests.md) |
-| TEST-12 | Successive takeovers wait for the viewers | **Open**: still weaker. | `successive_takeovers_need_no_store` | [eased-tests](eased-tests.md) |
-| TEST-13 | Benchmarks skip the warm-up's bytes | **Open**: still weaker. | None | [eased-tests](eased-tests.md) |
-| TEST-14 | Browser tests leave 4 s unmeasured | **Open**: still weaker. | "keeps relaying in a hidden tab" | [eased-tests](eased-tests.md) |
-| TEST-15 | Member messages are no longer mutated | **Open**: still weaker. | `mutated_messages_of_members_do_not_disturb_the_others` | [eased-tests](eased-tests.md) |
+| TEST-7 | Schedules avoided the known failures | **Fixed**. Only outage schedules that last 9 s beyond their faults have a time limit. | `long_silences_and_restores_lose_no_ban`, `full_disks_and_clean_stops_lose_no_ban`, `random_outages_lose_no_record` | [eased-tests](eased-tests.md) |
+| TEST-8 | Fault runs and fuzzing are not in CI | **Not a correctness bug**, and not restored: 1 of 18 runs failed on 2 cores, so they stay out of CI. | None | [eased-tests](eased-tests.md) |
+| TEST-9 | Unexplained failures of soaks | **Not reproducible** in runs of 200 s for the missed packets. The other two were false alarms. | None | [unconfirmed-leads](unconfirmed-leads.md), [independent-check](independent-check.md) |
+| TEST-10 | The neighbor graph's reach was lowered | **Open**. No promise depends on it. | XF: `two_hops_reach_half_of_500_members_at_any_join_rate` | [eased-tests](eased-tests.md) |
+| TEST-11 | Looped clips have a higher stall limit | **Fixed**, except at the first seam, which is **open**. | XF: `first_seam_of_a_loop_causes_no_stall_beside_a_lagging_standby` | [eased-tests](eased-tests.md) |
+| TEST-12 | Successive takeovers wait for the viewers | **Fixed** | `pauses_right_after_each_takeover_repeat_nothing_and_count_every_gap` | [eased-tests](eased-tests.md) |
+| TEST-13 | Benchmarks skip the warm-up's bytes | **Not a correctness bug**, and not restored: they measure speed. The skips are MISS-17. | None | [eased-tests](eased-tests.md) |
+| TEST-14 | Browser tests leave 4 s unmeasured | **Not a correctness bug**, and not restored: the test's own second browser takes both cores then. | "keeps relaying in a hidden tab" | [eased-tests](eased-tests.md) |
+| TEST-15 | Member messages are no longer mutated | **Fixed** | `mutated_messages_of_members_do_not_disturb_the_others` | [eased-tests](eased-tests.md) |
 | TEST-16 | Tests that fail under load | **Not a correctness bug**, except HANG-1: their limits are unchanged. | None | [eased-tests](eased-tests.md) |
 | TEST-17 | The lab is optimistic about CPU and TCP | **Not a correctness bug**: limits of a model. | None | [simulator](simulator.md) |
 | TEST-18 | Untested platforms and deployments | **Not a correctness bug**: missing coverage. | None | [operator-trial](operator-trial.md) |
@@ -249,7 +249,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | N3 | 8 streams of uplink for each team | **Not a correctness bug**: MISS-10. | None | [splitter-uplink](splitter-uplink.md) |
 | N4 | A stolen key signs any stream | **Not a correctness bug**: the threat model trusts these keys. | None | [key-revocation](key-revocation.md) |
 | N5 | A revoked key works where its revocation is unknown | **Impossible to fix** for SEC-9. **Open** for SEC-10 and WRONG-18. | XF: `proof_under_a_key_that_only_the_store_lists_as_revoked_bans_nobody`, XF: `revocation_misses_paused_splitter` | [limits-of-a-cut-off-process](limits-of-a-cut-off-process.md) |
-| N6 | Only a forger that signs is expelled | **Impossible to fix**: SEC-1, with SEC-4. No expected failure. | None | [detection-implies-a-proof](detection-implies-a-proof.md) |
+| N6 | Only a forger that signs is expelled | **Impossible to fix**: SEC-1, with SEC-4. | XF: `sender_of_unsigned_garbage_is_expelled` | [detection-implies-a-proof](detection-implies-a-proof.md) |
 | N7 | Unissued numbers, and forgers that flood joins | **Impossible to fix**: SEC-2, with SEC-3. | XF: its file in `scaled_down_copy_of_every_scenario_passes` | [forgery-of-a-number-never-issued](forgery-of-a-number-never-issued.md) |
 | N8 | A forger returns under a new key | **Not a correctness bug**: SEC-5 and SEC-6. | None | [placement-by-prefix](placement-by-prefix.md) |
 | N9 | A ban from a store outage lapses | **Fixed**, with the remainders of LOSS-1, LOSS-2 and LOSS-5. | `long_silences_and_restores_lose_no_ban` | [ban-lapses-after-reboot](ban-lapses-after-reboot.md) |
@@ -376,7 +376,8 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | RTP | A short change of address loses media if its first datagram is lost; a foreign sender can fill a gap | **Fixed**, except for a foreign sender with the timestamps of the gap too: that is **impossible to fix**. | `change_of_address_loses_only_the_datagrams_that_never_arrive`, XF: `second_sender_with_the_same_timestamps_fills_no_gap` | [rtp-senders-with-one-ssrc](rtp-senders-with-one-ssrc.md) |
 | UDP | A duplicate that equals legal data passes | **Impossible to fix**: nothing tells it from a legal one. | XF: `duplicate_of_a_datagram_with_one_packet_is_removed` | [udp-duplicates](udp-duplicates.md) |
 | HTTP | An origin that regroups its audio frames repeats them | **Open**. An attempt muted the audio, and was reverted. | XF: `origin_that_regroups_its_audio_repeats_no_video_frame` | [http-restarted-timestamps](http-restarted-timestamps.md) |
-| Lab | The viewer fault `clock_step` has no effect, and the run can still pass | **Open**. No attempt, no expected failure. | None | [eased-tests](eased-tests.md) |
+| `compound_faults.py stale_standby` | A standby that woke from a long pause and took over rewound every viewer | **Fixed** | `standby_that_wakes_with_a_full_input_buffer_and_takes_over_repeats_nothing` | [woken-splitter-signs-its-backlog](woken-splitter-signs-its-backlog.md) |
+| Lab | The viewer fault `clock_step` has no effect, and the run can still pass | **Fixed** | `clock_step_makes_a_viewer_without_a_splitter_reject_its_cache` | [lab-clock-step](lab-clock-step.md) |
 | Lead | Blocking UDP in mid-session stalls a viewer for 5 s | **Narrowed** to under 2 s on ordinary paths | XF: `udp_that_is_blocked_on_a_long_path_costs_no_chunk` | [throttled-udp](throttled-udp.md) |
 | Lead | An SRT caller freezes for 2.6 s after an encoder restart | **Fixed** | `caller_reconnects_while_it_drains_the_previous_connection` | [srt-close-drops-media](srt-close-drops-media.md) |
 | Lead | A damaged `PATH.groups` breaks `match end` | **Fixed** | `damaged_groups_and_reports_files_are_replaced` | [damaged-groups-file](damaged-groups-file.md) |
