@@ -239,7 +239,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | TEST-12 | Successive takeovers wait for the viewers | **Fixed** | `pauses_right_after_each_takeover_repeat_nothing_and_count_every_gap` | [eased-tests](eased-tests.md) |
 | TEST-13 | Benchmarks skip the warm-up's bytes | **Not a correctness bug**, and not restored: they measure speed. The skips are MISS-17. | None | [eased-tests](eased-tests.md) |
 | TEST-14 | Browser tests leave 4 s unmeasured | **Not a correctness bug**, and not restored: the test's own second browser takes both cores then. | "keeps relaying in a hidden tab" | [eased-tests](eased-tests.md) |
-| TEST-15 | Member messages are no longer mutated | **Fixed** | `mutated_messages_of_members_do_not_disturb_the_others` | [eased-tests](eased-tests.md) |
+| TEST-15 | Member messages are no longer mutated | **Fixed** | `mutated_messages_on_a_control_stream_affect_no_other_member` | [eased-tests](eased-tests.md) |
 | TEST-16 | Tests that fail under load | **Not a correctness bug**, except HANG-1: their limits are unchanged. | None | [eased-tests](eased-tests.md) |
 | TEST-17 | The lab is optimistic about CPU and TCP | **Not a correctness bug**: limits of a model. | None | [simulator](simulator.md) |
 | TEST-18 | Untested platforms and deployments | **Not a correctness bug**: missing coverage. | None | [operator-trial](operator-trial.md) |
