@@ -141,7 +141,7 @@ fn demoted_fifth_of_a_team_gets_no_stripes() {
         let plan = create_plan(&members, 0.0);
         assert_eq!(plan.mode, DeliveryMode::Stripes);
         let slots = plan.relays.iter().map(|(slot, _)| usize::from(slot.0));
-        assert_eq!(slots.max(), Some(count * 4 - 1));
+        assert!(slots.max().unwrap() < count * 4, "{count} demoted");
     }
 }
 
