@@ -101,6 +101,18 @@ impl BanCursor {
         self.append_key(record.key(), !record.proof.is_empty())
     }
 
+    /// Returns the position after `entries`, which start at this one. Fails if any of them
+    /// contradicts its checksum.
+    pub(crate) fn verify_entries(mut self, entries: &[LogEntry]) -> Result<Self, StoreError> {
+        for entry in entries {
+            let index = self.entry_count;
+            if self.append_key(entry.key, entry.has_proof) != *entry {
+                return Err(StoreError::from_damaged_entry(index));
+            }
+        }
+        Ok(self)
+    }
+
     pub(crate) fn append_key(&mut self, key: BanKey, has_proof: bool) -> LogEntry {
         let digest = Sha256::new()
             .chain_update(self.checksum)

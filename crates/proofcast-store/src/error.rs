@@ -32,3 +32,11 @@ pub enum StoreError {
     #[error("no epoch exists above {}", u32::MAX)]
     EpochOverflow,
 }
+
+impl StoreError {
+    pub(crate) fn from_damaged_entry(log_index: u64) -> Self {
+        Self::Corrupt(format!(
+            "entry {log_index} of the ban log is damaged; restore a backup, as docs/store.md describes"
+        ))
+    }
+}

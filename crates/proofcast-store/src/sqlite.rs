@@ -232,7 +232,17 @@ impl Store for SqliteStore {
                 params![self.broadcaster_id, start_index, limit],
                 decode_entry,
             )?;
-            Ok(entries.collect::<Result<_, _>>()?)
+            let entries: Vec<_> = entries.collect::<Result<_, _>>()?;
+            // A search ends silently at a row whose primary key is damaged.
+            let mut entry_count = query_log_end(connection, &self.broadcaster_id)?.entry_count;
+            if start_index == 0 {
+                entry_count = entry_count.max(count_index_rows(connection, &self.broadcaster_id)?);
+            }
+            let end_index = start_index as u64 + entries.len() as u64;
+            if (entries.len() as i64) < limit && end_index < entry_count {
+                return Err(StoreError::from_damaged_entry(end_index).into());
+            }
+            Ok(entries)
         })
     }
 
@@ -341,6 +351,15 @@ impl Store for SqliteStore {
         Ok(())
     }
 
+    fn poll_checkpoint_loss(&mut self) -> Result<bool, StoreError> {
+        let keys =
+            (self.reports).run_read(|connection| Ok(query_newest_report_keys(connection)?))?;
+        let has_loss = !keys.is_empty()
+            && !(self.main).run_read(|connection| Ok(has_report_keys(connection, &keys)?))?;
+        self.has_full_checkpoint &= !has_loss;
+        Ok(has_loss)
+    }
+
     fn put_group(&mut self, name: &str, record: &[u8]) -> Result<(), StoreError> {
         self.directory.run_write(|connection| {
             connection.execute(
@@ -442,6 +461,35 @@ fn select_changed_reports<'a>(
     Ok(changed_rows)
 }
 
+/// Returns the newest [`CHECKPOINT_RECORD_COUNT`] keys of each stream.
+fn query_newest_report_keys(connection: &Connection) -> rusqlite::Result<Vec<(Id, String)>> {
+    if !connection.table_exists(None, "reports")? {
+        return Ok(Vec::new());
+    }
+    let mut statement = connection.prepare(
+        "SELECT reports.stream_id, reports.key
+         FROM (SELECT DISTINCT stream_id FROM reports) AS streams CROSS JOIN reports
+         WHERE reports.rowid IN (
+            SELECT rowid FROM reports WHERE stream_id = streams.stream_id ORDER BY key DESC LIMIT ?)",
+    )?;
+    let keys = statement.query_map([CHECKPOINT_RECORD_COUNT], |row| row.try_into())?;
+    keys.collect()
+}
+
+fn has_report_keys(connection: &Connection, keys: &[(Id, String)]) -> rusqlite::Result<bool> {
+    if !connection.table_exists(None, "reports")? {
+        return Ok(false);
+    }
+    let mut statement =
+        connection.prepare("SELECT 1 FROM reports WHERE stream_id = ? AND key = ?")?;
+    for (stream_id, key) in keys {
+        if !statement.exists(params![stream_id, key])? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
 /// Without a `stream_id`, returns the groups of every stream.
 fn query_groups(
     connection: &Connection,
@@ -481,6 +529,15 @@ fn query_log_end(connection: &Connection, stream_id: &Id) -> rusqlite::Result<Ba
         },
     );
     Ok(log_end.optional()?.unwrap_or_default())
+}
+
+/// Counts the log in the index of its UNIQUE constraint, which has a second copy of each primary key.
+fn count_index_rows(connection: &Connection, stream_id: &Id) -> rusqlite::Result<u64> {
+    connection.query_row(
+        "SELECT count(*) FROM bans INDEXED BY sqlite_autoindex_bans_2 WHERE stream_id = ?",
+        [stream_id],
+        |row| row.get(0),
+    )
 }
 
 /// One database file, which is created when it is found absent.

@@ -28,7 +28,7 @@ pub trait Store: Send {
     fn count_bans(&mut self) -> Result<u64, StoreError>;
 
     /// Returns `limit` entries from `start_index` on, all from one state of the store. It returns
-    /// fewer only at the end of the log.
+    /// fewer only at the end of the log. It does not verify their checksums.
     fn read_log(&mut self, start_index: u64, limit: usize) -> Result<Vec<LogEntry>, StoreError>;
 
     /// Returns, for each of `peer_ids`, a proof against it if the store has one.
@@ -64,6 +64,11 @@ pub trait Store: Send {
         Ok(())
     }
 
+    /// Returns whether a restore has undone a checkpoint. The next checkpoint then repairs that.
+    fn poll_checkpoint_loss(&mut self) -> Result<bool, StoreError> {
+        Ok(false)
+    }
+
     /// Returns a proof against `peer_id` if the store has one.
     fn get_proof(&mut self, peer_id: &Id) -> Result<Option<Vec<u8>>, StoreError> {
         Ok(self.get_proofs(&[*peer_id])?.pop().flatten())
@@ -72,7 +77,8 @@ pub trait Store: Send {
     /// Returns the next `limit` entries, or fewer at the end of the log, and advances `cursor`.
     ///
     /// Fails with [`StoreError::Restored`] if the entries before `cursor` are no longer the ones
-    /// that it passed, even if the log has since grown beyond it.
+    /// that it passed, even if the log has since grown beyond it. Fails with
+    /// [`StoreError::Corrupt`], and leaves `cursor` unchanged, if an entry contradicts its checksum.
     fn read_bans(
         &mut self,
         cursor: &mut BanCursor,
@@ -89,10 +95,7 @@ pub trait Store: Send {
                 entries
             }
         };
-        if let Some(last_entry) = entries.last() {
-            cursor.entry_count += entries.len() as u64;
-            cursor.checksum = last_entry.checksum;
-        }
+        *cursor = cursor.verify_entries(&entries)?;
         Ok(entries)
     }
 
@@ -105,7 +108,14 @@ pub trait Store: Send {
         let total_count = self.count_bans()?;
         let end_index = before_index.map_or(total_count, |index| index.min(total_count));
         let start_index = end_index.saturating_sub(limit as u64);
-        let entries = self.read_log(start_index, (end_index - start_index) as usize)?;
+        // The checksum of the entry before the page starts the verification.
+        let read_index = start_index.saturating_sub(1);
+        let mut entries = self.read_log(read_index, (end_index - read_index) as usize)?;
+        let mut cursor = BanCursor::default();
+        if start_index > 0 && !entries.is_empty() {
+            (cursor.entry_count, cursor.checksum) = (start_index, entries.remove(0).checksum);
+        }
+        cursor.verify_entries(&entries)?;
         Ok(NewestBans {
             bans: entries.iter().rev().map(|entry| entry.key).collect(),
             total_count,

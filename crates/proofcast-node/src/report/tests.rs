@@ -3,11 +3,11 @@ use std::time::Duration;
 
 use proofcast_proto::MatchNumber;
 use proofcast_splitter::{SplitterRole, SplitterStatus};
-use proofcast_store::{Fault, MemoryStore, Store, Table};
+use proofcast_store::{Fault, MemoryStore, Store, StoreConfig, Table, open_store};
 
 use super::recorder::Recorder;
 use super::spool::ReportSpool;
-use super::writer::RecordWriter;
+use super::writer::{RecordUpdate, RecordWriter};
 use super::{Figures, MatchReport, has_final_figures};
 
 struct Process {
@@ -299,4 +299,43 @@ fn figures_since_the_last_sample_outlast_a_crash() {
         expected,
         "LOSS-10: acknowledged seconds were lost"
     );
+}
+
+#[test]
+fn main_sqlite_file_regains_the_records_of_every_stream_after_a_restore() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("store.sqlite");
+    let config = StoreConfig::new(format!("sqlite://{}", path.display()));
+    let mut stores = [[1; 32], [2; 32]].map(|id| open_store(&config, id).unwrap());
+    let run_idle_sample = |writer: &mut RecordWriter, store: &mut dyn Store| {
+        writer.queue_update(RecordUpdate {
+            records: Default::default(),
+            elapsed: Duration::from_secs(5),
+            is_continuing: false,
+        });
+        writer.write_records(store).unwrap();
+    };
+    let mut writer = RecordWriter::new(ReportSpool::default());
+    let mut backups = Vec::new();
+    for key in ["1", "2"] {
+        for store in &mut stores {
+            backups.push(std::fs::read(&path).unwrap());
+            store.put_record(Table::Reports, key, b"figures").unwrap();
+            store.checkpoint_reports().unwrap();
+        }
+    }
+    run_idle_sample(&mut writer, stores[0].as_mut());
+
+    let copy_path = directory.path().join("copy.sqlite");
+    let copy_config = StoreConfig::new(format!("sqlite://{}", copy_path.display()));
+    for (index, backup) in backups.iter().enumerate() {
+        std::fs::write(&path, backup).unwrap();
+        run_idle_sample(&mut writer, stores[0].as_mut());
+        std::fs::copy(&path, &copy_path).unwrap();
+        for id in [[1; 32], [2; 32]] {
+            let mut copy = open_store(&copy_config, id).unwrap();
+            let record_count = copy.list_records(Table::Reports, "", 9).unwrap().len();
+            assert_eq!(record_count, 2, "backup {index}");
+        }
+    }
 }

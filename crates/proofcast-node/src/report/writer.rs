@@ -82,6 +82,7 @@ impl RecordWriter {
             // The newest record is often ahead of the store without any loss.
             self.needs_restore |= written_count > 1;
             self.needs_checkpoint |= written_count > 0;
+            self.needs_checkpoint |= store.poll_checkpoint_loss()?;
             self.restore_check_delay = RESTORE_CHECK_INTERVAL;
         }
         if self.needs_restore {

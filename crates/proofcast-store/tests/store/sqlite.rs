@@ -1,14 +1,18 @@
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
 use proofcast_store::{
-    Id, Store, StoreConfig, StoreError, Synchronizer, Table, open_existing_store, open_store,
+    BanCursor, Id, Store, StoreConfig, StoreError, Synchronizer, Table, open_existing_store,
+    open_store,
 };
 use rusqlite::Connection;
 use tempfile::tempdir;
 
 use crate::contract::{check_contract, check_restore, check_version_1_content};
-use crate::{OTHER_STREAM_ID, STREAM_ID, assert_stored, build_ban, build_bans};
+use crate::{
+    OTHER_STREAM_ID, STREAM_ID, assert_stored, build_ban, build_bans, build_pardon, list_keys,
+};
 
 const FILE_NAME: &str = "store.sqlite";
 const VERSION_1_FILE: &[u8] = include_bytes!("../fixtures/version-1.sqlite");
@@ -91,7 +95,7 @@ fn version_1_file_is_readable_and_a_newer_version_is_refused() {
             .pragma_query_value(None, "user_version", |row| row.get::<_, u32>(0))
     };
     assert_eq!(read_version(), Ok(1));
-    let pardon = crate::build_pardon(1);
+    let pardon = build_pardon(1);
     store.insert_bans(std::slice::from_ref(&pardon)).unwrap();
     assert_eq!(read_version(), Ok(2));
     assert_eq!(
@@ -203,4 +207,83 @@ fn damaged_groups_and_reports_files_are_replaced() {
         store.put_record(Table::Reports, "2", b"second").unwrap();
         assert_eq!(store.list_records(Table::Reports, "", 9).unwrap().len(), 2);
     }
+}
+
+#[test]
+fn flipped_bit_in_any_row_of_the_log_yields_the_whole_log_or_an_error() {
+    let directory = tempdir().unwrap();
+    let path = directory.path().join(FILE_NAME);
+    let records = [build_bans(1..4), vec![build_pardon(1)]].concat();
+    let expected_keys = list_keys(&records);
+    let mut store = open_sqlite(directory.path(), STREAM_ID).unwrap();
+    store.insert_bans(&records).unwrap();
+    let content = fs::read(&path).unwrap();
+    // Each row and index entry, with its header.
+    let row_offsets = (0..content.len()).filter(|index| content[*index..].starts_with(&STREAM_ID));
+    let offsets = BTreeSet::from_iter(row_offsets.flat_map(|offset| offset - 10..offset + 115));
+    assert!(offsets.len() > 800);
+    for offset in offsets.into_iter().filter(|offset| *offset < content.len()) {
+        let mut damaged_content = content.clone();
+        damaged_content[offset] ^= 1 << (offset % 8);
+        fs::write(&path, damaged_content).unwrap();
+        if let Ok(entries) = store.read_bans(&mut BanCursor::default(), 9) {
+            let keys = Vec::from_iter(entries.iter().map(|entry| entry.key));
+            assert_eq!(keys, expected_keys, "offset {offset}");
+        }
+        if let Ok(page) = store.list_newest_bans(None, 2) {
+            let is_genuine = page.bans.iter().all(|key| expected_keys.contains(key));
+            assert!(is_genuine, "offset {offset}");
+        }
+    }
+}
+
+#[test]
+fn damaged_entry_is_neither_applied_nor_archived_and_a_restore_ends_the_outage() {
+    let directory = tempdir().unwrap();
+    let path = directory.path().join(FILE_NAME);
+    let records = [build_bans(0..3), vec![build_pardon(1)]].concat();
+    let mut store = open_sqlite(directory.path(), STREAM_ID).unwrap();
+    store.insert_bans(&records).unwrap();
+    let backup = fs::read(&path).unwrap();
+    let statement = "UPDATE bans SET peer_id = randomblob(32) WHERE log_index = 1";
+    assert_eq!(
+        Connection::open(&path).unwrap().execute(statement, []),
+        Ok(1)
+    );
+
+    let mut synchronizer = Synchronizer::new();
+    let output = synchronizer.run_once(store.as_mut());
+    assert_eq!(
+        (output.durable_bans, output.unarchived_bans),
+        (vec![], vec![])
+    );
+    assert!(!output.is_loaded);
+    assert!(output.error.unwrap().to_string().contains("entry 1 of"));
+
+    fs::write(&path, backup).unwrap();
+    let output = synchronizer.run_once(store.as_mut());
+    assert!(output.is_loaded);
+    assert_eq!(output.durable_bans, list_keys(&records));
+    assert_stored(store.as_mut(), &records);
+}
+
+/// Known bug: journal/damaged-store-creates-ban.md. The store has no checksums of proofs.
+#[test]
+#[should_panic(expected = "the store returned a damaged proof")]
+fn damaged_proof_is_not_returned() {
+    let directory = tempdir().unwrap();
+    let (mut store, ban) = (
+        open_sqlite(directory.path(), STREAM_ID).unwrap(),
+        build_ban(1),
+    );
+    store.insert_bans(std::slice::from_ref(&ban)).unwrap();
+    let connection = Connection::open(directory.path().join(FILE_NAME)).unwrap();
+    connection
+        .execute("UPDATE proofs SET proof = randomblob(1400)", [])
+        .unwrap();
+    let proof = store.get_proof(&ban.peer_id).ok().flatten();
+    assert!(
+        proof.is_none_or(|proof| proof == ban.proof),
+        "the store returned a damaged proof"
+    );
 }
