@@ -278,6 +278,11 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | `added_group_misses_outage_ban` | An added group missed a ban | **Fixed** | `group_added_during_a_match_exchanges_bans_in_both_directions_without_the_store` | [other-group-admits-forger](other-group-admits-forger.md) |
 | `failed_spool_hides_expulsion` | Neighbors missed an expulsion | **Fixed** | `reporter_counts_the_expulsion_of_a_forger_that_it_has_already_dropped` | [expulsion-precedes-spool-sync](expulsion-precedes-spool-sync.md) |
 | `damaged_archive_creates_ban` | A flipped bit became a ban | **Fixed** | `flipped_bit_in_any_archived_row_yields_no_false_ban_or_proof` | [damaged-archive-creates-ban](damaged-archive-creates-ban.md) |
+| `damaged_store_creates_ban` | A flipped bit in the store became a ban | **Fixed** for the log. A damaged proof is **open**: its checksum needs a new schema. | `flipped_bit_in_any_row_of_the_log_yields_the_whole_log_or_an_error`, XF: `damaged_proof_is_not_returned` | [damaged-store-creates-ban](damaged-store-creates-ban.md) |
+| `backup_after_restore_omits_report` | A SQLite backup after a restore had no report | **Fixed** | `main_sqlite_file_regains_the_records_of_every_stream_after_a_restore` | [backup-after-restore-omits-report](backup-after-restore-omits-report.md) |
+| `full_store_raises_no_alert` | A full store raised no alert | **Fixed** | "a store that answers only reads alerts once, at the active splitter" | [full-store-without-an-alert](full-store-without-an-alert.md) |
+| `hanging_store_delays_exit` | An exit after SIGTERM takes 5.5 s | **Open**. No attempt. | XF: `hanging_store_delays_exit` | [hanging-store-delays-exit](hanging-store-delays-exit.md) |
+| Docs | A restore as root left a read-only store, and a reset kept old reports | **Fixed** in the procedures | None | [store-procedures-omitted-steps](store-procedures-omitted-steps.md) |
 | `key_rotation_duplicates_bans` | A new key duplicated bans | **Fixed** | `merged_proof_without_an_account_completes_the_stored_ban_and_adds_no_entry` | [peer-listed-twice](peer-listed-twice.md) |
 | `restore_fails_on_damaged_sqlite_store` | The documented restore failed | **Fixed** in docs/store.md. No test. | None | [restore-fails-on-damaged-store](restore-fails-on-damaged-store.md) |
 | `match_start_undone_after_restore` | A spool undid `match start` | **Fixed** | `later_command_counts_whatever_match_a_restored_store_has_given_it` | [match-start-undone-after-restore](match-start-undone-after-restore.md) |

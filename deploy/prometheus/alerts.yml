@@ -142,6 +142,13 @@ groups:
         annotations:
           summary: "Splitter {{ $labels.instance }} cannot read the store."
 
+      - alert: ProofcastStoreNotWritable
+        expr: (proofcast_directory_current == 0 and proofcast_active == 1) unless proofcast_store_idle_seconds > 30
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Splitter {{ $labels.instance }} cannot write to the store, which may be full."
+
       - alert: ProofcastBansNotDurable
         expr: proofcast_pending_bans > 0
         for: 1m

@@ -160,3 +160,23 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: isolated }
             exp_annotations: { summary: Splitter isolated cannot read the store. }
+
+  - name: a store that answers only reads alerts once, at the active splitter
+    interval: 1m
+    input_series:
+      - { series: 'proofcast_active{instance="healthy"}', values: 1 1 1 }
+      - { series: 'proofcast_directory_current{instance="healthy"}', values: 1 1 1 }
+      - { series: 'proofcast_active{instance="full"}', values: 1 1 1 }
+      - { series: 'proofcast_directory_current{instance="full"}', values: 1 0 0 }
+      - { series: 'proofcast_store_idle_seconds{instance="full"}', values: 0 0 0 }
+      - { series: 'proofcast_active{instance="standby"}', values: 0 0 0 }
+      - { series: 'proofcast_directory_current{instance="standby"}', values: 1 0 0 }
+      - { series: 'proofcast_active{instance="isolated"}', values: 1 1 1 }
+      - { series: 'proofcast_directory_current{instance="isolated"}', values: 1 0 0 }
+      - { series: 'proofcast_store_idle_seconds{instance="isolated"}', values: 0 60 120 }
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: ProofcastStoreNotWritable
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: full }
+            exp_annotations: { summary: "Splitter full cannot write to the store, which may be full." }
