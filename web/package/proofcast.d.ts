@@ -64,5 +64,5 @@ export interface Player extends EventTarget {
   addEventListener(...parameters: Parameters<EventTarget["addEventListener"]>): void;
 }
 
-/** Starts a viewer. It rejects invalid options, and retries through any later outage. */
+/** Starts a viewer, which replaces any earlier one on `video`. It rejects invalid option values, and retries through any later outage. */
 export function attach(video: HTMLVideoElement, options: AttachOptions): Promise<Player>;

@@ -10,6 +10,10 @@ const MAX_UPLOAD_KBPS = 1e9;
 // The limit of the protocol.
 const MAX_TICKET_SIZE = 8192;
 
+let attachCount = 0;
+/** The player of each element, with the index of its `attach` call. */
+const owners = new WeakMap<HTMLVideoElement, { attachIndex: number; player: Player }>();
+
 export async function attach(video: HTMLVideoElement, options: AttachOptions): Promise<Player> {
   const { link, ticket, maxUploadKbps, usePeers = true } = options;
   if (!(video instanceof HTMLVideoElement)) throw new TypeError("video must be a video element");
@@ -20,8 +24,19 @@ export async function attach(video: HTMLVideoElement, options: AttachOptions): P
     throw new RangeError(`maxUploadKbps is ${maxUploadKbps}, expected 0 to ${MAX_UPLOAD_KBPS}`);
   }
   const usesPeers = usePeers && supportsPeers();
+  const attachIndex = attachCount++;
   const [worker, status] = await startWorker({ link, ticket: ticket?.trim(), maxUploadKbps, usePeers: usesPeers });
-  return new BrowserPlayer(video, worker, status, usesPeers);
+  const player = new BrowserPlayer(video, worker, status, usesPeers);
+  // Calls can resolve out of order. The latest call gets the element.
+  const owner = owners.get(video);
+  if (owner && owner.attachIndex > attachIndex) {
+    player.destroy();
+  } else {
+    owner?.player.destroy();
+    owners.set(video, { attachIndex, player });
+    player.startPlayback();
+  }
+  return player;
 }
 
 function checkTicket(ticket: unknown): void {
@@ -48,11 +63,14 @@ class BrowserPlayer extends EventTarget implements Player {
     this.#worker = worker;
     worker.onmessage = ({ data }: MessageEvent<WorkerMessage>) => this.#handleMessage(data);
     this.#player = new LivePlayer(video, (signal: AbortSignal) => Promise.resolve(this.#openOutput(signal)));
-    this.#player.startPlayback((detail: Playback) => this.dispatchEvent(new CustomEvent("playback", { detail })));
     // Without a leave, the splitter counts a closed or reloaded page as a viewer until its timeout.
     const { signal } = this.#abortController;
     window.addEventListener("pagehide", () => this.#postToWorker({ kind: "leave" }), { signal });
     window.addEventListener("pageshow", () => this.#postToWorker({ kind: "rejoin" }), { signal });
+  }
+
+  startPlayback(): void {
+    this.#player.startPlayback((detail: Playback) => this.dispatchEvent(new CustomEvent("playback", { detail })));
   }
 
   setTicket(ticket: string): void {

@@ -195,6 +195,27 @@ describe("a stream with tickets", () => {
     await waitUntil("frames are decoded", async () => (await getStatus(tab)).frameCount > 10);
   });
 
+  test("gives an element to the latest attach, in whichever order the calls resolve", async () => {
+    await page.goto(broadcast.siteUrl);
+    await page.addScriptTag({ url: "/web/proofcast.js" });
+    const options = { link: broadcast.link, ticket: createTicket() };
+    const heldRoute = new Promise((resolve) => page.route("**/proofcast.wasm", resolve, { times: 1 }));
+    await page.evaluate((options) => {
+      window.video = document.querySelector("video");
+      window.cleanup = Proofcast.attach(window.video, options).then((player) => player.destroy());
+    }, options);
+    const route = await heldRoute;
+    const source = await page.evaluate(async (options) => {
+      window.player = await Proofcast.attach(window.video, options);
+      return window.video.src;
+    }, options);
+    await route.continue();
+    assert.equal(await page.evaluate(() => window.cleanup.then(() => window.video.src)), source);
+
+    await page.evaluate((options) => Proofcast.attach(window.video, options).then(() => window.player.destroy()), options);
+    await page.waitForFunction(() => window.video.played.length > 0);
+  });
+
   test("plays under the documented Content Security Policy", async () => {
     const [sentence] = /^A Content Security Policy.*/m.exec(readFileSync(join(broadcast.siteDirectories.web, "README.md"), "utf8"));
     const directives = Array.from(sentence.matchAll(/`(.*?)`/g), ([, directive]) => directive);

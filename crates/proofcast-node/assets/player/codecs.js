@@ -2,6 +2,8 @@
 // cannot decode, so that the others play.
 
 import { getPayload, getPid, isUnitStart, readPid } from "./packet.js";
+import { parseFrameHeader } from "./silence.js";
+import { PTS_OFFSET } from "./timeline.js";
 
 const PAT_PID = 0;
 const PMT_TABLE_ID = 2;
@@ -9,6 +11,9 @@ const PRIVATE_STREAM_TYPE = 0x06;
 // mpegts.js ignores a track of this user-private type, and does not check the table's CRC.
 const IGNORED_STREAM_TYPE = 0xff;
 const REGISTRATION_DESCRIPTOR_TAG = 0x05;
+// The bit rates that ISO/IEC 11172-3 allows in layer 2 only with one channel, and only with two.
+const MONO_ONLY_KBPS = [32, 48, 56, 80];
+const STEREO_ONLY_KBPS = [224, 256, 320, 384];
 
 // A codec without a MIME type is one that mpegts.js does not demultiplex.
 const defineCodec = (kind, name, mimeType) => ({ kind, name: `${name} ${kind}`, mimeType });
@@ -42,6 +47,8 @@ const CODECS_BY_DESCRIPTOR = new Map([
 export class CodecFilter {
   /** Whether a PMT has selected other tracks than the first, as after a change of encoder. */
   hasProgramChanged = false;
+  /** The name of the audio's format if its frame headers are of a kind that Chromium rejects, `null` if not, and `undefined` before the first. */
+  irregularAudioName;
   #removesAudio;
   #program = null;
   /** The selected video track and audio track, in that order. `null` before the first PMT. */
@@ -62,6 +69,30 @@ export class CodecFilter {
     const listNames = (tracks) => tracks.map(({ name }) => name);
     const unsupportedTracks = this.#tracks.filter(({ isSupported }) => !isSupported);
     return { codecs: listNames(this.#tracks), unsupportedCodecs: listNames(unsupportedTracks) };
+  }
+
+  getAudioName() {
+    return this.irregularAudioName ?? this.#tracks?.find(({ kind }) => kind === "audio")?.name;
+  }
+
+  /** Takes the first packet of each PES packet of the audio track. */
+  inspectAudio(packet) {
+    const pes = getPayload(packet);
+    const header = pes.subarray(PTS_OFFSET + pes[8]);
+    if (header.length < 4) return;
+    const frame = this.isMpegAudio(packet) ? parseFrameHeader(header) : null;
+    if (frame) {
+      const [isMono, isMpeg1] = [header[3] >> 6 === 3, (header[1] & 0x08) !== 0];
+      const isIrregular = isMpeg1 && frame.layer === 2 && (isMono ? STEREO_ONLY_KBPS : MONO_ONLY_KBPS).includes(frame.kbps);
+      this.irregularAudioName = isIrregular ? `${isMono ? "mono" : "stereo"} MP2 audio at ${frame.kbps} kb/s` : null;
+    } else if (header[0] === 0xff && (header[1] & 0xf6) === 0xf0) {
+      const adtsChannelConfiguration = ((header[2] & 1) << 2) | (header[3] >> 6);
+      this.irregularAudioName = adtsChannelConfiguration === 0 ? "AAC audio with a program config element" : null;
+    }
+  }
+
+  isH264Video(packet) {
+    return this.#tracks?.some(({ pid, mimeType }) => pid === getPid(packet) && mimeType?.includes("avc1"));
   }
 
   isMpegAudio(packet) {

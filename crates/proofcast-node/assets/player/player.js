@@ -8,6 +8,10 @@ const RESTART_INTERVAL_MS = 2000;
 const STALL_THRESHOLD_MS = 1500;
 // Further behind live, a paused player stops loading and a playing one restarts.
 const MAX_DELAY_SECONDS = 8;
+// Audio that has played for this long is decodable, so its earlier failures no longer count.
+const AUDIO_RECOVERY_SECONDS = 5;
+// After its second failure in a row, the audio is left out for this long. Each further failure doubles that.
+const AUDIO_RETRY_DELAY_MS = 5000;
 
 /**
  * @typedef {object} Playback
@@ -16,6 +20,33 @@ const MAX_DELAY_SECONDS = 8;
  * @property {string[]} codecs The names of the stream's video and audio codecs.
  * @property {string[]} unsupportedCodecs Those that the browser is known to lack.
  */
+
+/** Decides when sessions leave out audio that the browser fails to decode, because such a failure also stops the video. */
+class AudioFallback {
+  isActive = false;
+  #failureCount = 0;
+  /** The time of the next attempt. `null` for an irregular format, which is tried again only when it changes. */
+  #retryTimeMs = null;
+  #irregularAudioName = null;
+
+  shouldRetry(session) {
+    if (!this.isActive) return false;
+    if (this.#retryTimeMs !== null) return performance.now() > this.#retryTimeMs;
+    return session.irregularAudioName !== undefined && session.irregularAudioName !== this.#irregularAudioName;
+  }
+
+  recordSessionEnd(session, positionSeconds) {
+    if (session.hasProgramChanged || (!this.isActive && positionSeconds > AUDIO_RECOVERY_SECONDS)) this.#failureCount = 0;
+    if (session.hasProgramChanged || this.shouldRetry(session)) {
+      this.isActive = false;
+    } else if (session.hasAudioFailed()) {
+      this.#failureCount++;
+      this.#irregularAudioName = session.irregularAudioName;
+      this.isActive = Boolean(this.#irregularAudioName) || this.#failureCount > 1;
+      this.#retryTimeMs = this.#irregularAudioName ? null : performance.now() + AUDIO_RETRY_DELAY_MS * 2 ** (this.#failureCount - 2);
+    }
+  }
+}
 
 export class LivePlayer {
   /** While set, the player finishes its buffer and opens no further stream. */
@@ -26,6 +57,7 @@ export class LivePlayer {
   /** The condition after a failed session. It lasts until playback advances again. */
   #failure = null;
   #codecs = { codecs: [], unsupportedCodecs: [] };
+  #audioFallback = new AudioFallback();
   #position = 0;
   #progressTimeMs = -Infinity;
   #abortController = new AbortController();
@@ -79,8 +111,9 @@ export class LivePlayer {
 
   #restartSession() {
     if (this.hasMatchEnded) return;
+    if (this.#session) this.#audioFallback.recordSessionEnd(this.#session, this.#position);
     this.#session?.destroy();
-    this.#session = new Session(this.#video, this.#openStream, this.#session?.isAudioAbsent ?? false);
+    this.#session = new Session(this.#video, this.#openStream, this.#session?.isAudioAbsent ?? false, this.#audioFallback.isActive);
     this.#position = 0;
     this.#requestPlayback();
   }
@@ -112,7 +145,8 @@ export class LivePlayer {
       this.#progressTimeMs = nowMs;
       session.recordProgress();
     }
-    const failure = session.getFailure();
+    session.skipBufferHole();
+    const failure = session.getFailure() ?? (this.#audioFallback.shouldRetry(session) ? "reconnecting" : null);
     const hasReconnected = this.#failure === "reconnecting" && session.isConnected;
     this.#failure = failure ?? (hasReconnected ? null : this.#failure);
     this.#codecs = session.getCodecs() ?? this.#codecs;

@@ -3,6 +3,7 @@
 import { CodecFilter } from "./codecs.js";
 import { createLoaderClass } from "./loader.js";
 import { getPid, isUnitStart } from "./packet.js";
+import { RecoveryPointRewriter } from "./recovery.js";
 import { SilenceInserter } from "./silence.js";
 import { ContinuousTimeline } from "./timeline.js";
 
@@ -12,6 +13,10 @@ const DECODE_TIMEOUT_MS = 6000;
 const MAX_FRAME_INTERVAL_MS = 1000;
 // After this much video without audio, the audio track is removed, because the video would wait for it.
 const AUDIO_TIMEOUT_SECONDS = 2;
+// A decoder holds back frames, so playback can stop this long before the end of a buffered range.
+const MAX_HOLE_DISTANCE_SECONDS = 1;
+// Keeps a rounded seek target inside its range.
+const SEEK_MARGIN_SECONDS = 0.001;
 export const TARGET_DELAY_SECONDS = 1;
 const PLAYER_CONFIG = {
   enableStashBuffer: false,
@@ -33,10 +38,12 @@ const PLAYER_CONFIG = {
 export class Session {
   startTimeMs = performance.now();
   isConnected = false;
+  isAudioRejected;
   #video;
   #player;
   #abortController = new AbortController();
   #timeline = new ContinuousTimeline();
+  #recoveryPointRewriter = new RecoveryPointRewriter();
   #silenceInserter = new SilenceInserter();
   #codecFilter;
   #removesAudio;
@@ -46,10 +53,15 @@ export class Session {
   #suspensionTimeMs = null;
   #frameTimeMs = Infinity;
   #unplayedDurationMs = 0;
+  #skippedHoleEnd = null;
 
-  /** With `removesAudio` the session plays only the video, and fails when the audio returns. */
-  constructor(video, openStream, removesAudio) {
-    this.#codecFilter = new CodecFilter(removesAudio);
+  /**
+   * With `removesAudio` the session plays only the video, and fails when the audio returns.
+   * With `isAudioRejected` it plays only the video in any case.
+   */
+  constructor(video, openStream, removesAudio, isAudioRejected) {
+    this.#codecFilter = new CodecFilter(removesAudio || isAudioRejected);
+    this.isAudioRejected = isAudioRejected;
     this.#removesAudio = removesAudio;
     this.#audioGapSeconds = removesAudio ? Infinity : 0;
     const connect = async () => {
@@ -63,6 +75,8 @@ export class Session {
       this.#timeline.rewritePacket(packet);
       this.#silenceInserter.videoStartTime ??= this.#timeline.getTime(this.#codecFilter.findPid("video"));
       if (isUnitStart(packet)) this.#updateAudioGap(getPid(packet));
+      if (isUnitStart(packet) && getPid(packet) === this.#codecFilter.findPid("audio")) this.#codecFilter.inspectAudio(packet);
+      if (this.#codecFilter.isH264Video(packet)) return this.#recoveryPointRewriter.handlePacket(packet);
       return this.#codecFilter.isMpegAudio(packet) ? [...this.#silenceInserter.handlePacket(packet), packet] : [packet];
     });
     this.#video = video;
@@ -83,8 +97,36 @@ export class Session {
     return this.#audioGapSeconds > AUDIO_TIMEOUT_SECONDS;
   }
 
+  get irregularAudioName() {
+    return this.#codecFilter.irregularAudioName;
+  }
+
+  get hasProgramChanged() {
+    return this.#codecFilter.hasProgramChanged;
+  }
+
   getCodecs() {
-    return this.#codecFilter.getCodecs();
+    const codecs = this.#codecFilter.getCodecs();
+    if (this.isAudioRejected && this.#codecFilter.findPid("audio") !== undefined) codecs.unsupportedCodecs.push(this.#codecFilter.getAudioName());
+    return codecs;
+  }
+
+  /** Returns whether the media element has failed, and its message or the audio's format points to the audio. */
+  hasAudioFailed() {
+    const { error } = this.#video;
+    if (!error || this.isAudioRejected || this.#codecFilter.findPid("audio") === undefined) return false;
+    return Boolean(this.irregularAudioName) || /audio|aac/i.test(error.message);
+  }
+
+  /** Seeks once across each hole that playback reaches. Chromium's video waits there, even if the audio continues for 3 s. */
+  skipBufferHole() {
+    const { buffered, currentTime, paused, readyState, seeking } = this.#video;
+    if (paused || seeking) return;
+    const position = currentTime + (readyState < HTMLMediaElement.HAVE_FUTURE_DATA ? MAX_HOLE_DISTANCE_SECONDS : 0);
+    let holeEnd = null;
+    for (let index = 1; index < buffered.length && buffered.end(index - 1) <= position; index++) holeEnd = buffered.start(index);
+    if (holeEnd !== null && holeEnd !== this.#skippedHoleEnd) this.#video.currentTime = Math.max(currentTime, holeEnd + SEEK_MARGIN_SECONDS);
+    this.#skippedHoleEnd = holeEnd;
   }
 
   getFailure() {

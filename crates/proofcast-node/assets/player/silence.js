@@ -6,7 +6,7 @@ import { PTS_OFFSET, TICKS_PER_SECOND, readTimestamp, subtractTimes, wrapTime, w
 
 const PES_HEADER_SIZE = 14;
 // A PES packet's length field counts from here.
-const PES_LENGTH_END = 6;
+export const PES_LENGTH_END = 6;
 const MAX_PAYLOAD_SIZE = PACKET_SIZE - 4;
 // Exceeds the video that precedes the audio in a session. A longer gap is not filled.
 const MAX_GAP_TICKS = 30 * TICKS_PER_SECOND;
@@ -59,7 +59,7 @@ export class SilenceInserter {
 }
 
 /** Returns `null` unless `header` starts a frame of layer 2 or 3. */
-function parseFrameHeader(header) {
+export function parseFrameHeader(header) {
   const [version, layer] = [(header[1] >> 3) & 3, 4 - ((header[1] >> 1) & 3)];
   if (header[0] !== 0xff || header[1] < 0xe0 || (layer !== 2 && layer !== 3)) return null;
   const isMpeg1 = version === 3;
@@ -67,7 +67,7 @@ function parseFrameHeader(header) {
   const sampleRate = SAMPLE_RATES[(header[2] >> 2) & 3] / SAMPLE_RATE_DIVISORS[version];
   const sampleCount = layer === 3 && !isMpeg1 ? 576 : 1152;
   const size = Math.floor((sampleCount * kbps * 125) / sampleRate) + ((header[2] >> 1) & 1);
-  return size > 0 ? { header, size, durationTicks: (sampleCount * TICKS_PER_SECOND) / sampleRate } : null;
+  return size > 0 ? { header, layer, kbps, size, durationTicks: (sampleCount * TICKS_PER_SECOND) / sampleRate } : null;
 }
 
 /** A frame without a CRC is silent if all bits after its header are 0. */
@@ -81,7 +81,7 @@ function createSilentPes({ header, size }, time) {
 }
 
 /** mpegts.js ignores the continuity counter, and the content of an adaptation field without flags. */
-function createPackets(pid, pes) {
+export function createPackets(pid, pes) {
   return Array.from({ length: Math.ceil(pes.length / MAX_PAYLOAD_SIZE) }, (_, index) => {
     const [packet, payload] = [new Uint8Array(PACKET_SIZE), pes.subarray(index * MAX_PAYLOAD_SIZE, (index + 1) * MAX_PAYLOAD_SIZE)];
     const stuffingSize = MAX_PAYLOAD_SIZE - payload.length;

@@ -36,11 +36,8 @@ export class ContinuousTimeline {
   }
 
   #rewritePesHeader(pid, pes) {
-    const hasPts = pes[0] === 0 && pes[1] === 0 && pes[2] === 1 && pes[7] & 0x80;
-    const offsets = pes[7] & 0x40 ? [PTS_OFFSET, DTS_OFFSET] : [PTS_OFFSET];
-    if (!hasPts || pes.length < offsets.at(-1) + TIMESTAMP_SIZE) return;
-
-    const fields = offsets.map((offset) => new DataView(pes.buffer, pes.byteOffset + offset));
+    const fields = findTimestampFields(pes);
+    if (fields.length === 0) return;
     const isAudioOrVideo = pes[3] >= 0xc0 && pes[3] <= 0xef;
     if (isAudioOrVideo) this.#updateOffset(pid, readTimestamp(fields.at(-1)));
     for (const field of fields) writeTimestamp(field, this.#shiftTime(readTimestamp(field)));
@@ -69,6 +66,14 @@ export class ContinuousTimeline {
   #shiftTime(time) {
     return wrapTime(time + this.#offsetTicks);
   }
+}
+
+/** Returns views of the PTS and then the DTS, as far as the header of `pes` has them. */
+export function findTimestampFields(pes) {
+  const hasPts = pes[0] === 0 && pes[1] === 0 && pes[2] === 1 && pes[7] & 0x80;
+  const offsets = pes[7] & 0x40 ? [PTS_OFFSET, DTS_OFFSET] : [PTS_OFFSET];
+  if (!hasPts || pes.length < offsets.at(-1) + TIMESTAMP_SIZE) return [];
+  return offsets.map((offset) => new DataView(pes.buffer, pes.byteOffset + offset));
 }
 
 export function wrapTime(ticks) {
