@@ -100,6 +100,12 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | PAGE-6 | A reload counted as another viewer | **Fixed** | "counts a reloaded page once" | [reload-sent-no-leave](reload-sent-no-leave.md) |
 | PAGE-7 | The page needed `localStorage`, and ignored a new ticket | **Fixed** | "plays without localStorage" | [page-without-storage](page-without-storage.md) |
 | PAGE-8 | Five false messages | **Fixed** | "names a rejected token", `problem_names_the_current_cause` | [false-page-messages](false-page-messages.md) |
+| `open_gop_never_plays_in_page` | A late joiner never played open GOPs | **Fixed** | "starts without an IDR frame in H.264 with open GOPs" | [page-needed-an-idr-frame](page-needed-an-idr-frame.md) |
+| `intra_refresh_never_plays_in_page` | A late joiner never played intra refresh | **Fixed** | "starts without an IDR frame in H.264 with intra refresh" | [page-needed-an-idr-frame](page-needed-an-idr-frame.md) |
+| `resolution_change_freezes_picture` | A change of resolution froze the picture for 5 s | **Fixed** | "crosses the hole" | [buffer-hole-froze-the-picture](buffer-hole-froze-the-picture.md) |
+| `aac_with_program_config_stops_video` | AAC with a program config element stopped the video | **Fixed**: the video plays, and the audio is named but silent | "plays the video beside" | [rejected-audio-stopped-the-video](rejected-audio-stopped-the-video.md) |
+| `default_mono_mp2_stops_video` | Mono MP2 at 384 kb/s stopped the video | **Fixed**: the video plays, and the audio is named but silent | "plays the video beside" | [rejected-audio-stopped-the-video](rejected-audio-stopped-the-video.md) |
+| `overlapping_attach_never_plays` | Overlapping `attach` calls left the element black | **Fixed** | "gives an element to the latest attach" | [overlapping-attach](overlapping-attach.md) |
 | **Simulator cases at 2dee207, each `proofcast lab run scenarios/FILE.toml OPTIONS`** | | | | |
 | `cache_outage --seed 7001` | A class gets 98.87% on time, the worst viewer 84% | **Fixed**: the worst viewer gets 98.9%, and every class 99%. | `symmetric_nats_get_the_stream_when_most_open_members_withhold` | [hostile-suppliers](hostile-suppliers.md) |
 | `independent/long_paths --seed 7001` | The satellite class gets 98.74% | **Narrowed**: the class gets 99.7%. **Open** for single viewers and longer paths. | XF: `every_viewer_gets_the_stream_with_400_ms_of_link_delay` | [long-paths](long-paths.md) |
