@@ -6,8 +6,10 @@ A fix replaces the script with a regression test, and removes the bug from the R
 
 Usage: PROOFCAST_BINARY=PATH run.py [NAME...]
 It needs root for network namespaces, and the browser package in PROOFCAST_WEB (default target/web).
+A job that runs beside it holds a lock on the file PROOFCAST_LOAD_LOCK.
 """
 
+import fcntl
 import os
 import subprocess
 import sys
@@ -71,6 +73,9 @@ def main():
     with ThreadPoolExecutor(len(os.sched_getaffinity(0)) * JOBS_PER_CORE) as executor:
         results = list(executor.map(run_script, selected))
     # The others' load can keep a script from reaching its trigger, so such a result counts only from a run alone.
+    if lock_path := os.environ.get("PROOFCAST_LOAD_LOCK"):
+        with open(lock_path, "a") as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
     names = [path.stem for path, is_expected in zip(selected, results) if not is_expected and not run_script(path)]
     if names:
         sys.exit(f"error: these scripts did not show their bugs: {', '.join(names)}")
