@@ -262,14 +262,14 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | N10 | An isolated splitter admits banned peers | **Impossible to fix**: LOSS-4 and LOSS-5. | XF: `woken_splitter_admits_nobody_until_it_has_the_bans_of_its_pause` | [limits-of-a-cut-off-process](limits-of-a-cut-off-process.md) |
 | N11 | A restore loses bans and proofs | **Fixed**: LOSS-6 and LOSS-7. | `random_restarts_disk_losses_and_restores_lose_no_ban_time_or_proof` | [restore-loses-confirmed-ban](restore-loses-confirmed-ban.md) |
 | N12 | Sessions end without a proof | **Not a correctness bug**: SEC-8, and a timeout bans nobody. | None | [receive-only-members](receive-only-members.md) |
-| N13 | Four conditions break promise 4 | **Open**: MISS-1 to MISS-5. Only MISS-4 has an expected failure. | XF: its file in `scaled_down_copy_of_every_scenario_passes` | [request-window](request-window.md) |
-| N14 | Narrow, satellite and split links | **Open**: MISS-6 and MISS-8. No expected failure. | None | [request-window](request-window.md) |
-| N15 | The on-time figure pools viewers and omits failovers | **Open**: TEST-4 and MISS-13. No expected failure. | None | [checker-exclusions](checker-exclusions.md) |
+| N13 | Four conditions break promise 4 | **Open**: see MISS-1 to MISS-5. | XF: `every_viewer_gets_the_stream_on_a_flooded_downlink`, `flushed_stall_leaves_every_viewer_99_percent`, and `long_flushed_stall` in `scaled_down_copy_of_every_scenario_passes` | [request-window](request-window.md) |
+| N14 | Narrow, satellite and split links | **Open**: see MISS-6 and MISS-8. | XF: `every_viewer_gets_the_stream_with_400_ms_of_link_delay`, `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [request-window](request-window.md) |
+| N15 | The on-time figure pools viewers and omits failovers | **Fixed** for the pooling: TEST-4. See MISS-13 for failovers. | `scaled_down_copy_of_every_scenario_passes` | [checker-exclusions](checker-exclusions.md) |
 | N16 | Attacks that are not defended | **Not a correctness bug** for SEC-7. See SEC-11 for the rest. | None | [relay-score](relay-score.md) |
 | N17 | A chunk number can recur | **Open**: WRONG-1. | XF: `new_site_that_is_rebuilt_at_any_later_second_repeats_no_epoch` | [epoch-recurs-after-total-loss](epoch-recurs-after-total-loss.md) |
-| N18 | A standby lags, or cannot take over | **Impossible to fix** for MISS-11 and HANG-7. An expired certificate and differing address lists are faults of configuration. | XF: `start_waits_for_locked_store` | [limits-of-a-cut-off-process](limits-of-a-cut-off-process.md) |
-| N19 | Feed losses reach viewers | **Fixed** for LOSS-11. **Open** for LOSS-12, WRONG-6 and MISS-12. | XF: `first_loss_without_a_sign_is_repaired_or_marked` | [feed-losses-that-pass](feed-losses-that-pass.md) |
-| N20 | Repeated or missing output | See WRONG-8 and WRONG-9. **Open** for a skip of up to 2 s at a new epoch: no expected failure. | XF: `still_picture_with_restarted_timestamps_repeats_no_frame` | [http-restarted-timestamps](http-restarted-timestamps.md) |
+| N18 | A standby lags, or cannot take over | **Impossible to fix** for MISS-11 and HANG-7. An expired certificate and differing address lists are faults of configuration. | XF: `standby_whose_feed_lags_by_5_s_resumes_within_3_s`, `start_waits_for_locked_store` | [limits-of-a-cut-off-process](limits-of-a-cut-off-process.md) |
+| N19 | Feed losses reach viewers | **Fixed** for LOSS-11. **Open** for LOSS-12, WRONG-6 and MISS-12. | XF: `first_loss_without_a_sign_is_repaired_or_marked`, `loss_of_a_whole_group_costs_its_viewers_no_chunk` | [feed-losses-that-pass](feed-losses-that-pass.md) |
+| N20 | Repeated or missing output | See WRONG-8 and WRONG-9. The skip at a new epoch is **not a correctness bug**: it is counted, and drops only blocks that may precede played ones. | XF: `still_picture_with_restarted_timestamps_repeats_no_frame` | [http-restarted-timestamps](http-restarted-timestamps.md) |
 | N21 | Reports lose or miscount figures | **Open**: LOSS-10, WRONG-10 and WRONG-11. | XF: `report_without_an_acknowledgement_counts_at_one_process` | [unverifiable-playback-reports](unverifiable-playback-reports.md) |
 | N22 | The splitter signs whatever it ingests | **Impossible to fix** for plain UDP: SEC-13. SRT with a passphrase authenticates the encoder. | XF: `stray_sender_is_rejected_during_a_stall_of_the_encoder` | [stray-udp-sender](stray-udp-sender.md) |
 | N23 | No confidentiality | **Not a correctness bug**: SEC-14 and SEC-15. | None | [blocks-through-cdns](blocks-through-cdns.md) |
