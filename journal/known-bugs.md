@@ -124,7 +124,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | Lead | Two takeovers lost about 75 packets with intact feeds | **Not reproducible** in 118 activations. | None | [unconfirmed-leads](unconfirmed-leads.md) |
 | Lead | Blocked UDP at the splitter lost up to 512 packets | **Open**. One cause is fixed, but real processes still lost 505 under load. No expected failure. | `successor_sends_again_what_was_sealed_while_udp_was_blocked` | [resume-after-blocked-udp](resume-after-blocked-udp.md) |
 | Lead | Two forgers, perhaps alone in their teams, stayed for 15 s | **Not reproducible** with 252 forgers. | None | [unconfirmed-leads](unconfirmed-leads.md) |
-| Lead | One failover of 200,000 load viewers took 4.4 s, and 5 lost their sessions | **Open**, unconfirmed. No attempt, no expected failure. | None | None |
+| Lead | One failover of 200,000 load viewers took 4.4 s, and 5 lost their sessions | **Open**, confirmed on load viewers. No attempt, no expected failure: it needs 32 cores. | None | [failover-of-200000-viewers](failover-of-200000-viewers.md) |
 | `cache_only_failover_gap` | Cache viewers waited 3 s and lost packets in a pause | **Fixed** | `takeover_without_members_drops_no_media_of_cache_viewers` | [faulty-cache-responses](faulty-cache-responses.md) |
 | Lead | A stored corrupt body lost its block | **Fixed** | `viewer_gets_past_a_stored_corrupt_body` | [faulty-cache-responses](faulty-cache-responses.md) |
 | Lead | A 3.5 s failover for a tab without peers at a round trip of 600 ms | **Not reproducible**: at most 2.9 s in 8 runs. | None | [unconfirmed-leads](unconfirmed-leads.md) |
