@@ -100,7 +100,7 @@ A second model, which wrote none of these tests, read every removed or altered t
 |---|---|
 | TEST-2 | Narrowed. The files that break promise 4 have expected failures in `sim/tests.rs`, at a size and seed that shows it. Full teams and further seeds still exceed CI's time. With seed 2, one more scaled file failed a criterion: `saturated_splitter` had 99.5% error-free seconds. |
 | TEST-3 | Restored for two files at 10.6 Mb/s. `flash_join` must pass, and `partitioned_full_team` is an expected failure. At 12 Mb/s, 4 of the 41 files with 25 Mb/s fail only there, all with a partition or a flush. |
-| TEST-4 | Restored: the worst viewer of each scaled file must get 99%, except in `MARGINAL_FILES`. Those had under 99.8% on one of two seeds, so any change of timing can move them across the limit. |
+| TEST-4 | Restored: the worst viewer of each scaled file must get 99%, except in `MARGINAL_FILES`. Those had under 99.8% on one of two seeds, or have a partition that fails at another size, so any change of timing can move them across the limit. |
 | TEST-7 | Restored: viewers must play 7 s after the last fault of an outage schedule, if the run gets that far with a match and all hosts. Of seeds 1 to 400, only 200 failed. Its revoked host never returns, and a restore removes the record of its stop, so the [documented wait](../docs/store.md#catching-up) has no end. Such schedules now count as lacking a host. |
 | TEST-8 | Not restored. On 2 pinned cores, `fault_run.py --duration 30` passed 6 of 6 runs, in 60 s each. Side by side with both cases of `compound_faults.py`, 1 of 18 runs failed: both splitters were briefly active, and `check_epochs` saw the later epoch first. That is too often for CI. The first runs found [a rewind](woken-splitter-signs-its-backlog.md), which now has a deterministic test. Tests that need root are still skipped without it. |
 | TEST-10 | The first expectation is the expected failure `two_hops_reach_half_of_500_members_at_any_join_rate`. |
