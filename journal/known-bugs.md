@@ -111,14 +111,14 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | `independent/long_paths --seed 7001` | The satellite class gets 98.74% | **Narrowed**: the class gets 99.7%. **Open** for single viewers and longer paths. | XF: `every_viewer_gets_the_stream_with_400_ms_of_link_delay` | [long-paths](long-paths.md) |
 | `limits/long_flushed_stall --seed 7001` | 87% on time (MISS-4) | **Open**. The narrowest downlinks cannot carry it, but other viewers lose too. | XF: its file in `scaled_down_copy_of_every_scenario_passes` | [backlog-pacing](backlog-pacing.md) |
 | `independent/single_victim_unsolicited --seed 7001` | Three forgers stay | **Impossible to fix**: see SEC-2. | XF: its file in `scaled_down_copy_of_every_scenario_passes` | [forgery-of-a-number-never-issued](forgery-of-a-number-never-issued.md) |
-| `attacks/vdsl_starve_and_lie --seed 2 --set link_classes.4.nat=symmetric` | The worst viewer gets 89%; a regression since 110aa1e | **Narrowed** in smaller teams, but **worse** at full size: the class gets 96.3%, and 98.8% at c3e6ea7. **Open** also where nearly all open members are hostile. | `symmetric_nats_get_the_stream_when_most_open_members_withhold`; XF: `every_symmetric_nat_gets_the_stream_when_nearly_all_open_members_withhold` | [hostile-suppliers](hostile-suppliers.md) |
+| `attacks/vdsl_starve_and_lie --seed 2 --set link_classes.4.nat=symmetric` | The worst viewer gets 89%; a regression since 110aa1e | **Open**, and worse at full size: the class gets 96.3%, and 98.8% at c3e6ea7. The cause of the difference is not isolated. | XF: `every_symmetric_nat_gets_the_stream_under_a_request_flood_and_cross_traffic` | [hostile-suppliers](hostile-suppliers.md), [delivery-regressions](delivery-regressions.md) |
 | `match_night_mixed --seed 2 --set link_classes.5.uplink_kbps=256 --set link_classes.5.downlink_kbps=5000` | The worst viewer gets 88% | **Narrowed**: the worst viewer gets 92.6%. **Open** for phones that need the cache. | `phones_with_slow_uplinks_get_the_stream_under_a_request_flood`; XF: `mostly_phones` | [slow-uplinks](slow-uplinks.md) |
 | `independent/isolated_minority_full_team --seed 7001` | The worst viewer gets 90% | **Open**: narrowed to 94%. | XF: `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [hostile-suppliers](hostile-suppliers.md) |
-| `independent/partitioned_full_team --seed 7001` | The worst viewer gets 94% | **Open**, and worse: 84%, and 97.7% for a class. The cause is not isolated. | XF: `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [hostile-suppliers](hostile-suppliers.md) |
+| `independent/partitioned_full_team --seed 7001` | The worst viewer gets 94% | **Open**, and worse: 84%, and 97.7% for a class. The splitter drops refusals, and the repair failed other tests. | XF: `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [delivery-regressions](delivery-regressions.md) |
 | `independent/flushed_stall --seed 7001` | The worst viewer gets 96% | **Open**. An attempt failed. | XF: `flushed_stall_leaves_every_viewer_99_percent` | [backlog-pacing](backlog-pacing.md) |
 | `independent/isolated_minority --seed 7001` | The worst viewer gets 96% | **Open**: 99.4% on this seed, but 95% on seed 2. | XF: `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [hostile-suppliers](hostile-suppliers.md) |
 | `independent/only_attackers_reachable --seed 7001` | The worst viewer gets 98% | **Fixed**: 100%, on an intermediate build. | `symmetric_nats_get_the_stream_when_most_open_members_withhold` | [hostile-suppliers](hostile-suppliers.md) |
-| `saturated_splitter --seed 9402` | The worst viewer gets 89% | **Open**: the worst viewer gets 98.5%. No attempt, no expected failure. | None | [backlog-pacing](backlog-pacing.md) |
+| `saturated_splitter --seed 9402` | The worst viewer gets 89% | **Open**: the worst viewer gets 98.5%. | XF: `every_viewer_gets_the_stream_on_a_narrow_downlink` | [backlog-pacing](backlog-pacing.md), [delivery-regressions](delivery-regressions.md) |
 | **Leads at 2dee207** | | | | |
 | Lead | Two forgers left 5.2 and 6.7 s after admission, in a splitter's pause | **Not reproducible** as a broken promise: 89 forgers left within 2.1 s of their detection. | None | [unconfirmed-leads](unconfirmed-leads.md) |
 | Lead | Two takeovers lost about 75 packets with intact feeds | **Not reproducible** in 118 activations. | None | [unconfirmed-leads](unconfirmed-leads.md) |
@@ -211,25 +211,25 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | SEC-14 | Gateways read tickets and session keys | **Not a correctness bug**: the threat model states that trust. | None | [gateway-injected-a-picture](gateway-injected-a-picture.md) |
 | SEC-15 | No authentication on `--http`, no origin rate limit, unencrypted media | **Not a correctness bug**: no document promises these. | None | [blocks-through-cdns](blocks-through-cdns.md) |
 | **Missed promises** | | | | |
-| MISS-1 | Promise 4 fails with blocked UDP on a lossy link | **Open**: 98.8% to 98.9% on four of five fresh seeds before d6a9b2a. One of them was repeated since, and passes. No expected failure. | `viewer_without_udp_plays_on_a_lossy_link` covers the link alone | [tunnel-exceeded-message-budget](tunnel-exceeded-message-budget.md) |
+| MISS-1 | Promise 4 fails with blocked UDP on a lossy link | **Open**: 98.2% on seed 8101. No expected failure, because a small team did not show it. | `viewer_without_udp_plays_on_a_lossy_link` covers the link alone | [tunnel-exceeded-message-budget](tunnel-exceeded-message-budget.md), [delivery-regressions](delivery-regressions.md) |
 | MISS-2 | Promise 4 fails on a flooded downlink | **Impossible to fix**: the flood leaves less than the stream. | XF: `every_viewer_gets_the_stream_on_a_flooded_downlink` | [hostile-suppliers](hostile-suppliers.md) |
 | MISS-3 | Promise 4 fails after a flushed 5 s stall | **Open**. An attempt failed. | XF: `flushed_stall_leaves_every_viewer_99_percent` | [backlog-pacing](backlog-pacing.md) |
 | MISS-4 | Promise 4 fails after a flushed 8 s stall | **Open**. The narrowest downlinks cannot carry it, but other viewers lose too. | XF: its file in `scaled_down_copy_of_every_scenario_passes` | [backlog-pacing](backlog-pacing.md) |
-| MISS-5 | Promise 4 fails in small VDSL teams under request floods | **Open**. No attempt, no expected failure. | None | [searching-for-attacks](searching-for-attacks.md) |
-| MISS-6 | The worst viewer on a narrow downlink gets 92% | **Open** for the chunks around a failover. No attempt, no expected failure of its own. | None | [backlog-pacing](backlog-pacing.md) |
+| MISS-5 | Promise 4 fails in small VDSL teams under request floods | **Open** behind symmetric NATs. Without them, six seeds have 100%. | XF: `every_symmetric_nat_gets_the_stream_under_a_request_flood_and_cross_traffic` | [searching-for-attacks](searching-for-attacks.md), [delivery-regressions](delivery-regressions.md) |
+| MISS-6 | The worst viewer on a narrow downlink gets 92% | **Open** around a failover and in the first seconds of a newcomer. | XF: `every_viewer_gets_the_stream_on_a_narrow_downlink` | [backlog-pacing](backlog-pacing.md), [delivery-regressions](delivery-regressions.md) |
 | MISS-7 | Promise 4 failed with 30% of a full team cut off | **Open**: not improved. | XF: `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [hostile-suppliers](hostile-suppliers.md) |
 | MISS-8 | Five scenarios are marginal on promise 4 | **Open** for single viewers. Each class kept 99% in its last run. | XF: `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [hostile-suppliers](hostile-suppliers.md) |
-| MISS-9 | Weak uplinks or symmetric NATs without attackers | **Open**. No attempt, no expected failure. | None | [searching-for-attacks](searching-for-attacks.md) |
+| MISS-9 | Weak uplinks or symmetric NATs without attackers | **Not reproducible** in three reconstructions. | None | [searching-for-attacks](searching-for-attacks.md), [delivery-regressions](delivery-regressions.md) |
 | MISS-10 | Promises 2, 4 and 5 need 8 streams of uplink for each team | **Not a correctness bug**: a stated requirement of capacity. | None | [splitter-uplink](splitter-uplink.md) |
 | MISS-11 | Viewers wait for the standby feed's lag | **Impossible to fix**: a successor cannot send what it has not received. | XF: `standby_whose_feed_lags_by_5_s_resumes_within_3_s` | [unconfirmed-leads](unconfirmed-leads.md) |
 | MISS-12 | A move after the loss of a group skips 1.5 s | **Fixed** for a viewer that alone cannot reach its group. **Open** for the skip: no attempt. | `every_viewer_plays_under_random_faults_of_one_group`; XF: `loss_of_a_whole_group_costs_its_viewers_no_chunk` | [moving-between-groups](moving-between-groups.md), [unconfirmed-leads](unconfirmed-leads.md) |
-| MISS-13 | Failovers miss chunks | **Open**. No attempt, no expected failure. | None | [request-window](request-window.md) |
+| MISS-13 | Failovers miss chunks | **Open** on narrow downlinks, long paths and without UDP. | XF: `failover_misses_no_chunk_on_a_narrow_downlink` | [request-window](request-window.md), [delivery-regressions](delivery-regressions.md) |
 | MISS-14 | Expulsions in a takeover reached 4.8 s on satellite links | **Not a correctness bug**: within the 5 s. Not measured again. | None | [proofs-and-reports](proofs-and-reports.md) |
-| MISS-15 | A 12 Mb/s downlink missed chunks for 15 s after a takeover at 8 Mb/s | **Open**. No attempt, no expected failure. | None | [acknowledged-expulsions](acknowledged-expulsions.md) |
+| MISS-15 | A 12 Mb/s downlink missed chunks for 15 s after a takeover at 8 Mb/s | **Not reproducible** in a team of 50: the takeover misses 17 pairs. | None | [acknowledged-expulsions](acknowledged-expulsions.md), [delivery-regressions](delivery-regressions.md) |
 | MISS-16 | 200,000 relaying viewers are not shown | **Not a correctness bug**: a missing measurement. The failed run is HANG-2. | None | [many-teams-across-machines](many-teams-across-machines.md) |
 | MISS-17 | Skips at a kickoff, and at a join at 20 Mb/s | **Narrowed**. Kickoffs and long paths remain. | XF: `viewer_without_udp_on_a_long_path_joins_a_fast_stream_without_a_gap` | [joins-of-fast-streams](joins-of-fast-streams.md) |
 | MISS-18 | Missed targets for startup, CPU and memory | **Not a correctness bug**: speed targets. | None | [viewer-memory](viewer-memory.md) |
-| MISS-19 | Three relays are demoted without an attack | **Open**, unconfirmed. No attempt, no expected failure. | None | [attacks-on-our-own-design](attacks-on-our-own-design.md) |
+| MISS-19 | Three relays are demoted without an attack | **Not a correctness bug**: no chunk is missed, and without churn one relay is demoted. | None | [attacks-on-our-own-design](attacks-on-our-own-design.md), [delivery-regressions](delivery-regressions.md) |
 | **Weak tests** | | | | |
 | TEST-1 | Three scenario exemptions | **Fixed**: each now must fail. | `scaled_down_copy_of_every_scenario_passes` | [eased-tests](eased-tests.md) |
 | TEST-2 | Scenarios run small, on one seed | **Open** for full teams and further seeds, which exceed CI's time. The known failures have expected failures. | XF: `every_viewer_gets_the_stream_on_a_flooded_downlink`, and others in its file | [eased-tests](eased-tests.md) |

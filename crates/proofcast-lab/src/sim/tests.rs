@@ -299,6 +299,68 @@ fn every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth() {
     assert_every_viewer_is_on_time("independent/isolated_minority", &["seed=2"]);
 }
 
+/// MISS-5.
+#[test]
+#[should_panic(expected = "a viewer gets under 99%")]
+fn every_symmetric_nat_gets_the_stream_under_a_request_flood_and_cross_traffic() {
+    let overrides = [
+        "seed=1",
+        "duration_s=24",
+        "population.initial_honest_count=20",
+        "population.victim_count=2",
+        "attacker_groups.0.count=5",
+        "faults.0.duration_s=10",
+        "faults.0.fraction=0.6",
+        "link_classes.2.share=0.1",
+        "link_classes.4.share=0.25",
+        "link_classes.4.nat=symmetric",
+    ];
+    assert_every_viewer_is_on_time("attacks/vdsl_starve_and_lie_100", &overrides);
+}
+
+/// MISS-6.
+#[test]
+#[should_panic(expected = "a viewer gets under 99%")]
+fn every_viewer_gets_the_stream_on_a_narrow_downlink() {
+    for seed in 1..=3 {
+        let overrides = create_narrow_team_overrides(seed);
+        let overrides = Vec::from_iter(overrides.iter().map(String::as_str));
+        assert_every_viewer_is_on_time("saturated_splitter", &overrides);
+    }
+}
+
+/// MISS-13.
+#[test]
+#[should_panic(expected = "a failover misses chunks")]
+fn failover_misses_no_chunk_on_a_narrow_downlink() {
+    for seed in 1..=3 {
+        let mut overrides = create_narrow_team_overrides(seed);
+        overrides.push("population.churn_ratio_per_minute=0".into());
+        let plan = load_plan("saturated_splitter", &overrides);
+        let report = run_scenario(&plan, NonZeroUsize::MIN, |_| {});
+        let count = report.metrics[&Metric::FailoverMissedChunkCount];
+        assert!(count == 0.0, "a failover misses chunks: {count}");
+    }
+}
+
+/// Reduces `saturated_splitter` to 16 honest viewers, 70% of them on downlinks of 1.5 to 1.8 streams.
+fn create_narrow_team_overrides(seed: u64) -> Vec<String> {
+    let shares = [0.1, 0.1, 0.1, 0.35, 0.35].into_iter().enumerate();
+    let overrides = [
+        "duration_s=18",
+        "warmup_s=4",
+        "faults.0.at_s=8",
+        "attacker_groups=[]",
+        "population.initial_honest_count=16",
+        "population.victim_count=2",
+        "population.churn_ratio_per_minute=2",
+    ];
+    (shares.map(|(index, share)| format!("link_classes.{index}.share={share}")))
+        .chain(overrides.map(String::from))
+        .chain([format!("seed={seed}")])
+        .collect()
+}
+
 fn assert_every_viewer_is_on_time(name: &str, overrides: &[&str]) {
     let overrides = Vec::from_iter(overrides.iter().map(ToString::to_string));
     let report = run_scenario(&load_plan(name, &overrides), NonZeroUsize::MIN, |_| {});
