@@ -59,3 +59,23 @@ control messages, 63 million proofs, 88 million links, 3.0 million MPEG-TS input
 As a workspace of its own, the package was never compiled by CI, and checking it there would have built the dependencies a second time.
 It is now a member of the main workspace. Its targets need the `targets` feature, so `cargo test` links none and the existing
 `cargo clippy --all-features` checks all. Only `run.sh` enables the C++ build of libFuzzer.
+
+## The last run
+All 19 targets ran side by side for 150 s on 22 cores at 2f15818, with no crash, timeout or memory finding. **Most had no seeds**, because `write_seeds`
+panicked, so this run is shallow, above all for `member_messages` and `server_messages`. Only `proof`, `config_file`, `key_file`, `stream_link` and `ticket` had fixtures.
+
+| Target | Inputs | Edges | Target | Inputs | Edges |
+|---|---|---|---|---|---|
+| `cache_body` | 4,266,512 | 1,154 | `program_tables` | 1,189,931 | 944 |
+| `certificate` | 6,580,549 | 252 | `proof` | 16,617,667 | 491 |
+| `config_file` | 787,415 | 1,224 | `response_overlap` | 902,718 | 259 |
+| `control_message` | 3,013,635 | 3,161 | `rtp` | 2,472,775 | 646 |
+| `datagram` | 10,133,157 | 1,929 | `server_messages` | 83,075 | 7,178 |
+| `etcd_segment` | 31,180,777 | 88 | `spool_line` | 15,082,325 | 76 |
+| `input_url` | 2,320,792 | 226 | `stream_link` | 9,947,340 | 424 |
+| `key_file` | 665,349 | 378 | `ticket` | 16,107,131 | 567 |
+| `member_messages`, on 14 cores | 5,959 | 16,493 | `video_units` | 764,337 | 1,501 |
+| `mpeg_ts` | 574,446 | 802 | | | |
+
+**The panic** stopped `fuzz/run.sh` before its first target. `write_cache_seeds` built a `SealedBlock` without chunks, which `BlockObject::encode` reads.
+CI only type-checks the seed writer, so nothing noticed. It now seals a real block, and writes the seeds of all 19 targets.

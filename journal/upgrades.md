@@ -21,3 +21,4 @@ Viewers of the two older builds exit with "the splitter speaks protocol version 
 `etcd_v1_store_bumped_without_pardon.py` passes with both triggers: the schema stays at version 1, and a rollback to 1a85bcc starts.
 
 A first attempt with four sites at once on 2 busy cores failed in its setup, before any upgrade, because the unoptimized earlier builds were starved.
+All ten runs were repeated on an idle 32-core machine, with the same results.

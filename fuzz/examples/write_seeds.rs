@@ -86,12 +86,8 @@ fn write_fixture_seeds() -> io::Result<()> {
 fn write_cache_seeds(certificate: &EpochCertificate, manifest: &[u8]) -> io::Result<()> {
     let manifest = Manifest::parse(manifest.to_vec().into()).expect("the fixture is well-formed");
     let header = *manifest.header();
-    let block = SealedBlock {
-        header,
-        media: vec![0xff; manifest.length()].into(),
-        manifest: manifest.as_bytes().clone(),
-        chunks: Vec::new(),
-    };
+    let key = SecretKey::from_bytes(&[0xab; 32]);
+    let block = SealedBlock::seal(LINK.stream, &key, header, CLIP_PREFIX.into(), 0);
     let document = LiveDocument {
         extension: Default::default(),
         certificate: certificate.clone(),
@@ -112,7 +108,7 @@ fn write_cache_seeds(certificate: &EpochCertificate, manifest: &[u8]) -> io::Res
         [
             CachePath::Block(header.block).to_path(LINK.stream).into(),
             BlockObject::encode(certificate, &block, None),
-            document.sign(LINK.stream, &SecretKey::from_bytes(&[0xab; 32])),
+            document.sign(LINK.stream, &key),
         ],
     )
 }
