@@ -71,6 +71,16 @@ A second model, which wrote none of these tests, read every removed or altered t
 | `INTERMITTENT_NAMES` | Weaker | Three names left with their fixed bugs, and four new ones may pass or fail. Requiring a failure would make CI itself intermittent. |
 | The 15 deleted scripts of known bugs | As strict | Each has a fix and a regression test in [the table](known-bugs.md). |
 
+## After d202635
+
+That model also read the other developers' test changes before they were merged, so it missed any later edit. None was weaker. Nobody else has checked its own changes, under [What was restored](#what-was-restored).
+
+| Test | Verdict |
+|---|---|
+| `heavy_loss_of_media_and_pongs_is_reported_once_across_a_failover`: 16 s of loss in place of 8 s | As strict. The comparison with the true count is unchanged, and the longer loss only keeps enough errored seconds to compare. |
+| `short_uplink.rs` without the allowance of 6 s, and with seed 4 | Stricter. Seed 35 takes its place in the expected failure. |
+| `hostile_fifth_neither_fakes_nor_hides_a_congestion` | As strict. It keeps both cases with their limits, and adds two. |
+
 ## Older changes
 
 | Id | Verdict | Reason, or what restores it |
