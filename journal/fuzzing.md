@@ -79,3 +79,7 @@ panicked, so this run is shallow, above all for `member_messages` and `server_me
 
 **The panic** stopped `fuzz/run.sh` before its first target. `write_cache_seeds` built a `SealedBlock` without chunks, which `BlockObject::encode` reads.
 CI only type-checks the seed writer, so nothing noticed. It now seals a real block, and writes the seeds of all 19 targets.
+
+With seeds, each target then ran for 1 to 25 s on one core. One unmutated seed failed `member_messages` when it was sent to the splitter: viewer 2 stopped playing.
+The seed was wrong. It was the recorded accusation of a forgery that viewer 2 had signed, and the keys are deterministic, so it is valid in the target too.
+Now only the target's attacker forges in the recording, and 47 inputs pass. The cost: no seed is an accusation datagram. **A long run with seeds is still to be done.**

@@ -168,8 +168,10 @@ fn record_broadcast() -> Network {
     let forgery = network.create_burst(0, ContentKind::Chunk, number, b"forged");
     network.send_to_viewer(0, 1, &forgery);
     let unissued_number = ChunkNumber(number.0 + (1 << 20));
-    let forgery = network.create_burst(2, ContentKind::Chunk, unissued_number, b"forged");
-    network.send_to_viewer(2, 1, &forgery);
+    // Only viewer 0, the attacker of `member_messages`, forges. The keys are deterministic, so
+    // another viewer's forgery in a seed would get that viewer banned in the target.
+    let forgery = network.create_burst(0, ContentKind::Chunk, unissued_number, b"forged");
+    network.send_to_viewer(0, 1, &forgery);
     network.run_for(500);
     network.active_index = 1;
     network.run_for(1_500);
