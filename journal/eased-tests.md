@@ -15,7 +15,6 @@ It ran the partition seeds below on that commit's binary, and no other test. No 
 | `larger_lineage_wins_although_it_is_between_two_rounds_of_pings` (1983dbc) | It failed with its fix, and became a unit test that sets `follower_count` itself. That test does not show that shards count followers between two pings. | Restore it, with the viewers added after the 5 s wait of a start. |
 | `every_viewer_plays_under_random_faults_of_one_group` (67fc5a3) | A dead feed has 13 s to recover, where it had 10 s. That is the cost of [another fix](drain-lost-on-restart.md). | Use `RECOVERY_TIMEOUT_MS` for every fault, with a dead feed as an expected failure. |
 | `caller_refuses_a_listener_that_confirms_no_key`, `caller_refuses_a_listener_that_only_echoes_its_key` (79c455c) | Removed because they passed without the fix. Their replacement covers only a version 4 listener. | Restored. |
-| `tests/known_bugs/run.py` | The three scripts in `INTERMITTENT_NAMES` may pass or fail. Any other script that passes gets a second run. | Give the three a deterministic trigger, or require a failure in one of several runs. |
 
 The lagging-feed limits apply to 33 of seeds 1 to 800, none of which CI runs. 13 of them fail the original limits:
 
@@ -57,7 +56,7 @@ A second model, which wrote none of these tests, read every removed or altered t
 | Test | Verdict | Reason, and what was done |
 |---|---|---|
 | `short_uplink.rs`: served viewers may lose packets until a short queue is noticed | Weaker, and paired | `first_congestion_of_a_link_with_a_short_queue_costs_no_chunk` is its expected failure. |
-| `short_uplink.rs`: 6 s after a takeover, where promise 5 allows 3 s | Weaker | Seed 5 was its expected failure, and passes without the allowance since b3d555a. That left only an intermittent script. [The bug's file](served-in-full-or-refused.md) has its present state. |
+| `short_uplink.rs`: 6 s after a takeover, where promise 5 allows 3 s | Weaker | Seed 5 was its expected failure, and passes without the allowance since b3d555a. That left only an intermittent script. [The bug's file](served-in-full-or-refused.md) has its present state. It has since been removed. |
 | `short_uplink.rs`: seed 4 left the passing seeds (b3d555a) | Weaker, and paired | It was a regression, and became an expected failure with the stricter limit. |
 | The cache member's 5.5 s | Weaker, and paired | Both tests came in 2bff104, and the one with 4 s is the expected failure. |
 | The exemption of `limits/mostly_phones` | As strict | The file is new, and must fail. Every other metric is still required of it. |
@@ -68,7 +67,7 @@ A second model, which wrote none of these tests, read every removed or altered t
 | `origin_that_regroups_its_audio_has_exact_video_and_an_error_under_one_audio_packet` (4a64f56) | Removed with its fix | The fix was reverted, and an expected failure took the test's place. |
 | `version_1_client_certificate_is_named_in_the_error` (d663be0) | As strict | Such a certificate is now accepted, which a test with a real etcd checks. |
 | `holder_tests.rs`, `match_schedules.rs`, `restore.rs`, `session/tests.rs`, `schedule_tests.rs`, `srt_passphrase.rs`, `pages.test.js` | Stricter | They gained cases or assertions, or lost an exemption. |
-| `INTERMITTENT_NAMES` | Weaker | Three names left with their fixed bugs, and four new ones may pass or fail. Requiring a failure would make CI itself intermittent. |
+| `INTERMITTENT_NAMES` | Weaker | Three names left with their fixed bugs, and four new ones may pass or fail. Requiring a failure would make CI itself intermittent. It has since been removed. |
 | The 15 deleted scripts of known bugs | As strict | Each has a fix and a regression test in [the table](known-bugs.md). |
 
 ## After d202635

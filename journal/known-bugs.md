@@ -122,7 +122,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | **Leads at 2dee207** | | | | |
 | Lead | Two forgers left 5.2 and 6.7 s after admission, in a splitter's pause | **Not reproducible** as a broken promise: 89 forgers left within 2.1 s of their detection. | None | [unconfirmed-leads](unconfirmed-leads.md) |
 | Lead | Two takeovers lost about 75 packets with intact feeds | **Not reproducible** in 118 activations. | None | [unconfirmed-leads](unconfirmed-leads.md) |
-| Lead | Blocked UDP at the splitter lost up to 512 packets | **Open**. One cause is fixed, but real processes still lost 505 under load. No expected failure. | `successor_sends_again_what_was_sealed_while_udp_was_blocked` | [resume-after-blocked-udp](resume-after-blocked-udp.md) |
+| Lead | Blocked UDP at the splitter lost up to 512 packets | **Open**. One cause is fixed, but real processes still lost 505 under load. It does not reproduce in virtual time, so it has no expected failure. | `successor_sends_again_what_was_sealed_while_udp_was_blocked`, `blocked_udp_at_the_active_splitter_costs_no_chunk` | [resume-after-blocked-udp](resume-after-blocked-udp.md) |
 | Lead | Two forgers, perhaps alone in their teams, stayed for 15 s | **Not reproducible** with 252 forgers. | None | [unconfirmed-leads](unconfirmed-leads.md) |
 | Lead | One failover of 200,000 load viewers took 4.4 s, and 5 lost their sessions | **Open**, confirmed on load viewers. No attempt, no expected failure: it needs 32 cores. | None | [failover-of-200000-viewers](failover-of-200000-viewers.md) |
 | `cache_only_failover_gap` | Cache viewers waited 3 s and lost packets in a pause | **Fixed** | `takeover_without_members_drops_no_media_of_cache_viewers` | [faulty-cache-responses](faulty-cache-responses.md) |
@@ -183,7 +183,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | WRONG-21 | Documents disagreed on block keys and on bans at an address | **Fixed** in docs/cache.md and docs/monitoring.md. The code was right. | `forger_behind_a_carrier_nat_keeps_only_its_own_address_from_relaying_and_nobody_from_watching` | [receive-only-members](receive-only-members.md) |
 | **Crashes and hangs** | | | | |
 | HANG-1 | Once, a feed did not resume after its encoder's pause | **Not reproducible** in 177 runs of its test. The cause of the one failure is unknown. | `ban_survives_a_crash_before_the_report_is_read` | [system-tests](system-tests.md), [unconfirmed-leads](unconfirmed-leads.md) |
-| HANG-2 | A host link below `uplink_kbps` fails its group | **Fixed**. **Open** for the first congestion of a link with a short queue, for a policer or a takeover in a full team, and for three false alarms. | `viewers_are_served_in_full_or_refused_on_a_link_below_the_configured_uplink`; XF: `first_congestion_of_a_link_with_a_short_queue_costs_no_chunk` | [narrow-host-link](narrow-host-link.md) |
+| HANG-2 | A host link below `uplink_kbps` fails its group | **Fixed**. **Open** for the first congestion of a link with a short queue, for a policer or a takeover in a full team, and for a false alarm beside one distant healthy viewer. | `viewers_are_served_in_full_or_refused_on_a_link_below_the_configured_uplink`, `slow_downlinks_cost_a_healthy_viewer_nothing`, `random_loss_on_all_downlinks_refuses_nobody`; XF: `first_congestion_of_a_link_with_a_short_queue_costs_no_chunk`, XF: `slow_downlinks_beside_one_distant_viewer_refuse_nobody` | [narrow-host-link](narrow-host-link.md) |
 | HANG-3 | Collapse under CPU starvation | **Not a correctness bug**: it recurs when a process gets under 4% of a core, which is a lack of capacity. The rewinds are WRONG-5. | None | [unconfirmed-leads](unconfirmed-leads.md) |
 | HANG-4 | The coordinator stalled at 4,000 joins a second | **Open**. No attempt, no expected failure. The symptom went without a known cause. | None | [shards](shards.md) |
 | HANG-5 | Splitter memory grew under overload | **Not reproducible** as growth without a bound: it levels off near 50 MiB in starved runs of up to 5 minutes. | None | [splitter-memory](splitter-memory.md), [unconfirmed-leads](unconfirmed-leads.md) |
@@ -347,10 +347,11 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | `heal_stalls_minority_site` | A heal stalls the smaller site | **Fixed** | `viewers_move_to_the_splitter_that_has_the_feed` | [heal-stalls-minority-site](heal-stalls-minority-site.md) |
 | `minority_successor_keeps_viewers` | A successor without a feed keeps its viewers | **Fixed** | `viewers_move_to_the_splitter_that_has_the_feed` | [feedless-splitter-keeps-viewers](feedless-splitter-keeps-viewers.md) |
 | `renewed_standby_never_replaces_expired`, `renewal_after_expiry_splits_group` | A renewed standby admits nobody beside an expired splitter | **Fixed** for new viewers. The expired splitter keeps its own until it stops. | `host_of_the_group_without_a_link_is_awaited_until_the_store_has_its_bans` | [renewal-after-expiry](renewal-after-expiry.md) |
-| Partition seed 491 | A viewer stalls for 4.2 s, 7 s after a heal | **Open**: a regression whose cause is unknown. | XF: `every_viewer_plays_7_s_after_the_isolation_of_most_viewers` | [narrow-host-link](narrow-host-link.md) |
+| Partition seed 491 | A viewer stalls for 4.2 s, 7 s after a heal | **Open**, as is seed 81274: viewers with blocked UDP keep stalled media connections. | XF: `every_viewer_plays_7_s_after_the_isolation_of_most_viewers` | [stale-media-connections](stale-media-connections.md) |
+| `new_address_stops_viewer_without_udp` | A viewer without UDP played nothing after a change of address | **Fixed** for `--no-peers`. **Open** where UDP is blocked. | `viewer_without_udp_plays_again_after_its_address_changes` | [stale-media-connections](stale-media-connections.md) |
 | Feed partition seeds 49, 105 | Viewers leave a successor without a feed after up to 3.9 s | **Open** | XF: `every_viewer_leaves_a_successor_without_a_feed_within_3_s` | [feedless-splitter-keeps-viewers](feedless-splitter-keeps-viewers.md) |
 | `stepped_down_splitter_activates_again` | A splitter became active again when its feed returned | **Fixed** | `viewers_move_to_the_splitter_that_has_the_feed` | [feedless-splitter-keeps-viewers](feedless-splitter-keeps-viewers.md) |
-| `takeover_on_short_uplink_skips_media` | A takeover beside refused viewers costs the served ones media | **Open**. Its script may also pass. | XF: `takeover_on_short_uplink_skips_media` | [served-in-full-or-refused](served-in-full-or-refused.md) |
+| `takeover_on_short_uplink_skips_media` | A takeover beside refused viewers costs the served ones media | **Narrowed**: 2 of 100 seeds and 1 of 7 runs still lose part of a second. | `takeover_beside_refused_viewers_costs_the_served_ones_nothing`; XF: `takeover_on_a_nearly_full_uplink_costs_the_served_ones_nothing` | [served-in-full-or-refused](served-in-full-or-refused.md) |
 | Keys | `publish-revocation` missed a splitter while the directory was empty | **Fixed** | `key_that_another_stream_uses_is_revoked_only_after_its_splitter_has_stopped` | [revocation-with-an-empty-directory](revocation-with-an-empty-directory.md) |
 | `churn_blocks_takeover` | No takeover while other viewers join an unreachable splitter | **Fixed**, unless only its replies are lost. | `stranded_majority_counts_while_other_viewers_connect` | [churn-blocks-takeover](churn-blocks-takeover.md) |
 | `padded_pongs_black_out_team` | Pings filled the uplink | **Fixed** | `pings_of_a_fifth_of_the_members_delay_no_other_member` | [ping-floods](ping-floods.md) |
@@ -383,7 +384,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | Cache | A new cache viewer waits up to 10 s for another encoder | **Open**. No attempt, no expected failure. | None | [separate-encoder-freezes-new-viewer](separate-encoder-freezes-new-viewer.md) |
 | Cache | A ticketed tab cannot follow a takeover without a gateway | **Open**: only a splitter has the next epoch's block keys. Argued, not attempted. | XF: `ticketed_tab_misses_takeover_without_gateways` | [ticketed-tab-without-gateways](ticketed-tab-without-gateways.md) |
 | Clocks | After a suspension, a cache viewer or a standby's feed report keeps a wrong offset | **Open**, unconfirmed. No attempt, no expected failure. | None | [suspended-splitter-clock](suspended-splitter-clock.md) |
-| MTU | One member with a smaller MTU loses its turns and repairs | **Open**. No attempt, no expected failure. | None | [smaller-mtu-stops-video](smaller-mtu-stops-video.md) |
+| MTU | One member with a smaller MTU loses its turns and repairs | **Open**. No attempt. | XF: `only_member_whose_mtu_has_fallen_keeps_its_turns` | [smaller-mtu-stops-video](smaller-mtu-stops-video.md) |
 | RTP | A short change of address loses media if its first datagram is lost; a foreign sender can fill a gap | **Fixed**, except for a foreign sender with the timestamps of the gap too: that is **impossible to fix**. | `change_of_address_loses_only_the_datagrams_that_never_arrive`, XF: `second_sender_with_the_same_timestamps_fills_no_gap` | [rtp-senders-with-one-ssrc](rtp-senders-with-one-ssrc.md) |
 | UDP | A duplicate that equals legal data passes | **Impossible to fix**: nothing tells it from a legal one. | XF: `duplicate_of_a_datagram_with_one_packet_is_removed` | [udp-duplicates](udp-duplicates.md) |
 | HTTP | An origin that regroups its audio frames repeats them | **Open**. An attempt muted the audio, and was reverted. | XF: `origin_that_regroups_its_audio_repeats_no_video_frame` | [http-restarted-timestamps](http-restarted-timestamps.md) |

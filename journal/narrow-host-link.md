@@ -42,12 +42,36 @@ trial would have served it in part.
   at what the established reservations need, while at most a third of the members have UDP. It failed: reservations that had begun on an overloaded
   link kept it overloaded, and in seeds 3 and 5 no viewer without UDP was served in full. It was undone.
 
+## The false alarms
+The scripts were `slow_viewers_lower_splitter_rate`, `random_loss_refuses_served_viewers` and `short_outage_refuses_served_viewers`.
+
+**Invariant:** a splitter whose own link is not congested refuses no healthy viewer, whatever the other paths do.
+
+| Cause | Fix |
+|---|---|
+| Two thirds of the members outvoted a healthy one | Every probe passes the splitter's queue, so the shortest round trip bounds it. A member that disproves a common delay bounds the delay and the loss for 10 s. A liar can shorten its round trip only by guessing a probe, and one wrong guess disqualifies it. More than a fifth of the members disprove by their claims alone. |
+| A connection releases stalled probes at once, which looked like a draining queue and like three lossy windows | Such a batch has the delay from before it, and discards the member's windows. For 5 s its windows last 600 ms. |
+| A limit at the earlier traffic ended a reservation | A first cut ends no established reservation until a queue confirms it, or for 10 s |
+| A sample with less loss by chance made a cut permanent | A series of cuts is undone if its first loss returns without a queue, or if most connections keep stalling |
+
+Failed attempts:
+- The delay that four fifths reach. Members that had joined a standing queue then hid it (seeds 1 and 3 on a narrow link). The same members failed as
+  witnesses (seeds 6 and 32), so a claim counts against a delay only from a member that was sampled while the link was idle.
+- Long windows for every connection. A real congestion was noticed after 3 s.
+
+The tests are `slow_downlinks_cost_a_healthy_viewer_nothing` and `random_loss_on_all_downlinks_refuses_nobody`, which failed on 6 of 6 and 3 of 4 seeds
+before, and pass on 98 and 100 of 100. `short_outages_of_all_downlinks_refuse_nobody` passed before too, so the check for outages of 600 ms had already covered
+that case. On a narrow link the same 5 of 100 seeds fail before and after (49, 54, 70, 76 and 91); their causes were not traced.
+
+The cost: if a link's capacity really falls, its established viewers are served in part until the limit is confirmed.
+`heavy_loss_of_media_and_pongs_is_reported_once_across_a_failover` needs 8 errored seconds for each viewer, and got fewer once the loss no longer cut the rate.
+Its loss now lasts 8 s longer.
+
 ## What is left
-- Those three false alarms are regressions of this fix, which stays because the old bug failed a whole group. Their scripts are
-  `short_outage_refuses_served_viewers`, `random_loss_refuses_served_viewers` and `slow_viewers_lower_splitter_rate`. A floor that lasts only
-  for the first seconds of a congestion is untried.
-- `lab faults --kind partition` seed 491 stalls for 4.2 s after a heal. It passed before this change and those to the viewer's connections, and the
-  cause is unknown. It has no test.
+- A healthy viewer on a long path, whose round trip exceeds the others' queues, disproves nothing if it is at most a fifth of the members: a liar would
+  send the same. Seeds 46 and 94 of 100 refuse a viewer for that reason. The expected failure is `slow_downlinks_beside_one_distant_viewer_refuse_nobody`.
+- If two thirds of the members do have queues of their own, a liar with the shortest round trip can hide a congestion that already stands.
+- `hang_2_narrow_host_link` with a queue of 27 ms instead of 270 collapsed in 1 of 4 runs, and in 1 of 2 before the false alarms were fixed.
 - `match_night` for 40 s with the default `uplink_kbps` is error-free on a link of 25 Mb/s. On one of 12 Mb/s it has 94.1% error-free seconds, and
   100% if that rate is configured. Nearly all of the loss follows the takeover, and the run ends before a recovery. The likely cause is that the
   successor's first probes already meet a full queue. It has no test in CI:

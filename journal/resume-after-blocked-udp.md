@@ -12,3 +12,4 @@ Found by a model tester with `random_fault_run.py`. With UDP blocked at the acti
 
 **Left.** With few viewers this takeover takes 2 to 3 s, so the oldest blocks pass their play deadline. Viewers count them.
 On other seeds, at a load average of 90 on 32 cores, they still lost up to 505 packets, so the gain on real processes is not shown.
+It does not reproduce in virtual time: `blocked_udp_at_the_active_splitter_costs_no_chunk` passes with 1 and 8 viewers, and with either feed 0.8 s behind.

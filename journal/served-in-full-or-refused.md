@@ -37,6 +37,17 @@ with UDP, waves of 8 to 16 without, takeovers) found the next five, and reading 
 Two documented rules outrank invariant 2. A viewer without UDP displaces one that has UDP, and the first viewer of an address prefix displaces
 the second of another. A successor does not know who was served, and picks the oldest members.
 
+## A takeover beside refused viewers
+A model tester found it with `takeover_on_short_uplink_skips_media`: the served viewers skipped 1.5 to 3.7 s. The successor's budget started empty, so they
+competed with every refused viewer just when they had to catch up.
+
+The successor now ranks the members without UDP as its predecessor did. As many as fit get an established reservation with their first request. That count
+uses the feed's mean rate, with its manifests, because the backlog inflates the peak. `takeover_beside_refused_viewers_costs_the_served_ones_nothing` failed on
+3 of 3 seeds before, and passes on 98 of 100. The other schedules no longer excuse losses from 3 to 6 s after a takeover.
+
+It is narrowed, not gone. The script passed 6 of 7 runs on a loaded machine, and once skipped 0.5 s. The expected failure is
+`takeover_on_a_nearly_full_uplink_costs_the_served_ones_nothing`. A standby that started after the members joined knows only the order of their slots.
+
 ## Liars (SEC-11)
 A liar could take 2.6 streams while it was charged one, and an older member could take a served viewer's share. Neither works now.
 `attacks/fallback_drain` (seeds 1 and 2) and `office_fallback_squat` (its own seed, full size) give every honest viewer every chunk on time.
@@ -48,14 +59,13 @@ A rule that gives its share to a later viewer gives an honest viewer's share to 
 ## What is left
 Before the viewer's requests were limited, all of the fresh seeds 8 to 39 passed on a narrow link and 24 on a configured uplink (`PROOFCAST_SEEDS=8..40`). In six, a newcomer is neither served
 nor told so 6 s after a takeover. In the two that were traced, the successor had admitted one viewer too many and dropped it again.
-Seed 4 has shown this since, and moved from the passing test to the expected failure `every_viewer_is_served_or_refused_6_s_after_a_takeover`.
+Seed 35 is the expected failure `every_viewer_is_served_or_refused_6_s_after_a_takeover`. In seed 47 the refusal came 6.6 s after the takeover.
 In seeds 31 and 37, at 300 and 200 kb/s, served viewers lost 5% to 15% of 22 s to a wave of 13 or 15 joins. The cause was not traced.
 They no longer do, which `wave_of_joins_at_a_low_bitrate_costs_served_viewers_nothing` checks.
 
 ## Cost
 Each team keeps 2.9 streams for its turns, at most 40% of its uplink, even while it needs less. A team of one or two therefore serves about two
-fewer viewers without UDP than would fit. After a takeover on a full uplink, those viewers can lose chunks for 6 s, because 15% of it is all that they can catch up with.
-The schedules allow that. Seed 5 showed it until the viewer's requests changed, and a model tester saw 1.5 to 3.7 s skipped on real processes. It has no expected failure.
+fewer viewers without UDP than would fit.
 
 ## Tests
 `viewers_are_served_in_full_or_refused_on_a_configured_uplink`, `full_queue_sends_only_what_is_still_in_time` and

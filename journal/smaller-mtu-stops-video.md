@@ -15,3 +15,4 @@
 **Cost.** A viewer that only a cache feeds sends a padded ping every 32 blocks.
 
 **Left.** If only one member's path to the splitter shrinks, its teammates' chunks hide that. It plays, but loses its turns and the splitter's repairs.
+The expected failure is `only_member_whose_mtu_has_fallen_keeps_its_turns`. No fix was attempted.

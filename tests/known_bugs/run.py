@@ -25,14 +25,6 @@ TIMEOUT_S = 240
 # The scripts mostly wait.
 JOBS_PER_CORE = 2
 
-# Their triggers depend on timing or on a hash, so they pass now and then.
-INTERMITTENT_NAMES = {
-    "random_loss_refuses_served_viewers",
-    "short_outage_refuses_served_viewers",
-    "slow_viewers_lower_splitter_rate",
-    "takeover_on_short_uplink_skips_media",
-}
-
 # The PID namespace ends every process of a script with it.
 ISOLATION_COMMAND = [
     *["unshare", "--net", "--pid", "--mount-proc", "--kill-child"],
@@ -55,7 +47,7 @@ def run_script(path):
             capture_output=True,
             errors="replace",
         )
-    is_expected = result.returncode == 1 or (result.returncode == 0 and path.stem in INTERMITTENT_NAMES)
+    is_expected = result.returncode == 1
     outcome = {0: "passed", 1: "expected failure"}.get(result.returncode, "setup error")
     details = "".join(result.stdout.splitlines()[-1:]) if is_expected else result.stdout + result.stderr
     print(f"{path.stem}: {outcome} in {time.monotonic() - started_at:.0f} s: {details}", flush=True)

@@ -30,9 +30,11 @@ const RANK_BACKLOG_RANGE: Duration = millis(200);
 /// A reservation starts only if it fits the stream's peak rate, which is forgotten with this time constant.
 const PEAK_DECAY_SECONDS: f64 = 10.0;
 
-/// An older member may take a reservation that is younger than this. After a takeover, the members
-/// that were served therefore win again, whoever asks first.
+/// An older member may take a reservation that is younger than this.
 const PROBATION_PERIOD: Duration = millis(3_000);
+
+/// For this long after a successor's first block, the members that were probably served get their reservations back.
+const RESTORATION_PERIOD: Duration = millis(4_000);
 
 /// A refused member without UDP stays refused, however little it requests, until it is silent for this long.
 const WAIT_TIMEOUT: Duration = millis(20_000);
@@ -70,8 +72,12 @@ pub struct FallbackBudget {
     /// It decays like `stream_demand`.
     block_count: f64,
     max_light_demand: f64,
+    /// The same as `stream_demand`, from the feed's mean rate. The backlog of a takeover does not inflate it.
+    mean_stream_demand: f64,
     turn_headroom: f64,
+    is_rate_unconfirmed: bool,
     reservation_count: usize,
+    takeover: Option<Takeover>,
     updated_at: Time,
     granted_chunk_count: u64,
     refused_chunk_count: u64,
@@ -87,6 +93,17 @@ pub struct Requester {
     pub entered_team_at: Time,
 }
 
+/// A successor does not know whom its predecessor served, but ranks the members as that did.
+#[derive(Default)]
+struct Takeover {
+    /// Of the members without UDP whose reservations have not been restored.
+    ranks: BTreeMap<SessionId, usize>,
+    /// How many reservations fit, as of the last block.
+    max_reservation_count: usize,
+    /// `None` until the first block.
+    expires_at: Option<Time>,
+}
+
 struct Demand {
     requester: Requester,
     /// The decaying count of requested contents, served or not.
@@ -96,6 +113,8 @@ struct Demand {
     /// Whether its last request was denied. A member without UDP may then pause before it has a heavy demand.
     is_starved: bool,
     reservation: Option<Reservation>,
+    /// Until then it counts as heavy, because a restored reservation precedes the demand.
+    heavy_until: Time,
 }
 
 #[derive(Clone, Copy)]
@@ -127,8 +146,11 @@ impl FallbackBudget {
             peak_stream_demand: 0.0,
             block_count: 0.0,
             max_light_demand: MAX_LIGHT_DEMAND,
+            mean_stream_demand: 0.0,
             turn_headroom: 0.0,
+            is_rate_unconfirmed: false,
             reservation_count: 0,
+            takeover: None,
             updated_at: now,
             granted_chunk_count: 0,
             refused_chunk_count: 0,
@@ -182,10 +204,50 @@ impl FallbackBudget {
 
     /// `stream_kbps` is known from the first block after a takeover. No new reservation may take
     /// `headroom_kbps`, because the turns may come to need it.
-    pub fn set_load(&mut self, stream_kbps: f64, headroom_kbps: u32) {
+    pub fn set_load(&mut self, stream_kbps: f64, block_interval: Duration, headroom_kbps: u32) {
         let chunk_demand = stream_kbps * 125.0 / CHUNK_SIZE as f64 * DEMAND_DECAY_SECONDS;
-        self.peak_stream_demand = self.peak_stream_demand.max(chunk_demand);
+        let manifest_demand = DEMAND_DECAY_SECONDS / block_interval.as_secs_f64();
+        self.mean_stream_demand = chunk_demand + manifest_demand;
+        self.peak_stream_demand = self.peak_stream_demand.max(self.mean_stream_demand);
         self.turn_headroom = convert_to_chunk_rate(headroom_kbps) * DEMAND_DECAY_SECONDS;
+    }
+
+    /// While `is_unconfirmed`, a lower rate starts no reservation but ends no established one.
+    pub fn set_rate_unconfirmed(&mut self, is_unconfirmed: bool) {
+        self.is_rate_unconfirmed = is_unconfirmed;
+    }
+
+    /// Records that this process has taken over `members`.
+    pub fn record_takeover(&mut self, mut members: Vec<Requester>) {
+        members.retain(|member| !member.has_udp);
+        members.sort_by_key(|member| member.entered_team_at);
+        let ranked = rank_by_prefix_and_team(members, |member| *member, |_| false);
+        self.takeover = Some(Takeover {
+            ranks: ranked.map(|member| member.session).zip(0..).collect(),
+            ..Takeover::default()
+        });
+    }
+
+    /// Gives `requester` an established reservation if it probably had one before a takeover. Otherwise it would
+    /// compete with all refused members, just when it has to catch up.
+    pub fn restore_reservation(&mut self, now: Time, requester: Requester) {
+        let Some(takeover) = &mut self.takeover else {
+            return;
+        };
+        let Some(&rank) = (takeover.ranks.get(&requester.session))
+            .filter(|rank| **rank < takeover.max_reservation_count)
+        else {
+            return;
+        };
+        takeover.ranks.remove(&requester.session);
+        let demand = (self.demands.entry(requester.session)).or_insert(Demand::new(now, requester));
+        (demand.is_refused, demand.heavy_until) = (false, now + PROBATION_PERIOD);
+        demand.reservation = Some(Reservation {
+            started_at: now - PROBATION_PERIOD,
+            rank,
+            credit: self.peak_stream_demand + self.max_light_demand,
+        });
+        self.reservation_count = self.reservation_count.max(rank + 1);
     }
 
     pub fn remove_member(&mut self, session: SessionId) {
@@ -226,7 +288,7 @@ impl FallbackBudget {
             let is_waiting = (demand.is_refused || demand.is_starved)
                 && !demand.requester.has_udp
                 && now - demand.requested_at < WAIT_TIMEOUT;
-            if is_waiting || demand.amount > max_light_demand {
+            if is_waiting || now < demand.heavy_until || demand.amount > max_light_demand {
                 heavy.push(demand);
             } else {
                 (demand.is_refused, demand.reservation) = (false, None);
@@ -243,26 +305,25 @@ impl FallbackBudget {
                 requester.entered_team_at,
             )
         });
-        let mut heavy = number_by_group(heavy, |demand| {
-            (demand.requester.prefix).ok_or(demand.requester.session)
-        });
-        heavy.sort_by_key(|(prefix_round, demand)| (demand.requester.has_udp, *prefix_round));
-        let mut heavy = number_by_group(heavy, |(_, demand)| demand.requester.team_index);
-        heavy.sort_by_key(|(team_round, (prefix_round, demand))| {
-            (
-                demand.requester.has_udp,
-                *prefix_round,
-                is_newcomer(demand),
-                *team_round,
-            )
-        });
+        let heavy = rank_by_prefix_and_team(
+            heavy,
+            |demand| demand.requester,
+            |demand| is_newcomer(demand),
+        );
 
         let capacity = chunks_per_second * DEMAND_DECAY_SECONDS;
         let [heavy_capacity, admission_capacity] = [capacity, capacity - self.turn_headroom]
             .map(|capacity| (capacity * HEAVY_DEMAND_SHARE).max(capacity - self.stream_demand));
         let retention_capacity = heavy_capacity.max(capacity * RETENTION_SHARE);
+        if let Some(takeover) = &mut self.takeover {
+            takeover.max_reservation_count =
+                (admission_capacity / self.mean_stream_demand) as usize;
+            if now >= *takeover.expires_at.get_or_insert(now + RESTORATION_PERIOD) {
+                self.takeover = None;
+            }
+        }
         let (mut partial_amount, mut reservation_count) = (0.0, 0);
-        for (_, (_, demand)) in heavy {
+        for demand in heavy {
             let (is_reserved, count) = (demand.reservation.is_some(), reservation_count as f64);
             let min_ratio = WHOLE_DEMAND_RATIOS[usize::from(is_reserved)];
             let is_whole = !demand.requester.has_udp || demand.amount >= whole_amount * min_ratio;
@@ -270,6 +331,7 @@ impl FallbackBudget {
             // A reservation starts within tighter limits than it ends in, so that it does not come and go.
             let fits = match (is_whole, is_reserved) {
                 (false, _) => used_amount + demand.amount <= heavy_capacity,
+                (true, true) if self.is_rate_unconfirmed && !is_newcomer(demand) => true,
                 (true, true) => used_amount + whole_amount <= retention_capacity,
                 (true, false) => {
                     partial_amount + (count + 1.0) * self.peak_stream_demand * decay
@@ -310,14 +372,7 @@ impl FallbackBudget {
         backlog: Duration,
     ) -> bool {
         let (amount, flood_demand) = (content_count as f64, self.get_flood_demand());
-        let demand = (self.demands.entry(requester.session)).or_insert(Demand {
-            requester,
-            amount: 0.0,
-            requested_at: now,
-            is_refused: false,
-            is_starved: false,
-            reservation: None,
-        });
+        let demand = (self.demands.entry(requester.session)).or_insert(Demand::new(now, requester));
         (demand.requester, demand.requested_at) = (requester, now);
         demand.amount += amount;
         let is_within_reservation =
@@ -372,10 +427,45 @@ fn convert_to_chunk_rate(rate_kbps: u32) -> f64 {
 }
 
 impl Demand {
+    fn new(now: Time, requester: Requester) -> Self {
+        Self {
+            requester,
+            amount: 0.0,
+            requested_at: now,
+            is_refused: false,
+            is_starved: false,
+            reservation: None,
+            heavy_until: Time::MIN,
+        }
+    }
+
     fn is_established(&self, now: Time) -> bool {
         (self.reservation)
             .is_some_and(|reservation| now - reservation.started_at >= PROBATION_PERIOD)
     }
+}
+
+/// Yields the first of `items` in each prefix before the second in any, and within that the teams in turn.
+fn rank_by_prefix_and_team<Item>(
+    items: Vec<Item>,
+    get_requester: impl Fn(&Item) -> Requester,
+    is_newcomer: impl Fn(&Item) -> bool,
+) -> impl Iterator<Item = Item> {
+    let mut items = number_by_group(items, |item| {
+        let requester = get_requester(item);
+        requester.prefix.ok_or(requester.session)
+    });
+    items.sort_by_key(|(prefix_round, item)| (get_requester(item).has_udp, *prefix_round));
+    let mut items = number_by_group(items, |(_, item)| get_requester(item).team_index);
+    items.sort_by_key(|(team_round, (prefix_round, item))| {
+        (
+            get_requester(item).has_udp,
+            *prefix_round,
+            is_newcomer(item),
+            *team_round,
+        )
+    });
+    items.into_iter().map(|(_, (_, item))| item)
 }
 
 /// Returns each of `items` with the count of the earlier ones in its group.

@@ -155,6 +155,10 @@ impl EgressScheduler {
         self.wire_byte_count
     }
 
+    pub fn is_limit_unconfirmed(&self) -> bool {
+        self.link.is_unconfirmed
+    }
+
     pub fn is_probing(&self) -> bool {
         self.link.probe_kbps.is_some()
     }

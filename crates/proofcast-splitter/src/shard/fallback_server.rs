@@ -21,6 +21,7 @@ pub struct FallbackServer {
     /// A request for an older block is the last that can be answered in time.
     urgent_age: Duration,
     play_deadline: Duration,
+    block_interval: Duration,
     refusals: BTreeMap<(SessionId, BlockId), Refusals>,
 }
 
@@ -39,6 +40,7 @@ impl FallbackServer {
             max_rate_kbps: config.limits.fallback_kbps.unwrap_or(u32::MAX),
             urgent_age: config.delivery.parameters().play_deadline() * 7 / 10,
             play_deadline: config.delivery.parameters().play_deadline(),
+            block_interval: config.delivery.parameters().block_interval(),
             refusals: BTreeMap::new(),
         }
     }
@@ -52,6 +54,10 @@ impl FallbackServer {
         let signal_kbps = egress.get_spare_kbps(now) - egress.get_fallback_kbps(now);
         (self.budget.get_reserved_kbps())
             .map_or(0.0, |reserved_kbps| reserved_kbps + f64::from(signal_kbps))
+    }
+
+    pub fn record_takeover(&mut self, members: Vec<Requester>) {
+        self.budget.record_takeover(members);
     }
 
     pub fn remove_member(&mut self, session: SessionId) {
@@ -73,7 +79,9 @@ impl FallbackServer {
             (egress.get_fallback_kbps(now)).min((f64::from(self.max_rate_kbps) * share) as u32);
         let unused_kbps = turn_kbps.saturating_sub(egress.rate_kbps() - egress.get_spare_kbps(now));
         let assured_kbps = egress.get_fallback_kbps(now).saturating_sub(unused_kbps);
-        (self.budget).set_load(stream_kbps, rate_kbps.saturating_sub(assured_kbps));
+        let headroom_kbps = rate_kbps.saturating_sub(assured_kbps);
+        (self.budget).set_load(stream_kbps, self.block_interval, headroom_kbps);
+        (self.budget).set_rate_unconfirmed(egress.is_limit_unconfirmed());
         (self.budget).allocate_rate(now, block.data_count() + 1, rate_kbps);
         if egress.is_fallback_congested() {
             egress.retain_fallback(|session| !self.budget.is_refused(session));
@@ -100,6 +108,7 @@ impl FallbackServer {
             }
         });
         let available = request.requested & held;
+        self.budget.restore_reservation(now, requester);
         let media_class = match self.budget.is_established(now, session, available.len()) {
             true => Class::Reserved,
             false => Class::Fallback,

@@ -13,7 +13,7 @@ use proofcast_proto::{Time, millis};
 const QUEUE_DELAY: Duration = millis(70);
 
 /// A queue has drained below this delay, or by this much. A probe fails at it.
-const DRAINED_DELAY: Duration = millis(40);
+pub const DRAINED_DELAY: Duration = millis(40);
 
 /// A smaller change between two samples is jitter.
 const MIN_DELAY_CHANGE: Duration = millis(15);
@@ -65,6 +65,9 @@ const HISTORY_LENGTH: usize = 5 * MEAN_SAMPLE_COUNT;
 const CUT_RETENTION: Duration = millis(6_000);
 const PROVEN_RATE_FACTOR: f64 = 1.3;
 
+/// Within this time, only a queue at a further cut or in a probe confirms a first cut.
+const CONFIRMATION_TIMEOUT: Duration = millis(10_000);
+
 /// A constant delay with missing bytes may be a full queue, or a longer route and a liar. It justifies this many cuts.
 const MAX_UNPROVEN_CUT_COUNT: u32 = 2;
 
@@ -93,6 +96,8 @@ pub struct LinkSample {
     pub delay: Duration,
     /// The lasting loss that most members have, if they get enough traffic to tell.
     pub loss_ratio: Option<f64>,
+    /// Whether most members have recently had a stall, which keeps their loss unknown.
+    pub has_stalls: bool,
     /// The sums over the sampled members. One liar can falsify their ratio, so it proves no congestion.
     pub sent_byte_count: u64,
     pub received_byte_count: u64,
@@ -116,6 +121,8 @@ pub struct LinkControl {
     pub throttle_kbps: Option<u32>,
     /// Replaces `limit_kbps` for pacing, but not for planning.
     pub probe_kbps: Option<u32>,
+    /// Whether `limit_kbps` may be a false alarm, so that it must end no established reservation.
+    pub is_unconfirmed: bool,
 }
 
 /// The measurement that no longer describes the link.
@@ -138,12 +145,15 @@ pub struct LinkEstimator {
     /// The sending times of the recent samples that showed a queue.
     delayed_times: Vec<Time>,
     loss_check: Option<LossCheck>,
+    /// Of the first cut in a series without a queue. A sample can show less loss by chance.
+    first_loss_check: Option<LossCheck>,
     /// A loss ratio that did not respond to the rate, and until when it is tolerated.
     tolerated_loss: Option<(f64, Time)>,
     probe_interval: Duration,
     /// When the link was last congested.
     congested_at: Time,
     cut_at: Option<Time>,
+    unconfirmed_until: Option<Time>,
     /// Since the last sample without a delay.
     unproven_cut_count: u32,
 }
@@ -190,6 +200,9 @@ impl LinkEstimator {
         let scale_limit = |gain: f64| self.limit_kbps.map(|limit| (limit * gain) as u32);
         let mut control = LinkControl {
             limit_kbps: scale_limit(1.0),
+            is_unconfirmed: self
+                .unconfirmed_until
+                .is_some_and(|until| now < until || self.loss_check.is_some()),
             ..LinkControl::default()
         };
         match self.state {
@@ -240,12 +253,14 @@ impl LinkEstimator {
         match (self.state, loss_ratio) {
             (State::Probing { .. }, _) if loss_ratio.is_some() || sample.delay >= DRAINED_DELAY => {
                 self.delayed_times.clear();
+                self.unconfirmed_until.take_if(|_| has_queue);
                 return self.start_draining(now);
             }
             (State::Probing { started_at }, _) if sample.sent_at - started_at >= PROBE_DURATION => {
                 self.limit_kbps = (self.limit_kbps.map(|limit| limit * PROBE_GAIN))
                     .filter(|limit| *limit < load.max_kbps);
                 self.probe_interval /= 2;
+                self.first_loss_check = None;
                 self.state = State::Idle;
                 self.start_probe(now, load);
             }
@@ -255,6 +270,7 @@ impl LinkEstimator {
                     previous_limit_kbps: self.limit_kbps,
                     expires_at: now + LOSS_CHECK_TIMEOUT,
                 });
+                self.first_loss_check = self.first_loss_check.or(self.loss_check);
                 let capacity_kbps = self.compute_mean_kbps() * (1.0 - loss_ratio).max(0.5);
                 return self.cut_limit(now, capacity_kbps, MIN_LIMIT_KBPS, 1.0);
             }
@@ -340,15 +356,28 @@ impl LinkEstimator {
         None
     }
 
-    /// Undoes a cut that has not reduced the loss.
+    /// Undoes a cut that has not reduced the loss, and a series of cuts after which the first loss is back.
     fn check_loss(&mut self, now: Time, sample: LinkSample) {
-        if let Some(check) = (self.loss_check)
-            .take_if(|check| sample.loss_ratio.is_some() || now >= check.expires_at)
-            && let Some(loss_ratio) = sample.loss_ratio
-            && loss_ratio > check.loss_ratio * RELIEVED_LOSS_RATIO
+        (self.first_loss_check)
+            .take_if(|check| now >= check.expires_at || sample.delay >= DRAINED_DELAY);
+        // Connections that keep stalling show that the loss has stayed, although they hide its ratio.
+        let is_unchanged = sample.has_stalls && now - self.congested_at >= OUTAGE_RECOVERY_DURATION;
+        let loss_ratio = (sample.loss_ratio).or(self
+            .loss_check
+            .filter(|_| is_unchanged)
+            .map(|check| check.loss_ratio));
+        let checks = [
+            (self.first_loss_check).filter(|_| !matches!(self.state, State::Probing { .. })),
+            (self.loss_check).take_if(|check| loss_ratio.is_some() || now >= check.expires_at),
+        ];
+        if let Some(loss_ratio) = loss_ratio
+            && let Some(check) = (checks.into_iter().flatten())
+                .find(|check| loss_ratio > check.loss_ratio * RELIEVED_LOSS_RATIO)
         {
             self.limit_kbps = check.previous_limit_kbps;
             self.tolerated_loss = Some((loss_ratio, now + LOSS_TOLERANCE_DURATION));
+            (self.first_loss_check).take_if(|first| first.expires_at == check.expires_at);
+            self.cut_at.take_if(|_| self.limit_kbps.is_none());
         }
     }
 
@@ -359,6 +388,11 @@ impl LinkEstimator {
         mut min_kbps: f64,
         proven_factor: f64,
     ) -> Option<Reset> {
+        if self.limit_kbps.is_none() || self.cut_at < Some(now - CUT_RETENTION) {
+            self.unconfirmed_until = Some(now + CONFIRMATION_TIMEOUT);
+        } else if self.history[0].delay >= DRAINED_DELAY || self.first_loss_check.is_none() {
+            self.unconfirmed_until = None;
+        }
         // The older half of the history precedes the congestion.
         if self.cut_at.replace(now) < Some(now - CUT_RETENTION)
             && self.history.len() > HISTORY_LENGTH
@@ -451,6 +485,7 @@ mod tests {
                 wire_byte_count: 200_000 * index,
                 delay: millis(*delay_ms),
                 loss_ratio: Some(0.0),
+                has_stalls: false,
                 sent_byte_count: 0,
                 received_byte_count: 0,
             };

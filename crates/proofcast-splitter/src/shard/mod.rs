@@ -549,6 +549,17 @@ impl Shard {
     }
 
     fn become_active(&mut self, now: Time, activation: Activation) {
+        if !self.epoch.is_active() {
+            let members = self
+                .members
+                .teams
+                .iter()
+                .flat_map(|team| team.members().values());
+            let ids = Vec::from_iter(members.map(Member::session));
+            let requesters = ids.into_iter().filter_map(|id| self.create_requester(id));
+            let requesters = requesters.collect();
+            self.fallback.record_takeover(requesters);
+        }
         self.members.announce_takeover(now, &activation);
         let deadline = (activation.announcement_duration).map(|duration| now + duration);
         self.members.sessions.set_announcement_deadline(deadline);
@@ -713,25 +724,31 @@ impl Shard {
         }
     }
 
-    fn handle_request(&mut self, now: Time, id: SessionId, path: Path, request: &BlockSignal) {
-        let Some(session) = self.members.sessions.get_session(id) else {
-            return;
-        };
+    fn create_requester(&mut self, id: SessionId) -> Option<Requester> {
+        let session = self.members.sessions.get_session(id)?;
         let Location { team_index, slot } = session.location();
         let member = &self.members.teams[team_index].members()[slot];
-        let has_udp = member.state().address.is_some();
-        // Media goes only to a proven address, and never on the control connection.
-        let path = match path {
-            Path::Udp(_) if has_udp => None,
-            Path::Tunnel(connection) if session.connection() != Some(connection) => Some(path),
-            _ => return,
-        };
-        let requester = Requester {
+        Some(Requester {
             session: id,
             team_index,
             prefix: session.prefix(),
-            has_udp,
+            has_udp: member.state().address.is_some(),
             entered_team_at: member.entered_team_at(),
+        })
+    }
+
+    fn handle_request(&mut self, now: Time, id: SessionId, path: Path, request: &BlockSignal) {
+        let (Some(requester), Some(session)) = (
+            self.create_requester(id),
+            self.members.sessions.get_session(id),
+        ) else {
+            return;
+        };
+        // Media goes only to a proven address, and never on the control connection.
+        let path = match path {
+            Path::Udp(_) if requester.has_udp => None,
+            Path::Tunnel(connection) if session.connection() != Some(connection) => Some(path),
+            _ => return,
         };
         let egress = &mut self.transmitter.egress;
         (self.fallback).serve_request(now, requester, path, &self.blocks, request, egress);

@@ -1,8 +1,9 @@
 //! Measures the delay and the loss that the paths to a shard's members have in common, which are
 //! those of the splitter's own link.
 //!
-//! Reports are only claims. A common value is one that two thirds of a random sample reach, so a
-//! hostile fifth can neither cause it nor hide it.
+//! Reports are only claims. A common value is one that two thirds of a random sample reach, unless more than
+//! a fifth of the members deny it, so a hostile fifth can neither cause it nor hide it. A round trip is no claim:
+//! every probe passes the queue of the splitter's link, so one fast answer disproves any longer common delay.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -12,7 +13,8 @@ use proofcast_proto::{ClockOffset, SessionId, Time, millis};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
-use super::link_estimator::{LinkSample, Reset};
+use super::egress::Path;
+use super::link_estimator::{DRAINED_DELAY, LinkSample, Reset};
 
 /// With 20% liars, two thirds of this many lie in one sample of a million.
 const MAX_SAMPLE_SIZE: usize = 24;
@@ -47,6 +49,22 @@ const MIN_WINDOW_SIZE: u32 = 4 * MAX_DATAGRAM_SIZE as u32;
 /// A window that lacks less has only had its datagrams reordered.
 const MIN_WINDOW_LOSS_RATIO: f64 = 0.05;
 
+/// A connection loses nothing. For this long after a stall, only a backlog that grows over such long windows counts.
+const STALL_RETENTION: Duration = millis(5_000);
+const MIN_TUNNEL_WINDOW_DURATION: Duration = millis(600);
+
+/// Probes that arrive this many times closer together than they left were held back by a stall.
+const BATCH_COMPRESSION_FACTOR: u32 = 4;
+
+/// A delay that exceeds the shortest round trip by more than this jitter has arisen on the member's own path.
+const MAX_ROUND_JITTER: Duration = millis(30);
+
+/// Outlasts the pauses in which slow viewers let their queues drain.
+const WITNESS_LIFETIME: Duration = millis(10_000);
+
+/// A path with a shorter delay has no queue.
+const MAX_IDLE_DELAY: Duration = millis(15);
+
 #[derive(Default)]
 pub struct PathSampler {
     paths: BTreeMap<SessionId, PathState>,
@@ -57,11 +75,23 @@ pub struct PathSampler {
     has_new_report: bool,
     /// The sending time of the last sample's probe.
     sampled_at: Option<Time>,
+    /// The sending time of the last probe that has met no queue.
+    idle_at: Option<Time>,
+    witness: Option<Witness>,
     /// Probes from before this time start no window.
     loss_reset_at: Option<Time>,
     /// The sums over all reports.
     sent_byte_count: u64,
     received_byte_count: u64,
+}
+
+/// The member whose round trip has disproved a common delay. Most others then have queues of their own, so
+/// only what it measures too can be the splitter's.
+#[derive(Clone, Copy)]
+struct Witness {
+    id: SessionId,
+    round_trip: Duration,
+    expires_at: Time,
 }
 
 #[derive(Default)]
@@ -72,6 +102,12 @@ struct PathState {
     probes: VecDeque<Probe>,
     clock: ClockOffset,
     last_report: Option<Report>,
+    /// The delay of the last report that preceded the latest batch of probes.
+    delay_before_batch: Duration,
+    /// Whether it has answered a probe that was never sent. A correct guess would shorten its round trip.
+    has_guessed: bool,
+    /// When a batch of probes last ended a stall.
+    stalled_at: Option<Time>,
     window_start: Option<Report>,
     /// The bytes that were sent and received in each.
     windows: VecDeque<(f64, f64)>,
@@ -80,6 +116,7 @@ struct PathState {
 #[derive(Clone, Copy)]
 struct Probe {
     sent_at: Time,
+    is_tunneled: bool,
     /// The bytes so far to its member, and to all recipients.
     member_byte_count: u32,
     wire_byte_count: u64,
@@ -89,6 +126,8 @@ struct Probe {
 struct Report {
     probe: Probe,
     reported_at: Time,
+    /// When the probe arrived, on the member's clock.
+    received_at: Time,
     delay: Duration,
     received_byte_count: u32,
 }
@@ -133,11 +172,13 @@ impl PathSampler {
         self.paths.remove(&id);
     }
 
-    /// Records `message`, which was sent to `id` as `byte_count` bytes. With it, the shard has sent `wire_byte_count`.
+    /// Records `message`, which was sent to `id` on `route` as `byte_count` bytes. With it, the shard has sent
+    /// `wire_byte_count`.
     pub fn record_message(
         &mut self,
         id: SessionId,
         message: &Message,
+        route: Path,
         byte_count: usize,
         wire_byte_count: u64,
     ) {
@@ -149,6 +190,7 @@ impl PathSampler {
             path.probes.truncate(MAX_PENDING_PROBE_COUNT - 1);
             path.probes.push_front(Probe {
                 sent_at,
+                is_tunneled: matches!(route, Path::Tunnel(_)),
                 member_byte_count: path.sent_byte_count,
                 wire_byte_count,
             });
@@ -163,11 +205,14 @@ impl PathSampler {
         let Some(index) =
             (path.probes.iter()).position(|probe| probe.sent_at == claim.probe_sent_at)
         else {
+            let oldest = path.probes.back().map(|probe| probe.sent_at);
+            path.has_guessed |= oldest.is_some_and(|sent_at| claim.probe_sent_at > sent_at);
             return;
         };
-        let report = Report {
+        let mut report = Report {
             probe: path.probes[index],
             reported_at: now,
+            received_at: claim.received_at,
             // No claim can exceed the round trip.
             delay: (path
                 .clock
@@ -177,6 +222,15 @@ impl PathSampler {
         };
         path.probes.truncate(index);
         self.has_new_report = true;
+        // A queue keeps delivering. An outage or a retransmission holds a connection's probes and releases them at once.
+        match path.last_report {
+            Some(last) if report.is_batched_with(last) => {
+                report.delay = report.delay.min(path.delay_before_batch);
+                path.stalled_at = Some(now);
+                path.clear_windows();
+            }
+            last => path.delay_before_batch = last.map_or(Duration::ZERO, |last| last.delay),
+        }
         match path
             .last_report
             .replace(report)
@@ -248,16 +302,80 @@ impl PathSampler {
             false if probes.len() * 3 <= reporters.len() * 2 => return None,
             false => probes[probes.len() / 2],
         };
+        let delay = self.bound_delay(now, probe, common.delay);
         self.sampled_at = Some(probe.sent_at);
+        if common.delay < MAX_IDLE_DELAY {
+            self.idle_at = Some(probe.sent_at);
+        }
+        let mut loss_ratio = (loss_ratios.len() >= min_count)
+            .then(|| loss_ratios[self.count_max_liars().min(loss_ratios.len() / 3)]);
+        if let Some((_, path, _)) = self.find_witness(now)
+            && !path.windows.is_empty()
+        {
+            loss_ratio = loss_ratio.map(|ratio| ratio.min(path.compute_mean_loss_ratio()));
+        }
+        let stalled =
+            (self.paths.values()).filter(|path| path.stalled_at > Some(now - REPORT_LIFETIME));
         Some(LinkSample {
+            has_stalls: stalled.count() * 2 > self.paths.len(),
             sent_at: probe.sent_at,
             wire_byte_count: probe.wire_byte_count,
-            delay: common.delay,
-            loss_ratio: (loss_ratios.len() >= min_count)
-                .then(|| loss_ratios[loss_ratios.len() / 3]),
+            delay,
+            loss_ratio,
             sent_byte_count: self.sent_byte_count,
             received_byte_count: self.received_byte_count,
         })
+    }
+
+    /// Returns the part of `common_delay` that the healthiest paths leave possible in the round of `probe`.
+    fn bound_delay(&mut self, now: Time, probe: Probe, common_delay: Duration) -> Duration {
+        let reports = self.paths.iter().filter_map(|(id, path)| {
+            let report = path.last_report.filter(|_| !path.has_guessed)?;
+            (report.probe.sent_at > probe.sent_at - MIN_ROUND_INTERVAL / 2)
+                .then_some((*id, path, report))
+        });
+        // A member that has joined a standing queue takes it for its path.
+        let has_base_delay = |path: &PathState| Some(path.added_at) < self.idle_at;
+        let undelayed = (reports.clone())
+            .filter(|(_, path, report)| has_base_delay(path) && report.delay < MAX_IDLE_DELAY);
+        let is_outvoted = undelayed.count() > self.count_max_liars();
+        let round_trips = reports.map(|(id, _, report)| (report.get_round_trip(), id));
+        let mut delay = common_delay;
+        if let Some((round_trip, id)) = round_trips.min() {
+            delay = delay.min(round_trip);
+            if common_delay > round_trip + MAX_ROUND_JITTER
+                && (round_trip < DRAINED_DELAY || has_base_delay(&self.paths[&id]))
+            {
+                self.witness = Some(Witness {
+                    id,
+                    round_trip,
+                    expires_at: now + WITNESS_LIFETIME,
+                });
+            }
+        }
+        if let Some((witness, _, report)) = self.find_witness(now) {
+            delay = delay.min(
+                report
+                    .delay
+                    .max(report.get_round_trip().saturating_sub(witness.round_trip)),
+            );
+        }
+        if is_outvoted { Duration::ZERO } else { delay }
+    }
+
+    fn find_witness(&self, now: Time) -> Option<(Witness, &PathState, Report)> {
+        let witness = self.witness.filter(|witness| now < witness.expires_at)?;
+        let path = self.paths.get(&witness.id)?;
+        Some((
+            witness,
+            path,
+            path.last_report.filter(|report| report.is_fresh(now))?,
+        ))
+    }
+
+    /// Returns how many of the sampled members may be hostile.
+    fn count_max_liars(&self) -> usize {
+        (self.member_count.max(self.paths.len()) / 5).min(self.paths.len() / 3)
     }
 
     pub fn reset_measurement(&mut self, now: Time, reset: Reset) {
@@ -277,9 +395,12 @@ impl PathState {
     }
 
     fn advance_window(&mut self, report: Report) {
-        let (sent_count, received_count) =
-            report.count_bytes_since(*self.window_start.get_or_insert(report));
-        if sent_count >= MIN_WINDOW_SIZE {
+        let start = *self.window_start.get_or_insert(report);
+        let (sent_count, received_count) = report.count_bytes_since(start);
+        let is_too_short = report.probe.is_tunneled
+            && self.stalled_at > Some(report.reported_at - STALL_RETENTION)
+            && report.probe.sent_at - start.probe.sent_at < MIN_TUNNEL_WINDOW_DURATION;
+        if sent_count >= MIN_WINDOW_SIZE && !is_too_short {
             self.windows.truncate(WINDOW_COUNT - 1);
             self.windows
                 .push_front((sent_count.into(), received_count.into()));
@@ -290,23 +411,35 @@ impl PathState {
     /// Returns `None` until the member has had enough traffic. Only a loss in all windows but one counts,
     /// because an outage or a retransmission of TCP affects one or two.
     fn compute_loss_ratio(&self) -> Option<f64> {
-        let windows = self.windows.iter();
-        let lossy_count = (windows.clone())
+        let lossy_count = (self.windows.iter())
             .filter(|(sent, received)| 1.0 - received / sent > MIN_WINDOW_LOSS_RATIO)
             .count();
-        let (sent, received) = windows.fold((0.0, 0.0), |sums, window| {
-            (sums.0 + window.0, sums.1 + window.1)
-        });
         match lossy_count + 1 >= WINDOW_COUNT {
-            true => Some((1.0 - received / sent).max(0.0)),
+            true => Some(self.compute_mean_loss_ratio()),
             false => (self.windows.len() == WINDOW_COUNT).then_some(0.0),
         }
+    }
+
+    fn compute_mean_loss_ratio(&self) -> f64 {
+        let (sent, received) = (self.windows.iter()).fold((0.0, 0.0), |sums, window| {
+            (sums.0 + window.0, sums.1 + window.1)
+        });
+        (1.0 - received / sent).max(0.0)
     }
 }
 
 impl Report {
     fn is_fresh(&self, now: Time) -> bool {
         now - self.reported_at < REPORT_LIFETIME
+    }
+
+    fn get_round_trip(self) -> Duration {
+        self.reported_at - self.probe.sent_at
+    }
+
+    fn is_batched_with(self, earlier: Self) -> bool {
+        self.received_at - earlier.received_at
+            < (self.probe.sent_at - earlier.probe.sent_at) / BATCH_COMPRESSION_FACTOR
     }
 
     /// Returns the bytes that were sent to the member, and that it claims to have received.
@@ -326,54 +459,148 @@ mod tests {
 
     use super::*;
 
-    const MEMBER_COUNT: u64 = 20;
+    /// What one member answers to one probe of 10,000 bytes.
+    #[derive(Clone, Copy)]
+    struct Answer {
+        delay_ms: u64,
+        round_trip_ms: u64,
+        received_count: u32,
+        /// Whether it first answers a probe that was never sent.
+        guesses: bool,
+    }
 
-    /// Returns the last sample of 5 s. From the third second on, the members for which `is_congested`
-    /// holds report a delay of 100 ms and a loss of 30%.
-    fn sample_link(is_congested: fn(u64) -> bool) -> LinkSample {
+    const HEALTHY: Answer = Answer {
+        delay_ms: 0,
+        round_trip_ms: 150,
+        received_count: 10_000,
+        guesses: false,
+    };
+
+    const fn create_congested(delay_ms: u64) -> Answer {
+        Answer {
+            delay_ms,
+            round_trip_ms: HEALTHY.round_trip_ms + delay_ms,
+            received_count: 7_000,
+            ..HEALTHY
+        }
+    }
+
+    /// Returns the delay in milliseconds and the loss in percent of the last sample of 5 s. From round 18 of 30 on,
+    /// `create_answer` gets the round and the member's number.
+    fn sample_link(
+        member_count: usize,
+        create_answer: impl Fn(u32, u64) -> Answer,
+    ) -> (u128, Option<u32>) {
         let (mut sampler, mut random) = (PathSampler::default(), StdRng::seed_from_u64(1));
-        let (mut byte_counts, mut sample) = ([0; MEMBER_COUNT as usize], None);
+        let (mut byte_counts, mut sample) = (vec![0; member_count], None);
         for round in 0..30 {
             let sent_at = Time::ZERO + millis(170) * round;
-            let members = (0..MEMBER_COUNT).map(SessionId);
-            for id in sampler.start_round(
-                sent_at,
-                members,
-                MEMBER_COUNT as usize,
-                u32::MAX,
-                &mut random,
-            ) {
+            let (members, mut now) = ((0..member_count as u64).map(SessionId), sent_at);
+            for id in sampler.start_round(sent_at, members, member_count, u32::MAX, &mut random) {
+                let probe = Message::Signal(Signal::PathProbe { sent_at });
                 sampler.record_message(
                     id,
-                    &Message::Signal(Signal::PathProbe { sent_at }),
+                    &probe,
+                    Path::Udp(([192, 0, 2, 1], 1).into()),
                     10_000,
                     0,
                 );
-                let (delay_ms, received_count) = match round >= 18 && is_congested(id.0) {
-                    true => (100, 7_000),
-                    false => (0, 10_000),
+                let answer = if round >= 18 {
+                    create_answer(round, id.0)
+                } else {
+                    HEALTHY
                 };
-                byte_counts[id.0 as usize] += received_count;
+                byte_counts[id.0 as usize] += answer.received_count;
                 let report = PathReport {
                     probe_sent_at: sent_at,
-                    received_at: sent_at + millis(delay_ms),
+                    received_at: sent_at + millis(answer.delay_ms),
                     byte_count: byte_counts[id.0 as usize],
                 };
-                sampler.handle_report(sent_at + millis(150), id, report);
+                let reported_at = sent_at + millis(answer.round_trip_ms);
+                if answer.guesses {
+                    let probe_sent_at = sent_at + Duration::from_micros(1);
+                    sampler.handle_report(
+                        reported_at,
+                        id,
+                        PathReport {
+                            probe_sent_at,
+                            ..report
+                        },
+                    );
+                }
+                sampler.handle_report(reported_at, id, report);
+                now = now.max(reported_at);
             }
-            sample = sampler.poll_sample(sent_at + millis(150));
+            sample = sampler.poll_sample(now);
         }
-        sample.unwrap()
+        let LinkSample {
+            delay, loss_ratio, ..
+        } = sample.unwrap();
+        (
+            delay.as_millis(),
+            loss_ratio.map(|ratio| (ratio * 100.0).round() as u32),
+        )
+    }
+
+    /// Returns the same if the members for which `is_selected` holds give `selected`, and the others `other`.
+    fn sample_groups(
+        member_count: usize,
+        is_selected: fn(u64) -> bool,
+        selected: Answer,
+        other: Answer,
+    ) -> (u128, Option<u32>) {
+        sample_link(member_count, |_, number| {
+            if is_selected(number) { selected } else { other }
+        })
     }
 
     #[test]
     fn hostile_fifth_neither_fakes_nor_hides_a_congestion() {
-        let faked = sample_link(|number| number % 5 == 0);
-        assert_eq!((faked.delay, faked.loss_ratio), (Duration::ZERO, Some(0.0)));
-        let hidden = sample_link(|number| number % 5 != 0);
-        assert!(
-            hidden.delay > millis(95) && hidden.loss_ratio > Some(0.29),
-            "{hidden:?}"
+        let is_hostile = |number| number % 5 == 0;
+        assert_eq!(
+            sample_groups(20, is_hostile, create_congested(100), HEALTHY),
+            (0, Some(0))
         );
+        // Their answers pass the queue too, unless they guess the probe.
+        for (delay_ms, round_trip_ms, guesses) in
+            [(100, 150, false), (300, 300, false), (300, 0, true)]
+        {
+            let denial = Answer {
+                round_trip_ms,
+                guesses,
+                ..HEALTHY
+            };
+            let hidden = sample_groups(20, is_hostile, denial, create_congested(delay_ms));
+            assert!(
+                hidden.0 + 5 > delay_ms.into() && hidden.1 == Some(30),
+                "{hidden:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn one_healthy_member_disproves_the_delay_and_loss_of_all_others() {
+        // By its round trip, and by its claim among too few members for a liar.
+        for (member_count, delay_ms) in [(20, 300), (3, 100)] {
+            let sample = sample_groups(
+                member_count,
+                |number| number == 0,
+                HEALTHY,
+                create_congested(delay_ms),
+            );
+            assert_eq!(sample, (0, Some(0)), "member_count={member_count}");
+        }
+    }
+
+    #[test]
+    fn probes_that_a_stall_releases_at_once_show_no_delay_or_loss() {
+        let sample = sample_link(4, |round, _| match round {
+            ..26 => HEALTHY,
+            _ => Answer {
+                received_count: 0,
+                ..create_congested(100 + 170 * u64::from(29 - round))
+            },
+        });
+        assert_eq!(sample, (0, None));
     }
 }

@@ -108,7 +108,13 @@ impl Transmitter {
         let (path, second_fragment) = session.seal_message(&message, state, path, datagram)?;
         let byte_count = datagram.len() + second_fragment.as_ref().map_or(0, Vec::len);
         self.egress.record_message(now, &message, path, byte_count);
-        (self.paths).record_message(id, &message, byte_count, self.egress.wire_byte_count());
+        (self.paths).record_message(
+            id,
+            &message,
+            path,
+            byte_count,
+            self.egress.wire_byte_count(),
+        );
         match path {
             Path::Udp(address) => {
                 self.sealed_datagrams

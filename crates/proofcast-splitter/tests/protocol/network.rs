@@ -1,5 +1,6 @@
 //! A splitter, its standby and a few viewers in virtual time, with an instant store.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -19,7 +20,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use self::shaped_link::Packet;
-pub use self::shaped_link::ShapedLink;
+pub use self::shaped_link::{Downlink, ShapedLink};
 
 // The fuzz targets include this file from another crate.
 #[path = "shaped_link.rs"]
@@ -66,6 +67,8 @@ pub struct Network {
     pub chunks_per_second: u64,
     /// Carries what the first splitter sends to viewers.
     pub link: Option<ShapedLink>,
+    /// They follow `link`, by the viewer's index.
+    pub downlinks: BTreeMap<usize, Downlink>,
     random: StdRng,
     last_epoch: Epoch,
 }
@@ -185,6 +188,7 @@ impl Network {
             source: Vec::new(),
             chunks_per_second: 1_000 / CHUNK_INTERVAL_MS,
             link: None,
+            downlinks: BTreeMap::new(),
             random,
             last_epoch: Epoch(1_800_000_000),
         }
@@ -462,14 +466,44 @@ impl Network {
         while let Some(link) = &mut self.link
             && let Some(packet) = link.poll_packet(self.now)
         {
-            match packet {
-                Packet::Datagram(..) if self.random.random_bool(link.loss_ratio) => {}
-                Packet::Datagram(destination, bytes) => {
-                    self.transmit_datagram(get_splitter_address(0), destination, &bytes)
+            let index = match &packet {
+                Packet::Datagram(..) if self.random.random_bool(link.loss_ratio) => continue,
+                Packet::Datagram(destination, _) => Some(*destination)
+                    .filter(|address| address.ip() == get_viewer_address(0).ip())
+                    .map(get_node_index),
+                Packet::Control(connection, _) => {
+                    (self.connections.get(connection.0 as usize)).map(|entry| entry.0)
                 }
-                Packet::Control(connection, message) => {
-                    self.notify_viewer(connection, ControlEvent::Message(&message))
+            };
+            match (
+                index.and_then(|index| self.downlinks.get_mut(&index)),
+                packet,
+            ) {
+                (Some(downlink), Packet::Datagram(destination, bytes)) => {
+                    downlink.link.push_datagram(self.now, destination, bytes)
                 }
+                (Some(downlink), Packet::Control(connection, message)) => {
+                    downlink.link.push_control(connection, message)
+                }
+                (None, packet) => self.deliver_packet(packet),
+            }
+        }
+        let packets = Vec::from_iter(
+            (self.downlinks.values_mut())
+                .flat_map(|downlink| downlink.poll_packets(self.now, &mut self.random)),
+        );
+        packets
+            .into_iter()
+            .for_each(|packet| self.deliver_packet(packet));
+    }
+
+    fn deliver_packet(&mut self, packet: Packet) {
+        match packet {
+            Packet::Datagram(destination, bytes) => {
+                self.transmit_datagram(get_splitter_address(0), destination, &bytes)
+            }
+            Packet::Control(connection, message) => {
+                self.notify_viewer(connection, ControlEvent::Message(&message))
             }
         }
     }

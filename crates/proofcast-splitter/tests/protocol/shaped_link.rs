@@ -1,4 +1,5 @@
-//! The active splitter's link: a tail-drop queue at a fixed rate, which connections refill as TCP does.
+//! The active splitter's link: a tail-drop queue at a fixed rate, which connections refill as TCP does. A viewer's
+//! downlink adds losses and outages to that.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -6,7 +7,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use proofcast_proto::rate_limit::compute_send_duration;
-use proofcast_proto::{ConnectionId, Time};
+use proofcast_proto::{ConnectionId, Time, millis};
+use rand::Rng;
+
+/// Linux's minimum. It doubles with each lost retransmission.
+const RETRANSMISSION_TIMEOUT: Duration = millis(200);
 
 pub struct ShapedLink {
     pub rate_kbps: u32,
@@ -24,9 +29,69 @@ pub struct ShapedLink {
     last_connection: ConnectionId,
 }
 
+pub struct Downlink {
+    pub link: ShapedLink,
+    /// Drops this share of all packets. A connection retransmits them.
+    pub loss_ratio: f64,
+    stalls: BTreeMap<ConnectionId, Stall>,
+}
+
+/// A connection that waits for a retransmission.
+struct Stall {
+    retransmit_at: Time,
+    timeout: Duration,
+    messages: Vec<Bytes>,
+}
+
 pub enum Packet {
     Datagram(SocketAddr, Vec<u8>),
     Control(ConnectionId, Bytes),
+}
+
+impl Downlink {
+    pub fn new(link: ShapedLink) -> Self {
+        Self {
+            link,
+            loss_ratio: 0.0,
+            stalls: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the packets that have reached the viewer by `now`.
+    pub fn poll_packets(&mut self, now: Time, random: &mut impl Rng) -> Vec<Packet> {
+        let mut packets = Vec::new();
+        self.stalls.retain(|connection, stall| {
+            if now < stall.retransmit_at {
+                return true;
+            }
+            if random.random_bool(self.loss_ratio) {
+                stall.timeout *= 2;
+                stall.retransmit_at = now + stall.timeout;
+                return true;
+            }
+            let messages = stall.messages.drain(..);
+            packets.extend(messages.map(|message| Packet::Control(*connection, message)));
+            false
+        });
+        while let Some(packet) = self.link.poll_packet(now) {
+            let is_lost = random.random_bool(self.loss_ratio);
+            match packet {
+                Packet::Control(connection, message)
+                    if is_lost || self.stalls.contains_key(&connection) =>
+                {
+                    let stall = self.stalls.entry(connection).or_insert(Stall {
+                        retransmit_at: now + RETRANSMISSION_TIMEOUT,
+                        timeout: RETRANSMISSION_TIMEOUT,
+                        messages: Vec::new(),
+                    });
+                    stall.messages.push(message);
+                }
+                _ if is_lost => {}
+                packet => packets.push(packet),
+            }
+        }
+        packets
+    }
 }
 
 impl ShapedLink {

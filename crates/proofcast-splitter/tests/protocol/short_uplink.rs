@@ -1,4 +1,5 @@
-//! Seeded schedules in which more viewers without UDP join than the splitter's uplink carries.
+//! Seeded schedules in which more viewers without UDP join than the splitter's uplink carries, and in
+//! which the viewers' own paths imitate a narrow uplink.
 //!
 //! `PROOFCAST_SEEDS=FIRST..END` replaces the seeds.
 
@@ -13,13 +14,10 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::network::{Network, ShapedLink};
+use crate::network::{Downlink, Network, ShapedLink};
 
 /// Promise 4.
 const MIN_PLAYED_RATIO: f64 = 0.99;
-
-/// On a configured uplink, this seed is an expected failure.
-const OVERFULL_SUCCESSOR_SEED: u64 = 4;
 
 #[derive(Debug)]
 struct Schedule {
@@ -35,7 +33,7 @@ struct Schedule {
     has_takeover: bool,
     /// Whether the link widens at the end. Otherwise viewers leave.
     widens_link: bool,
-    /// Whether served viewers may lose packets until a short queue is noticed, and for 6 s after a takeover.
+    /// Whether served viewers may lose packets until a short queue is noticed.
     excuses_known_losses: bool,
 }
 
@@ -56,11 +54,11 @@ fn first_congestion_of_a_link_with_a_short_queue_costs_no_chunk() {
     run_schedule(&create_schedule(3, true)).unwrap();
 }
 
-/// A successor admits one viewer too many, which then gets nothing and is not told so for seconds.
+/// A successor admits one viewer too many, which then gets nothing and is told so late.
 #[test]
 #[should_panic(expected = "neither served nor refused")]
 fn every_viewer_is_served_or_refused_6_s_after_a_takeover() {
-    run_schedule(&create_schedule(OVERFULL_SUCCESSOR_SEED, false)).unwrap();
+    run_schedule(&create_schedule(35, false)).unwrap();
 }
 
 #[test]
@@ -90,22 +88,154 @@ fn longer_route_and_random_loss_cost_no_chunk() {
     }
 }
 
-fn run_schedules(seeds: Range<u64>, has_narrow_link: bool) {
+/// A served viewer can still lose part of a second if the uplink has little room to catch up.
+#[test]
+#[should_panic(expected = "uplink_kbps")]
+fn takeover_on_a_nearly_full_uplink_costs_the_served_ones_nothing() {
+    run_takeovers(18..19);
+}
+
+#[test]
+fn slow_downlinks_cost_a_healthy_viewer_nothing() {
+    run_path_faults(0..4, PathFault::SlowDownlinks);
+}
+
+/// The round trip of the only healthy viewer exceeds the others' queues, and its claims could be a liar's.
+#[test]
+#[should_panic(expected = "a viewer is refused")]
+fn slow_downlinks_beside_one_distant_viewer_refuse_nobody() {
+    run_path_faults(94..95, PathFault::SlowDownlinks);
+}
+
+#[test]
+fn random_loss_on_all_downlinks_refuses_nobody() {
+    run_path_faults(0..4, PathFault::RandomLoss);
+}
+
+#[test]
+fn short_outages_of_all_downlinks_refuse_nobody() {
+    run_path_faults(0..2, PathFault::ShortOutages);
+}
+
+#[test]
+fn takeover_beside_refused_viewers_costs_the_served_ones_nothing() {
+    run_takeovers(0..3);
+}
+
+fn run_takeovers(seeds: Range<u64>) {
+    check_seeds(seeds, |seed| {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let chunks_per_second = *[38, 60, 95].choose(random).unwrap();
+        let stream_kbps = (chunks_per_second * CHUNK_SIZE as u64) as f64 / 125.0;
+        let limits = Limits {
+            uplink_kbps: (stream_kbps * random.random_range(5.0..8.0)) as u32,
+            ..Limits::default()
+        };
+        let mut run = Run::new(seed, chunks_per_second, &limits);
+        run.add_viewers(2, false);
+        run.advance_time(4_000);
+        for _ in 0..random.random_range(8..=14) {
+            run.add_viewers(1, false);
+            run.advance_time(100);
+        }
+        run.advance_time(5_000);
+        let first_packet = run.count_packets();
+        run.advance_time(random.random_range(1_000..2_000));
+        run.network.active_index = 1;
+        let end_packet = run.measure_interval(6_000).end;
+        let ratios = run.compute_played_ratios(first_packet..end_packet);
+        match ratios[..2] == [1.0; 2] {
+            true => Ok(()),
+            false => Err(format!(
+                "{chunks_per_second} chunks/s, uplink_kbps={}: {ratios:.3?}",
+                limits.uplink_kbps
+            )),
+        }
+    });
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum PathFault {
+    /// All downlinks but the youngest viewer's fall below the stream's rate.
+    SlowDownlinks,
+    RandomLoss,
+    ShortOutages,
+}
+
+/// The splitter's link is never congested, so it must refuse nobody.
+fn run_path_faults(seeds: Range<u64>, fault: PathFault) {
+    check_seeds(seeds, |seed| {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let chunks_per_second = *[38, 60, 95].choose(random).unwrap();
+        let stream_kbps = (chunks_per_second * CHUNK_SIZE as u64) as f64 / 125.0;
+        let udp_count = *[0, 0, 2, 4].choose(random).unwrap();
+        let viewer_count = udp_count + random.random_range(3..=6);
+        let mut run = Run::new(seed, chunks_per_second, &Limits::default());
+        run.network.link = Some(ShapedLink::new(1_000_000, millis(100)));
+        for index in 0..viewer_count {
+            let mut link =
+                ShapedLink::new(100_000, millis(*[150, 300, 600].choose(random).unwrap()));
+            link.path_delay = millis(*[0, 20, 80].choose(random).unwrap());
+            run.network.downlinks.insert(index, Downlink::new(link));
+            run.add_viewers(1, index < udp_count);
+            run.advance_time(100);
+        }
+        run.advance_time(7_000);
+
+        let (first_packet, loss_ratio) = (run.count_packets(), random.random_range(0.12..0.25));
+        let outage_steps = random.random_range(2..=5);
+        let period_steps = random.random_range(12..=45);
+        for (_, downlink) in run.network.downlinks.range_mut(..viewer_count - 1) {
+            if fault == PathFault::SlowDownlinks {
+                downlink.link.rate_kbps = (stream_kbps * random.random_range(0.5..0.9)) as u32;
+            }
+        }
+        let schedule = format!(
+            "{chunks_per_second} chunks/s, {udp_count} of {viewer_count} with UDP, loss_ratio={loss_ratio:.2}, outages {outage_steps}/{period_steps}"
+        );
+        for step in 0..150 {
+            for downlink in run.network.downlinks.values_mut() {
+                downlink.loss_ratio = match fault {
+                    PathFault::RandomLoss => loss_ratio,
+                    PathFault::ShortOutages if step % period_steps < outage_steps => 1.0,
+                    _ => 0.0,
+                };
+            }
+            run.advance_time(100);
+            if run.has_had_refusal {
+                return Err(format!("{schedule}: a viewer is refused in step {step}"));
+            }
+        }
+        if fault != PathFault::SlowDownlinks {
+            return Ok(());
+        }
+        let end_packet = run.measure_interval(0).end;
+        match run.compute_played_ratios(first_packet..end_packet)[viewer_count - 1] {
+            1.0 => Ok(()),
+            ratio => Err(format!("{schedule}: the healthy viewer played {ratio:.3}")),
+        }
+    });
+}
+
+fn check_seeds(seeds: Range<u64>, run_seed: impl Fn(u64) -> Result<(), String>) {
     let seeds = std::env::var("PROOFCAST_SEEDS").map_or(seeds, |text| {
         let (first, end) = text
             .split_once("..")
             .expect("PROOFCAST_SEEDS is FIRST..END");
         first.parse().unwrap()..end.parse().unwrap()
     });
-    let seeds = seeds.filter(|seed| has_narrow_link || *seed != OVERFULL_SUCCESSOR_SEED);
-    let failures = Vec::from_iter(seeds.filter_map(|seed| {
+    let failures = Vec::from_iter(
+        seeds.filter_map(|seed| Some(format!("seed {seed}: {}", run_seed(seed).err()?))),
+    );
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+fn run_schedules(seeds: Range<u64>, has_narrow_link: bool) {
+    check_seeds(seeds, |seed| {
         let mut schedule = create_schedule(seed, has_narrow_link);
         schedule.excuses_known_losses = true;
-        run_schedule(&schedule)
-            .err()
-            .map(|error| format!("{schedule:?}: {error}"))
-    }));
-    assert!(failures.is_empty(), "{}", failures.join("\n"));
+        run_schedule(&schedule).map_err(|error| format!("{schedule:?}: {error}"))
+    });
 }
 
 fn create_schedule(seed: u64, has_narrow_link: bool) -> Schedule {
@@ -161,9 +291,6 @@ fn run_schedule(schedule: &Schedule) -> Result<(), String> {
         run.advance_time(3_000);
         first_packet = run.count_packets();
         run.advance_time(3_000);
-        if schedule.excuses_known_losses {
-            first_packet = run.count_packets();
-        }
     }
     if let Some(link) = &mut run.network.link {
         (link.dropped_count, link.datagram_count) = (0, 0);
@@ -237,6 +364,7 @@ struct Run {
     /// By the first bytes of their random payloads.
     packet_indices: HashMap<[u8; 8], usize>,
     played_packets: Vec<Vec<usize>>,
+    has_had_refusal: bool,
 }
 
 impl Run {
@@ -248,6 +376,7 @@ impl Run {
             network,
             packet_indices: HashMap::new(),
             played_packets: Vec::new(),
+            has_had_refusal: false,
         }
     }
 
@@ -279,6 +408,8 @@ impl Run {
         (self.packet_indices).extend(packets.skip(self.packet_indices.len()));
         for (node, played) in network.viewers.iter_mut().zip(&mut self.played_packets) {
             for event in node.events.drain(..) {
+                self.has_had_refusal |=
+                    matches!(event, ViewerEvent::Refused(Refusal::FallbackExhausted));
                 if let ViewerEvent::Play { bytes, .. } = event {
                     played.extend(
                         bytes

@@ -13,11 +13,19 @@ use crate::api::ViewerEvent;
 /// The delay after a connection has closed, which limits the handshakes at a splitter that refuses them.
 const REOPEN_DELAY: Duration = millis(300);
 
+/// If no connection has delivered since the last welcome, all are replaced after this much silence. The
+/// replies that they still hold have missed the default play deadline.
+const MAX_SILENCE: Duration = millis(2_000);
+
 #[derive(Default)]
 pub(super) struct MediaConnections {
     address: Option<SocketAddr>,
     opening: Vec<ConnectionId>,
     open: Vec<ConnectionId>,
+    /// When a connection last delivered a message, or all were replaced.
+    active_at: Option<Time>,
+    welcomed_at: Option<Time>,
+    refused_at: Option<Time>,
     closed_at: Option<Time>,
 }
 
@@ -41,6 +49,23 @@ impl MediaConnections {
         }
     }
 
+    pub fn record_message(&mut self, now: Time, id: ConnectionId) {
+        if self.open.contains(&id) {
+            self.active_at = Some(now);
+        }
+    }
+
+    /// A splitter without spare uplink drops most of its refusals, so that silence is no fault of the connections.
+    pub fn record_refusal(&mut self, now: Time) {
+        self.refused_at = Some(now);
+    }
+
+    /// Puts the existing connections in doubt. After an outage they wait for a retransmission for up to as long
+    /// as it has lasted, and after a change of the viewer's address they never deliver again.
+    pub fn record_welcome(&mut self, now: Time) {
+        self.welcomed_at = Some(now);
+    }
+
     /// Returns the events that keep `count` connections open to `address`, or none without one.
     pub fn maintain_connections(
         &mut self,
@@ -50,10 +75,12 @@ impl MediaConnections {
         mut allocate_id: impl FnMut() -> ConnectionId,
     ) -> Vec<ViewerEvent> {
         let mut events = Vec::new();
-        if std::mem::replace(&mut self.address, address) != address {
+        let is_stale = self.active_at < self.welcomed_at.min(Some(now - MAX_SILENCE))
+            && self.refused_at < Some(now - MAX_SILENCE);
+        if std::mem::replace(&mut self.address, address) != address || is_stale {
             let ids = self.opening.drain(..).chain(self.open.drain(..));
             events.extend(ids.map(|connection| ViewerEvent::Disconnect { connection }));
-            self.closed_at = None;
+            (self.active_at, self.closed_at) = (Some(now), None);
         }
         while self.opening.len() + self.open.len() > count
             && let Some(connection) = self.opening.pop().or_else(|| self.open.pop())

@@ -265,6 +265,7 @@ impl SplitterSession {
         }
         match message {
             SplitterMessage::Tunnel(bytes) => {
+                self.media_connections.record_message(now, connection);
                 self.push_event(SessionEvent::TunneledDatagram(connection, bytes))
             }
             _ if !self.connector.is_current(connection) => {}
@@ -813,6 +814,9 @@ impl SplitterSession {
         if !self.uses_udp || was_tunneled {
             paths.start_tunnel(now);
         }
+        if !self.uses_udp {
+            self.media_connections.record_welcome(now);
+        }
         paths.handle_welcome(now, address, welcome);
         self.ticket_renewal.handle_admission();
         if !self.is_cache_check_finished && !accepted.continues_stream() {
@@ -1045,6 +1049,9 @@ impl SplitterSession {
         if result.is_from_active {
             if is_tunneled && pong.is_fallback_refused && !self.service.is_fallback_refused {
                 self.notify_driver(ViewerEvent::Refused(Refusal::FallbackExhausted));
+            }
+            if pong.is_fallback_refused {
+                self.media_connections.record_refusal(now);
             }
             self.service = ServiceState {
                 has_stream_started: pong.has_stream_started,
