@@ -4,8 +4,8 @@ use std::num::NonZeroU32;
 
 use anyhow::ensure;
 use proofcast_lab::campaign::{
-    create_feed_partition_scenario, create_mixed_outage_scenario, create_partition_scenario,
-    create_scenario, run_campaign,
+    create_feed_partition_scenario, create_kickoff_scenario, create_mixed_outage_scenario,
+    create_partition_scenario, create_scenario, run_campaign,
 };
 
 /// The count of schedules between two progress lines.
@@ -37,6 +37,8 @@ enum ScheduleKind {
     Partition,
     /// Splitters that are cut off from each other lose their feeds, or lag
     FeedPartition,
+    /// Cuts between splitters around a kickoff at which only the standbys get the feed
+    Kickoff,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
@@ -45,6 +47,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         ScheduleKind::Outage => create_mixed_outage_scenario,
         ScheduleKind::Partition => create_partition_scenario,
         ScheduleKind::FeedPartition => create_feed_partition_scenario,
+        ScheduleKind::Kickoff => create_kickoff_scenario,
     };
     if let Some(seed) = arguments.print_scenario {
         print!("{}", create_scenario(seed.into()).to_toml()?);

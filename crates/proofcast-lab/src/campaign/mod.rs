@@ -12,7 +12,9 @@ use std::ops::Range;
 
 pub use long_outage::create_mixed_outage_scenario;
 pub use outage::create_outage_scenario;
-pub use partition::{create_feed_partition_scenario, create_partition_scenario};
+pub use partition::{
+    create_feed_partition_scenario, create_kickoff_scenario, create_partition_scenario,
+};
 pub(crate) use pool::OrderedPool;
 pub use schedule::create_scenario;
 pub(crate) use schedule::{choose_item, create_fault};

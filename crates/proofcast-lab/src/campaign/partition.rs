@@ -22,6 +22,9 @@ const MAX_FAILOVER_STALL_S: f64 = 3.0;
 /// Every viewer plays again this long after the last fault's end, plus the skew between the feeds.
 const RECOVERY_S: f64 = 7.0;
 
+/// A splitter without a feed sends members to the silent processes every 8 s, and a failover follows.
+const KICKOFF_RECOVERY_S: f64 = 8.0 + MAX_FAILOVER_STALL_S;
+
 /// The run continues this long after the recovery. The checker leaves out its last 2 s.
 const TAIL_S: f64 = 6.0;
 
@@ -62,6 +65,14 @@ pub fn create_feed_partition_scenario(seed: u64) -> Scenario {
     builder.has_initial_viewers = true;
     builder.end_s = builder.start_s + builder.random.random_range(14.0..20.0);
     FEED_FAULT_GENERATORS[seed as usize % FEED_FAULT_GENERATORS.len()](&mut builder);
+    builder.build_scenario()
+}
+
+/// Returns up to 20 viewers of a splitter that never gets a feed, and is cut off from those that do.
+pub fn create_kickoff_scenario(seed: u64) -> Scenario {
+    let mut builder = ScheduleBuilder::new(seed);
+    builder.has_initial_viewers = true;
+    builder.cut_around_kickoff();
     builder.build_scenario()
 }
 
@@ -282,6 +293,25 @@ impl ScheduleBuilder {
         self.add_limit(Metric::ReadmissionCount, 0.0, self.start_s, &[]);
         self.add_limit(Metric::ActivationCount, 0.0, self.start_s, &[])
             .end_s = Some(self.end_s);
+    }
+
+    fn cut_around_kickoff(&mut self) {
+        let kickoff_s = self.start_s + self.random.random_range(-4.0..14.0);
+        self.end_s = kickoff_s;
+        (1..self.host_count).for_each(|host_index| self.cut_feed(host_index, 0.0));
+        let fault_start_s = kickoff_s.max(self.start_s);
+        self.end_s = fault_start_s + KICKOFF_RECOVERY_S + TAIL_S;
+        self.cut_feed(0, 0.0);
+        self.add_fault(FaultKind::HostPartition(HostPartition {
+            hosts: (1..self.host_count).collect(),
+            ..HostPartition::default()
+        }));
+        if kickoff_s > self.start_s {
+            for metric in [Metric::ActivationCount, Metric::ReadmissionCount] {
+                self.add_limit(metric, 0.0, self.start_s, &[]).end_s = Some(kickoff_s);
+            }
+        }
+        self.limit_stalls(MAX_USUAL_STALL_S, fault_start_s + KICKOFF_RECOVERY_S, &[]);
     }
 
     /// The remote viewers return to a splitter whose feed leads.

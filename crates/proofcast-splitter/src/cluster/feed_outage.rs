@@ -15,23 +15,29 @@ const MAX_INTERVAL: Duration = millis(8_000);
 /// With 20% hostile members, one attempt in 600 selects only those.
 pub const REDIRECTED_MEMBER_COUNT: usize = 4;
 
-#[derive(Default)]
 pub struct FeedOutageTimer {
-    /// `None` until the feed has run in this epoch, so two splitters without one do not alternate.
-    next_attempt_at: Option<Time>,
+    next_attempt_at: Time,
     interval: Duration,
 }
 
 impl FeedOutageTimer {
+    /// Before the feed has run, nothing shows that the encoder has started, so attempts are rare.
+    pub fn new(now: Time) -> Self {
+        Self {
+            next_attempt_at: now + MAX_INTERVAL,
+            interval: MAX_INTERVAL,
+        }
+    }
+
     pub fn record_feed(&mut self, now: Time) {
-        (self.next_attempt_at, self.interval) = (Some(now), MIN_INTERVAL);
+        (self.next_attempt_at, self.interval) = (now, MIN_INTERVAL);
     }
 
     /// Returns whether to redirect members now.
     pub fn poll_attempt(&mut self, now: Time) -> bool {
-        let is_due = self.next_attempt_at.is_some_and(|due_at| now >= due_at);
+        let is_due = now >= self.next_attempt_at;
         if is_due {
-            self.next_attempt_at = Some(now + self.interval);
+            self.next_attempt_at = now + self.interval;
             self.interval = (self.interval * 2).min(MAX_INTERVAL);
         }
         is_due

@@ -135,7 +135,7 @@ impl Cluster {
             beacons: BeaconSender::default(),
             conflict: None,
             serves_minority: false,
-            feed_outage: FeedOutageTimer::default(),
+            feed_outage: FeedOutageTimer::new(now),
             reachability: ReachabilityMonitor::default(),
             viewer_connected_at: now,
             media_sealed_at: None,
@@ -399,7 +399,7 @@ impl Cluster {
                     member_count: None,
                 });
         }
-        if local.ingest.has_steady_feed(now) {
+        if local.ingest.has_steady_feed(now) || self.has_media(now) {
             self.feed_outage.record_feed(now);
             return None;
         }
@@ -412,8 +412,7 @@ impl Cluster {
             (self.config.list_other_servers())
                 .filter(|index| self.servers.get_heartbeat(now, *index).is_none()),
         );
-        (!self.has_media(now)
-            && now - self.resumed_at >= FEED_TIMEOUT
+        (now - self.resumed_at >= FEED_TIMEOUT
             && !server_indices.is_empty()
             && self.feed_outage.poll_attempt(now))
         .then_some(GroupRedirect {
@@ -578,7 +577,7 @@ impl Cluster {
         }
         if let Some(standby) = self.role.as_standby() {
             self.serves_minority = standby.get_announcement_duration().is_some();
-            self.feed_outage = FeedOutageTimer::default();
+            self.feed_outage = FeedOutageTimer::new(now);
         }
         let predecessor = match &self.role {
             Role::Starting => None,

@@ -72,7 +72,8 @@ struct RecordState {
     changed_at: Option<Time>,
     answered_join_count: u64,
     join_answered_at: Time,
-    has_stream_stopped: bool,
+    /// `None` if the writer has never sealed media.
+    stream_idle_time: Option<Duration>,
     is_writer_expired: bool,
 }
 
@@ -122,11 +123,11 @@ impl ReachabilityMonitor {
             changed_at: None,
             answered_join_count: count,
             join_answered_at: now,
-            has_stream_stopped: false,
+            stream_idle_time: None,
             is_writer_expired: false,
         });
         record.last_read_at = now;
-        record.has_stream_stopped = status.stream_idle_ms.map(millis) >= Some(FEED_TIMEOUT);
+        record.stream_idle_time = status.stream_idle_ms.map(millis);
         record.is_writer_expired = (status
             .splitters
             .iter()
@@ -177,7 +178,13 @@ impl ReachabilityMonitor {
 
     /// Returns whether the record's writer had a stream, and seals no media now.
     pub fn has_stream_stopped(&self) -> bool {
-        self.record.is_some_and(|record| record.has_stream_stopped)
+        self.record.and_then(|record| record.stream_idle_time) >= Some(FEED_TIMEOUT)
+    }
+
+    /// Returns whether the record's writer seals media.
+    pub fn has_stream(&self) -> bool {
+        (self.record.and_then(|record| record.stream_idle_time))
+            .is_some_and(|idle_time| idle_time < FEED_TIMEOUT)
     }
 
     /// Returns whether the certificate of the record's writer has expired, so that nobody can connect to it.

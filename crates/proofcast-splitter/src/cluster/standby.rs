@@ -280,7 +280,7 @@ impl Standby {
         let is_cut_off = !(has_heartbeats || self.is_leader_stopped);
         let are_joins_futile = is_cut_off
             && is_feed_dead
-            && reachability.has_stream_stopped()
+            && !reachability.has_stream()
             && reachability.is_record_live(now);
         self.are_joins_futile = are_joins_futile;
         // A third of the members exceeds the hostile share. Fewer must wait for the store to agree.

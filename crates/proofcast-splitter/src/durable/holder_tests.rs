@@ -256,6 +256,23 @@ fn host_that_ran_last_in_a_store_outage_is_awaited_after_any_history() {
     }
 }
 
+/// See journal/ban-lapses-after-reboot.md.
+#[test]
+#[should_panic(expected = "known issue: a backup hides that a host has run since")]
+fn host_that_ran_after_a_restored_backup_is_awaited() {
+    let mut site = Site::new("ab", "ab");
+    "ab".chars().for_each(|name| site.stop_host(name));
+    let backup = site.store.clone();
+    site.run_hosts("b");
+    site.kill_hosts("b");
+    site.store = backup;
+    assert_eq!(
+        site.start_host('a'),
+        "b",
+        "known issue: a backup hides that a host has run since"
+    );
+}
+
 #[test]
 fn new_disk_of_one_host_makes_no_other_host_wait_for_one_that_never_ran() {
     let mut site = Site::new("abc", "ab");
@@ -287,6 +304,31 @@ fn crashed_host_is_awaited_with_a_copy_of_its_spool_but_not_with_the_same_one() 
         site.kill_hosts("ab");
         assert_eq!(site.start_host('b'), expected);
     }
+}
+
+#[test]
+fn crashed_host_with_the_same_spool_is_not_awaited_after_another_has_listed_it() {
+    let mut site = Site {
+        has_shared_spool: true,
+        ..Site::new("ab", "")
+    };
+    site.run_hosts("ab");
+    for heard_names in ["", "b"] {
+        site.run_tick('a', heard_names, true);
+    }
+    site.converge_records();
+    site.kill_hosts("ab");
+    assert_eq!(site.start_host('a'), "");
+}
+
+#[test]
+fn host_that_stops_during_the_wait_of_a_new_disk_is_not_awaited() {
+    let mut site = Site::new("ab", "ab");
+    "ba".chars().for_each(|name| site.stop_host(name));
+    site.spools.remove(&'b');
+    assert_eq!(site.start_host('b'), "a");
+    site.stop_host('b');
+    assert_eq!(site.start_host('a'), "");
 }
 
 #[test]

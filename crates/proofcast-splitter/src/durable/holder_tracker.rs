@@ -120,9 +120,12 @@ impl HolderTracker {
             self.get_own_state(is_catching_up),
         );
         // The new host may have a copy of this spool. A new version shows it that they share none.
+        // Only a record that this host wrote shows another process that they do share one.
         let is_outdated = hears_new_host
             || own.merged.is_none()
-            || own.latest.is_none_or(|record| record.state != own_state);
+            || own
+                .latest
+                .is_none_or(|record| record.state != own_state || !record.is_own);
         let is_queried = own
             .latest
             .is_some_and(|record| record.state == HolderState::Queried);
@@ -146,7 +149,8 @@ impl HolderTracker {
 
     /// Returns the record for a store that has every ban of this process, which has stopped.
     pub fn create_exit_record(&self, is_catching_up: bool) -> Option<BanHolder> {
-        (self.get_own_state(is_catching_up) == HolderState::Running).then(|| {
+        // The spool keeps a lost disk on record, but the other hosts must still learn of a lost store.
+        (self.get_own_state(is_catching_up) != HolderState::LostStore).then(|| {
             let mut record = self.create_record(self.own_hash, HolderState::Stopped);
             // It must outrank a query that this process has not read.
             record.version = record.version.saturating_add(1);

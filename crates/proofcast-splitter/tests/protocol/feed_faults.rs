@@ -149,12 +149,13 @@ fn output_never_moves_backward_across_takeovers_between_partitioned_splitters() 
 
 /// See journal/own-lineage-offset-unchecked.md.
 #[test]
-#[should_panic(expected = "known issue: a lossy stream without timestamps can rewind")]
 fn takeover_right_after_a_gap_repeats_nothing() {
-    assert!(
-        run_random_takeovers(37).is_sorted_by(|a, b| a < b),
-        "known issue: a lossy stream without timestamps can rewind"
-    );
+    for seed in [37, 156] {
+        assert!(
+            run_random_takeovers(seed).is_sorted_by(|a, b| a < b),
+            "seed {seed}"
+        );
+    }
 }
 
 /// Cuts each splitter off in turn while the feeds lag and fail. Returns the played packets' indices.

@@ -151,7 +151,8 @@ impl Broadcast {
     }
 
     fn poll_store(&mut self, index: usize) {
-        let (now, seconds) = (self.network.now, self.get_unix_ms() / 1_000);
+        let now = self.network.now - self.network.splitter_clock_lag;
+        let seconds = self.get_unix_ms() / 1_000;
         let splitter = &mut self.network.splitters[index];
         splitter.handle_command(now, Command::SetUnixTime { seconds });
         let events = (self
@@ -557,6 +558,27 @@ fn cache_viewer_leaves_a_group_that_is_drained_or_has_no_feed() {
         assert_eq!(get_epoch(&broadcast), Some(broadcast.get_status(1).epoch));
         broadcast.run_for(1_000);
         assert!(broadcast.network.now - broadcast.played_times[&index].1 < millis(500));
+    }
+}
+
+#[test]
+fn cache_viewer_plays_again_after_the_clock_of_the_splitter_has_stood_still() {
+    for suspension_ms in [700, 2_000, 3_000, 20_000] {
+        let mut broadcast = Broadcast::start(1, true);
+        let index = broadcast.add_viewer(false);
+        broadcast.run_for(4_000);
+        broadcast.network.splitter_clock_lag = millis(suspension_ms);
+        broadcast.network.now = broadcast.network.now + millis(suspension_ms);
+        broadcast.run_for(5_000);
+        let get_counters = |broadcast: &Broadcast| {
+            let status = broadcast.network.viewers[index].viewer.get_status();
+            status.counters
+        };
+        let before = get_counters(&broadcast);
+        broadcast.run_for(4_000);
+        let after = get_counters(&broadcast);
+        assert!(broadcast.network.now - broadcast.played_times[&index].1 < millis(500));
+        assert_eq!(after.skipped_chunk_count, before.skipped_chunk_count);
     }
 }
 

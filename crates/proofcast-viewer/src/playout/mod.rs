@@ -283,11 +283,9 @@ impl Playout {
             .landmarks
             .compare_newest(list_chunks(blocks, self.block));
         let has_timestamps = self.landmarks.find_newest_timed().is_some();
-        let is_contradicted = is_confirmed == Some(false)
-            || (has_timestamps
-                && self
-                    .landmarks
-                    .is_end_contradicted_by(list_block_chunks(block)));
+        let is_end_contradicted = (self.landmarks).is_end_contradicted_by(list_block_chunks(block));
+        let is_contradicted =
+            is_confirmed == Some(false) || (has_timestamps && is_end_contradicted);
         if self.position.is_some() && is_confirmed.is_some() && !is_contradicted {
             return PositionCheck::Playable;
         }
@@ -318,6 +316,7 @@ impl Playout {
             .take_if(|search| search.epoch != self.block.epoch());
         let may_differ = self.gap_search.is_some()
             || is_confirmed == Some(false)
+            || (alignment.is_none() && is_end_contradicted)
             || self.epoch_entry.has_discontinuity;
         match alignment.map(|alignment| alignment.landmark_before_gap) {
             None if self.may_precede_playback(block, positions.start, may_differ) => {

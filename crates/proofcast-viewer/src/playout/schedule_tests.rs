@@ -56,6 +56,52 @@ fn move_to_a_lagging_feed_loses_and_repeats_nothing() {
     });
 }
 
+/// See journal/rewinds-on-lagging-feeds.md.
+#[test]
+#[should_panic(expected = "rewind from")]
+fn move_to_a_feed_that_lags_by_most_of_a_short_loop_repeats_nothing() {
+    for seed in 0..10 {
+        let mut schedule = Schedule::new(seed, 208);
+        schedule.run_epoch(1, 0, 0.0, 0);
+        schedule.run_epoch(2, 180, 0.0, 0);
+    }
+}
+
+/// See journal/separate-encoder-freezes-new-viewer.md.
+#[test]
+#[should_panic(expected = "known issue: a viewer without a history waits")]
+fn new_viewer_without_a_history_does_not_wait_for_a_separate_encoder() {
+    let mut schedule = Schedule::new(1, u64::MAX);
+    let mut chunk_counts = Vec::new();
+    for (epoch, first_number, block_count) in [(1, 2_000, 3), (2, 1_300, 18)] {
+        let (mut position, mut chunk_count) = (schedule.enter_epoch(epoch), 0);
+        for sequence in 0..block_count {
+            schedule.step += BLOCK_STEP_COUNT;
+            let start = first_number + u64::from(sequence) * BLOCK_STEP_COUNT;
+            let media = Vec::from_iter((start..start + BLOCK_STEP_COUNT).flat_map(|number| {
+                let mut packet = create_packet(number);
+                packet[30] = epoch as u8;
+                packet
+            }));
+            let header = BlockHeader {
+                block: BlockId::new(Epoch(epoch), sequence),
+                position,
+                has_discontinuity: epoch == 2 && sequence == 0,
+                sealed_at: get_time(schedule.step * STEP_MS),
+                age_ms: (BLOCK_STEP_COUNT * STEP_MS) as u16,
+            };
+            position += media.len() as u64;
+            chunk_count += schedule.deliver_block(header, media).chunks.len();
+        }
+        chunk_counts.push(chunk_count);
+    }
+    assert!(chunk_counts[0] > 0);
+    assert!(
+        chunk_counts[1] > 0,
+        "known issue: a viewer without a history waits"
+    );
+}
+
 #[test]
 fn takeover_inside_a_frame_that_exceeds_a_block_loses_nothing() {
     let mut schedule = Schedule::new(1, u64::MAX);
@@ -171,6 +217,15 @@ impl Schedule {
         gap_count
     }
 
+    fn deliver_block(&mut self, header: BlockHeader, media: Vec<u8>) -> PlayoutOutput {
+        let chunk_mask = proofcast_proto::create_mask(media.len().div_ceil(CHUNK_SIZE));
+        (self.fixture).store_block(&seal_block(header, media), chunk_mask);
+        let Fixture { blocks, epochs, .. } = &mut self.fixture;
+        let output = (self.playout).advance_cursor(header.sealed_at, millis(2_000), blocks, epochs);
+        blocks.remove_expired(header.sealed_at, self.playout.current_block());
+        output
+    }
+
     /// Delivers the packets `numbers`, checks the output, and returns the count of its gaps.
     fn play_block(&mut self, header: BlockHeader, numbers: &[u64]) -> usize {
         let media = Vec::from_iter(
@@ -178,12 +233,7 @@ impl Schedule {
                 .iter()
                 .flat_map(|number| create_packet(number % self.loop_length)),
         );
-        let chunk_mask = proofcast_proto::create_mask(media.len().div_ceil(CHUNK_SIZE));
-        self.fixture
-            .store_block(&seal_block(header, media.clone()), chunk_mask);
-        let Fixture { blocks, epochs, .. } = &mut self.fixture;
-        let output = (self.playout).advance_cursor(header.sealed_at, millis(2_000), blocks, epochs);
-        blocks.remove_expired(header.sealed_at, self.playout.current_block());
+        let output = self.deliver_block(header, media.clone());
         let played = Vec::from_iter(output.chunks.into_iter().flat_map(|chunk| chunk.bytes));
         let context = format!("seed {}, block {:?}", self.seed, header.block);
         assert!(media.ends_with(&played), "{context}");

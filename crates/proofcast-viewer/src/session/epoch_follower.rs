@@ -26,6 +26,8 @@ pub(super) struct EpochFollower {
     cached: Option<CachedState>,
     /// As a splitter has reported it. A live document of this or an earlier match is a replay.
     last_ended_match: Option<MatchNumber>,
+    /// When the splitter issued the last live document, if that seemed late.
+    late_document_time: Option<Time>,
 }
 
 /// What a cache has made the viewer follow. It may be outdated, or signed by a revoked key.
@@ -50,6 +52,7 @@ impl EpochFollower {
         Self {
             cached: None,
             last_ended_match: None,
+            late_document_time: None,
             epochs: EpochTable::new(config.stream, config.identity.clone()),
             delivery: DeliveryParameters::default(),
         }
@@ -210,12 +213,30 @@ impl EpochFollower {
                 now - (live.issued_at - live.start_block_sealed_at),
             ));
         }
+        self.detect_clock_step(now, live);
         let issued_at = self.epochs.add_clock_sample(now, live.issued_at);
         events.extend(issued_at.map(|issued_at| expect_block(live.next_block, issued_at)));
         if let position @ Some(_) = live.end_position {
             events.push(SessionEvent::Stream(StreamUpdate::MatchEnd { position }));
         }
         events
+    }
+
+    /// A cache gives no round trip. If two successive documents seem so old that their blocks could
+    /// hardly be fetched before the deadline, the splitter's clock has stood still or the path has grown.
+    fn detect_clock_step(&mut self, now: Time, live: &VerifiedLiveDocument) {
+        let earliest_at = now - self.delivery.play_deadline() * 3 / 4;
+        let is_late = (self
+            .epochs
+            .convert_time(live.certificate.epoch, live.issued_at))
+        .is_some_and(|issued_at| issued_at < earliest_at);
+        let previous = std::mem::replace(
+            &mut self.late_document_time,
+            is_late.then_some(live.issued_at),
+        );
+        if previous.is_some_and(|issued_at| issued_at < live.issued_at) {
+            self.epochs.detect_clock_step(live.issued_at, earliest_at);
+        }
     }
 
     /// As [`Self::follow_live_document`]. A lineage that a splitter has confirmed stays confirmed.

@@ -3,7 +3,8 @@
 use std::num::NonZeroUsize;
 
 use proofcast_lab::campaign::{
-    create_feed_partition_scenario, create_partition_scenario, run_campaign,
+    create_feed_partition_scenario, create_kickoff_scenario, create_partition_scenario,
+    run_campaign,
 };
 use proofcast_lab::scenario::{Criterion, Metric, Scenario};
 
@@ -41,6 +42,12 @@ fn viewers_move_to_the_splitter_that_has_the_feed() {
         NonZeroUsize::MIN,
         |_| {},
     );
+    assert_eq!(summary.failures, []);
+}
+
+#[test]
+fn viewers_leave_a_splitter_whose_feed_has_never_run() {
+    let summary = run_campaign(create_kickoff_scenario, 1..9, NonZeroUsize::MIN, |_| {});
     assert_eq!(summary.failures, []);
 }
 
