@@ -347,8 +347,8 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | `heal_stalls_minority_site` | A heal stalls the smaller site | **Fixed** | `viewers_move_to_the_splitter_that_has_the_feed` | [heal-stalls-minority-site](heal-stalls-minority-site.md) |
 | `minority_successor_keeps_viewers` | A successor without a feed keeps its viewers | **Fixed** | `viewers_move_to_the_splitter_that_has_the_feed` | [feedless-splitter-keeps-viewers](feedless-splitter-keeps-viewers.md) |
 | `renewed_standby_never_replaces_expired`, `renewal_after_expiry_splits_group` | A renewed standby admits nobody beside an expired splitter | **Fixed** for new viewers. The expired splitter keeps its own until it stops. | `host_of_the_group_without_a_link_is_awaited_until_the_store_has_its_bans` | [renewal-after-expiry](renewal-after-expiry.md) |
-| Partition seed 491 | A viewer stalls for 4.2 s, 7 s after a heal | **Open**, as is seed 81274: viewers with blocked UDP keep stalled media connections. | XF: `every_viewer_plays_7_s_after_the_isolation_of_most_viewers` | [stale-media-connections](stale-media-connections.md) |
-| `new_address_stops_viewer_without_udp` | A viewer without UDP played nothing after a change of address | **Fixed** for `--no-peers`. **Open** where UDP is blocked. | `viewer_without_udp_plays_again_after_its_address_changes` | [stale-media-connections](stale-media-connections.md) |
+| Partition seed 491 | A viewer stalls for 4.2 s, 7 s after a heal | **Fixed**, as is seed 81274 | `every_viewer_plays_7_s_after_the_isolation_of_most_viewers` | [stale-media-connections](stale-media-connections.md) |
+| `new_address_stops_viewer_without_udp` | A viewer without UDP played nothing after a change of address | **Fixed** | `viewer_without_udp_plays_again_after_its_address_changes` | [stale-media-connections](stale-media-connections.md) |
 | Feed partition seeds 49, 105 | Viewers leave a successor without a feed after up to 3.9 s | **Open** | XF: `every_viewer_leaves_a_successor_without_a_feed_within_3_s` | [feedless-splitter-keeps-viewers](feedless-splitter-keeps-viewers.md) |
 | `stepped_down_splitter_activates_again` | A splitter became active again when its feed returned | **Fixed** | `viewers_move_to_the_splitter_that_has_the_feed` | [feedless-splitter-keeps-viewers](feedless-splitter-keeps-viewers.md) |
 | `takeover_on_short_uplink_skips_media` | A takeover beside refused viewers costs the served ones media | **Narrowed**: 2 of 100 seeds and 1 of 7 runs still lose part of a second. | `takeover_beside_refused_viewers_costs_the_served_ones_nothing`; XF: `takeover_on_a_nearly_full_uplink_costs_the_served_ones_nothing` | [served-in-full-or-refused](served-in-full-or-refused.md) |

@@ -8,11 +8,11 @@
 **Invariant.** A viewer that has joined again requests media on connections that work.
 
 **Fix.** If no media connection has delivered since the welcome, all are replaced once they have been silent for 2 s, unless the
-splitter is refusing the viewer. This covers only viewers that use no UDP, as with `--no-peers`.
+splitter is refusing the viewer. A viewer that uses UDP does so only if they used to deliver, its tunnel had failed, and no datagram has arrived for 8 s.
 
-**Failed.** The same for every tunneled viewer fixed both seeds and the whole script. But on an overloaded uplink viewers tunnel and rejoin while their replies
-are only late, and `pings_of_a_fifth_of_the_members_delay_no_other_member` then saw pongs of 320 to 385 ms. So the bug is open for viewers whose UDP is blocked.
+**Failed.** The same for every tunneled viewer. On an overloaded uplink viewers tunnel and rejoin while their replies
+are only late, and `pings_of_a_fifth_of_the_members_delay_no_other_member` then saw pongs of 320 to 385 ms.
 
-**Tests.** `viewer_without_udp_plays_again_after_its_address_changes`. The expected failure is `every_viewer_plays_7_s_after_the_isolation_of_most_viewers`.
+**Tests.** `viewer_without_udp_plays_again_after_its_address_changes`, and `every_viewer_plays_7_s_after_the_isolation_of_most_viewers`, which was an expected failure.
 
 **Cost.** Six handshakes after such a rejoin. A change of address stalls the viewer for about 2 s.

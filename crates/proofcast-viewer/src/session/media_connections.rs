@@ -24,6 +24,7 @@ pub(super) struct MediaConnections {
     open: Vec<ConnectionId>,
     /// When a connection last delivered a message, or all were replaced.
     active_at: Option<Time>,
+    has_delivered: bool,
     welcomed_at: Option<Time>,
     refused_at: Option<Time>,
     closed_at: Option<Time>,
@@ -49,9 +50,13 @@ impl MediaConnections {
         }
     }
 
+    pub fn has_delivered(&self) -> bool {
+        self.has_delivered
+    }
+
     pub fn record_message(&mut self, now: Time, id: ConnectionId) {
         if self.open.contains(&id) {
-            self.active_at = Some(now);
+            (self.active_at, self.has_delivered) = (Some(now), true);
         }
     }
 

@@ -802,6 +802,7 @@ impl SplitterSession {
         }
         // The viewer's network blocks UDP in another session too, until a pong shows otherwise.
         let was_tunneled = self.paths().is_some_and(SplitterPaths::is_tunneled);
+        let has_lost_tunnel = self.paths().is_some_and(|paths| paths.has_lost_tunnel(now));
         if self.paths().map(SplitterPaths::session_id) != Some(welcome.session) {
             self.end_admission();
             self.channel = ControlChannel::new(&welcome.session_key);
@@ -814,7 +815,7 @@ impl SplitterSession {
         if !self.uses_udp || was_tunneled {
             paths.start_tunnel(now);
         }
-        if !self.uses_udp {
+        if !self.uses_udp || (has_lost_tunnel && self.media_connections.has_delivered()) {
             self.media_connections.record_welcome(now);
         }
         paths.handle_welcome(now, address, welcome);

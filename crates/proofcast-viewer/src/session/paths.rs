@@ -302,6 +302,13 @@ impl SplitterPaths {
         }
     }
 
+    /// Returns whether the tunnel is silent, and no datagram shows that the splitter is merely slow.
+    pub fn has_lost_tunnel(&self, now: Time) -> bool {
+        self.is_tunneled()
+            && !self.is_healthy(now)
+            && self.datagram_received_at < Some(now - STANDBY_PING_INTERVAL)
+    }
+
     /// Returns for how long the active splitter has not answered, unless [`Self::is_healthy`].
     pub fn get_silence(&self, now: Time) -> Option<Duration> {
         (!self.is_healthy(now)).then(|| match self.is_tunneled() {

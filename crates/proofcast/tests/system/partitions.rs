@@ -89,7 +89,6 @@ fn cut_between_splitters_causes_no_takeover_with_a_lagging_feed() {
 }
 
 #[test]
-#[should_panic(expected = "playback_stall_max_ms")]
 fn every_viewer_plays_7_s_after_the_isolation_of_most_viewers() {
     run_schedule(491);
 }
