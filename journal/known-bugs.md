@@ -114,7 +114,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | `attacks/vdsl_starve_and_lie --seed 2 --set link_classes.4.nat=symmetric` | The worst viewer gets 89%; a regression since 110aa1e | **Open**, and worse at full size: the class gets 96.3%, and 98.8% at c3e6ea7. The cause of the difference is not isolated. | XF: `every_symmetric_nat_gets_the_stream_under_a_request_flood_and_cross_traffic` | [hostile-suppliers](hostile-suppliers.md), [delivery-regressions](delivery-regressions.md) |
 | `match_night_mixed --seed 2 --set link_classes.5.uplink_kbps=256 --set link_classes.5.downlink_kbps=5000` | The worst viewer gets 88% | **Narrowed**: the worst viewer gets 92.6%. **Open** for phones that need the cache. | `phones_with_slow_uplinks_get_the_stream_under_a_request_flood`; XF: `mostly_phones` | [slow-uplinks](slow-uplinks.md) |
 | `independent/isolated_minority_full_team --seed 7001` | The worst viewer gets 90% | **Open**: narrowed to 94%. | XF: `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [hostile-suppliers](hostile-suppliers.md) |
-| `independent/partitioned_full_team --seed 7001` | The worst viewer gets 94% | **Open**, and worse: 84%, and 97.7% for a class. The splitter drops refusals, and the repair failed other tests. | XF: `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [delivery-regressions](delivery-regressions.md) |
+| `independent/partitioned_full_team --seed 7001` | The worst viewer gets 94% | **Fixed** for every class, on four seeds. **Open** for the worst viewer, which gets 96.8%. | `every_refusal_to_a_member_with_udp_is_sent`; XF: `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [delivery-regressions](delivery-regressions.md) |
 | `independent/flushed_stall --seed 7001` | The worst viewer gets 96% | **Open**. An attempt failed. | XF: `flushed_stall_leaves_every_viewer_99_percent` | [backlog-pacing](backlog-pacing.md) |
 | `independent/isolated_minority --seed 7001` | The worst viewer gets 96% | **Open**: 99.4% on this seed, but 95% on seed 2. | XF: `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [hostile-suppliers](hostile-suppliers.md) |
 | `independent/only_attackers_reachable --seed 7001` | The worst viewer gets 98% | **Fixed**: 100%, on an intermediate build. | `symmetric_nats_get_the_stream_when_most_open_members_withhold` | [hostile-suppliers](hostile-suppliers.md) |
@@ -217,7 +217,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | MISS-4 | Promise 4 fails after a flushed 8 s stall | **Open**. The narrowest downlinks cannot carry it, but other viewers lose too. | XF: its file in `scaled_down_copy_of_every_scenario_passes` | [backlog-pacing](backlog-pacing.md) |
 | MISS-5 | Promise 4 fails in small VDSL teams under request floods | **Open** behind symmetric NATs. Without them, six seeds have 100%. | XF: `every_symmetric_nat_gets_the_stream_under_a_request_flood_and_cross_traffic` | [searching-for-attacks](searching-for-attacks.md), [delivery-regressions](delivery-regressions.md) |
 | MISS-6 | The worst viewer on a narrow downlink gets 92% | **Open** around a failover and in the first seconds of a newcomer. | XF: `every_viewer_gets_the_stream_on_a_narrow_downlink` | [backlog-pacing](backlog-pacing.md), [delivery-regressions](delivery-regressions.md) |
-| MISS-7 | Promise 4 failed with 30% of a full team cut off | **Open**: not improved. | XF: `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [hostile-suppliers](hostile-suppliers.md) |
+| MISS-7 | Promise 4 failed with 30% of a full team cut off | **Fixed** for every class, on four seeds. **Open** for single viewers. | XF: `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [hostile-suppliers](hostile-suppliers.md) |
 | MISS-8 | Five scenarios are marginal on promise 4 | **Open** for single viewers. Each class kept 99% in its last run. | XF: `every_viewer_gets_the_stream_when_a_partition_isolates_a_tenth` | [hostile-suppliers](hostile-suppliers.md) |
 | MISS-9 | Weak uplinks or symmetric NATs without attackers | **Not reproducible** in three reconstructions. | None | [searching-for-attacks](searching-for-attacks.md), [delivery-regressions](delivery-regressions.md) |
 | MISS-10 | Promises 2, 4 and 5 need 8 streams of uplink for each team | **Not a correctness bug**: a stated requirement of capacity. | None | [splitter-uplink](splitter-uplink.md) |

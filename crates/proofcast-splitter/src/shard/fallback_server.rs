@@ -125,7 +125,10 @@ impl FallbackServer {
             let key = (session, request.block);
             let retry_count = (self.refusals.get_mut(&key))
                 .map_or(0, |refusals| refusals.take_retries(now, available));
-            self.budget.discount_retries(session, retry_count);
+            // A member with UDP repeats little of what was refused, and a flood must not pass for retries.
+            if !requester.has_udp {
+                self.budget.discount_retries(session, retry_count);
+            }
             let is_urgent =
                 now - block.header.sealed_at + millis(block.header.age_ms.into()) > self.urgent_age;
             if (self.budget).take_reply(now, requester, available.len(), is_urgent, backlog) {
@@ -156,8 +159,9 @@ impl FallbackServer {
         if let Some(refusal) = request.create_refusal(held, served) {
             // A viewer without UDP also asks for what may not exist, so it is often refused something.
             let class = match media_class {
-                _ if is_refused => Class::Refusal,
+                // Until its refusal arrives, a member with UDP requests those contents from no neighbor.
                 _ if requester.has_udp => Class::Reply,
+                _ if is_refused => Class::Refusal,
                 Class::Fallback if served != available => Class::Refusal,
                 class => class,
             };
@@ -176,5 +180,70 @@ impl Refusals {
         let retries = self.earlier & requested;
         self.earlier -= retries;
         retries.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::test_support::{create_block, create_config};
+
+    const REQUEST_INTERVAL_MS: u64 = 40;
+    const REQUESTS_PER_BLOCK: u32 = 4;
+
+    /// Runs 12 s in which `member_count` members with UDP request each block `REQUESTS_PER_BLOCK` times.
+    /// Returns the counts of the requests, the refusals and the contents of the last 4 s.
+    fn run_request_flood(member_count: u16) -> [usize; 3] {
+        let config = create_config(0);
+        let mut server = FallbackServer::new(Time::ZERO, &config);
+        let mut egress = EgressScheduler::new(10_000);
+        let mut blocks = BlockArchive::new(config.delivery.parameters());
+        let mut counts = [0; 3];
+        for step in 0..300 {
+            let now = Time::ZERO + millis(u64::from(step) * REQUEST_INTERVAL_MS);
+            let sequence = step / REQUESTS_PER_BLOCK;
+            if step % REQUESTS_PER_BLOCK == 0 {
+                let block = Arc::new(create_block(sequence, 48, 0));
+                server.allocate_rate(now, &block, &mut egress, 1.0, 3_000.0, 0);
+                blocks.insert_block(block, now);
+            }
+            if step == 200 {
+                counts = [0; 3];
+            }
+            let id = BlockId::new(proofcast_proto::Epoch(1), sequence);
+            let request = BlockSignal {
+                requested: ContentSet::from_block(48),
+                ..BlockSignal::create_announcement(id, ContentSet::EMPTY)
+            };
+            for index in 0..member_count {
+                let requester = Requester {
+                    session: SessionId(index.into()),
+                    team_index: 0,
+                    prefix: None,
+                    has_udp: true,
+                    entered_team_at: Time::ZERO,
+                };
+                server.serve_request(now, requester, None, &blocks, &request, &mut egress);
+                counts[0] += 1;
+            }
+            while let Some((_, message, _)) = egress.poll_transmit(now) {
+                counts[1 + usize::from(matches!(message, Message::Direct { .. }))] += 1;
+            }
+        }
+        counts
+    }
+
+    #[test]
+    fn member_with_udp_that_repeats_its_requests_is_refused_as_a_flood() {
+        let [_, _, content_count] = run_request_flood(1);
+        assert_eq!(content_count, 0);
+    }
+
+    #[test]
+    fn every_refusal_to_a_member_with_udp_is_sent() {
+        let [request_count, refusal_count, _] = run_request_flood(100);
+        assert_eq!(refusal_count, request_count);
     }
 }
