@@ -60,6 +60,7 @@ An empty disk beside an intact store still waits for every host, also for one th
 **Tests.** `durable::holder_tests`, two of them over seeded histories, and the system tests in `restarts`. `full_disks_and_clean_stops_lose_no_ban` runs the outage schedules with the new fault `host_disk_full` and with SIGTERM (TEST-7).
 
 **Cost.** An exit takes one more store write, or 2 s if the store hangs. A restore of a backup in which a host had stopped hides that host's later bans from a host that has been down since.
+Its inputs are those of a start after a clean stop, which must not wait. `host_that_ran_after_a_restored_backup_is_awaited` is expected to fail.
 
 ## Why the expected failure has no fix
 

@@ -22,7 +22,11 @@ And a viewer that had moved waited 2 s for its old splitter's next block, althou
 **A model tester** then showed that the splitter which had stepped down became active again once its feed returned (`stepped_down_splitter_activates_again`). It now also needs replies to its probes, or a viewer that keeps joining.
 It suspected that three redirected members of three caused a takeover after an encoder stall, so at most a third are redirected.
 
-**Left.** A splitter whose feed has never run redirects nobody. So after a cut before kickoff, viewers without UDP miss a feed that only the standby gets. Of seeds 1 to 200, 49 and 105 stalled for up to 3.9 s, and 75 and 121 for up to 1.5 s.
+**A feed that never ran.** Such a splitter redirected nobody, so viewers without UDP missed a feed that only a cut-off standby got, for as long as the cut lasted. A feed that had run for 1.5 s counted as none.
+The rule for a splitter that has stepped down already keeps two without a feed from alternating, so each now redirects, every 8 s until it has sealed media. A standby without a feed ignores those joins also if the record shows no stream yet.
+`viewers_leave_a_splitter_whose_feed_has_never_run` runs `lab faults --kind kickoff`. A fixed scenario of that kind stalled to its end before the fix. The cost is that a power loss before kickoff is taken over after up to 2.3 s.
+
+**Left.** Of seeds 1 to 200, 49 and 105 stalled for up to 3.9 s, and 75 and 121 for up to 1.5 s.
 
 **Test.** `viewers_move_to_the_splitter_that_has_the_feed`, on the schedules of `lab faults --kind feed-partition`.
 

@@ -1,6 +1,6 @@
 # Every known bug and its outcome
 
-Models found these bugs, and a model that wrote none of the fixes compiled this table from the repository. It checked that each named test exists, and did not run the tests.
+Models found these bugs, and a model that wrote none of the fixes compiled this table from the repository. The models that made later changes updated their own rows.
 
 - A name in `code` in the first column is a model tester's script. Only the scripts of open bugs are kept, in `tests/known_bugs` and `web/test/known_bugs`.
 - The numbered ids come from a reading of the journal, the documents and the tests at commit 2dee207. Such a row may link the design note that first described the bug, because it has no file of its own.
@@ -134,7 +134,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | Lead | `NO_PROXY` ignored prefixes and subdomains | **Fixed** | `socks_proxy_is_an_error_unless_no_proxy_exempts_the_host` | [proxy-variables](proxy-variables.md) |
 | Lead | nginx marked a 416 `immutable` | **Fixed** | `nginx_fetches_each_block_once_and_follows_a_failover` | [faulty-cache-responses](faulty-cache-responses.md) |
 | Lead | A demoted relay keeps 5% of its turns with stripes | **Not reproducible**: it gets none while its demotion lasts. | `demoted_fifth_of_a_team_gets_no_stripes` | [unconfirmed-leads](unconfirmed-leads.md) |
-| Lead | `--version` says 0.1.0, like earlier builds | **Open**. No expected failure. | None | None |
+| Lead | `--version` says 0.1.0, like earlier builds | **Fixed**: it says 0.2.0. | None | None |
 | Lead | A second ticket moved a ban to another account | **Fixed**. Old seals remain, below. | `second_ticket_between_the_forgery_and_its_detection_does_not_divert_the_ban` | [second-ticket-diverts-ban](second-ticket-diverts-ban.md) |
 | Lead | A gateway could replay an earlier match | **Fixed** | `tab_rejects_the_recorded_welcome_of_an_earlier_join` | [gateway-injected-a-picture](gateway-injected-a-picture.md) |
 | Lead | A withholder that claims a round trip over 1.5 s is never demoted | **Fixed** | `member_that_claims_a_long_round_trip_gets_no_stripes_and_cannot_postpone_its_judgment` | [long-claimed-round-trip](long-claimed-round-trip.md) |
@@ -377,13 +377,13 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | `waiting_device_keeps_session_after_second_fault` | A waiting device keeps a session at a second fault | **Open**. No attempt. | XF: `waiting_device_keeps_session_after_second_fault` | [waiting-device-takes-a-session](waiting-device-takes-a-session.md) |
 | Drain | An undrain on an earlier build is undone by the upgrade | **Fixed** | `upgrade_keeps_the_drain_state_of_an_earlier_build` | [drain-as-a-durable-record](drain-as-a-durable-record.md) |
 | Groups | A dead feed costs its group's viewers 11 s, or all media if the store is down too | **Open**. A shorter wait moved viewers needlessly between feeds with a skew. | XF: `viewers_leave_a_group_without_a_feed_within_the_time_of_a_failover` | [drain-lost-on-restart](drain-lost-on-restart.md) |
-| Groups | A viewer of an earlier build with an expired ticket exits on that move | **Open**. No attempt, no expected failure. | None | [drain-lost-on-restart](drain-lost-on-restart.md) |
-| Bans | An old or missing seal bans the wrong account, or none | **Open**. No attempt, no expected failure. | None | [second-ticket-diverts-ban](second-ticket-diverts-ban.md) |
-| Bans | A restored backup in which a host had stopped hides its later bans | **Open**. No attempt, no expected failure. | None | [ban-lapses-after-reboot](ban-lapses-after-reboot.md) |
-| Rewinds | A move repeats media in a short loop, or without timestamps | **Open**. Short loops have no attempt and no expected failure. | XF: `takeover_right_after_a_gap_repeats_nothing` | [rewinds-on-lagging-feeds](rewinds-on-lagging-feeds.md) |
-| Cache | A new cache viewer waits up to 10 s for another encoder | **Open**. No attempt, no expected failure. | None | [separate-encoder-freezes-new-viewer](separate-encoder-freezes-new-viewer.md) |
+| Groups | A viewer of an earlier build with an expired ticket exits on that move | **Impossible to fix** in this build, because the earlier one decides to exit. No expected failure. | None | [drain-lost-on-restart](drain-lost-on-restart.md) |
+| Bans | An old or missing seal bans the wrong account, or none | **Impossible to fix** without a new proof format. No expected failure. | None | [second-ticket-diverts-ban](second-ticket-diverts-ban.md) |
+| Bans | A restored backup in which a host had stopped hides its later bans | **Impossible to fix**: the inputs are those of a start after a clean stop. | XF: `host_that_ran_after_a_restored_backup_is_awaited` | [ban-lapses-after-reboot](ban-lapses-after-reboot.md) |
+| Rewinds | A move repeats media in a short loop, or without timestamps | **Fixed** without timestamps, unless the continuity counter hides the gap. **Open** for short loops: no attempt. | `takeover_right_after_a_gap_repeats_nothing`, XF: `move_to_a_feed_that_lags_by_most_of_a_short_loop_repeats_nothing` | [rewinds-on-lagging-feeds](rewinds-on-lagging-feeds.md) |
+| Cache | A new cache viewer waits up to 10 s for another encoder | **Open**. No attempt. | XF: `new_viewer_without_a_history_does_not_wait_for_a_separate_encoder` | [separate-encoder-freezes-new-viewer](separate-encoder-freezes-new-viewer.md) |
 | Cache | A ticketed tab cannot follow a takeover without a gateway | **Open**: only a splitter has the next epoch's block keys. Argued, not attempted. | XF: `ticketed_tab_misses_takeover_without_gateways` | [ticketed-tab-without-gateways](ticketed-tab-without-gateways.md) |
-| Clocks | After a suspension, a cache viewer or a standby's feed report keeps a wrong offset | **Open**, unconfirmed. No attempt, no expected failure. | None | [suspended-splitter-clock](suspended-splitter-clock.md) |
+| Clocks | After a suspension, a cache viewer or a standby's feed report keeps a wrong offset | **Fixed** for the viewer. **Open** and unconfirmed for the feed report: no attempt, no expected failure. | `cache_viewer_plays_again_after_the_clock_of_the_splitter_has_stood_still` | [suspended-splitter-clock](suspended-splitter-clock.md) |
 | MTU | One member with a smaller MTU loses its turns and repairs | **Open**. No attempt. | XF: `only_member_whose_mtu_has_fallen_keeps_its_turns` | [smaller-mtu-stops-video](smaller-mtu-stops-video.md) |
 | RTP | A short change of address loses media if its first datagram is lost; a foreign sender can fill a gap | **Fixed**, except for a foreign sender with the timestamps of the gap too: that is **impossible to fix**. | `change_of_address_loses_only_the_datagrams_that_never_arrive`, XF: `second_sender_with_the_same_timestamps_fills_no_gap` | [rtp-senders-with-one-ssrc](rtp-senders-with-one-ssrc.md) |
 | UDP | A duplicate that equals legal data passes | **Impossible to fix**: nothing tells it from a legal one. | XF: `duplicate_of_a_datagram_with_one_packet_is_removed` | [udp-duplicates](udp-duplicates.md) |
@@ -396,3 +396,14 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | Lead | A small `block_chunk_count` exceeds the message limit | **Fixed** | `viewer_without_udp_joins_and_plays_every_stream_without_a_gap` | [tunnel-exceeded-message-budget](tunnel-exceeded-message-budget.md) |
 | Lead | A paused tab plays by itself at the next match | **Fixed** | "plays the next match within 5 s of its start unless it is paused" | [paused-tab-played-next-match](paused-tab-played-next-match.md) |
 | Lead | A waiting fifth device takes a playing device's session | **Fixed** | `waiting_device_takes_no_session_of_a_playing_one` | [waiting-device-takes-a-session](waiting-device-takes-a-session.md) |
+| `start_skips_ban_holder_of_other_group` | A starting group admits a forger whose ban is only on another group's crashed host | **Open**. No attempt. | XF: `start_skips_ban_holder_of_other_group` | [ban-holder-of-another-group](ban-holder-of-another-group.md) |
+| `replaced_active_host_blocks_joins` | An active splitter whose name has moved locks out new viewers | **Open**. No attempt. | XF: `replaced_active_host_blocks_joins` | [replaced-active-host](replaced-active-host.md) |
+| `short_udp_outage_isolates_bounded_viewers` | A UDP outage of 3 s leaves viewers with `--max-peers 8` without neighbors | **Open**. No attempt. | XF: `short_udp_outage_isolates_bounded_viewers` | [udp-outage-isolates-bounded-viewers](udp-outage-isolates-bounded-viewers.md) |
+| `udp_return_is_noticed_late` | Viewers notice the end of a UDP outage 8 s late | **Open**. No attempt. | XF: `udp_return_is_noticed_late` | [udp-return-noticed-late](udp-return-noticed-late.md) |
+| `longer_route_with_jitter_stops_relaying` | A longer route with jitter stops relaying | **Open**. No attempt. | XF: `longer_route_with_jitter_stops_relaying` | [longer-route-with-jitter](longer-route-with-jitter.md) |
+| `invalid_proxy_is_bypassed_by_viewer` | A viewer bypasses a proxy variable that it cannot parse | **Open**. No attempt. | XF: `invalid_proxy_is_bypassed_by_viewer` | [invalid-proxy-bypassed](invalid-proxy-bypassed.md) |
+| `play_fails_after_match_without_media` | `watch --play` exits 1 after a match without media | **Open**. No attempt. | XF: `play_fails_after_match_without_media` | [player-fails-on-an-empty-match](player-fails-on-an-empty-match.md) |
+| `shared_spool_host_is_awaited` | A start waited for a crashed host with the same spool | **Fixed** | `crashed_host_with_the_same_spool_is_not_awaited_after_another_has_listed_it` | [shared-spool-host-awaited](shared-spool-host-awaited.md) |
+| `stop_during_wait_is_awaited` | A start waited for a host that had stopped during its wait | **Fixed** | `host_that_stops_during_the_wait_of_a_new_disk_is_not_awaited` | [host-stopped-during-its-wait](host-stopped-during-its-wait.md) |
+| Kickoff | Viewers without UDP stayed with a splitter whose feed never ran | **Fixed**, with a wait of up to 11 s | `viewers_leave_a_splitter_whose_feed_has_never_run` | [feedless-splitter-keeps-viewers](feedless-splitter-keeps-viewers.md) |
+| Partition seed 290 | A successor that crashes before a heal causes two more takeovers, and a stall of 1.1 s | **Open**. No attempt, no expected failure. | None | None |

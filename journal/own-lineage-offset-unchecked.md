@@ -9,9 +9,10 @@ with an offset of 0, without a lookup. The viewers had played for only 4 s and t
 
 **Fix.** The splitter looks the landmarks up in every join. It prefers the newest one that is at its own position or a higher one, which keeps loops unambiguous. The viewer treats another offset like a move between groups.
 
-**Left.** Seeds 37 and 156 of 200 in `output_never_moves_backward_across_takeovers_between_partitioned_splitters` rewind a viewer of a stream without timestamps, 37 by 0.9 s.
+**A regression.** Seeds 37 and 156 of 200 in `output_never_moves_backward_across_takeovers_between_partitioned_splitters` rewind a viewer of a stream without timestamps, 37 by 0.9 s.
 Its old splitter had skipped a feed loss, and the new epoch has a block boundary exactly at its position, so it apparently compares no played packet. Preferring the newest landmark, in place of any at its own position, did not help.
-Checking the continuity counter there is untried. Seed 37 is the expected failure `takeover_right_after_a_gap_repeats_nothing`.
+A trace showed that the viewer saw the continuity counter break there, and used that only for streams with timestamps. It now searches for the end of its gap in both cases, which can skip up to 2 s.
+Also fetching the repeated block that has the newest landmark changed neither seed, and was left out. One such gap in 16 leaves the counter intact, and can still rewind. `takeover_right_after_a_gap_repeats_nothing` has both seeds, and both failed before.
 
 **Rejected.** A timeout in the viewer for blocks below its position. With a short history it cannot tell them from a lagging copy, and would rewind.
 

@@ -21,6 +21,9 @@ Without a seal, a key whose retained sessions had different accounts is banned w
 A seal names no session. A hostile reporter that kept an old seal of a key can add that older account when the same key forges later. A restarted splitter that gets a report
 without a seal uses the only session that it knows. Both need a key whose holder has presented both tickets and has forged.
 
+A proof names no session either. So a report with an old seal gives the splitter the same inputs as an honest report of a forgery from the earlier session, which must ban that account.
+Only a new proof format could tell them apart. A test with a reporter that had missed the second join got no ban at all, and was dropped.
+
 ## Tests
 
 `ban_retention::second_ticket_between_the_forgery_and_its_detection_does_not_divert_the_ban`.

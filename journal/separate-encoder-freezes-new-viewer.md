@@ -20,4 +20,4 @@ history has unique packets instead. After a jump of the positions a viewer looks
 
 **Cost.** Up to 2.6 kB and one signature check per join, and at most one signature per block at the splitter.
 
-**Left.** A cache viewer without a session gets no history, and waits as before.
+**Left.** A cache viewer without a session gets no history, and waits as before: `new_viewer_without_a_history_does_not_wait_for_a_separate_encoder` is expected to fail.

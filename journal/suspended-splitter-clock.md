@@ -13,4 +13,8 @@ had the same mistake, the uplink's after a suspension of the viewer.
 
 **Cost.** None.
 
-**Left, from reading.** A cache viewer without a session, and an active splitter that reads a suspended standby's feed reports, have only one-way samples.
+**A cache viewer without a session** has only one-way samples. In virtual time it played nothing more after a suspension of 3 or 20 s, because each block was overdue before it was fetched.
+It now discards the estimate if two successive, different live documents seem older than three quarters of the play deadline. One is not enough, because the viewer itself may have been paused.
+The test is `cache_viewer_plays_again_after_the_clock_of_the_splitter_has_stood_still`. The cost is that a viewer whose cache is always that slow plays late instead of skipping.
+
+**Left, from reading.** An active splitter keeps the wrong offset for a suspended standby's feed reports, until it drops that feed at the first wait for it. That is unconfirmed, and has no test.
