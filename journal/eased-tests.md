@@ -120,3 +120,6 @@ That model also read the other developers' test changes before they were merged,
 | TEST-15 | Restored by `member_floods.rs`. |
 
 The viewer fault `clock_step` [had no effect](lab-clock-step.md) until then.
+
+`heavy_loss_of_media_and_pongs_is_reported_once_across_a_failover` needs 8 errored seconds for each viewer, and got 6 once viewers escaped the loss through their tunnels. A longer loss did not restore them.
+It has its first durations and limits, and now blocks new connections during the loss, which gives 12.

@@ -400,7 +400,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | `replaced_active_host_blocks_joins` | An active splitter whose name has moved locks out new viewers | **Open**. No attempt. | XF: `replaced_active_host_blocks_joins` | [replaced-active-host](replaced-active-host.md) |
 | `short_udp_outage_isolates_bounded_viewers` | A UDP outage of 3 s leaves viewers with `--max-peers 8` without neighbors | **Open**. No attempt. | XF: `short_udp_outage_isolates_bounded_viewers` | [udp-outage-isolates-bounded-viewers](udp-outage-isolates-bounded-viewers.md) |
 | `udp_return_is_noticed_late` | Viewers notice the end of a UDP outage 8 s late | **Open**. No attempt. | XF: `udp_return_is_noticed_late` | [udp-return-noticed-late](udp-return-noticed-late.md) |
-| `longer_route_with_jitter_stops_relaying` | A longer route with jitter stops relaying | **Open**. No attempt. | XF: `longer_route_with_jitter_stops_relaying` | [longer-route-with-jitter](longer-route-with-jitter.md) |
+| `longer_route_with_jitter_stops_relaying` | A longer route with jitter stops relaying | **Not reproducible** on an idle machine | None | [longer-route-with-jitter](longer-route-with-jitter.md) |
 | `invalid_proxy_is_bypassed_by_viewer` | A viewer bypasses a proxy variable that it cannot parse | **Open**. No attempt. | XF: `invalid_proxy_is_bypassed_by_viewer` | [invalid-proxy-bypassed](invalid-proxy-bypassed.md) |
 | `play_fails_after_match_without_media` | `watch --play` exits 1 after a match without media | **Open**. No attempt. | XF: `play_fails_after_match_without_media` | [player-fails-on-an-empty-match](player-fails-on-an-empty-match.md) |
 | `shared_spool_host_is_awaited` | A start waited for a crashed host with the same spool | **Fixed** | `crashed_host_with_the_same_spool_is_not_awaited_after_another_has_listed_it` | [shared-spool-host-awaited](shared-spool-host-awaited.md) |

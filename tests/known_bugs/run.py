@@ -21,7 +21,6 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[2]
 PATTERNS = ["web/test/known_bugs/*.js", "tests/known_bugs/*/*.py"]
 TIMEOUT_S = 240
-TUN_DEVICE = "/dev/net/tun"
 
 # The scripts mostly wait.
 JOBS_PER_CORE = 2
@@ -63,9 +62,6 @@ def main():
     if unknown_names := set(sys.argv[1:]) - set(paths):
         sys.exit(f"error: no script is named {', '.join(sorted(unknown_names))}")
     selected = [paths[name] for name in sys.argv[1:] or paths]
-    if not Path(TUN_DEVICE).exists():
-        print(f"skipped: the scripts that open {TUN_DEVICE}, which is absent")
-        selected = [path for path in selected if TUN_DEVICE not in path.read_text()]
     with ThreadPoolExecutor(len(os.sched_getaffinity(0)) * JOBS_PER_CORE) as executor:
         results = list(executor.map(run_script, selected))
     # The others' load can keep a script from reaching its trigger, so such a result counts only from a run alone.

@@ -112,10 +112,13 @@ fn outage_that_outlasts_the_sessions_is_reported_after_the_rejoin() {
 fn heavy_loss_of_media_and_pongs_is_reported_once_across_a_failover() {
     let mut network = Network::start();
     network.is_dropped = is_lost;
-    network.run_for(16_000);
+    // The viewers would escape the loss through their tunnels.
+    network.drops_connection_attempts = true;
+    network.run_for(8_000);
     network.active_index = 1;
     network.is_dropped = |datagram| is_lost(datagram) || is_for_first_splitter(datagram);
     network.run_for(8_000);
+    network.drops_connection_attempts = false;
     network.is_dropped = is_for_first_splitter;
     assert!(compare_with_truth(&mut network) >= 8);
 }

@@ -314,9 +314,11 @@ impl Playout {
             (alignment.as_ref().map(|alignment| alignment.end_position)).or(self.position);
         self.gap_search
             .take_if(|search| search.epoch != self.block.epoch());
+        // A jump of the positions explains a break of the continuity counter.
+        let is_adjacent = Some(positions.start) <= self.position;
         let may_differ = self.gap_search.is_some()
             || is_confirmed == Some(false)
-            || (alignment.is_none() && is_end_contradicted)
+            || (alignment.is_none() && is_end_contradicted && is_adjacent)
             || self.epoch_entry.has_discontinuity;
         match alignment.map(|alignment| alignment.landmark_before_gap) {
             None if self.may_precede_playback(block, positions.start, may_differ) => {
