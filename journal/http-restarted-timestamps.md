@@ -45,3 +45,8 @@ An attempt kept the latest bytes of each audio stream, let the video decide, and
 After two reconnects it compared timestamps of different responses and muted the audio, which was worse than a repeat. It also missed silent audio, and anchors whose size a moved PCR changes.
 
 The tester's `http_remuxed_overlap_with_moved_pcr_repeats` and `http_remuxed_overlap_drops_silent_audio` show faults that the attempt did not cause, as expected failures. Hashing a fixed prefix of an anchor should fix the first.
+
+## An unfinished attempt
+
+A later attempt located the overlap by video frames, found the audio in its recorded bytes, and continued each stream at its first new byte. It passed the regrouped-audio test and 358 seeded overlaps.
+The next seed broke an audio continuity counter for an unknown reason. It never ran on real processes, and is not in the product.

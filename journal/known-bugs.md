@@ -369,12 +369,12 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | `silent_name_server_delays_start` | A silent name server blocked the start of `watch` | **Fixed** | `silent_name_server_does_not_block_the_start` | [silent-name-server](silent-name-server.md) |
 | `unknown_ticket_algorithm_called_malformed` | A ticket with an unknown algorithm was called malformed | **Fixed** | `every_configured_claim_is_required_and_checked` | [ticket-checks-that-the-library-skips](ticket-checks-that-the-library-skips.md) |
 | Matches | A viewer that a stale group admits between matches exits | **Fixed** | `viewer_that_a_stale_group_admits_between_matches_plays_the_next` | [stale-group-ends-next-match](stale-group-ends-next-match.md) |
-| Matches | A viewer that starts within 2 s of an end, in a store outage, may end | **Open**: a fix would make every end depend on two clocks. No attempt. | XF: `viewer_that_starts_just_after_an_end_and_the_loss_of_the_store_waits` | [stale-group-ends-next-match](stale-group-ends-next-match.md) |
+| Matches | A viewer that starts within 2 s of an end, in a store outage, may end | **Open**: a fix would make every end depend on two clocks. An attempt failed. | XF: `viewer_that_starts_just_after_an_end_and_the_loss_of_the_store_waits` | [stale-group-ends-next-match](stale-group-ends-next-match.md) |
 | Matches | A member that wakes before its removal plays a block from after the end | **Open**. No attempt. | XF: `member_that_slept_through_the_announcement_plays_nothing_after_the_end` | [stale-group-ends-next-match](stale-group-ends-next-match.md) |
-| `http_remuxed_overlap_with_moved_pcr_repeats` | A moved PCR hides an overlap | **Open**. No attempt. | XF: `http_remuxed_overlap_with_moved_pcr_repeats` | [http-restarted-timestamps](http-restarted-timestamps.md) |
-| `http_remuxed_overlap_drops_silent_audio` | Silent audio is dropped after an overlap | **Open**. No attempt. | XF: `http_remuxed_overlap_drops_silent_audio` | [http-restarted-timestamps](http-restarted-timestamps.md) |
-| `repeated_match_end_ends_later_viewer` | A repeated `match end` ends a later viewer | **Open**. No attempt. | XF: `repeated_match_end_ends_later_viewer` | [stale-group-ends-next-match](stale-group-ends-next-match.md) |
-| `waiting_device_keeps_session_after_second_fault` | A waiting device keeps a session at a second fault | **Open**. No attempt. | XF: `waiting_device_keeps_session_after_second_fault` | [waiting-device-takes-a-session](waiting-device-takes-a-session.md) |
+| `http_remuxed_overlap_with_moved_pcr_repeats` | A moved PCR hides an overlap | **Open**. An attempt is unfinished. | XF: `http_remuxed_overlap_with_moved_pcr_repeats` | [http-restarted-timestamps](http-restarted-timestamps.md) |
+| `http_remuxed_overlap_drops_silent_audio` | Silent audio is dropped after an overlap | **Open**. An attempt is unfinished. | XF: `http_remuxed_overlap_drops_silent_audio` | [http-restarted-timestamps](http-restarted-timestamps.md) |
+| `repeated_match_end_ends_later_viewer` | A repeated `match end` ends a later viewer | **Open**. An attempt is unfinished. | XF: `repeated_match_end_ends_later_viewer` | [stale-group-ends-next-match](stale-group-ends-next-match.md) |
+| `waiting_device_keeps_session_after_second_fault` | A waiting device keeps a session at a second fault | **Open**. An attempt is unfinished. | XF: `waiting_device_keeps_session_after_second_fault` | [waiting-device-takes-a-session](waiting-device-takes-a-session.md) |
 | Drain | An undrain on an earlier build is undone by the upgrade | **Fixed** | `upgrade_keeps_the_drain_state_of_an_earlier_build` | [drain-as-a-durable-record](drain-as-a-durable-record.md) |
 | Groups | A dead feed costs its group's viewers 11 s, or all media if the store is down too | **Open**. A shorter wait moved viewers needlessly between feeds with a skew. | XF: `viewers_leave_a_group_without_a_feed_within_the_time_of_a_failover` | [drain-lost-on-restart](drain-lost-on-restart.md) |
 | Groups | A viewer of an earlier build with an expired ticket exits on that move | **Impossible to fix** in this build, because the earlier one decides to exit. No expected failure. | None | [drain-lost-on-restart](drain-lost-on-restart.md) |

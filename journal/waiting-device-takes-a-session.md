@@ -17,3 +17,5 @@ Such a session also counts against those of other groups only after 1 s, and is 
 **Cost.** About 60 bytes for 30 s for each ticketed join. Devices that join two groups within 1 s can exceed the limit for 1 s. A waiting device that got its session in a third group keeps it.
 
 **Open.** A model tester showed that a waiting device which has played for a moment counts as playing for 30 s, and keeps a session at a second fault (`waiting_device_keeps_session_after_second_fault`, an expected failure). No fix was attempted.
+
+**An unfinished attempt** at the second fault kept a device that had waited from claiming to play until 30 s after its admission. It passed one test in virtual time, never ran on real processes, and is not in the product.
