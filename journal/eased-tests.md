@@ -76,7 +76,7 @@ That model also read the other developers' test changes before they were merged,
 
 | Test | Verdict |
 |---|---|
-| `heavy_loss_of_media_and_pongs_is_reported_once_across_a_failover`: 16 s of loss in place of 8 s | As strict. The comparison with the true count is unchanged, and the longer loss only keeps enough errored seconds to compare. |
+| `heavy_loss_of_media_and_pongs_is_reported_once_across_a_failover`: no new connections during the loss | The same durations and limits, but narrower, by a model tester's check: it no longer compares the counts of viewers that switch to a tunnel. |
 | `short_uplink.rs` without the allowance of 6 s, and with seed 4 | Stricter. Seed 35 takes its place in the expected failure. |
 | `hostile_fifth_neither_fakes_nor_hides_a_congestion` | As strict. It keeps both cases with their limits, and adds two. |
 

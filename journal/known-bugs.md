@@ -380,7 +380,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | Groups | A viewer of an earlier build with an expired ticket exits on that move | **Impossible to fix** in this build, because the earlier one decides to exit. No expected failure. | None | [drain-lost-on-restart](drain-lost-on-restart.md) |
 | Bans | An old or missing seal bans the wrong account, or none | **Impossible to fix** without a new proof format. No expected failure. | None | [second-ticket-diverts-ban](second-ticket-diverts-ban.md) |
 | Bans | A restored backup in which a host had stopped hides its later bans | **Impossible to fix**: the inputs are those of a start after a clean stop. | XF: `host_that_ran_after_a_restored_backup_is_awaited` | [ban-lapses-after-reboot](ban-lapses-after-reboot.md) |
-| Rewinds | A move repeats media in a short loop, or without timestamps | **Fixed** without timestamps, unless the continuity counter hides the gap. **Open** for short loops: no attempt. | `takeover_right_after_a_gap_repeats_nothing`, XF: `move_to_a_feed_that_lags_by_most_of_a_short_loop_repeats_nothing` | [rewinds-on-lagging-feeds](rewinds-on-lagging-feeds.md) |
+| Rewinds | A move repeats media in a short loop, or without timestamps | **Narrowed** without timestamps: seeds 228, 265 and 297 of 300 still rewind, and have no expected failure. **Open** for short loops: no attempt. | `takeover_right_after_a_gap_repeats_nothing`, XF: `move_to_a_feed_that_lags_by_most_of_a_short_loop_repeats_nothing` | [rewinds-on-lagging-feeds](rewinds-on-lagging-feeds.md) |
 | Cache | A new cache viewer waits up to 10 s for another encoder | **Open**. No attempt. | XF: `new_viewer_without_a_history_does_not_wait_for_a_separate_encoder` | [separate-encoder-freezes-new-viewer](separate-encoder-freezes-new-viewer.md) |
 | Cache | A ticketed tab cannot follow a takeover without a gateway | **Open**: only a splitter has the next epoch's block keys. Argued, not attempted. | XF: `ticketed_tab_misses_takeover_without_gateways` | [ticketed-tab-without-gateways](ticketed-tab-without-gateways.md) |
 | Clocks | After a suspension, a cache viewer or a standby's feed report keeps a wrong offset | **Fixed** for the viewer. **Open** and unconfirmed for the feed report: no attempt, no expected failure. | `cache_viewer_plays_again_after_the_clock_of_the_splitter_has_stood_still` | [suspended-splitter-clock](suspended-splitter-clock.md) |
@@ -407,3 +407,4 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | `stop_during_wait_is_awaited` | A start waited for a host that had stopped during its wait | **Fixed** | `host_that_stops_during_the_wait_of_a_new_disk_is_not_awaited` | [host-stopped-during-its-wait](host-stopped-during-its-wait.md) |
 | Kickoff | Viewers without UDP stayed with a splitter whose feed never ran | **Fixed**, with a wait of up to 11 s | `viewers_leave_a_splitter_whose_feed_has_never_run` | [feedless-splitter-keeps-viewers](feedless-splitter-keeps-viewers.md) |
 | Partition seed 290 | A successor that crashes before a heal causes two more takeovers, and a stall of 1.1 s | **Open**. No attempt, no expected failure. | None | None |
+| `udp_block_without_standby_repeats_joins` | A viewer that has heard no standby joins in a loop when its UDP is blocked | **Open**. No attempt. | XF: `udp_block_without_standby_repeats_joins` | [udp-block-repeats-joins](udp-block-repeats-joins.md) |

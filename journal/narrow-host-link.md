@@ -65,7 +65,7 @@ that case. On a narrow link the same 5 of 100 seeds fail before and after (49, 5
 
 The cost: if a link's capacity really falls, its established viewers are served in part until the limit is confirmed.
 `heavy_loss_of_media_and_pongs_is_reported_once_across_a_failover` needs 8 errored seconds for each viewer, and got fewer once the loss no longer cut the rate.
-Its loss now lasts 8 s longer.
+It now [keeps its viewers on UDP](eased-tests.md).
 
 ## What is left
 - A healthy viewer on a long path, whose round trip exceeds the others' queues, disproves nothing if it is at most a fifth of the members: a liar would

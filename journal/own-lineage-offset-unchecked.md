@@ -15,6 +15,8 @@ A trace showed that the viewer saw the continuity counter break there, and used 
 The first version did so after a jump of the positions too, and 8 of 120 feed-partition seeds failed where 2 had. A jump explains the break by itself.
 Also fetching the repeated block that has the newest landmark changed neither seed, and was left out. One such gap in 16 leaves the counter intact, and can still rewind. `takeover_right_after_a_gap_repeats_nothing` has both seeds, and both failed before.
 
+**Left.** With `PROOFCAST_SEED_COUNT=300`, seeds 228, 265 and 297 rewind. They were not examined.
+
 **Rejected.** A timeout in the viewer for blocks below its position. With a short history it cannot tell them from a lagging copy, and would rewind.
 
 **Test.** The seed in `viewers_neither_freeze_nor_rewind_on_other_positions`.
