@@ -11,6 +11,7 @@
 //! Control connections and splitter-to-splitter links carry whole messages in order. The driver
 //! frames them and authenticates both ends.
 
+mod backoff;
 pub mod cache;
 mod clock;
 mod content_set;
@@ -30,6 +31,7 @@ mod time;
 mod timer_table;
 pub mod wire;
 
+pub use backoff::Backoff;
 pub use clock::ClockOffset;
 pub use content_set::{ContentSet, STRIPE_SIZE};
 pub use control_stream::{
