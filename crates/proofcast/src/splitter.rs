@@ -23,6 +23,10 @@ use crate::stream_arguments::StreamArguments;
 const MAX_CONNECTION_THREAD_COUNT: usize = 6;
 /// With 400 teams, each of this many shards announces a takeover within about 100 ms.
 const MAX_DEFAULT_SHARD_COUNT: usize = 16;
+/// A shard's socket, and the poller, waker and signal pipe of its runtime, with their duplicates.
+const DESCRIPTORS_PER_SHARD: u64 = 6;
+/// The listeners, the input, the store and the spool take about 24; the rest is for connections.
+const MIN_OTHER_DESCRIPTOR_COUNT: u64 = 48;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -48,10 +52,16 @@ pub struct Arguments {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let core_count = std::thread::available_parallelism()?.get();
     let config = arguments.stream.load_config()?;
-    let shard_count = config
-        .limits
-        .shard_count
-        .map_or_else(|| select_shard_count(core_count), |count| count as usize);
+    let descriptor_limit = raise_descriptor_limit().unwrap_or(u64::MAX);
+    let shard_count = config.limits.shard_count.map_or_else(
+        || select_shard_count(core_count, descriptor_limit),
+        |count| count as usize,
+    );
+    let required_limit = MIN_OTHER_DESCRIPTOR_COUNT + DESCRIPTORS_PER_SHARD * shard_count as u64;
+    anyhow::ensure!(
+        descriptor_limit >= required_limit,
+        "the limit on open files is {descriptor_limit}, but shard_count = {shard_count} needs at least {required_limit}; raise it with `ulimit -n` or LimitNOFILE"
+    );
     let mut runtimes = vec![create_runtime(
         "connections",
         core_count.min(MAX_CONNECTION_THREAD_COUNT),
@@ -65,14 +75,16 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     result
 }
 
+/// The shards leave three quarters of `descriptor_limit` to the rest of the process.
 /// Only Linux can steer datagrams to several sockets of one port.
-fn select_shard_count(core_count: usize) -> usize {
+fn select_shard_count(core_count: usize, descriptor_limit: u64) -> usize {
     let max_count = if cfg!(target_os = "linux") {
         MAX_DEFAULT_SHARD_COUNT
     } else {
         1
     };
-    1 << (core_count / 2).clamp(1, max_count).ilog2()
+    let count = (core_count as u64 / 2).min(descriptor_limit / 4 / DESCRIPTORS_PER_SHARD);
+    1 << (count as usize).clamp(1, max_count).ilog2()
 }
 
 fn create_runtime(thread_name: &str, thread_count: usize) -> std::io::Result<Runtime> {
@@ -90,7 +102,6 @@ async fn run_splitter(
     shard_runtimes: &[Handle],
 ) -> anyhow::Result<()> {
     let shutdown = listen_for_shutdown()?;
-    raise_descriptor_limit();
     let mut options = config
         .create_options(
             &SystemNetwork,
@@ -190,5 +201,23 @@ fn log_event(event: &SplitterEvent) {
             info!("the uplinks of team {team_index} carry the stream again")
         }
         _ => {}
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn default_shard_count_fits_the_cores_and_the_descriptor_limit() {
+        for (core_count, descriptor_limit, expected) in [
+            (1, u64::MAX, 1),
+            (12, 1_024, 4),
+            (64, 1_024, 16),
+            (64, 64, 2),
+            (64, 10, 1),
+        ] {
+            assert_eq!(select_shard_count(core_count, descriptor_limit), expected);
+        }
     }
 }

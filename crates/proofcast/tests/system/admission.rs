@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use jsonwebtoken::{EncodingKey, Header, get_current_timestamp};
 use nix::sys::signal::Signal;
-use proofcast_local::{Process, wait_until};
+use proofcast_local::{LocalBroadcast, Process, wait_until};
 
 use crate::harness::{Harness, create_broadcast, edit_config, send_signal};
 
@@ -174,15 +174,7 @@ fn viewer_past_capacity_is_told_so_and_joins_when_another_leaves() -> Result<()>
 fn idle_connections_beyond_the_descriptor_limit_lock_nobody_out() -> Result<()> {
     let mut broadcast = create_broadcast(1)?;
     let address = broadcast.splitters[0].listen_address;
-    let script = format!(
-        "ulimit -n 64 && exec \"$0\" splitter --config splitter.toml --listen {address} --input udp://{}",
-        broadcast.splitters[0].input_address
-    );
-    let mut command = Command::new("sh");
-    command
-        .args(["-c", &script, env!("CARGO_BIN_EXE_proofcast")])
-        .current_dir(broadcast.get_path(""));
-    let splitter = Process::spawn(&mut command, broadcast.get_path("splitter.log"))?;
+    let splitter = spawn_splitter_with_descriptor_limit(&broadcast, 64)?;
     splitter.wait_for_log("active in epoch")?;
 
     // The handshake timeout alone would need over a minute to clear these.
@@ -196,6 +188,31 @@ fn idle_connections_beyond_the_descriptor_limit_lock_nobody_out() -> Result<()> 
         assert_eq!(connection.read(&mut [0])?, 0);
     }
     Ok(())
+}
+
+#[test]
+fn splitter_names_the_descriptor_limit_that_it_needs_and_starts_with_it() -> Result<()> {
+    let broadcast = create_broadcast(1)?;
+    edit_config(&broadcast, "[limits]", "[limits]\nshard_count = 16")?;
+    let mut splitter = spawn_splitter_with_descriptor_limit(&broadcast, 64)?;
+    assert_eq!(splitter.wait_for_exit()?, Some(1));
+    assert!(splitter.read_log().contains("needs at least 144"));
+    spawn_splitter_with_descriptor_limit(&broadcast, 144)?.wait_for_log("active in epoch")
+}
+
+fn spawn_splitter_with_descriptor_limit(
+    broadcast: &LocalBroadcast,
+    limit: usize,
+) -> Result<Process> {
+    let script = format!(
+        "ulimit -n {limit} && exec \"$0\" splitter --config splitter.toml --listen {} --input udp://{}",
+        broadcast.splitters[0].listen_address, broadcast.splitters[0].input_address
+    );
+    let mut command = Command::new("sh");
+    command
+        .args(["-c", &script, env!("CARGO_BIN_EXE_proofcast")])
+        .current_dir(broadcast.get_path(""));
+    Process::spawn(&mut command, broadcast.get_path("splitter.log"))
 }
 
 #[test]
