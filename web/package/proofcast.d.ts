@@ -48,7 +48,7 @@ export interface PlayerEvents {
 }
 
 export interface Player extends EventTarget {
-  /** Whether the viewer relays. It is `false` where the browser lacks WebRTC in workers. */
+  /** Whether the viewer relays. It is `false` where the browser lacks WebRTC. */
   readonly usesPeers: boolean;
   readonly status: ViewerStatus;
   /** Replaces the ticket for every later join, and joins again if the last ticket was refused. */

@@ -2,6 +2,7 @@
 
 import { LivePlayer } from "../../crates/proofcast-node/assets/player/player.js";
 import type { AttachOptions, Playback, Player, ViewerStatus } from "../package/proofcast.js";
+import { exposeChannel } from "./channel.js";
 import type { PageMessage, WorkerMessage } from "./messages.js";
 import { PeerConnection, supportsPeers } from "./peer-connection.js";
 import { releaseWorker, startWorker } from "./worker-pool.js";
@@ -62,7 +63,7 @@ class BrowserPlayer extends EventTarget implements Player {
     this.status = status;
     this.#worker = worker;
     worker.onmessage = ({ data }: MessageEvent<WorkerMessage>) => this.#handleMessage(data);
-    this.#player = new LivePlayer(video, (signal: AbortSignal) => Promise.resolve(this.#openOutput(signal)));
+    this.#player = new LivePlayer(video, (signal: AbortSignal, skipsBuffer: boolean) => Promise.resolve(this.#openOutput(signal, skipsBuffer)));
     // Without a leave, the splitter counts a closed or reloaded page as a viewer until its timeout.
     const { signal } = this.#abortController;
     window.addEventListener("pagehide", () => this.#postToWorker({ kind: "leave" }), { signal });
@@ -95,9 +96,9 @@ class BrowserPlayer extends EventTarget implements Player {
     if (!this.#abortController.signal.aborted) this.#worker.postMessage(message, transfer);
   }
 
-  #openOutput(signal: AbortSignal): ReadableStream<Uint8Array> {
+  #openOutput(signal: AbortSignal, skipsBuffer: boolean): ReadableStream<Uint8Array> {
     const outputId = ++this.#outputId;
-    this.#postToWorker({ kind: "output", outputId });
+    this.#postToWorker({ kind: "output", outputId, skipsBuffer });
     signal.addEventListener("abort", () => {
       if (outputId !== this.#outputId) return;
       this.#output?.error(signal.reason);
@@ -140,6 +141,12 @@ class BrowserPlayer extends EventTarget implements Player {
     const sendSignalling = (text: string) => this.#postToWorker({ kind: "signalling", channelId, text });
     const connection = new PeerConnection({ iceServers }, isOfferer, sendSignalling);
     this.#connections.set(channelId, connection);
-    this.#postToWorker({ kind: "channel", channelId, channel: connection.channel }, [connection.channel]);
+    try {
+      this.#postToWorker({ kind: "channel", channelId, channel: connection.channel }, [connection.channel]);
+    } catch {
+      // The browser cannot transfer a data channel.
+      const port = exposeChannel(connection.channel);
+      this.#postToWorker({ kind: "channel", channelId, channel: port }, [port]);
+    }
   }
 }

@@ -6,10 +6,10 @@ export type PageMessage =
   /** A worker that has left can be started again, without the module. */
   | { kind: "start"; module?: WebAssembly.Module; options: AttachOptions }
   | { kind: "ticket"; ticket: string }
-  | { kind: "channel"; channelId: number; channel: RTCDataChannel }
+  | { kind: "channel"; channelId: number; channel: RTCDataChannel | MessagePort }
   | { kind: "signalling"; channelId: number; text: string }
   /** Replaces the output. With `null` the worker sends no packets. */
-  | { kind: "output"; outputId: number | null }
+  | { kind: "output"; outputId: number | null; skipsBuffer?: boolean }
   | { kind: "leave" }
   /** After "leave", starts a viewer with the previous options. */
   | { kind: "rejoin" };

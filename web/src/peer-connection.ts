@@ -56,17 +56,14 @@ export class PeerConnection {
   }
 }
 
-/** Returns whether the browser has data channels, and can move one to a worker. */
+/** Returns whether the browser has data channels. An extension or a policy can remove them. */
 export function supportsPeers(): boolean {
-  let connection;
   try {
-    connection = new RTCPeerConnection();
-    const channel = connection.createDataChannel("");
-    structuredClone(channel, { transfer: [channel] });
+    const connection = new RTCPeerConnection();
+    connection.createDataChannel("");
+    connection.close();
     return true;
   } catch {
     return false;
-  } finally {
-    connection?.close();
   }
 }

@@ -3,12 +3,11 @@
 
 import { Client } from "../generated/client.js";
 import type { AttachOptions, ViewerStatus } from "../package/proofcast.js";
+import { type Channel, connectChannel } from "./channel.js";
 import { GatewaySocket } from "./gateway-socket.js";
 import type { WorkerMessage } from "./messages.js";
 
 const FETCH_TIMEOUT_MS = 5000;
-// About 150 ms at the highest quota of a neighbor. Beyond it, sending more only adds delay.
-const MAX_BUFFERED_SIZE = 64 * 1024;
 // Eight datagrams of the largest size.
 const MAX_MESSAGE_SIZE = 12_000;
 
@@ -18,7 +17,7 @@ export class ViewerHost {
   #gateway: GatewaySocket;
   #stunServers: string[];
   /** `null` until the page has sent the channel. */
-  #channels = new Map<number, RTCDataChannel | null>();
+  #channels = new Map<number, Channel | null>();
   #outputId: number | null = null;
   #timer: ReturnType<typeof setTimeout> | undefined;
 
@@ -47,17 +46,13 @@ export class ViewerHost {
   }
 
   /** Received datagrams are answered on the next timer, so that the replies share messages. */
-  attachChannel(channelId: number, channel: RTCDataChannel): void {
+  attachChannel(channelId: number, endpoint: RTCDataChannel | MessagePort): void {
     if (!this.#channels.has(channelId)) return;
-    this.#channels.set(channelId, channel);
-    channel.binaryType = "arraybuffer";
-    channel.onopen = () => this.client.handleChannelOpened(channelId);
-    channel.onmessage = ({ data }: MessageEvent<unknown>) => {
+    const handleMessage = (data: unknown) => {
       const hasValidForm = data instanceof ArrayBuffer && data.byteLength <= MAX_MESSAGE_SIZE;
-      if (hasValidForm && this.client.handleChannelMessage(channelId, new Uint8Array(data))) return;
-      channel.onmessage = null;
-      this.closeChannel(channelId);
+      if (!hasValidForm || !this.client.handleChannelMessage(channelId, new Uint8Array(data))) this.closeChannel(channelId);
     };
+    this.#channels.set(channelId, connectChannel(endpoint, () => this.client.handleChannelOpened(channelId), handleMessage));
   }
 
   sendToGateway(bytes: Uint8Array<ArrayBuffer>): void {
@@ -70,18 +65,13 @@ export class ViewerHost {
   }
 
   closeChannel(channelId: number): void {
+    this.#channels.get(channelId)?.disconnect();
     this.#channels.delete(channelId);
     this.#postMessage({ kind: "close-channel", channelId });
   }
 
   sendOnChannel(channelId: number, bytes: Uint8Array<ArrayBuffer>): void {
-    const channel = this.#channels.get(channelId);
-    if (channel?.readyState !== "open" || channel.bufferedAmount > MAX_BUFFERED_SIZE) return;
-    try {
-      channel.send(bytes);
-    } catch {
-      // The channel has closed since the check. An exception would leave the client borrowed.
-    }
+    this.#channels.get(channelId)?.send(bytes);
   }
 
   handleSignalling(channelId: number, text: string): void {

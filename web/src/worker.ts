@@ -78,7 +78,9 @@ function handleMessage(message: PageMessage): void {
       return host?.client.sendSignalling(message.channelId, message.text);
     case "output":
       outputId = message.outputId;
-      return host?.setOutput(outputId);
+      host?.setOutput(outputId);
+      if (message.skipsBuffer) host?.client.skipToNextStart();
+      return;
     case "leave":
       clearInterval(timer);
       endedMatch = undefined;

@@ -51,8 +51,8 @@ export class Broadcast extends EventEmitter {
   #socket = createSocket("udp4");
   #site = createServer((request, response) => this.#serveFile(request, response));
 
-  /** `clipPath` is looped. With `hasCache`, the first splitter's origin is the stream's HTTP cache. */
-  async start(clipPath, { hasCache = false, extraConfig = "" } = {}) {
+  /** `clipPath` is looped. With `hasCache`, the first splitter's origin is the stream's HTTP cache. With `isNative`, the stream is for `proofcast watch`. */
+  async start(clipPath, { hasCache = false, isNative = false, extraConfig = "" } = {}) {
     const [origin, ...addresses] = await allocateAddresses(9);
     this.splitters = [0, 1].map(() => ({ listen: addresses.pop(), admin: addresses.pop(), input: addresses.pop() }));
     this.gateways = addresses.map((address) => ({ address }));
@@ -60,7 +60,7 @@ export class Broadcast extends EventEmitter {
     this.runCommand("init", ".", ...this.splitters.flatMap(({ listen }) => ["--splitter", listen]), ...cacheArguments);
     const urls = JSON.stringify(addresses.map((address) => `ws://${address}/gateway`));
     const table = `[browsers]\ngateway_urls = ${urls}\ngateway_networks = ["127.0.0.0/8"]\n`;
-    appendFileSync(join(this.directory, "splitter.toml"), table + extraConfig);
+    appendFileSync(join(this.directory, "splitter.toml"), (isNative ? "" : table) + extraConfig);
     this.link = this.runCommand("link", "--config", "splitter.toml").trim();
     writeFileSync(join(this.directory, "stream.link"), this.link);
 
@@ -72,6 +72,7 @@ export class Broadcast extends EventEmitter {
       splitter.process = this.spawnCommand(`splitter${index}`, "splitter", "--config", "splitter.toml", ...options);
       await waitUntilHealthy(admin);
     }
+    if (isNative) return;
     await this.startGateway(0);
     await this.startGateway(1);
     await once(this.#site.listen(0, "127.0.0.1"), "listening");
@@ -83,6 +84,14 @@ export class Broadcast extends EventEmitter {
     const options = ["--listen", gateway.address, "--page", this.siteDirectories.web];
     gateway.process = this.spawnCommand(`gateway${index}`, "gateway", "stream.link", ...options);
     await waitUntilHealthy(gateway.address);
+  }
+
+  /** Starts `proofcast watch` on the same address each time. Its page is at `viewer.url`. */
+  async startViewer() {
+    const address = this.viewer?.address ?? (await allocateAddresses(1))[0];
+    const process = this.spawnCommand("viewer", "watch", "stream.link", "--identity", "viewer.key", "--http", address);
+    this.viewer = { address, process, url: `http://${address}/` };
+    await waitUntil("the viewer serves its page", () => fetch(this.viewer.url).then(({ ok }) => ok, () => false));
   }
 
   async getSplitterStatus(index) {

@@ -5,7 +5,7 @@ import { after, before, describe, test } from "node:test";
 
 import { startAlteringProxy } from "./altering-proxy.js";
 import { Broadcast, allocateAddresses, createClip, waitUntil, waitUntilHealthy } from "./broadcast.js";
-import { getStatus, launchBrowser, openHiddenTab, openTab } from "./tab.js";
+import { getStatus, launchBrowser, openFirefoxTab, openHiddenTab, openTab } from "./tab.js";
 
 // The smallest team in which viewers relay.
 const TAB_COUNT = 8;
@@ -36,6 +36,15 @@ function sumField(growths, name) {
   return growths.reduce((sum, growth) => sum + growth[name], 0);
 }
 
+/** Runs in the page, which then behaves like Chromium before version 130. */
+function forbidChannelTransfer() {
+  const { postMessage } = Worker.prototype;
+  Worker.prototype.postMessage = function (message, transfer = []) {
+    if (transfer.some((value) => value instanceof RTCDataChannel)) throw new DOMException("not transferable", "DataCloneError");
+    postMessage.call(this, message, transfer);
+  };
+}
+
 describe("a team of tabs", () => {
   const [broadcast, tabs] = [new Broadcast(), []];
   let browser;
@@ -44,7 +53,7 @@ describe("a team of tabs", () => {
     await broadcast.start(createClip(broadcast.directory));
     browser = await launchBrowser();
     while (tabs.length < TAB_COUNT) {
-      tabs.push(await openTab(browser, broadcast));
+      tabs.push(await openTab(browser, broadcast, {}, "web", tabs.length === 0 ? forbidChannelTransfer : undefined));
       // The frames are still decoded. Compositing them without a GPU would take a fifth of a core.
       await tabs.at(-1).addStyleTag({ content: "video { display: none }" });
     }
@@ -61,6 +70,11 @@ describe("a team of tabs", () => {
     const growths = await measureGrowth(tabs, 8);
     assertNothingMissed(growths);
     assert.ok(sumField(growths, "peer_byte_count") > sumField(growths, "splitter_byte_count"));
+  });
+
+  test("relays in a browser that cannot transfer a data channel to a worker", async () => {
+    const [growth] = await measureGrowth([tabs[0]], 5);
+    assert.ok(growth.peer_byte_count > 50_000 && growth.uploaded_byte_count > 50_000, JSON.stringify(growth));
   });
 
   test("expels a forging tab on a proof that verify-proof accepts", async () => {
@@ -110,6 +124,13 @@ describe("a team of tabs", () => {
     assert.ok(getHiddenStatus().isHidden);
     assert.equal(getGrowth("skipped_chunk_count"), 0);
     assert.ok(getGrowth("uploaded_byte_count") > sumField(visible, "uploaded_byte_count") / visible.length / 4);
+  });
+
+  test("plays and relays in Firefox", async (context) => {
+    const [firefox, getFirefoxStatus] = openFirefoxTab(broadcast);
+    context.after(() => firefox.kill());
+    const isRelaying = (status) => status.frameCount > 60 && status.peer_byte_count > 100_000 && status.uploaded_byte_count > 100_000;
+    await waitUntil("Firefox plays and relays", () => isRelaying(getFirefoxStatus()), 120_000);
   });
 });
 

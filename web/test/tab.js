@@ -1,7 +1,7 @@
 // Chromium tabs that embed the package as a broadcaster's page does.
 
 import { execFileSync } from "node:child_process";
-import { writeFileSync } from "node:fs";
+import { mkdtempSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 
 import { chromium } from "playwright-core";
@@ -16,15 +16,31 @@ const CHROMIUM_ARGUMENTS = [
   "--disable-features=WebRtcHideLocalIpsWithMdns,WebUIOmniboxPopup,WebUIOmniboxAimPopup",
 ];
 
+const FIREFOX = process.env.FIREFOX ?? "firefox-esr";
+const FIREFOX_PREFERENCES = {
+  "browser.aboutwelcome.enabled": false,
+  "browser.preonboarding.enabled": false,
+  "datareporting.policy.dataSubmissionEnabled": false,
+  "media.peerconnection.ice.loopback": true,
+  "media.peerconnection.ice.obfuscate_host_addresses": false,
+  "network.captive-portal-service.enabled": false,
+  "network.connectivity-service.enabled": false,
+  "network.dns.disabled": true,
+  "network.manage-offline-status": false,
+  "network.proxy.type": 0,
+  "termsofuse.bypassNotification": true,
+};
+
 export function launchBrowser() {
   return chromium.launch({ executablePath: CHROMIUM, args: CHROMIUM_ARGUMENTS });
 }
 
-/** `build` is "web", or "hostile" for the attacker, whose ticket selects its behavior. */
-export async function openTab(browser, broadcast, options = {}, build = "web") {
+/** `build` is "web", or "hostile" for the attacker, whose ticket selects its behavior. `preparePage` runs in the page first. */
+export async function openTab(browser, broadcast, options = {}, build = "web", preparePage = () => {}) {
   const page = await browser.newPage({ viewport: VIEWPORT });
   page.on("pageerror", (error) => console.error(error));
   await page.goto(broadcast.siteUrl);
+  await page.evaluate(preparePage);
   await page.addScriptTag({ url: `/${build}/proofcast.js` });
   const attachPlayer = async (options) => {
     window.player = await Proofcast.attach(document.querySelector("video"), options);
@@ -41,27 +57,41 @@ export function getStatus(page) {
   }));
 }
 
-/**
- * Opens a tab behind another one, and returns a function that gives its latest status and `isHidden`.
- * Playwright keeps its pages visible, so this browser runs without it, and the page reports to the site.
- */
-export function openHiddenTab(broadcast) {
+/** Returns the URL of a page that runs `script` and reports to the site, and a function that gives its latest status and `isHidden`. */
+function createReportingPage(broadcast, name, script = "") {
   const page = `<video muted></video><script src="/web/proofcast.js"></script><script type="module">
-    const player = await Proofcast.attach(document.querySelector("video"), { link: ${JSON.stringify(broadcast.link)} });
-    const report = ({ detail }) => fetch("/?" + new URLSearchParams({ status: JSON.stringify({ ...detail, isHidden: document.hidden }) }));
+    const video = document.querySelector("video");
+    const player = await Proofcast.attach(video, { link: ${JSON.stringify(broadcast.link)} });
+    const getFields = () => ({ isHidden: document.hidden, frameCount: video.getVideoPlaybackQuality().totalVideoFrames });
+    const report = ({ detail }) => fetch("/?" + new URLSearchParams({ ${name}: JSON.stringify({ ...detail, ...getFields() }) }));
     player.addEventListener("status", report);
-    window.open("about:blank");
+    ${script}
   </script>`;
-  writeFileSync(join(broadcast.directory, "hidden.html"), page);
+  writeFileSync(join(broadcast.directory, `${name}.html`), page);
   broadcast.siteDirectories.files = broadcast.directory;
   let status = {};
-  broadcast.on("request", (url) => (status = JSON.parse(url.searchParams.get("status")) ?? status));
+  broadcast.on("request", (url) => (status = JSON.parse(url.searchParams.get(name)) ?? status));
+  return [`${broadcast.siteUrl}/files/${name}.html`, () => status];
+}
+
+/** Playwright drives only its own build of Firefox. Returns the process, and a function that gives the tab's latest status. */
+export function openFirefoxTab(broadcast) {
+  const [url, getFirefoxStatus] = createReportingPage(broadcast, "firefox");
+  const profileDirectory = mkdtempSync(join(broadcast.directory, "firefox-"));
+  const preferences = Object.entries(FIREFOX_PREFERENCES).map(([name, value]) => `user_pref("${name}", ${value});`);
+  writeFileSync(join(profileDirectory, "user.js"), preferences.join("\n"));
+  return [broadcast.spawnProgram(FIREFOX, ["--headless", "--no-remote", "--profile", profileDirectory, url], "ignore"), getFirefoxStatus];
+}
+
+/** Opens a tab behind another one, and returns a function that gives its latest status. Playwright would keep it visible. */
+export function openHiddenTab(broadcast) {
+  const [url, getHiddenStatus] = createReportingPage(broadcast, "hidden", 'window.open("about:blank");');
   const options = "--headless --no-first-run --disable-background-networking --disable-component-update --disable-sync --disable-popup-blocking --user-data-dir=profile";
   const rootOptions = process.getuid() === 0 ? ["--no-sandbox"] : [];
   // Without a debugging pipe, a headless browser exits once its page has loaded.
   const parameters = [...CHROMIUM_ARGUMENTS, ...options.split(" "), ...rootOptions, "--remote-debugging-pipe"];
-  broadcast.spawnProgram(CHROMIUM, [...parameters, `${broadcast.siteUrl}/files/hidden.html`], ["ignore", "ignore", "ignore", "pipe", "pipe"]);
-  return () => status;
+  broadcast.spawnProgram(CHROMIUM, [...parameters, url], ["ignore", "ignore", "ignore", "pipe", "pipe"]);
+  return getHiddenStatus;
 }
 
 /** Waits until the text of the element at `selector` matches `pattern`. */

@@ -37,6 +37,7 @@ pub struct StartGate(GateState);
 enum GateState {
     AwaitingFirstStart,
     AwaitingLatestStart,
+    AwaitingNextStart { min_position: u64 },
     Open { position: u64 },
 }
 
@@ -103,6 +104,13 @@ impl ReplayBuffer {
         })
     }
 
+    /// Creates the gate of an output that may have shown the buffered packets, and so skips them.
+    pub fn create_next_start_gate(&self) -> StartGate {
+        StartGate(GateState::AwaitingNextStart {
+            min_position: self.end_position,
+        })
+    }
+
     /// Returns up to `max_packet_count` packets for `gate`, after the tables and parameter sets if
     /// it needs them.
     pub fn read(&self, gate: &mut StartGate, max_packet_count: usize) -> Option<Bytes> {
@@ -126,10 +134,12 @@ impl ReplayBuffer {
             GateState::AwaitingFirstStart => self.first_start.as_ref(),
             _ => None,
         };
+        let min_position = match state {
+            GateState::AwaitingNextStart { min_position } => min_position.max(self.first_position),
+            _ => self.first_position,
+        };
         let mut starts = first_start.into_iter().chain(&self.latest_start);
-        starts
-            .find(|start| start.position >= self.first_position)
-            .cloned()
+        starts.find(|start| start.position >= min_position).cloned()
     }
 
     /// Appends up to `max_count` packets from `position` on to `output`, and returns their count.

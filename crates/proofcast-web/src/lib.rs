@@ -258,6 +258,12 @@ impl Client {
         self.output = is_open.then(|| self.media.create_gate());
     }
 
+    /// Skips the buffered packets, and continues at the next start point.
+    #[wasm_bindgen(js_name = skipToNextStart)]
+    pub fn skip_to_next_start(&mut self) {
+        self.output = Some(self.media.create_next_start_gate());
+    }
+
     pub fn leave(&mut self) {
         self.viewer.leave(self.now());
     }

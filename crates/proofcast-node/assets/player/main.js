@@ -20,12 +20,12 @@ async function fetchResponse(url, signal) {
 }
 
 /** The stream closes normally only at the end of the match. */
-async function openStream(signal) {
+async function openStream(signal, skipsBuffer) {
   const flush = async () => {
     await updateStatus();
     if (!player.hasMatchEnded) throw new Error("the stream closed before the end of the match");
   };
-  return (await fetchResponse(streamUrl, signal)).body.pipeThrough(new TransformStream({ flush }));
+  return (await fetchResponse(skipsBuffer ? `${streamUrl}?start=next` : streamUrl, signal)).body.pipeThrough(new TransformStream({ flush }));
 }
 
 async function updateStatus() {

@@ -59,10 +59,14 @@ export class LivePlayer {
   #codecs = { codecs: [], unsupportedCodecs: [] };
   #audioFallback = new AudioFallback();
   #position = 0;
+  #hasShownPicture = false;
   #progressTimeMs = -Infinity;
   #abortController = new AbortController();
 
-  /** `openStream(signal)` resolves to a ReadableStream of MPEG-TS bytes that begins at a keyframe. */
+  /**
+   * `openStream(signal, skipsBuffer)` resolves to a ReadableStream of MPEG-TS bytes that begins at the latest keyframe,
+   * or with `skipsBuffer` at the next.
+   */
   constructor(video, openStream) {
     this.#video = video;
     this.#openStream = openStream;
@@ -112,8 +116,10 @@ export class LivePlayer {
   #restartSession() {
     if (this.hasMatchEnded) return;
     if (this.#session) this.#audioFallback.recordSessionEnd(this.#session, this.#position);
+    // A picture that has been shown may be later than the latest keyframe.
+    const skipsBuffer = (this.#hasShownPicture ||= this.#session !== null && this.#video.played.length > 0);
     this.#session?.destroy();
-    this.#session = new Session(this.#video, this.#openStream, this.#session?.isAudioAbsent ?? false, this.#audioFallback.isActive);
+    this.#session = new Session(this.#video, (signal) => this.#openStream(signal, skipsBuffer), this.#session?.isAudioAbsent ?? false, this.#audioFallback.isActive);
     this.#position = 0;
     this.#requestPlayback();
   }

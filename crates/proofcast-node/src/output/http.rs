@@ -4,13 +4,13 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Json;
 use axum::body::Body;
-use axum::extract::State;
+use axum::extract::{RawQuery, State};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::{Json, Router};
 use proofcast_viewer::ViewerStatus;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
@@ -23,50 +23,6 @@ const MAX_PLAYER_COUNT: usize = 32;
 
 /// Lets the player page read the final status.
 const SHUTDOWN_DELAY: Duration = Duration::from_millis(1_500);
-
-/// Returns the entry of [`ASSETS`] for a JavaScript module of the player page.
-macro_rules! include_module {
-    ($path:literal) => {
-        (
-            $path,
-            JAVASCRIPT,
-            include_str!(concat!("../../assets/player", $path)),
-        )
-    };
-}
-
-/// The path, content type and content of each file of the player page.
-const ASSETS: &[(&str, &str, &str)] = &[
-    (
-        "/",
-        "text/html; charset=utf-8",
-        include_str!("../../assets/player/index.html"),
-    ),
-    (
-        "/player.css",
-        "text/css; charset=utf-8",
-        include_str!("../../assets/player/player.css"),
-    ),
-    include_module!("/codecs.js"),
-    include_module!("/dom.js"),
-    include_module!("/h264.js"),
-    include_module!("/loader.js"),
-    include_module!("/main.js"),
-    include_module!("/overlay.js"),
-    include_module!("/packet.js"),
-    include_module!("/player.js"),
-    include_module!("/recovery.js"),
-    include_module!("/session.js"),
-    include_module!("/silence.js"),
-    include_module!("/status.js"),
-    include_module!("/timeline.js"),
-    (
-        "/mpegts.js",
-        JAVASCRIPT,
-        include_str!("../../vendor/mpegts.js/mpegts.js"),
-    ),
-];
-const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// Media Source Extensions attach to a video element through a `blob:` URL.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; media-src blob:; img-src data:";
@@ -86,15 +42,12 @@ where
         reader: hub.subscribe(),
         permits: Arc::new(Semaphore::new(MAX_PLAYER_COUNT)),
     });
-    let mut router = Router::new()
+    let router = super::page::create_file_router()
         .route("/stream.ts", get(serve_stream).with_state(players))
         .route(
             "/api/status",
             get(move || std::future::ready(Json(get_status()))),
         );
-    for &(path, content_type, content) in ASSETS {
-        router = router.route(path, get(([(header::CONTENT_TYPE, content_type)], content)));
-    }
     let reader = hub.subscribe();
     let shutdown = async {
         reader.wait_for_end().await;
@@ -114,17 +67,19 @@ struct Players {
 }
 
 /// A live stream has no length and no byte offsets, so `Range` is ignored (RFC 9110, section 14.2).
-async fn serve_stream(State(players): State<Arc<Players>>) -> Response {
+async fn serve_stream(State(players): State<Arc<Players>>, RawQuery(query): RawQuery) -> Response {
     let Ok(permit) = Arc::clone(&players.permits).try_acquire_owned() else {
         let message = format!("the limit of {MAX_PLAYER_COUNT} players is reached\n");
         return (StatusCode::SERVICE_UNAVAILABLE, message).into_response();
     };
-    let stream = futures_util::stream::unfold(
-        (players.reader.resubscribe(), permit),
-        |(mut reader, permit)| async {
-            Some((Ok::<_, Infallible>(reader.read().await?), (reader, permit)))
-        },
-    );
+    let mut reader = players.reader.resubscribe();
+    // The player page asks for this when it reconnects, so that its picture does not move backward.
+    if query.as_deref() == Some("start=next") {
+        reader.skip_to_next_start();
+    }
+    let stream = futures_util::stream::unfold((reader, permit), |(mut reader, permit)| async {
+        Some((Ok::<_, Infallible>(reader.read().await?), (reader, permit)))
+    });
     let headers = [
         (header::CONTENT_TYPE, "video/mp2t"),
         (header::ACCEPT_RANGES, "none"),

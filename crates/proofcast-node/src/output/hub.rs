@@ -100,6 +100,11 @@ impl MediaReader {
         Self::new(self.buffer.clone())
     }
 
+    /// Skips the buffered packets, and continues at the next start point.
+    pub fn skip_to_next_start(&mut self) {
+        self.gate = self.buffer.borrow().create_next_start_gate();
+    }
+
     fn new(buffer: watch::Receiver<ReplayBuffer>) -> Self {
         let gate = buffer.borrow().create_gate();
         Self {

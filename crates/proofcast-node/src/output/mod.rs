@@ -2,6 +2,7 @@
 
 mod http;
 mod hub;
+mod page;
 mod player;
 mod url;
 mod writer;
