@@ -89,7 +89,8 @@ fn write_cache_seeds(certificate: &EpochCertificate, manifest: &[u8]) -> io::Res
     let key = SecretKey::from_bytes(&[0xab; 32]);
     let block = SealedBlock::seal(LINK.stream, &key, header, CLIP_PREFIX.into(), 0);
     let document = LiveDocument {
-        extension: Default::default(),
+        is_evacuating: false,
+        match_times: Default::default(),
         certificate: certificate.clone(),
         match_number: Default::default(),
         issued_at_unix_s: 0,

@@ -60,7 +60,7 @@ pub use timer_table::TimerTable;
 pub use wire::DatagramOutcome;
 
 /// The version of the wire protocol. A splitter refuses a viewer with another one.
-pub const PROTOCOL_VERSION: u8 = 3;
+pub const PROTOCOL_VERSION: u8 = 4;
 
 /// The largest chunk payload: seven packets, which leaves room for headers on PPPoE with IPv6.
 pub const CHUNK_SIZE: usize = 7 * PACKET_SIZE;

@@ -215,7 +215,7 @@ pub enum DurableRecord {
     Epoch(Epoch),
     /// Goes only to the spool and the store.
     BanHolder(BanHolder),
-    /// Processes exchange it in a message of its own, which earlier releases ignore.
+    /// Processes exchange it in a message of its own.
     Command(DatedCommand),
 }
 
@@ -266,8 +266,7 @@ pub struct Ban {
     pub key: BanKey,
     /// An encoded [`proofcast_proto::Proof`], or empty if this process lacks it.
     pub proof: Bytes,
-    /// `None` if this process lacks it. Encodings carry it as trailing data, which older releases ignore.
-    #[serde(skip)]
+    /// `None` if this process lacks it.
     pub banned_at_unix_ms: Option<u64>,
 }
 
@@ -278,21 +277,6 @@ pub struct BanKey {
     /// Cancels the ban of `account` that rests on `peer_id`, which itself stays banned. A pardon is
     /// stored, spooled and replicated like a ban without a proof.
     pub is_pardon: bool,
-}
-
-impl DurableRecord {
-    pub(crate) fn get_ban_time(&self) -> Option<u64> {
-        match self {
-            Self::Ban(ban) => ban.banned_at_unix_ms,
-            _ => None,
-        }
-    }
-
-    pub(crate) fn set_ban_time(&mut self, unix_ms: Option<u64>) {
-        if let Self::Ban(ban) = self {
-            ban.banned_at_unix_ms = unix_ms;
-        }
-    }
 }
 
 impl From<BanKey> for DurableRecord {

@@ -76,15 +76,7 @@ impl Outbox {
         message: &ServerMessage,
     ) {
         self.last_message_id.sequence = self.last_message_id.sequence.wrapping_add(1);
-        let message = match message {
-            ServerMessage::Heartbeat(heartbeat) => {
-                encode_message(&(message, self.last_message_id, heartbeat.extension))
-            }
-            ServerMessage::Record(records) => {
-                encode_message(&(message, self.last_message_id, records.list_ban_times()))
-            }
-            _ => encode_message(&(message, self.last_message_id)),
-        };
+        let message = encode_message(&(message, self.last_message_id));
         for server_index in server_indices {
             self.charge_uplink(message.len());
             self.push_event(SplitterEvent::SendServer {

@@ -69,33 +69,6 @@ pub enum RecordMessage {
     ProofRequest(Vec<PeerId>),
 }
 
-impl RecordMessage {
-    /// Returns the ban time of each record. They follow the [`MessageId`].
-    pub fn list_ban_times(&self) -> Vec<Option<u64>> {
-        match self {
-            Self::PendingBan(ban) => vec![ban.banned_at_unix_ms],
-            Self::Records { records, .. } => {
-                records.iter().map(DurableRecord::get_ban_time).collect()
-            }
-            Self::SnapshotEnd { .. } | Self::ProofRequest(_) => Vec::new(),
-        }
-    }
-
-    /// Reads the ban times from `bytes`, from which this message was decoded.
-    pub fn read_ban_times(&mut self, bytes: &[u8]) {
-        let times: Vec<Option<u64>> =
-            proofcast_proto::wire::decode_extended_message::<(ServerMessage, MessageId), _>(bytes)
-                .map_or(Vec::new(), |(_, times)| times);
-        match self {
-            Self::PendingBan(ban) => ban.banned_at_unix_ms = times.first().copied().flatten(),
-            Self::Records { records, .. } => {
-                (records.iter_mut().zip(times)).for_each(|(record, time)| record.set_ban_time(time))
-            }
-            Self::SnapshotEnd { .. } | Self::ProofRequest(_) => {}
-        }
-    }
-}
-
 /// Follows each message. A connection that was replaced can still deliver, after its successor.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct MessageId {
@@ -131,20 +104,19 @@ pub struct Heartbeat {
     pub candidacy: Candidacy,
     pub state: ProcessState,
     pub active: Option<ActiveState>,
-    /// On the wire it follows the [`MessageId`], where earlier releases ignore it. They send none.
-    #[serde(skip)]
-    pub extension: Option<HeartbeatExtension>,
+    pub contact: ContactReport,
+    pub is_catching_up: bool,
 }
 
+/// Whom the sender of a heartbeat hears.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct HeartbeatExtension {
+pub struct ContactReport {
     /// The members whose current pings name the sender's epoch.
     pub follower_count: usize,
     /// When a viewer last completed a handshake with the sender, or the sender became active.
     pub viewer_connected_at: Time,
     /// For how long a standby has had no sign of its leader.
     pub leader_silence: Option<Duration>,
-    pub is_catching_up: bool,
 }
 
 /// What decides which process becomes active, and under which epoch.

@@ -85,7 +85,7 @@ pub enum Readiness {
     ShuttingDown,
     /// Viewers and other splitters refuse new connections with this process.
     CertificateExpired,
-    /// See [`SplitterStatus::is_catching_up`]. Heartbeats and directory records have it in their extensions, because older releases cannot decode it.
+    /// See [`SplitterStatus::is_catching_up`]. Heartbeats and directory records have it in a separate field.
     CatchingUp,
 }
 

@@ -34,7 +34,8 @@ fn encode_block(sequence: u32) -> Bytes {
 fn encode_live_document(time_ms: u64) -> Bytes {
     let next_sequence = (time_ms / BLOCK_INTERVAL_MS) as u32 + 1;
     let document = LiveDocument {
-        extension: Default::default(),
+        is_evacuating: false,
+        match_times: Default::default(),
         certificate: create_epoch_start(1).certificate,
         match_number: MatchNumber(1),
         issued_at_unix_s: UNIX_TIME_S,
@@ -196,11 +197,17 @@ fn revoked_key_or_ended_match_plays_nothing_although_the_cache_answers_first() {
     for (message, refusal) in [
         (SplitterMessage::Revocation(revocation), Refusal::AtCapacity),
         (
-            SplitterMessage::LastEndedMatch(MatchNumber(1)),
+            SplitterMessage::MatchStatus {
+                last_ended_match: Some(MatchNumber(1)),
+                times: Default::default(),
+            },
             Refusal::NoMatch,
         ),
         (
-            SplitterMessage::LastEndedMatch(MatchNumber(1)),
+            SplitterMessage::MatchStatus {
+                last_ended_match: Some(MatchNumber(1)),
+                times: Default::default(),
+            },
             Refusal::Overloaded,
         ),
     ] {

@@ -695,7 +695,7 @@ impl ViewerProtocol for Viewer {
                         path == CachePath::Live,
                     ) && let Some(cache) = &mut self.cache
                     {
-                        cache.set_evacuating(live.extension.is_evacuating);
+                        cache.set_evacuating(live.is_evacuating);
                     }
                     self.route_session_events(now);
                 }

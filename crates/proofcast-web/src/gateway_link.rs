@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use proofcast_proto::wire::{BrowserMessage, ConnectionKeys, encode_message};
+use proofcast_proto::wire::{BrowserMessage, encode_message};
 use proofcast_proto::{ConnectionId, PublicKey};
 
 #[derive(Default)]
@@ -47,10 +47,8 @@ impl GatewayLink {
         self.push_message(BrowserMessage::Disconnect(id));
     }
 
-    pub fn record_keys(&mut self, keys: ConnectionKeys) {
-        for (id, key) in keys {
-            (self.connections.entry(id)).and_modify(|entry| *entry = Some(key));
-        }
+    pub fn record_key(&mut self, id: ConnectionId, key: PublicKey) {
+        (self.connections.entry(id)).and_modify(|entry| *entry = Some(key));
     }
 
     pub fn revoke_key(&mut self, key: PublicKey) {
@@ -88,10 +86,10 @@ mod tests {
         let ids = [1, 2].map(ConnectionId);
         for is_first_gateway in [true, false] {
             link.reset_socket(true);
-            for id in ids {
+            for (id, key) in ids.into_iter().zip(keys) {
                 link.open_connection(id, ([192, 0, 2, 1], 1).into());
+                link.record_key(id, key);
             }
-            link.record_keys(ids.into_iter().zip(keys).collect());
             if is_first_gateway {
                 assert_eq!(link.close_revoked_connection(), None);
                 link.revoke_key(keys[1]);

@@ -14,8 +14,7 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use proofcast_media::{ReplayBuffer, StartGate};
 use proofcast_proto::wire::{
-    BrowserMessage, ConnectionKeys, GatewayMessage, IdentityProof, decode_extended_message,
-    decode_message, encode_message,
+    BrowserMessage, GatewayMessage, IdentityProof, decode_message, encode_message,
 };
 use proofcast_proto::{SecretKey, StreamLink, Time};
 use proofcast_viewer::{
@@ -179,9 +178,7 @@ impl Client {
     pub fn handle_gateway_message(&mut self, bytes: &[u8]) {
         let now = self.now();
         self.viewer.set_unix_time(self.get_expiry_time_s());
-        let (messages, keys): (Vec<GatewayMessage>, ConnectionKeys) =
-            decode_extended_message(bytes).unwrap_or_default();
-        self.gateway.record_keys(keys);
+        let messages: Vec<GatewayMessage> = decode_message(bytes).unwrap_or_default();
         for message in messages {
             // The previous message may have revoked the sender of this one.
             self.handle_events(now);
@@ -193,7 +190,12 @@ impl Client {
                 GatewayMessage::Datagram(source, datagram) => {
                     _ = self.viewer.handle_datagram(now, source, &datagram)
                 }
-                GatewayMessage::Challenge(id, challenge) if self.gateway.has_connection(id) => {
+                GatewayMessage::Challenge {
+                    id,
+                    challenge,
+                    splitter_key,
+                } if self.gateway.has_connection(id) => {
+                    self.gateway.record_key(id, splitter_key);
                     let proof =
                         IdentityProof::sign(self.config.stream, &self.config.identity, &challenge);
                     self.gateway

@@ -46,7 +46,7 @@ pub(super) fn send_accusation(
     // Each claim is also offered for an attestation that its number is unissued.
     context.send_signal(
         Recipient::Splitter,
-        Signal::Accusation(Box::new(proof.to_accusation())),
+        Signal::Accusation(Box::new(proof.to_accusation()), None),
     );
     context.send_report(proof.to_bytes().into())
 }

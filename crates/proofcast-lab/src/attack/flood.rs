@@ -6,8 +6,7 @@ use proofcast_proto::wire::{
     BlockSignal, Join, MAX_DATAGRAM_SIZE, Message, Purpose, Signal, ViewerMessage, encode_message,
 };
 use proofcast_proto::{
-    CHUNK_SIZE, ConnectionId, Content, ContentKind, ContentSet, MAX_BLOCK_CHUNKS, PROTOCOL_VERSION,
-    RelayStatement,
+    CHUNK_SIZE, ConnectionId, Content, ContentKind, ContentSet, MAX_BLOCK_CHUNKS, RelayStatement,
 };
 use proofcast_viewer::lab::{Recipient, ViewerHooks};
 use proofcast_viewer::{ControlEvent, ViewerEvent};
@@ -73,12 +72,8 @@ impl Flooder {
         match (event, self.connections.get(&connection)) {
             (ControlEvent::Opened, Some(&mode @ (Mode::IncompleteJoin | Mode::RepeatedJoin))) => {
                 let mut message = encode_message(&ViewerMessage::Join(Join {
-                    version: PROTOCOL_VERSION,
-                    monitor_credential: None,
                     ticket: context.config.ticket.clone(),
-                    resume: None,
-                    played: None,
-                    max_peer_count: None,
+                    ..Join::default()
                 }));
                 message.truncate(message.len() - usize::from(mode == Mode::IncompleteJoin));
                 context.events.push_back(ViewerEvent::SendControl {

@@ -81,14 +81,7 @@ mod tests {
     /// Sends a join on connection `number`, at `number` seconds.
     fn send_join(joins: &mut PendingJoins, number: u8) -> (ConnectionId, Time) {
         let (connection, now) = (ConnectionId(number.into()), convert_to_time(number.into()));
-        let message = encode_message(&ViewerMessage::Join(Join {
-            version: PROTOCOL_VERSION,
-            monitor_credential: None,
-            ticket: None,
-            resume: None,
-            played: None,
-            max_peer_count: None,
-        }));
+        let message = encode_message(&ViewerMessage::Join(Join::default()));
         joins.handle_event(
             now,
             &ViewerEvent::SendControl {

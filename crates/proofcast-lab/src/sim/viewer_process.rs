@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use proofcast_proto::cache::CachePath;
 use proofcast_proto::wire::{Join, ViewerMessage, encode_message};
-use proofcast_proto::{ConnectionId, PROTOCOL_VERSION, PeerId, Time};
+use proofcast_proto::{ConnectionId, PeerId, Time};
 use proofcast_viewer::{ControlEvent, ViewerEvent, ViewerStatus};
 
 use super::endpoint::Endpoint;
@@ -195,14 +195,7 @@ impl<'a> ViewerProcess<'a> {
                 .find(|(_, candidate)| **candidate == key)
             else {
                 if matches!(event, TcpEvent::Opened(_)) {
-                    let join = Join {
-                        version: PROTOCOL_VERSION,
-                        monitor_credential: None,
-                        ticket: None,
-                        resume: None,
-                        played: None,
-                        max_peer_count: None,
-                    };
+                    let join = Join::default();
                     endpoint
                         .tcp
                         .send_message(key, encode_message(&ViewerMessage::Join(join)));

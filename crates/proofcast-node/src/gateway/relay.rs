@@ -10,8 +10,8 @@ use axum::extract::ws::{Message, WebSocket};
 use bytes::Bytes;
 use proofcast_proto::rate_limit::TokenBucket;
 use proofcast_proto::wire::{
-    BrowserMessage, ConnectionKeys, GatewayMessage, Introduction, MAX_DATAGRAM_SIZE,
-    MAX_SPLITTER_MESSAGE_SIZE, decode_message, encode_message,
+    BrowserMessage, GatewayMessage, Introduction, MAX_DATAGRAM_SIZE, MAX_SPLITTER_MESSAGE_SIZE,
+    decode_message, encode_message,
 };
 use proofcast_proto::{ConnectionId, PublicKey};
 use tokio::net::UdpSocket;
@@ -61,8 +61,6 @@ pub struct BrowserRelay {
     update_sender: mpsc::UnboundedSender<(ConnectionId, Update)>,
     splitter_heard_at: Instant,
     outbox: Vec<GatewayMessage>,
-    /// One entry for each challenge in `outbox`.
-    outbox_keys: ConnectionKeys,
 }
 
 struct SplitterConnection {
@@ -106,7 +104,7 @@ impl BrowserRelay {
             is_dual_stack: any_address.is_ipv6(),
             outbox: vec![GatewayMessage::Splitters(join_addresses.clone())],
             join_addresses,
-            outbox_keys: Vec::new(),
+
             splitters,
             message_budget: TokenBucket::new(MESSAGES_PER_SECOND, MESSAGE_BURST),
             connections: HashMap::new(),
@@ -128,10 +126,7 @@ impl BrowserRelay {
     /// Sends the outbox and handles the next input. Returns `None` when the relay is to end.
     async fn exchange_messages(&mut self, browser: &mut WebSocket) -> Option<()> {
         if !self.outbox.is_empty() {
-            let batch = Message::Binary(encode_message(&(
-                std::mem::take(&mut self.outbox),
-                std::mem::take(&mut self.outbox_keys),
-            )));
+            let batch = Message::Binary(encode_message(&std::mem::take(&mut self.outbox)));
             timeout(SEND_TIMEOUT, browser.send(batch))
                 .await
                 .ok()?
@@ -285,10 +280,11 @@ impl BrowserRelay {
             return;
         }
         self.outbox.push(match update {
-            Update::Opened(challenge, key) => {
-                self.outbox_keys.push((id, key));
-                GatewayMessage::Challenge(id, challenge)
-            }
+            Update::Opened(challenge, splitter_key) => GatewayMessage::Challenge {
+                id,
+                challenge,
+                splitter_key,
+            },
             Update::Message(message) => {
                 self.splitter_heard_at = Instant::now();
                 GatewayMessage::Control(id, message.bytes.into())

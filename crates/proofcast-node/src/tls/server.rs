@@ -16,7 +16,8 @@ use super::{
 };
 use crate::trust::TrustStore;
 
-const SPLITTER_ALPN: &str = "proofcast-splitter";
+/// It has the protocol version, so that splitters of two versions never exchange a message.
+const SPLITTER_ALPN: &str = "proofcast-splitter-4";
 const GATEWAY_ALPN: &str = "proofcast-gateway";
 
 /// The label of the exported keying material (RFC 8446, section 7.5).

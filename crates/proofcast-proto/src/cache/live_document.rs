@@ -6,14 +6,14 @@ use serde::{Deserialize, Serialize};
 
 use super::BodyError;
 use crate::keys::Domain;
-use crate::wire::{Malformed, MatchTimes, Reader, decode_extended_message, encode_message};
+use crate::wire::{Malformed, MatchTimes, Reader, decode_message, encode_message};
 use crate::{
     BlockId, DeliveryParameters, EpochCertificate, MatchNumber, RevocationList, SecretKey,
     Signature, StreamId, Time, VerifiedEpoch,
 };
 
 /// The last byte is the format version.
-const MAGIC: [u8; 7] = *b"PCLIVE\x01";
+const MAGIC: [u8; 7] = *b"PCLIVE\x02";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LiveDocument {
@@ -35,13 +35,7 @@ pub struct LiveDocument {
     pub next_block: BlockId,
     /// Set once the match has ended: it stops before this position.
     pub end_position: Option<u64>,
-    /// It follows the other fields, where earlier releases ignore it.
-    #[serde(skip)]
-    pub extension: LiveExtension,
-}
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct LiveExtension {
     /// Whether the group is drained or lacks the stream, so that its viewers should follow another.
     pub is_evacuating: bool,
     pub match_times: MatchTimes,
@@ -61,7 +55,7 @@ impl LiveDocument {
 
     /// Returns the body. `epoch_key` must be the key in `certificate`.
     pub fn sign(&self, stream: StreamId, epoch_key: &SecretKey) -> Bytes {
-        let fields = encode_message(&(self, self.extension));
+        let fields = encode_message(self);
         let signature = epoch_key.sign(&Domain::Live.encode_statement(stream, &[&fields]));
         [&MAGIC[..], signature.as_bytes(), &fields].concat().into()
     }
@@ -89,16 +83,12 @@ impl VerifiedLiveDocument {
         let (signature, fields) = Reader::read_all(body, |reader| {
             if reader.read_array()? != MAGIC {
                 return Err(Malformed(
-                    "the body is not a live document of format version 1",
+                    "the body is not a live document of format version 2",
                 ));
             }
             Ok((Signature::read(reader)?, reader.read_remainder()))
         })?;
-        let (document, extension) = decode_extended_message(fields)?;
-        let document = LiveDocument {
-            extension,
-            ..document
-        };
+        let document: LiveDocument = decode_message(fields)?;
         let epoch = revocations.verify_epoch(&document.certificate)?;
         let statement = Domain::Live.encode_statement(epoch.stream(), &[fields]);
         document.certificate.key.verify(&statement, &signature)?;

@@ -11,7 +11,7 @@ mod tests;
 pub use block_key::{BlockKey, BlockKeyPair, BlockKeySchedule};
 pub use block_object::{BlockFetch, BlockObject};
 pub use cdn_url::{CdnUrl, InvalidCdnUrl};
-pub use live_document::{LiveDocument, LiveExtension, VerifiedLiveDocument};
+pub use live_document::{LiveDocument, VerifiedLiveDocument};
 pub use path::CachePath;
 
 use crate::KeyError;

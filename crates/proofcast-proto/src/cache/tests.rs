@@ -50,7 +50,8 @@ fn derive_key(epoch_key_seed: u8, sequence: u32) -> BlockKey {
 
 fn sign_document(epoch: &VerifiedEpoch) -> Bytes {
     let document = LiveDocument {
-        extension: Default::default(),
+        is_evacuating: false,
+        match_times: Default::default(),
         certificate: epoch.certificate().clone(),
         match_number: MatchNumber(1),
         issued_at_unix_s: ISSUED_AT_UNIX_S,
@@ -195,7 +196,9 @@ fn live_document_must_be_recent_and_from_a_trusted_key() {
         get_error(&body, &revocations, 31),
         Some(BodyError::Stale { age_s: 31 })
     );
-    let error = get_error(&flip_last_bit(&body), &revocations, 0);
+    // The two empty fields of `match_times` follow `is_evacuating`.
+    let altered = [&flip_last_bit(&body[..body.len() - 2])[..], &[0, 0]].concat();
+    let error = get_error(&altered, &revocations, 0);
     assert_eq!(error, Some(KeyError::InvalidSignature.into()));
     let other_stream = RevocationList::new(epoch.stream().with_name("final".parse().unwrap()));
     assert_eq!(

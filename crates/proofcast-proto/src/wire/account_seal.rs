@@ -19,8 +19,7 @@ pub struct AccountSeal {
 pub struct AccountSealKey([u8; 32]);
 
 impl AccountSeal {
-    /// The size of an encoded `Some(seal)`.
-    pub const WIRE_SIZE: usize = 1 + size_of::<Self>();
+    pub const WIRE_SIZE: usize = size_of::<Self>();
 }
 
 impl AccountSealKey {
@@ -70,10 +69,9 @@ fn pad_nonce(bytes: [u8; 8]) -> Nonce {
 mod tests {
     use super::*;
     use crate::PublicKey;
-    use crate::wire::{MemberMessage, decode_message};
 
     #[test]
-    fn seal_opens_only_for_its_identity_and_stream_and_is_padding_to_an_older_release() {
+    fn seal_opens_only_for_its_identity_and_stream() {
         let [key, other_key] = [[1; 32], [2; 32]].map(|secret| AccountSealKey::new(&secret));
         let ([peer_id, other_id], account) =
             ([[3; 32], [4; 32]].map(PublicKey), AccountId([5; 32]));
@@ -84,16 +82,9 @@ mod tests {
         let other_seal = key.seal_account(other_id, account);
         assert!(seal.nonce != other_seal.nonce && seal.ciphertext != other_seal.ciphertext);
 
-        let report = MemberMessage::Report(vec![7].into(), Some(seal));
-        let bytes = report.to_bytes();
         assert_eq!(
-            (&bytes[..3], bytes.len()),
-            (&[0, 1, 7][..], 3 + AccountSeal::WIRE_SIZE)
-        );
-        assert_eq!(MemberMessage::from_bytes(&bytes), Ok(report));
-        assert_eq!(
-            decode_message(&bytes),
-            Ok(MemberMessage::Report(vec![7].into(), None))
+            crate::wire::encode_message(&seal).len(),
+            AccountSeal::WIRE_SIZE
         );
     }
 }

@@ -8,8 +8,7 @@ use bytes::Bytes;
 use proofcast_media::StartupHeader;
 use serde::{Deserialize, Serialize};
 
-use super::{AccountSeal, Malformed, decode_extended_message, encode_message};
-use super::{PlaybackReport, Refusal, WaitingPass, WelcomeSignature};
+use super::{AccountSeal, JoinNonce, PlaybackReport, Refusal, WaitingPass, WelcomeSignature};
 use crate::cache::BlockKeyPair;
 use crate::{
     BlockId, Certificate, ControlStreamId, DeliveryParameters, Epoch, EpochCertificate,
@@ -32,8 +31,7 @@ pub const MAX_NEIGHBOR_COUNT: usize = 32;
 /// At a round trip of 110 ms and 1.5% loss, one TCP connection carries about 1 Mb/s.
 pub const MAX_MEDIA_CONNECTION_COUNT: usize = 12;
 
-/// The most addresses that may follow a join: those of splitters that have failed to admit the viewer.
-/// It covers four groups of the largest size.
+/// The limit of [`Join::failed_addresses`]. It covers four groups of the largest size.
 pub const MAX_FAILED_ADDRESS_COUNT: usize = 64;
 
 /// Fits a welcome with the largest startup header.
@@ -45,8 +43,6 @@ pub enum ViewerMessage {
     Join(Join),
     /// A datagram, where UDP is blocked or not proven yet.
     Tunnel(Bytes),
-    /// A join whose ticket may have expired while the viewer waited for the match.
-    JoinAfterWait(Join, Box<WaitingPass>),
 }
 
 /// From a splitter on a connection.
@@ -65,14 +61,17 @@ pub enum SplitterMessage {
         /// Set for a resumed session, which gets its roster in answer to a [`RosterState`].
         needs_roster_state: bool,
     },
-    /// Precedes the answer to a join: this match and all earlier ones have ended.
-    LastEndedMatch(MatchNumber),
-    /// Precedes [`Refusal::NoMatch`] on a ticketed stream, for [`ViewerMessage::JoinAfterWait`].
+    /// Precedes the answer to a join, unless both fields are empty.
+    MatchStatus {
+        /// This match and all earlier ones have ended.
+        last_ended_match: Option<MatchNumber>,
+        times: MatchTimes,
+    },
+    /// Precedes [`Refusal::NoMatch`] on a ticketed stream, for [`Join::waiting_pass`].
     WaitingPass(WaitingPass),
-    /// Precedes the welcome if the join ends with a [`super::JoinNonce`].
+    /// Precedes the welcome if the join has a [`Join::nonce`].
     WelcomeSignature(WelcomeSignature),
-    /// Precedes the answer to a join.
-    MatchTimes(MatchTimes),
+
     /// Follows a welcome, once the stream has media.
     StreamHistory(super::SignedStreamHistory),
 }
@@ -104,14 +103,13 @@ pub enum Notice {
     /// The match stops before this position. All media before it has been sealed.
     MatchEnd {
         position: u64,
+        times: MatchTimes,
     },
     Revocation(Revocation),
     /// On a ticketed stream, for a member whose pings ask for them.
     BlockKeys(BlockKeyPair),
     /// What the neighbor in this slot sent as [`MemberMessage::Signalling`].
     Signalling(Slot, Bytes),
-    /// Precedes [`Self::MatchEnd`] if a later match runs.
-    MatchTimes(MatchTimes),
 }
 
 /// Corrects the match number that a viewer got from a splitter which was cut off from the store.
@@ -123,61 +121,15 @@ pub struct MatchTimes {
     pub running_match: Option<(MatchNumber, u64)>,
 }
 
-impl Notice {
-    pub fn to_bytes(&self) -> Bytes {
-        if let Self::Roster(update) = self {
-            let entries = update
-                .entries
-                .iter()
-                .filter_map(|(_, entry)| entry.as_ref());
-            let seals = entries.map(|entry| entry.account_seal);
-            if seals.clone().any(|seal| seal.is_some()) {
-                return encode_message(&(self, Vec::from_iter(seals)));
-            }
-        }
-        encode_message(self)
-    }
-
-    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Malformed> {
-        let (mut notice, seals): (Self, Vec<Option<AccountSeal>>) = decode_extended_message(bytes)?;
-        if let Self::Roster(update) = &mut notice {
-            let entries = update
-                .entries
-                .iter_mut()
-                .filter_map(|(_, entry)| entry.as_mut());
-            entries
-                .zip(seals)
-                .for_each(|(entry, seal)| entry.account_seal = seal);
-        }
-        Ok(notice)
-    }
-}
-
 /// A message on the [`crate::ControlStream`] from a viewer to the active splitter.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum MemberMessage {
-    /// An encoded [`crate::Proof`], and the [`RosterEntry::account_seal`] of the accused as trailing data.
-    Report(Bytes, #[serde(skip)] Option<AccountSeal>),
+    /// An encoded [`crate::Proof`], and the [`RosterEntry::account_seal`] of the accused.
+    Report(Bytes, Option<AccountSeal>),
     /// Sent once on each stream but the first of a session.
     RosterState(RosterState),
     /// Sets up a data channel with the neighbor in this slot. Only a stream for browsers forwards it.
     Signalling(Slot, Bytes),
-}
-
-impl MemberMessage {
-    pub fn to_bytes(&self) -> Bytes {
-        match self {
-            Self::Report(_, seal @ Some(_)) => encode_message(&(self, seal)),
-            _ => encode_message(self),
-        }
-    }
-
-    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Malformed> {
-        Ok(match decode_extended_message(bytes)? {
-            (Self::Report(proof, _), seal) => Self::Report(proof, seal),
-            (message, _) => message,
-        })
-    }
 }
 
 /// The roster that a viewer holds. The splitter answers with the differences.
@@ -201,6 +153,12 @@ pub struct Join {
     pub played: Option<Box<PlayedPosition>>,
     /// The most teammates that the viewer can exchange datagrams with.
     pub max_peer_count: Option<u16>,
+    /// Replaces a `ticket` that has expired while the viewer waited for the match.
+    pub waiting_pass: Option<Box<WaitingPass>>,
+    /// The splitters that have failed to admit the viewer. It is not redirected to their groups.
+    pub failed_addresses: Vec<SocketAddr>,
+    /// Set by a viewer behind a gateway, which needs a [`WelcomeSignature`].
+    pub nonce: Option<JoinNonce>,
 }
 
 /// What a viewer that is already watching holds. One without a session sets only `match_number`.
@@ -295,8 +253,7 @@ pub struct RosterEntry {
     pub is_receive_only: bool,
     /// Set if the member is a neighbor of the recipient.
     pub quotas: Option<EdgeQuotas>,
-    /// Set on a stream with tickets. The seals of a [`Notice::Roster`] follow it as trailing data.
-    #[serde(skip)]
+    /// Set on a stream with tickets.
     pub account_seal: Option<AccountSeal>,
 }
 
@@ -318,6 +275,9 @@ impl Default for Join {
             resume: None,
             played: None,
             max_peer_count: None,
+            waiting_pass: None,
+            failed_addresses: Vec::new(),
+            nonce: None,
         }
     }
 }

@@ -34,15 +34,17 @@ pub enum GatewayMessage {
     /// The first message: the addresses to which the link's names resolve at the gateway.
     Splitters(Vec<SocketAddr>),
     Datagram(SocketAddr, Bytes),
-    /// The connection is open. The bytes are exported from its TLS session, so no other has them.
-    Challenge(ConnectionId, [u8; 32]),
+    /// The connection is open.
+    Challenge {
+        id: ConnectionId,
+        /// Exported from the connection's TLS session, so no other has it.
+        challenge: [u8; 32],
+        splitter_key: PublicKey,
+    },
     Control(ConnectionId, Bytes),
     Closed(ConnectionId),
     ProbeReply,
 }
-
-/// Follows a list of [`GatewayMessage`]s: the splitter's key for each [`GatewayMessage::Challenge`] in it.
-pub type ConnectionKeys = Vec<(ConnectionId, PublicKey)>;
 
 /// A gateway's first message on a connection. The browser's messages follow.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

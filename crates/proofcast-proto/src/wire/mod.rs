@@ -26,8 +26,7 @@ pub use datagram::{
     Datagram, IP_AND_UDP_HEADER_SIZE, MAX_DATAGRAM_SIZE, Message, Origin, Purpose, Scope, Slice,
 };
 pub use gateway::{
-    BrowserMessage, ConnectionKeys, GatewayMessage, IdentityProof, Introduction,
-    MAX_SIGNALLING_SIZE,
+    BrowserMessage, GatewayMessage, IdentityProof, Introduction, MAX_SIGNALLING_SIZE,
 };
 pub use link::Link;
 pub use link::PendingFragment;
@@ -116,9 +115,9 @@ pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed>
     postcard::from_bytes(bytes).map_err(|_| Malformed("invalid message encoding"))
 }
 
-/// Decodes a control message and the extension that follows it, as [`encode_message`] writes a pair.
-/// An absent or malformed extension has its default value.
-pub fn decode_extended_message<T: DeserializeOwned, Extension: DeserializeOwned + Default>(
+/// Decodes a stored record and the extension that a later release appended to it. An absent or
+/// malformed extension has its default value. No message on the wire has an extension.
+pub fn decode_extended_record<T: DeserializeOwned, Extension: DeserializeOwned + Default>(
     bytes: &[u8],
 ) -> Result<(T, Extension), Malformed> {
     let (message, rest) =

@@ -53,8 +53,9 @@ pub enum Signal {
     /// Part of the [`crate::ControlStream`] between a viewer and the active splitter. It carries
     /// [`super::Notice`]s to the viewer, and [`super::MemberMessage`]s to the splitter.
     Segment(Segment),
-    /// From a viewer: a relay signature on a number that the splitter has not issued.
-    Accusation(Box<Accusation>),
+    /// From a viewer: a relay signature on a number that the splitter has not issued, and the
+    /// [`super::RosterEntry::account_seal`] of the accused.
+    Accusation(Box<Accusation>, Option<Box<super::AccountSeal>>),
     /// From any splitter of the group.
     Revocation(Box<Revocation>),
     /// From a viewer: it ends the session.
@@ -66,9 +67,8 @@ pub enum Signal {
     },
     /// From a viewer to a standby, while the active splitter has not confirmed the ban.
     ReportHalf(ReportHalf),
-    /// Precedes a [`Self::Accusation`] on a stream with tickets. An older splitter drops it.
-    SealedAccusation(Box<(Accusation, super::AccountSeal)>),
-    /// From the active splitter, which measures its link. An older viewer drops it.
+
+    /// From the active splitter, which measures its link.
     PathProbe {
         sent_at: Time,
     },
@@ -193,6 +193,8 @@ pub struct Pong {
     pub is_fallback_refused: bool,
     /// How long the pong waited for the splitter's uplink.
     pub hold_time_ms: u16,
+    /// The queueing delay at the splitter that all members have in common; 0 unless it is overloaded.
+    pub queue_delay_ms: u16,
     /// The sequence of the ping's playback report, if that has been counted.
     pub acknowledged_report: Option<u16>,
     /// Whether this splitter has sealed any media.

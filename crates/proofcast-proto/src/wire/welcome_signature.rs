@@ -1,20 +1,17 @@
 //! Authenticates a welcome to a viewer whose TLS connection ends at a gateway.
 
-use std::net::SocketAddr;
-
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::{ViewerMessage, Welcome, decode_message, encode_message};
+use super::{Join, Welcome, encode_message};
 use crate::keys::Domain;
 use crate::{KeyError, PublicKey, RevocationList, SecretKey, Signature, StreamId};
 
-/// Ends a join message, and asks for a [`WelcomeSignature`]. No two joins have the same one.
-#[derive(Clone, Copy, Debug, Deserialize)]
+/// Makes a join unique, so that no recorded [`WelcomeSignature`] fits it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JoinNonce(pub [u8; 16]);
 
-/// The SHA-256 of a whole join message that ends with a [`JoinNonce`].
+/// The SHA-256 of an encoded [`Join`] that has a [`JoinNonce`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct JoinDigest([u8; 32]);
 
@@ -30,9 +27,7 @@ pub struct WelcomeSignature {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 pub enum WelcomeError {
-    #[error(
-        "the answer to the join is not signed; the splitter needs an upgrade, or the gateway is faulty"
-    )]
+    #[error("the gateway has removed the signature from the answer to the join")]
     Unsigned,
     #[error("the gateway has altered the join or its answer")]
     Altered,
@@ -46,24 +41,10 @@ pub enum WelcomeError {
     ExpiredCertificate,
 }
 
-impl JoinNonce {
-    /// Returns the encoded `join` with this nonce at its end, and the digest of that message.
-    pub fn append_to(self, join: &[u8]) -> (Bytes, JoinDigest) {
-        let message = [join, &self.0].concat();
-        let digest = JoinDigest::hash_message(&message);
-        (message.into(), digest)
-    }
-}
-
 impl JoinDigest {
-    /// Returns `None` unless `message` has a nonce.
-    pub fn from_message(message: &[u8]) -> Option<Self> {
-        decode_message::<(ViewerMessage, Vec<SocketAddr>, JoinNonce)>(message).ok()?;
-        Some(Self::hash_message(message))
-    }
-
-    fn hash_message(message: &[u8]) -> Self {
-        Self(Sha256::digest(message).into())
+    /// Returns `None` unless `join` has a nonce.
+    pub fn from_join(join: &Join) -> Option<Self> {
+        (join.nonce).map(|_| Self(Sha256::digest(encode_message(join)).into()))
     }
 }
 

@@ -5,7 +5,7 @@ use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use proofcast_proto::wire::{JoinDigest, MAX_MEDIA_CONNECTION_COUNT};
+use proofcast_proto::wire::MAX_MEDIA_CONNECTION_COUNT;
 use proofcast_proto::{ConnectionId, PeerId, SessionId, Time, millis};
 
 /// A connection that has neither been admitted nor carried a request for this long is closed.
@@ -31,8 +31,6 @@ pub struct Connection {
     pub peer_id: PeerId,
     /// `None` until the viewer is admitted.
     pub session: Option<SessionId>,
-    /// Set if the viewer's join has asked for a signed welcome.
-    pub join_digest: Option<JoinDigest>,
 }
 
 impl ConnectionTable {
@@ -138,7 +136,6 @@ mod tests {
                     transport_address: ([192, 0, 2, 1], 1).into(),
                     peer_id: PublicKey([1; 32]),
                     session: None,
-                    join_digest: None,
                 },
             );
         }

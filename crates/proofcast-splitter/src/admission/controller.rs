@@ -46,9 +46,6 @@ pub struct AdmissionController {
 pub struct JoinRequest {
     pub connection: Connection,
     pub join: Join,
-    pub waiting_pass: Option<Box<WaitingPass>>,
-    /// The splitters that have failed to admit the viewer, by its own account.
-    pub failed_addresses: Vec<SocketAddr>,
     /// The result of the checks that a deferred join need not repeat.
     pub applicant: Option<Applicant>,
 }
@@ -208,7 +205,7 @@ impl AdmissionController {
                         now,
                         applicant.placement_hash,
                         has_vacancy,
-                        &request.failed_addresses,
+                        &request.join.failed_addresses,
                     )
                 {
                     return Ok(Decision::Redirect(addresses));
@@ -353,7 +350,10 @@ impl AdmissionController {
         let Some(verify_ticket) = &self.ticket_verifier else {
             return Ok(None);
         };
-        let (pass, peer_id) = (request.waiting_pass.as_ref(), request.connection.peer_id);
+        let (pass, peer_id) = (
+            request.join.waiting_pass.as_ref(),
+            request.connection.peer_id,
+        );
         // The ticket comes first, because it may name another account than the pass.
         let ticket = request.join.ticket.as_deref().ok_or(TicketError::Missing);
         let account = ticket.and_then(verify_ticket.as_ref()).or_else(|error| {

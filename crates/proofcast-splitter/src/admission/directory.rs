@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use proofcast_proto::wire::{decode_extended_message, decode_message, encode_message};
+use proofcast_proto::wire::{decode_extended_record, decode_message, encode_message};
 use proofcast_proto::{Time, millis};
 
 use super::PUBLISH_INTERVAL;
@@ -115,7 +115,7 @@ pub fn encode_record(
 
 fn decode_record(bytes: &[u8]) -> Option<(GroupRecord, FailureCounts)> {
     let (mut record, (counts, catching_up_indices)) =
-        decode_extended_message::<GroupRecord, (FailureCounts, Vec<usize>)>(bytes).ok()?;
+        decode_extended_record::<GroupRecord, (FailureCounts, Vec<usize>)>(bytes).ok()?;
     for (index, process) in record.status.splitters.iter_mut().enumerate() {
         let is_catching_up = catching_up_indices.contains(&index);
         process.state = (process.state.take()).map(|state| state.with_catch_up(is_catching_up));

@@ -1,12 +1,12 @@
 //! Takes each join from its connection to an admission, a deferral, a redirect or a refusal.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+
 use std::time::Duration;
 
 use proofcast_proto::wire::{
-    Join, MAX_FAILED_ADDRESS_COUNT, PlayedPosition, Refusal, Resume, SplitterMessage,
-    ViewerMessage, decode_extended_message,
+    Join, JoinDigest, MAX_FAILED_ADDRESS_COUNT, PlayedPosition, Refusal, Resume, SplitterMessage,
+    ViewerMessage, decode_message,
 };
 use proofcast_proto::{PROTOCOL_VERSION, SessionId, Time};
 
@@ -45,6 +45,8 @@ pub struct AcceptedJoin {
     pub session: SessionId,
     pub resume: Option<Box<Resume>>,
     pub played: Option<Box<PlayedPosition>>,
+    /// Set if the welcome needs a signature.
+    pub digest: Option<JoinDigest>,
 }
 
 impl JoinProcessor {
@@ -95,32 +97,24 @@ impl JoinProcessor {
         outbox: &mut Outbox,
     ) -> Option<JoinOutcome> {
         let now = conditions.now;
-        let decoded = match decode_extended_message::<_, Vec<SocketAddr>>(bytes) {
-            Ok((ViewerMessage::Tunnel(datagram), _)) => {
-                membership.handle_media_request(now, connection, datagram, outbox);
-                return None;
+        match decode_message(bytes) {
+            Ok(ViewerMessage::Tunnel(datagram)) => {
+                membership.handle_media_request(now, connection, datagram, outbox)
             }
-            Ok((ViewerMessage::Join(join), addresses)) => Some((join, None, addresses)),
-            Ok((ViewerMessage::JoinAfterWait(join, pass), addresses)) => {
-                Some((join, Some(pass), addresses))
-            }
-            _ => None,
-        };
-        match decoded {
             _ if Join::read_version(bytes).is_some_and(|version| version != PROTOCOL_VERSION) => {
                 let refusal = Refusal::IncompatibleVersion(PROTOCOL_VERSION);
                 self.reject_join(connection, refusal.into(), membership, outbox);
             }
-            Some((join, waiting_pass, mut failed_addresses))
+            Ok(ViewerMessage::Join(mut join))
                 if !self.deferred_joins.contains_connection(connection.id) =>
             {
-                failed_addresses.truncate(MAX_FAILED_ADDRESS_COUNT);
-                (conditions.directory).count_failures(&failed_addresses, &mut self.failure_counts);
+                join.failed_addresses.truncate(MAX_FAILED_ADDRESS_COUNT);
+                (conditions.directory)
+                    .count_failures(&join.failed_addresses, &mut self.failure_counts);
                 let request = JoinRequest {
                     connection,
                     join,
-                    waiting_pass,
-                    failed_addresses,
+
                     applicant: None,
                 };
                 return self.answer_join(
@@ -210,6 +204,7 @@ impl JoinProcessor {
         };
         let (reply, outcome) = match (result, conditions.service) {
             (Ok(session), _) => {
+                let digest = JoinDigest::from_join(&request.join);
                 let Join { resume, played, .. } = request.join;
                 // This process may have missed the start of the match that the viewer plays.
                 if let Some(resume) = &resume {
@@ -222,6 +217,7 @@ impl JoinProcessor {
                         session,
                         resume,
                         played,
+                        digest,
                     })),
                 )
             }

@@ -651,10 +651,8 @@ impl Membership {
                 .filter(|_| input.match_state.has_ended));
         match end.map(|(_, phase)| *phase) {
             Some(EndPhase::Announcing { position }) => {
-                if input.match_times.running_match.is_some() {
-                    outbox.send_notice(session, Notice::MatchTimes(input.match_times));
-                }
-                outbox.send_notice(session, Notice::MatchEnd { position })
+                let times = input.match_times;
+                outbox.send_notice(session, Notice::MatchEnd { position, times })
             }
             Some(EndPhase::Removing) => {
                 self.remove_member(now, session, Some(Refusal::MatchEnded), outbox)

@@ -28,7 +28,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use proofcast_proto::wire::{
-    JoinDigest, MatchTimes, Refusal, SplitterMessage, ViewerMessage, Welcome, decode_message,
+    MatchTimes, Refusal, SplitterMessage, ViewerMessage, Welcome, decode_message,
 };
 use proofcast_proto::{
     Accusation, ConnectionId, Proof, Revocation, SessionId, Time, TimerTable, millis,
@@ -389,18 +389,21 @@ impl Admission {
                     transport_address: address,
                     peer_id,
                     session: None,
-                    join_digest: None,
                 };
                 // The viewer checks its cache's stream against these, whatever the answer to its join.
                 for revocation in self.trust().revocations().list_revocations() {
                     outbox.send_control(id, SplitterMessage::Revocation(revocation));
                 }
-                if let Some(number) = self.match_state().get_last_ended_match() {
-                    outbox.send_control(id, SplitterMessage::LastEndedMatch(number));
-                }
-                let match_times = self.get_match_times(now);
-                if match_times != MatchTimes::default() {
-                    outbox.send_control(id, SplitterMessage::MatchTimes(match_times));
+                let last_ended_match = self.match_state().get_last_ended_match();
+                let times = self.get_match_times(now);
+                if last_ended_match.is_some() || times != MatchTimes::default() {
+                    outbox.send_control(
+                        id,
+                        SplitterMessage::MatchStatus {
+                            last_ended_match,
+                            times,
+                        },
+                    );
                 }
                 self.joins.handle_opened(
                     now,
@@ -417,10 +420,6 @@ impl Admission {
             ConnectionEvent::Message(bytes) => {
                 let connection = self.membership.connections().get_connection(id)?;
                 let Some(session) = connection.session else {
-                    let connection = Connection {
-                        join_digest: JoinDigest::from_message(bytes),
-                        ..connection
-                    };
                     return self.process_joins(now, service, |joins, conditions, membership| {
                         joins.handle_message(connection, bytes, conditions, membership, outbox)
                     });

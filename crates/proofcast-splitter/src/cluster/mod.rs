@@ -51,7 +51,7 @@ use crate::ingest::{FEED_TIMEOUT, FeedState, Ingest, Timeline};
 use crate::message::{MemberInput, ShardInput};
 use crate::outbox::Outbox;
 use crate::server_message::{
-    ActiveState, Candidacy, Heartbeat, HeartbeatExtension, MediaMessage, MessageId, ServerMessage,
+    ActiveState, Candidacy, ContactReport, Heartbeat, MediaMessage, MessageId, ServerMessage,
     TakeoverRank, TeamUpdate, Update,
 };
 use crate::status::{GroupStatus, Readiness};
@@ -216,9 +216,8 @@ impl Cluster {
         }
     }
 
-    pub fn create_heartbeat_extension(&self, now: Time, local: LocalState) -> HeartbeatExtension {
-        HeartbeatExtension {
-            is_catching_up: false,
+    pub fn create_contact_report(&self, now: Time, local: LocalState) -> ContactReport {
+        ContactReport {
             follower_count: local.follower_count,
             viewer_connected_at: self.viewer_connected_at,
             leader_silence: self.get_leader_silence(now),
@@ -316,14 +315,7 @@ impl Cluster {
     ) -> Option<VerifiedEpoch> {
         let state = heartbeat.active.as_ref()?;
         let verify_epoch = || local.revocations.verify_epoch(&state.certificate).ok();
-        // A sender without the extension compares the heard viewers, so this process must too.
-        let (follower_count, own_count) = match heartbeat.extension {
-            Some(extension) => (extension.follower_count, local.follower_count),
-            None => (
-                state.heard_viewer_count,
-                self.count_heard_viewers(now, local),
-            ),
-        };
+        let (follower_count, own_count) = (heartbeat.contact.follower_count, local.follower_count);
         let is_superseded = self.is_superseded_by(&state.certificate);
         let lineage = state.certificate.lineage;
         let is_outranked = match &self.role {
@@ -441,14 +433,14 @@ impl Cluster {
                 standby.handle_heartbeat(now, self.config.server_index, state, media_idle);
                 standby
                     .set_leader_expired(heartbeat.state.readiness == Readiness::CertificateExpired);
-                if let Some(extension) = heartbeat.extension {
-                    let progress = standby.progress();
-                    self.reachability.handle_report(ServiceReport {
-                        issued_at: progress.convert_time(state.sent_at),
-                        viewer_connected_at: progress.convert_time(extension.viewer_connected_at),
-                        viewer_count: extension.follower_count,
-                    });
-                }
+
+                let progress = standby.progress();
+                self.reachability.handle_report(ServiceReport {
+                    issued_at: progress.convert_time(state.sent_at),
+                    viewer_connected_at: progress
+                        .convert_time(heartbeat.contact.viewer_connected_at),
+                    viewer_count: heartbeat.contact.follower_count,
+                });
                 Some(state)
             }
             _ => None,
@@ -756,13 +748,10 @@ impl Cluster {
             .list_other_servers()
             .all(|index| match self.servers.get_heartbeat(now, index) {
                 Some(Heartbeat {
-                    candidacy,
-                    extension,
-                    ..
+                    candidacy, contact, ..
                 }) => {
-                    let leader_silence = extension.and_then(|extension| extension.leader_silence);
                     (candidacy.leader_epoch.is_none() && candidacy.uptime < uptime)
-                        || uptime.min(leader_silence.unwrap_or(uptime)) >= ELECTION_TIMEOUT
+                        || uptime.min(contact.leader_silence.unwrap_or(uptime)) >= ELECTION_TIMEOUT
                 }
                 None => {
                     self.servers.has_refused(index)

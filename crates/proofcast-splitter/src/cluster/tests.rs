@@ -121,7 +121,8 @@ fn create_heartbeat(now: Time, cluster: &Cluster, local: LocalState) -> Heartbea
     Heartbeat {
         candidacy: cluster.create_candidacy(now, local),
         state: ProcessState::default(),
-        extension: Some(cluster.create_heartbeat_extension(now, local)),
+        contact: cluster.create_contact_report(now, local),
+        is_catching_up: false,
         active: cluster.role().as_active().map(|active| ActiveState {
             certificate: active.epoch().certificate().clone(),
             sent_at: now,

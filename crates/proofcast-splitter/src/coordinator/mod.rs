@@ -17,7 +17,7 @@ use rand::rngs::StdRng;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofcast_proto::wire::{SplitterMessage, decode_extended_message, decode_message};
+use proofcast_proto::wire::{SplitterMessage, decode_message};
 use proofcast_proto::{ConnectionId, Epoch, PublicKey, Time, TimerTable, VerifiedEpoch, millis};
 use rand::Rng;
 
@@ -560,10 +560,8 @@ impl Coordinator {
                 let records = self.admission.records();
                 match decode_message(bytes) {
                     _ if records.trust().revocations().contains_key(sender) => {}
-                    Ok(ServerMessage::Record(mut message)) => {
-                        message.read_ban_times(bytes);
-                        let message = ServerMessage::Record(message);
-                        self.handle_server_message(now, server_index, sender, message);
+                    Ok(message @ ServerMessage::Record(_)) => {
+                        self.handle_server_message(now, server_index, sender, message)
                     }
                     Ok(message @ (ServerMessage::Commands(..) | ServerMessage::Account(_)))
                         if !records.may_be_revoked(sender) =>
@@ -588,15 +586,9 @@ impl Coordinator {
         if records.trust().revocations().contains_key(sender) {
             return;
         }
-        let Ok(((mut message, id), extension)) = decode_extended_message(bytes) else {
+        let Ok((message, id)) = decode_message(bytes) else {
             return;
         };
-        if let ServerMessage::Heartbeat(heartbeat) = &mut message {
-            heartbeat.extension = extension;
-        }
-        if let ServerMessage::Record(message) = &mut message {
-            message.read_ban_times(bytes);
-        }
         let is_accepted = if records.may_be_revoked(sender) {
             // Its heartbeats are dropped, so its silence proves nothing.
             self.cluster.handle_interruption(now);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofcast_proto::cache::{LiveDocument, LiveExtension};
+use proofcast_proto::cache::LiveDocument;
 use proofcast_proto::{MatchNumber, SealedBlock, Time, VerifiedEpoch, millis};
 
 use super::view::CoordinatorView;
@@ -111,10 +111,9 @@ impl Publisher {
             startup_header: view.source.create_startup_header(),
             next_block: active.next_block(),
             end_position: is_last.then(|| active.next_position()),
-            extension: LiveExtension {
-                is_evacuating: is_running && directory.is_evacuating_cache_viewers(now),
-                match_times: view.admission.get_match_times(now),
-            },
+
+            is_evacuating: is_running && directory.is_evacuating_cache_viewers(now),
+            match_times: view.admission.get_match_times(now),
         };
         let live_publication = Publication::LiveDocument {
             lineage: active.lineage(),

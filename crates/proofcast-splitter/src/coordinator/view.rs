@@ -14,7 +14,7 @@ use crate::cluster::{Cluster, LocalState};
 use crate::config::{MAX_STREAM_KBPS, SplitterConfig};
 use crate::ingest::Ingest;
 use crate::message::ShardStatus;
-use crate::server_message::{ActiveState, Heartbeat, HeartbeatExtension};
+use crate::server_message::{ActiveState, Heartbeat};
 use crate::status::{
     GroupStatus, ProcessState, ProcessStatus, Readiness, SplitterCounters, SplitterRole,
     SplitterStatus, TeamStatus,
@@ -157,7 +157,7 @@ impl CoordinatorView<'_> {
         Some(SplitterMessage::WelcomeSignature(WelcomeSignature::sign(
             self.config.stream,
             self.cluster.role().as_active()?.key(),
-            join.connection.join_digest?,
+            join.digest?,
             welcome,
             self.admission.trust().revocations(),
         )))
@@ -180,10 +180,8 @@ impl CoordinatorView<'_> {
         Heartbeat {
             candidacy: cluster.create_candidacy(now, local),
             state: self.get_process_state(),
-            extension: Some(HeartbeatExtension {
-                is_catching_up: admission.records().is_catching_up(now),
-                ..cluster.create_heartbeat_extension(now, local)
-            }),
+            is_catching_up: admission.records().is_catching_up(now),
+            contact: cluster.create_contact_report(now, local),
             active: cluster.role().as_active().map(|active| ActiveState {
                 certificate: active.epoch().certificate().clone(),
                 sent_at: now,
@@ -281,9 +279,10 @@ impl CoordinatorView<'_> {
                 Some((own_state.clone()).with_catch_up(admission.records().is_catching_up(now)))
             }
             false => servers.get_heartbeat(now, index).map(|heartbeat| {
-                let is_catching_up =
-                    (heartbeat.extension).is_some_and(|extension| extension.is_catching_up);
-                heartbeat.state.clone().with_catch_up(is_catching_up)
+                heartbeat
+                    .state
+                    .clone()
+                    .with_catch_up(heartbeat.is_catching_up)
             }),
         };
         let active_state = match own_state.role {

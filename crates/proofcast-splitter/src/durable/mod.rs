@@ -12,6 +12,7 @@ mod expulsion_timer;
 mod holder_tests;
 mod holder_tracker;
 mod quarantine;
+mod quarantine_format;
 mod recent_bans;
 #[cfg(test)]
 mod retention_tests;

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use proofcast_proto::wire::{decode_extended_message, encode_message};
+
 use proofcast_proto::{Proof, PublicKey};
 
+use super::quarantine_format::{decode_snapshot, encode_snapshot};
 use super::recent_bans::MAX_BAN_COUNT;
 use super::trust::TrustPolicy;
 use crate::event::{Ban, BanKey, DurableRecord};
@@ -59,31 +60,14 @@ impl Quarantine {
     pub fn poll_snapshot(&mut self) -> Option<Bytes> {
         std::mem::take(&mut self.has_changed).then(|| match self.records.is_empty() {
             true => Bytes::new(),
-            false => {
-                let times = Vec::from_iter(
-                    self.records
-                        .values()
-                        .flatten()
-                        .map(DurableRecord::get_ban_time),
-                );
-                match times.iter().any(Option::is_some) {
-                    true => encode_message(&(&self.records, times)),
-                    false => encode_message(&self.records),
-                }
-            }
+            false => encode_snapshot(&self.records),
         })
     }
 
     /// Adds the records in a result of [`Self::poll_snapshot`].
     pub fn recover_snapshot(&mut self, snapshot: &[u8]) {
-        let (senders, times): (BTreeMap<_, Vec<DurableRecord>>, Vec<Option<u64>>) =
-            decode_extended_message(snapshot).unwrap_or_default();
-        let mut times = times.into_iter();
-        for (sender, records) in senders {
-            for mut record in records {
-                record.set_ban_time(times.next().flatten());
-                self.insert_record(sender, record);
-            }
+        for (sender, record) in decode_snapshot(snapshot) {
+            self.insert_record(sender, record);
         }
     }
 

@@ -664,13 +664,9 @@ impl Shard {
                     self.handle_member_message(now, id, Location { team_index, slot }, report);
                 }
             }
-            Signal::SealedAccusation(pair) => push_report(
+            Signal::Accusation(accusation, seal) => push_report(
                 &mut self.outputs,
-                ShardOutput::Report(id, Report::Accusation(pair.0.into(), Some(pair.1))),
-            ),
-            Signal::Accusation(accusation) => push_report(
-                &mut self.outputs,
-                ShardOutput::Report(id, Report::Accusation(accusation, None)),
+                ShardOutput::Report(id, Report::Accusation(accusation, seal.map(|seal| *seal))),
             ),
             Signal::LivenessReply {
                 probe_sent_at,

@@ -153,6 +153,7 @@ impl PingResponder {
             mode: reply.mode,
             is_fallback_refused,
             hold_time_ms: 0,
+            queue_delay_ms: 0,
             acknowledged_report: acknowledged_report.map(|report| report.sequence),
             has_stream_started: epoch.has_stream_started(),
 

@@ -1,7 +1,7 @@
 //! The authenticated channels between this process and one member.
 
 use proofcast_proto::ControlKey;
-use proofcast_proto::wire::{MemberMessage, ReportHalf};
+use proofcast_proto::wire::{MemberMessage, ReportHalf, decode_message, encode_message};
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
@@ -276,7 +276,7 @@ impl Session {
 
     pub fn push_notice(&mut self, now: Time, notice: &Notice, urgency: Urgency) {
         if let Some(stream) = &mut self.stream {
-            stream.push_message(now, &notice.to_bytes(), urgency);
+            stream.push_message(now, &encode_message(notice), urgency);
         }
     }
 
@@ -301,7 +301,7 @@ impl Session {
             + STREAM_MESSAGE_INTERVAL * message_count;
         (messages
             .iter()
-            .filter_map(|bytes| MemberMessage::from_bytes(bytes).ok()))
+            .filter_map(|bytes| decode_message(bytes).ok()))
         .filter(|message| {
             !matches!(message, MemberMessage::Report(..)) || self.take_message_token(now)
         })
@@ -318,7 +318,7 @@ impl Session {
         };
         let mut halves = [half.bytes, other.bytes];
         halves.rotate_left(other.is_first.into());
-        MemberMessage::from_bytes(&halves.concat()).ok()
+        decode_message(&halves.concat()).ok()
     }
 
     /// Returns whether `acknowledgement` is of this session's stream.

@@ -31,7 +31,7 @@ const BUSY_MESH_UPLINK_RATIO: f64 = 0.05;
 const MAX_MESH_SECONDS: f64 = 10.0;
 
 /// The wire size of an entry with an IPv4 address.
-const ENTRY_SIZE: f64 = 56.0;
+const ENTRY_SIZE: f64 = 57.0;
 
 /// Two snapshots of a full team.
 const MIN_BURST_ENTRY_COUNT: f64 = 1_000.0;
@@ -422,11 +422,17 @@ mod tests {
                 };
                 let update = log.create_snapshot(now, OWN_ENTRY, false, Some(&resume), graph);
                 entries.extend(&update.entries);
-                assert!(Notice::Roster(update).to_bytes().len() <= ControlStream::MAX_MESSAGE_SIZE);
+                assert!(
+                    proofcast_proto::wire::encode_message(&Notice::Roster(update)).len()
+                        <= ControlStream::MAX_MESSAGE_SIZE
+                );
             }
             while let Some((delta, _)) = log.poll_delta(now + millis(1_000), Slot(0), graph) {
                 entries.extend(&delta.entries);
-                assert!(Notice::Roster(delta).to_bytes().len() <= ControlStream::MAX_MESSAGE_SIZE);
+                assert!(
+                    proofcast_proto::wire::encode_message(&Notice::Roster(delta)).len()
+                        <= ControlStream::MAX_MESSAGE_SIZE
+                );
             }
             for (slot, entry) in entries {
                 replica[usize::from(slot.0)] = entry;
@@ -443,7 +449,10 @@ mod tests {
             ..RosterState::default()
         };
         let update = log.create_snapshot(Time::ZERO, OWN_ENTRY, true, Some(&resume), graph);
-        assert!(Notice::Roster(update).to_bytes().len() <= ControlStream::MAX_MESSAGE_SIZE);
+        assert!(
+            proofcast_proto::wire::encode_message(&Notice::Roster(update)).len()
+                <= ControlStream::MAX_MESSAGE_SIZE
+        );
     }
 
     #[test]

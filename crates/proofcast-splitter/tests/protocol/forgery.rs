@@ -251,7 +251,7 @@ fn no_splitter_attests_an_honest_signature() {
         let fresh = list_burst_accusations(&network.datagrams);
         let old = [step, step * 37].map(|index| accusations[index % accusations.len()]);
         for (index, accusation) in fresh.iter().chain(&old).enumerate() {
-            let message = Message::Signal(Signal::Accusation(Box::new(*accusation)));
+            let message = Message::Signal(Signal::Accusation(Box::new(*accusation), None));
             for splitter in [0, 1] {
                 let outcome = network.send_to_splitter(index % TEAM_SIZE, splitter, &message);
                 attempt_count += u64::from(outcome == DatagramOutcome::Accepted);
@@ -277,7 +277,7 @@ fn no_splitter_attests_an_honest_signature() {
 }
 
 fn is_accusation(datagram: &SentDatagram) -> bool {
-    matches!(datagram.message, Message::Signal(Signal::Accusation(_)))
+    matches!(datagram.message, Message::Signal(Signal::Accusation(..)))
 }
 
 /// Returns a number that no viewer holds, `block_offset` blocks after the newest sealed one.

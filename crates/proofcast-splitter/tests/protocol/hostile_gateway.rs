@@ -143,9 +143,9 @@ fn tab_rejects_the_welcome_of_an_altered_join() {
     let Ok(ViewerMessage::Join(mut join)) = decode_message(&tab.join) else {
         panic!("the tab's first message is no join");
     };
-    let extension = &tab.join[encode_message(&ViewerMessage::Join(join.clone())).len()..];
+
     join.max_peer_count = Some(8);
-    let altered = [&encode_message(&ViewerMessage::Join(join))[..], extension].concat();
+    let altered = encode_message(&ViewerMessage::Join(join));
     assert!(!tab.accepts_replies(&send_join(&mut network, &altered)));
 }
 
@@ -259,7 +259,10 @@ fn forge_welcome(network: &Network, replies: &[SplitterMessage], expiry_s: u64) 
 fn accepts_forged_welcome(network: &Network, welcome: &Welcome) -> bool {
     let (mut tab, key) = (Tab::new(network, 1), create_key(STOLEN_SEED));
     let revocations = RevocationList::new(network.stream);
-    let digest = JoinDigest::from_message(&tab.join).unwrap();
+    let Ok(ViewerMessage::Join(join)) = decode_message(&tab.join) else {
+        panic!("the tab's first message is no join");
+    };
+    let digest = JoinDigest::from_join(&join).unwrap();
     let signature = WelcomeSignature::sign(network.stream, &key, digest, welcome, &revocations);
     tab.accepts_replies(&[
         SplitterMessage::WelcomeSignature(signature),

@@ -1,8 +1,11 @@
 //! Members that stay within their message budget, and make each message as costly as they can.
 
-use proofcast_proto::wire::{MemberMessage, Message, Ping, RosterState, Signal};
+use proofcast_proto::wire::{
+    AccountSealKey, MemberMessage, Message, Ping, RosterState, Signal, encode_message,
+};
 use proofcast_proto::{
-    Acknowledgement, ControlKey, ControlStream, ControlStreamId, Segment, Slot, Urgency,
+    AccountId, Acknowledgement, ControlKey, ControlStream, ControlStreamId, PublicKey, Segment,
+    Slot, Urgency,
 };
 use proofcast_splitter::Limits;
 use rand::SeedableRng;
@@ -86,24 +89,17 @@ fn mutated_messages_on_a_control_stream_affect_no_other_member() {
     let (mut network, mut random) = (Network::start(), StdRng::seed_from_u64(1));
     let key = ControlKey::to_splitter(&network.viewers[0].session_key);
     let mut stream = ControlStream::new(find_stream_id(&network, 0), key);
+    let seal = AccountSealKey::new(&[1; 32]).seal_account(PublicKey([2; 32]), AccountId([3; 32]));
     let originals = [
         MemberMessage::RosterState(RosterState {
             own_entry: Some((Slot(0), 1)),
             revisions: vec![1; 12],
             neighbors: vec![Slot(1), Slot(2)],
-        })
-        .to_bytes()
-        .to_vec(),
-        MemberMessage::Signalling(Slot(1), "offer".into())
-            .to_bytes()
-            .to_vec(),
-        // The trailer stands for an account seal.
-        [
-            &MemberMessage::Report("proof".into(), None).to_bytes()[..],
-            &[1; 64],
-        ]
-        .concat(),
-    ];
+        }),
+        MemberMessage::Signalling(Slot(1), "offer".into()),
+        MemberMessage::Report("proof".into(), Some(seal)),
+    ]
+    .map(|message| encode_message(&message).to_vec());
     let mut sent_offset = 0;
     for original in originals.iter().cycle().take(900) {
         let message = mutate_bytes(&mut random, original);

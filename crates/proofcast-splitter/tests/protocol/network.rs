@@ -241,14 +241,7 @@ impl Network {
 
     /// Sends a join with no viewer behind it, and returns the connection if it is admitted.
     pub fn try_join(&mut self, identity_index: usize, address: SocketAddr) -> Option<ConnectionId> {
-        let join = ViewerMessage::Join(Join {
-            version: PROTOCOL_VERSION,
-            monitor_credential: None,
-            ticket: None,
-            resume: None,
-            played: None,
-            max_peer_count: None,
-        });
+        let join = ViewerMessage::Join(Join::default());
         let (splitter, connection) = (&mut self.splitters[0], ConnectionId(self.random.random()));
         splitter.handle_connection(
             self.now,

@@ -1,6 +1,6 @@
 //! The viewer's end of the control stream, which moves to each new active splitter.
 
-use proofcast_proto::wire::{EpochStart, MemberMessage, Notice};
+use proofcast_proto::wire::{EpochStart, MemberMessage, Notice, decode_message, encode_message};
 use proofcast_proto::{
     Acknowledgement, ControlKey, ControlStream, ControlStreamId, Segment, Time, Urgency,
 };
@@ -67,7 +67,7 @@ impl ControlChannel {
 
     /// Drops a message above the size limit, which only a faulty splitter can cause.
     pub fn send_message(&mut self, now: Time, message: &MemberMessage) {
-        let message = message.to_bytes();
+        let message = encode_message(message);
         if let Some(stream) = &mut self.stream
             && message.len() <= ControlStream::MAX_MESSAGE_SIZE
         {
@@ -116,6 +116,6 @@ fn receive_notices(now: Time, stream: &mut ControlStream, segment: Segment) -> V
     let messages = stream.handle_segment(now, segment);
     messages
         .iter()
-        .filter_map(|message| Notice::from_bytes(message).ok())
+        .filter_map(|message| decode_message(message).ok())
         .collect()
 }

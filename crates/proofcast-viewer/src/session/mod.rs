@@ -208,7 +208,7 @@ impl SplitterSession {
         {
             return;
         }
-        let join = Join {
+        let mut join = Join {
             version: PROTOCOL_VERSION,
             monitor_credential: self.monitor_credential.clone(),
             ticket: self.ticket.clone(),
@@ -222,18 +222,17 @@ impl SplitterSession {
                     ..session.unwrap_or_default()
                 })
             }),
+            waiting_pass: self.ticket_renewal.waiting_pass(),
+            failed_addresses: self.connector.list_failed_splitters(now),
+            nonce: None,
         };
-        let mut message = encode_message(&(
-            self.ticket_renewal.create_join_message(join),
-            self.connector.list_failed_splitters(now),
-        ));
         if let Some(verifier) = &mut self.welcome_verifier {
             verifier.retain_joins(|connection| self.connector.is_joining(connection));
-            message = verifier.append_nonce(connection, &message);
+            verifier.assign_nonce(connection, &mut join);
         }
         self.notify_driver(ViewerEvent::SendControl {
             connection,
-            message,
+            message: encode_message(&ViewerMessage::Join(join)),
         });
     }
 
@@ -372,7 +371,7 @@ impl SplitterSession {
         {
             return false;
         }
-        self.handle_match_times(now, live.extension.match_times);
+        self.handle_match_times(now, live.match_times);
         if self.played_match.precedes(live.match_number) {
             self.end_playback();
             return false;
@@ -511,13 +510,8 @@ impl SplitterSession {
                 .channel
                 .send_message(now, &MemberMessage::Report(proof, seal)),
             Submission::Accusation(accusation, seal) => {
-                if let Some(seal) = seal {
-                    self.send_signal(
-                        Recipient::Splitter,
-                        Signal::SealedAccusation((accusation, seal).into()),
-                    );
-                }
-                self.send_signal(Recipient::Splitter, Signal::Accusation(accusation.into()))
+                let signal = Signal::Accusation(accusation.into(), seal.map(Box::new));
+                self.send_signal(Recipient::Splitter, signal)
             }
         }
     }
@@ -529,7 +523,7 @@ impl SplitterSession {
         };
         let standbys =
             (paths.list_addresses()).filter(|address| *address != paths.active_address());
-        let mut first_half = report.to_bytes();
+        let mut first_half = encode_message(report);
         let second_half = first_half.split_off(first_half.len() / 2);
         for address in Vec::from_iter(standbys) {
             for (is_first, bytes) in [(true, first_half.clone()), (false, second_half.clone())] {
@@ -652,12 +646,17 @@ impl SplitterSession {
             SplitterMessage::Revocation(revocation) if self.insert_revocation(revocation) => {
                 self.check_cached_stream(now)
             }
-            // A viewer that plays a match names it in its join, and the answer says whether it has ended.
-            SplitterMessage::LastEndedMatch(number) if self.played_match.number().is_none() => {
-                self.follower.record_ended_match(number);
-                self.check_cached_stream(now);
+            SplitterMessage::MatchStatus {
+                last_ended_match,
+                times,
+            } => {
+                // A viewer that plays a match names it in its join, and the answer says whether it has ended.
+                if let (None, Some(number)) = (self.played_match.number(), last_ended_match) {
+                    self.follower.record_ended_match(number);
+                    self.check_cached_stream(now);
+                }
+                self.handle_match_times(now, times)
             }
-            SplitterMessage::MatchTimes(times) => self.handle_match_times(now, times),
             SplitterMessage::WaitingPass(pass) => self.ticket_renewal.set_waiting_pass(pass),
             SplitterMessage::WelcomeSignature(signature) => {
                 if let Some(verifier) = &mut self.welcome_verifier {
@@ -922,11 +921,9 @@ impl SplitterSession {
                     false => self.connector.start_search(now, addresses, false),
                 }
             }
-            Notice::MatchTimes(times) => {
+            Notice::MatchEnd { position, times } => {
                 self.played_match.record_end_times(times);
-                self.handle_match_times(now, times)
-            }
-            Notice::MatchEnd { position } => {
+                self.handle_match_times(now, times);
                 if !self.played_match.is_earlier_end() && !self.is_session_misnumbered() {
                     self.end_match(Some(position));
                 }

@@ -48,7 +48,7 @@ impl PlayedMatch {
         self.may_be_unstarted &= self.follows(number);
     }
 
-    /// Takes the times that precede a `MatchEnd` notice.
+    /// Takes the times of a `MatchEnd` notice.
     pub fn record_end_times(&mut self, times: MatchTimes) {
         self.announced_next_match = times.running_match.map(|(number, _)| number);
     }

@@ -123,6 +123,7 @@ fn create_pong(ping: Ping, cookie_byte: u8) -> Signal {
         mode: Default::default(),
         is_fallback_refused: false,
         hold_time_ms: 0,
+        queue_delay_ms: 0,
         acknowledged_report: None,
         has_stream_started: true,
 
@@ -397,7 +398,8 @@ fn send_live_document(
         startup_header: Default::default(),
         next_block: block,
         end_position: None,
-        extension: Default::default(),
+        is_evacuating: false,
+        match_times: Default::default(),
     };
     let body = document.sign(get_stream(), &create_key(EPOCH_KEY));
     let live = VerifiedLiveDocument::verify(&body, session.epochs().revocations(), 0).unwrap();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use proofcast_proto::wire::{Join, Refusal, TicketError, ViewerMessage, WaitingPass};
+use proofcast_proto::wire::{Refusal, TicketError, WaitingPass};
 use proofcast_proto::{Time, millis};
 
 /// How long a viewer retries with an expired ticket; allows a login service to restart.
@@ -23,11 +23,8 @@ impl TicketRenewal {
         self.is_enabled = true;
     }
 
-    pub fn create_join_message(&self, join: Join) -> ViewerMessage {
-        match self.waiting_pass.clone() {
-            Some(pass) => ViewerMessage::JoinAfterWait(join, pass),
-            None => ViewerMessage::Join(join),
-        }
+    pub fn waiting_pass(&self) -> Option<Box<WaitingPass>> {
+        self.waiting_pass.clone()
     }
 
     pub fn set_waiting_pass(&mut self, pass: WaitingPass) {

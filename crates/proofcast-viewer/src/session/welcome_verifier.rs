@@ -2,9 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use proofcast_proto::ConnectionId;
-use proofcast_proto::wire::{JoinDigest, JoinNonce, Welcome, WelcomeError, WelcomeSignature};
+use proofcast_proto::wire::{Join, JoinDigest, JoinNonce, Welcome, WelcomeError, WelcomeSignature};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -29,12 +28,12 @@ impl WelcomeVerifier {
         }
     }
 
-    /// Returns the message to send on `connection` in place of the encoded `join`.
-    pub fn append_nonce(&mut self, connection: ConnectionId, join: &[u8]) -> Bytes {
-        let (message, digest) = JoinNonce(self.random.random()).append_to(join);
+    /// Completes the `join` for `connection`, which must not change afterwards.
+    pub fn assign_nonce(&mut self, connection: ConnectionId, join: &mut Join) {
+        join.nonce = Some(JoinNonce(self.random.random()));
+        let digest = JoinDigest::from_join(join).expect("the join has a nonce");
         let signature = None;
         (self.joins).insert(connection, PendingJoin { digest, signature });
-        message
     }
 
     pub fn retain_joins(&mut self, is_joining: impl Fn(ConnectionId) -> bool) {

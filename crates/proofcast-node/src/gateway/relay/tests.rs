@@ -31,7 +31,9 @@ fn encode_introduction(address: SocketAddr) -> Bytes {
 }
 
 /// Sends `messages` on an open connection. Returns the keys for the browser, and the splitter's frames.
-async fn relay_messages(messages: &[BrowserMessage]) -> (ConnectionKeys, Vec<Bytes>) {
+async fn relay_messages(
+    messages: &[BrowserMessage],
+) -> (Vec<(ConnectionId, PublicKey)>, Vec<Bytes>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (address, key) = (listener.local_addr().unwrap(), create_key());
     let link = format!("proofcast://{address}/{}", key.public_key());
@@ -57,7 +59,13 @@ async fn relay_messages(messages: &[BrowserMessage]) -> (ConnectionKeys, Vec<Byt
     while let Ok(frame) = read_frame(&mut stream, MAX_QUEUED_SIZE).await {
         frames.push(frame.into());
     }
-    (relay.outbox_keys.clone(), frames)
+    let keys = relay.outbox.iter().filter_map(|message| match message {
+        GatewayMessage::Challenge {
+            id, splitter_key, ..
+        } => Some((*id, *splitter_key)),
+        _ => None,
+    });
+    (keys.collect(), frames)
 }
 
 #[tokio::test]

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use proofcast_proto::wire::Resume;
-use proofcast_proto::{Certificate, ConnectionId, PROTOCOL_VERSION, Slot};
+use proofcast_proto::{Certificate, ConnectionId, Slot};
 
 use super::*;
 use crate::event::BanKey;
@@ -22,18 +22,9 @@ impl JoinRequest {
                 transport_address: ([10, 0, high, low], 1).into(),
                 peer_id: MemberRecord::create_numbered(number).peer_id,
                 session: None,
-                join_digest: None,
             },
-            join: Join {
-                version: PROTOCOL_VERSION,
-                monitor_credential: None,
-                ticket: None,
-                resume: None,
-                played: None,
-                max_peer_count: None,
-            },
-            waiting_pass: None,
-            failed_addresses: Vec::new(),
+            join: Join::default(),
+
             applicant: None,
         }
     }
@@ -177,7 +168,7 @@ fn waiting_pass_stands_in_only_for_a_ticket_that_is_not_valid() {
     let mut request = JoinRequest::create_numbered(5);
     for (ticket, expected) in [("2", 2), ("expired", 2), ("3", 3), ("expired", 3)] {
         request.join.ticket = Some(ticket.to_owned());
-        request.waiting_pass = run_in_group(Service::Everyone, |conditions, _| {
+        request.join.waiting_pass = run_in_group(Service::Everyone, |conditions, _| {
             assert_eq!(
                 controller.find_account(&request, conditions),
                 Ok(Some(AccountId([expected; 32])))

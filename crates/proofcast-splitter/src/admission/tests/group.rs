@@ -7,8 +7,7 @@ use proofcast_proto::wire::{
     EpochStart, Join, ViewerMessage, Welcome, decode_message, encode_message,
 };
 use proofcast_proto::{
-    BlockId, ConnectionId, Epoch, EpochCertificate, PROTOCOL_VERSION, PeerId, PublicKey, SessionId,
-    Time,
+    BlockId, ConnectionId, Epoch, EpochCertificate, PeerId, PublicKey, SessionId, Time,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -151,12 +150,8 @@ impl Group {
             queue_delay: Duration::ZERO,
         };
         let join = encode_message(&ViewerMessage::Join(Join {
-            version: PROTOCOL_VERSION,
-            monitor_credential: None,
             ticket: (self.config.ticket_verifier.as_ref()).map(|_| peer_id.to_string()),
-            resume: None,
-            played: None,
-            max_peer_count: None,
+            ..Join::default()
         }));
         self.handle_connection(id, opened);
         self.handle_connection(id, ConnectionEvent::Message(&join))
