@@ -1,37 +1,41 @@
 #!/usr/bin/env bash
 # Installs the programs that the tests start (Debian or Ubuntu), then runs every test.
-# Arguments go to `cargo test`, and leave out the Python and browser tests.
+# Arguments go to `cargo nextest run`, and leave out the documentation, Python and browser tests.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-
-packages=(build-essential chromium conntrack curl etcd-client etcd-server faketime ffmpeg iproute2 nftables nginx-light openssl prometheus python3-nacl python3-venv shellcheck srt-tools)
-command -v npm >/dev/null || packages+=(nodejs npm)
-if ! dpkg --status "${packages[@]}" >/dev/null 2>&1; then
-  as_root=(env DEBIAN_FRONTEND=noninteractive)
-  [ "$(id -u)" = 0 ] || as_root=(sudo "${as_root[@]}")
-  "${as_root[@]}" apt-get update
-  "${as_root[@]}" apt-get install --yes --no-install-recommends "${packages[@]}"
-fi
+scripts/install-test-tools.sh
 
 if [ $# != 0 ]; then
-  exec cargo test --workspace --locked --no-fail-fast "$@"
+  exec cargo nextest run --workspace --locked "$@"
 fi
 
-status=0
+source scripts/steps.sh
 target_directory=$(realpath --canonicalize-missing "${CARGO_TARGET_DIR:-target}")
-cargo test --workspace --locked --no-fail-fast -- --skip sim::scenario_tests || status=$?
-/usr/bin/python3 -m unittest discover --verbose --start-directory scripts || status=$?
-# `cargo test` has built the binary. Only the system's interpreter sees python3-nacl.
-export PROOFCAST_BINARY=$target_directory/debug/proofcast
-/usr/bin/python3 -m unittest discover --verbose --start-directory tests/independent || status=$?
+export PROOFCAST_BINARY=$target_directory/debug/proofcast PROOFCAST_WEB=$target_directory/web
+export PROOFCAST_LOAD_LOCK=$step_directory/load.lock
 
-# These run in virtual time, so they can use the CPU time that the next two steps leave idle.
-lock_path=$target_directory/scenario-tests.lock
-flock "$lock_path" nice -n 19 cargo test --workspace --locked --lib -- sim::scenario_tests &
-scenario_tests_pid=$!
-scripts/build-web.sh --hostile && scripts/build-web.sh || status=$?
-PROOFCAST_WEB=$target_directory/web PROOFCAST_LOAD_LOCK=$lock_path /usr/bin/python3 tests/known_bugs/run.py || status=$?
-wait "$scenario_tests_pid" || status=$?
+# Usage: start_tests NAME COMMAND...
+# The shared lock lets tests/known_bugs/run.py wait until the machine is idle.
+start_tests() {
+  start_step "$1" flock --shared --close "$PROOFCAST_LOAD_LOCK" "${@:2}"
+}
 
-(cd web && npm test) || status=$?
-exit "$status"
+start_step "build the browser package" nice sh -c 'scripts/build-web.sh --hostile && scripts/build-web.sh'
+browser_build_pid=$!
+run_step "build the tests" cargo test --workspace --locked --no-run || finish_steps
+
+start_tests "documentation tests" nice cargo test --workspace --locked --doc
+start_tests "Rust tests" cargo nextest run --workspace --locked
+# Only the system's interpreter sees python3-nacl.
+for path in scripts/test_*.py tests/independent/test_*.py; do
+  start_tests "$path" scripts/isolate.sh /usr/bin/python3 -m unittest discover --verbose \
+    --start-directory "${path%/*}" --pattern "${path##*/}"
+done
+
+if wait "$browser_build_pid"; then
+  for path in web/test/*.test.js; do
+    start_tests "$path" scripts/isolate.sh env --chdir web node --test "${path#web/}"
+  done
+  start_step "expected failures" /usr/bin/python3 tests/known_bugs/run.py
+fi
+finish_steps

@@ -4,7 +4,6 @@
 use std::net::{TcpListener, UdpSocket};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
-use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
@@ -21,7 +20,6 @@ const SCALE_TEST: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/sca
 struct NetRun {
     process: Child,
     directory: TempDir,
-    _exclusive: MutexGuard<'static, ()>,
 }
 
 #[test]
@@ -111,7 +109,7 @@ fn no_child_outlives_the_run_even_if_it_is_stopped() {
 }
 
 fn run_scale_test(extra_arguments: &str) -> TempDir {
-    let (_exclusive, directory) = (lock_machine(), TempDir::new().unwrap());
+    let directory = TempDir::new().unwrap();
     let arguments = format!(
         "--output run --teams 3 --team-size 30 --join-rate 60 --peak 4 --recovery 8 --bans 100 --port {} {extra_arguments}",
         find_free_ports(4)
@@ -203,7 +201,7 @@ impl NetRun {
     }
 
     fn start_scenario(scenario_path: &str, overrides: &[&str]) -> Self {
-        let (_exclusive, directory) = (lock_machine(), TempDir::new().unwrap());
+        let directory = TempDir::new().unwrap();
         let process = Command::new(PROGRAM)
             .args([
                 "lab",
@@ -224,11 +222,7 @@ impl NetRun {
             .stdout(Stdio::null())
             .spawn()
             .unwrap();
-        Self {
-            process,
-            directory,
-            _exclusive,
-        }
+        Self { process, directory }
     }
 
     /// Returns their process ids, oldest first.
@@ -273,12 +267,6 @@ fn assert_promises(report: &Value) {
         if has_lacked_cpu { "partial" } else { "pass" },
         "{metrics:#} {reasons}"
     );
-}
-
-/// Serializes the tests, so that they do not take the CPU from each other.
-fn lock_machine() -> MutexGuard<'static, ()> {
-    static MACHINE: Mutex<()> = Mutex::new(());
-    MACHINE.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// Returns the first of `count` consecutive ports, below the range that the kernel assigns.

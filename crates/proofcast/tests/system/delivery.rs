@@ -11,7 +11,7 @@ use proofcast_local::{Process, wait_until};
 use proofcast_media::DEMO_CLIP;
 use proofcast_proto::PACKET_SIZE;
 
-use crate::harness::{Harness, TEAM_SIZE, create_broadcast, lock_machine, send_signal};
+use crate::harness::{Harness, TEAM_SIZE, create_broadcast, send_signal};
 
 /// About 5 s, so that decoding the first 3 s does not reach the truncated last frame.
 const RECORDING_SIZE: u64 = 10_000 * PACKET_SIZE as u64;
@@ -90,7 +90,6 @@ fn malformed_datagram_is_dropped_and_counted() -> Result<()> {
 
 #[test]
 fn finite_input_reaches_the_viewer_to_its_last_byte_and_the_splitter_exits() -> Result<()> {
-    let _exclusive = lock_machine();
     let broadcast = create_broadcast(1)?;
     std::fs::remove_file(broadcast.get_path("root.key"))?;
     let address = broadcast.splitters[0].listen_address;
@@ -125,7 +124,6 @@ fn finite_input_reaches_the_viewer_to_its_last_byte_and_the_splitter_exits() -> 
 
 #[test]
 fn demo_keeps_every_promise() -> Result<()> {
-    let _exclusive = lock_machine();
     let output =
         create_broadcast(1)?.run_command("demo --viewers 8 --attackers 2 --duration 8s")?;
     for expected in [
@@ -149,7 +147,6 @@ fn demo_keeps_every_promise() -> Result<()> {
 
 #[test]
 fn demo_leaves_no_child_after_any_signal() -> Result<()> {
-    let _exclusive = lock_machine();
     let broadcast = create_broadcast(1)?;
     for (signal, expected_exit_code) in [(Signal::SIGINT, Some(0)), (Signal::SIGKILL, None)] {
         let mut command = broadcast.build_command("demo --viewers 2 --duration 1h");

@@ -3,7 +3,6 @@
 use std::io::Read;
 use std::ops::{Deref, DerefMut};
 use std::process::{Command, Stdio};
-use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -26,13 +25,6 @@ const ENCODER_ARGUMENTS: &str = "-nostdin -v error -re -f lavfi -i testsrc2=size
 pub struct Harness {
     pub encoder: Process,
     broadcast: LocalBroadcast,
-    _exclusive: MutexGuard<'static, ()>,
-}
-
-/// Serializes the tests that move real-time video, so that they do not compete for the CPU.
-pub fn lock_machine() -> MutexGuard<'static, ()> {
-    static MACHINE: Mutex<()> = Mutex::new(());
-    MACHINE.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 pub fn create_broadcast(splitter_count: usize) -> Result<LocalBroadcast> {
@@ -89,17 +81,12 @@ fn start_encoder(broadcast: &LocalBroadcast) -> Result<Process> {
 impl Harness {
     /// Starts only the encoder.
     pub fn new(splitter_count: usize) -> Result<Self> {
-        let _exclusive = lock_machine();
         let broadcast = create_broadcast(splitter_count)?;
         let encoder = start_encoder(&broadcast)?;
         wait_until("the encoder runs", || {
             broadcast.feed.count_packets() > PACKETS_PER_SECOND
         })?;
-        Ok(Self {
-            encoder,
-            broadcast,
-            _exclusive,
-        })
+        Ok(Self { encoder, broadcast })
     }
 
     pub fn restart_encoder(&mut self) -> Result<()> {

@@ -7,11 +7,10 @@ use proofcast_node::config::ConfigFile;
 use proofcast_node::key_file::{KeyKind, generate_key, load_key};
 use proofcast_proto::Revocation;
 
-use crate::harness::{assert_failure, create_broadcast, edit_config, lock_machine, send_signal};
+use crate::harness::{assert_failure, create_broadcast, edit_config, send_signal};
 
 #[test]
 fn host_serves_alone_after_a_clean_stop_of_its_group_and_beside_a_new_standby() -> Result<()> {
-    let _exclusive = lock_machine();
     let mut broadcast = create_broadcast(3)?;
     let new_entry = format!(", \"{}\"", broadcast.splitters[2].listen_address);
     restart_first_host(&mut broadcast, &new_entry, Signal::SIGTERM)?;
@@ -20,7 +19,6 @@ fn host_serves_alone_after_a_clean_stop_of_its_group_and_beside_a_new_standby() 
 
 #[test]
 fn host_that_waits_for_a_crashed_one_is_healthy_only_at_first() -> Result<()> {
-    let _exclusive = lock_machine();
     let mut broadcast = create_broadcast(2)?;
     restart_first_host(&mut broadcast, "", Signal::SIGKILL)?;
     let url = format!("http://{}/healthz", broadcast.splitters[0].admin_address);
@@ -40,7 +38,6 @@ fn host_that_waits_for_a_crashed_one_is_healthy_only_at_first() -> Result<()> {
 
 #[test]
 fn host_waits_for_a_crashed_one_under_a_new_stream_name() -> Result<()> {
-    let _exclusive = lock_machine();
     let mut broadcast = create_broadcast(2)?;
     restart_first_host(&mut broadcast, "", Signal::SIGKILL)?;
     edit_config(&broadcast, "\nstream_name =", "\nstream_name = 'final' #")?;
@@ -66,7 +63,6 @@ fn revocation_is_not_published_to_an_absent_sqlite_file() -> Result<()> {
 
 #[test]
 fn viewer_joins_a_splitter_that_has_loaded_6000_revocations() -> Result<()> {
-    let _exclusive = lock_machine();
     let mut broadcast = create_broadcast(1)?;
     let root = load_key(&broadcast.get_path("root.key"), KeyKind::Root)?;
     let create_revocation = || Revocation::issue(&root, generate_key().public_key()).to_bytes();

@@ -1,0 +1,33 @@
+#!/usr/bin/env bash
+# Installs the programs that the tests and the linters start, on Debian or Ubuntu.
+set -euo pipefail
+
+packages=(
+  build-essential
+  chromium
+  conntrack
+  curl
+  etcd-client
+  etcd-server
+  faketime
+  ffmpeg
+  iproute2
+  nftables
+  nginx-light
+  openssl
+  procps
+  prometheus
+  python3-nacl
+  python3-venv
+  shellcheck
+  srt-tools
+)
+command -v npm >/dev/null || packages+=(nodejs npm)
+if ! dpkg --status "${packages[@]}" >/dev/null 2>&1; then
+  as_root=(env DEBIAN_FRONTEND=noninteractive)
+  [ "$(id -u)" = 0 ] || as_root=(sudo "${as_root[@]}")
+  "${as_root[@]}" apt-get update
+  "${as_root[@]}" apt-get install --yes --no-install-recommends "${packages[@]}"
+fi
+
+command -v cargo-nextest >/dev/null || cargo install --locked cargo-nextest@0.9.143
