@@ -40,11 +40,9 @@ impl Gateway {
         marker_key: String,
     ) -> Result<Self, StoreError> {
         Ok(Self {
-            endpoints: Vec::from_iter(
-                Endpoint::create_all(config, authorities)?
-                    .into_iter()
-                    .map(Arc::new),
-            ),
+            endpoints: (authorities.iter())
+                .map(|authority| Endpoint::new(config, authority).map(Arc::new))
+                .collect::<Result<_, _>>()?,
             preferred_index: 0,
             marker_key,
             selection: None,

@@ -15,6 +15,8 @@
 //!
 //! No request names a revision or opens a watch, so compaction never affects a reader.
 
+mod authenticator;
+mod credential_files;
 mod endpoint;
 mod gateway;
 mod key_provider;
@@ -22,6 +24,7 @@ mod keyspace;
 mod resolver;
 pub mod segment;
 mod topology;
+mod transport;
 
 use std::collections::BTreeMap;
 

@@ -333,6 +333,83 @@ fn token_from_before_a_restore_is_replaced() {
     assert_eq!((0..15).find_map(|_| store.count_bans().ok()), Some(0));
 }
 
+/// Returns the count of logins that the first member has started.
+fn count_logins(cluster: &EtcdCluster) -> u32 {
+    let command = format!(
+        "curl --silent --noproxy * http://{}/metrics",
+        cluster.get_address(0)
+    );
+    let metrics = cluster.run_command(&command).unwrap();
+    let line = (metrics.lines())
+        .find(|line| line.starts_with("grpc_server_started_total{grpc_method=\"Authenticate\""));
+    line.unwrap().rsplit(' ').next().unwrap().parse().unwrap()
+}
+
+#[test]
+fn pause_of_the_member_causes_no_login() {
+    let cluster = EtcdCluster::start(1, "");
+    let mut store = open_store(&enable_authentication(&cluster), STREAM_ID).unwrap();
+    wait_until_ok(|| store.count_bans());
+    let login_count = count_logins(&cluster);
+    cluster.signal_member(0, "STOP");
+    for _ in 0..3 {
+        assert!(matches!(
+            store.count_bans(),
+            Err(StoreError::Unavailable(_))
+        ));
+    }
+    cluster.signal_member(0, "CONT");
+    wait_until_ok(|| store.count_bans());
+    assert_eq!(count_logins(&cluster), login_count);
+}
+
+#[test]
+fn wrong_password_backs_off_and_a_corrected_file_is_used() {
+    let cluster = EtcdCluster::start(1, "");
+    let config = enable_authentication(&cluster);
+    fs::write(cluster.get_path("password"), "wrong-password").unwrap();
+    let mut store = open_store(&config, STREAM_ID).unwrap();
+    let (login_count, started_at) = (count_logins(&cluster), std::time::Instant::now());
+    for _ in 0..50 {
+        assert!(
+            matches!(store.count_bans(), Err(StoreError::Rejected(cause)) if cause.contains("password"))
+        );
+    }
+    assert!(u64::from(count_logins(&cluster) - login_count) <= 1 + started_at.elapsed().as_secs());
+    fs::write(cluster.get_path("password"), "splitter-password").unwrap();
+    wait_until_ok(|| store.count_bans());
+}
+
+#[test]
+fn user_works_before_and_after_authentication_is_enabled() {
+    let cluster = EtcdCluster::start(1, "");
+    let config = enable_authentication(&cluster);
+    cluster.run_etcdctl("--user=root:root-password auth disable");
+    let mut store = open_store(&config, STREAM_ID).unwrap();
+    store.insert_bans(&build_bans(0..1)).unwrap();
+    cluster.run_etcdctl("auth enable");
+    store.insert_bans(&build_bans(1..2)).unwrap();
+    assert_stored(store.as_mut(), &build_bans(0..2));
+}
+
+#[test]
+fn renewed_certificate_file_is_used_without_a_new_store() {
+    let cluster = EtcdCluster::start_with_tls();
+    let ca_path = cluster.get_path("renewed-ca.pem");
+    fs::copy(cluster.get_path("other-ca.pem"), &ca_path).unwrap();
+    let config = StoreConfig {
+        ca_file: Some(ca_path.clone()),
+        ..cluster.build_config(0)
+    };
+    let mut store = open_store(&config, STREAM_ID).unwrap();
+    assert!(matches!(
+        store.count_bans(),
+        Err(StoreError::Unavailable(_))
+    ));
+    fs::copy(cluster.get_path("ca.pem"), &ca_path).unwrap();
+    assert_eq!((0..2).find_map(|_| store.count_bans().ok()), Some(0));
+}
+
 #[test]
 fn tls_and_authentication_are_enforced_and_the_token_is_renewed() {
     let cluster = EtcdCluster::start_with_tls();
@@ -374,7 +451,8 @@ fn tls_and_authentication_are_enforced_and_the_token_is_renewed() {
     fs::write(&password_path, "wrong-password").unwrap();
     assert!(matches!(count_bans(config), Err(StoreError::Rejected(_))));
 
-    // Deleting a user revokes its tokens.
+    // Deleting a user revokes its tokens, and the next login reads the file again.
+    fs::write(&password_path, "splitter-password").unwrap();
     for arguments in [
         "user delete splitter",
         "user add splitter:splitter-password",

@@ -127,6 +127,13 @@ impl EtcdCluster {
         *self.members[member_index].process.lock().unwrap() = None;
     }
 
+    pub fn signal_member(&self, member_index: usize, signal_name: &str) {
+        let process = self.members[member_index].process.lock().unwrap();
+        let id = process.as_ref().unwrap().0.id();
+        self.run_command(&format!("kill -{signal_name} {id}"))
+            .unwrap();
+    }
+
     /// Starts each member that is not running, and waits until all of them answer.
     pub fn start_members(&self) {
         self.start_cluster(&Vec::from_iter(0..self.members.len()), "");
