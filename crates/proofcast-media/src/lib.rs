@@ -28,15 +28,19 @@ mod video;
 
 pub use datagram::DatagramFramer;
 pub use framer::{FormatError, Framer};
+pub use media_clock::MediaClock;
 pub use overlap::{FeedHistory, OverlapFilter};
 pub use pacer::Pacer;
 pub use packet::{PACKET_SIZE, Packet, split_packets};
+pub use pes::PesHeader;
 pub use replay::{ReplayBuffer, StartGate};
 pub use rtp::RtpRelation;
 pub use segmenter::{MediaSegment, Segmenter};
 pub use start_policy::FeedFault;
 pub use startup_header::StartupHeader;
+pub use tables::{ElementaryStream, ProgramTables};
 pub use timestamp::Timestamp;
+pub use video::{FrameType, ParameterSetKind, Unit, VideoCodec, skip_hevc_profiles};
 
 /// An 8 s test pattern (H.264 and AAC, 2 s GOP) that can be repeated end to end.
 ///

@@ -43,7 +43,7 @@ const MAX_REORDER_DISTANCE: Duration = Duration::from_millis(700);
 /// Every clock keeps its own offset to the media time, so a period that two clocks both measure is
 /// counted once, however often the reference changes.
 #[derive(Debug, Default)]
-pub(crate) struct MediaClock {
+pub struct MediaClock {
     clocks: BTreeMap<ClockId, Clock>,
     reference: Option<ClockId>,
     media_time: Duration,
@@ -55,6 +55,7 @@ pub(crate) struct MediaClock {
     packet_index: u64,
     /// The index of the latest packet with which the reference measured a step.
     measured_packet_index: u64,
+    jump_count: u64,
 }
 
 #[derive(
@@ -67,7 +68,7 @@ pub(crate) enum ClockId {
 
 impl MediaClock {
     /// Returns the media time between the previous packet and `packet`.
-    pub(crate) fn advance(&mut self, packet: Packet<'_>) -> Duration {
+    pub fn advance(&mut self, packet: Packet<'_>) -> Duration {
         self.packet_index += 1;
         let mut is_sampled = false;
         let header = PesHeader::parse(packet);
@@ -96,8 +97,18 @@ impl MediaClock {
     }
 
     /// The packets since any clock last advanced the media time.
-    pub(crate) fn count_untimed_packets(&self) -> u64 {
+    pub fn count_untimed_packets(&self) -> u64 {
         self.packet_index - self.measured_packet_index
+    }
+
+    /// Returns whether the stream has had two consecutive samples of any clock.
+    pub fn has_measured_step(&self) -> bool {
+        self.measured_packet_index > 0
+    }
+
+    /// The discontinuities of the reference clock so far.
+    pub fn jump_count(&self) -> u64 {
+        self.jump_count
     }
 
     /// Returns whether the sample updated the reference.
@@ -144,6 +155,7 @@ impl MediaClock {
             self.measured_packet_index = self.packet_index;
             self.packet_duration = step.div_f64((self.packet_index - previous_packet_index) as f64);
         } else if id == reference {
+            self.jump_count += 1;
             // The last audio PES packet of a file has fewer frames than the others.
             let packet_count = (self.packet_index - previous_packet_index) as f64;
             clock.media_time += if is_audio && clock.interval > STANDARD_PCR_INTERVAL {

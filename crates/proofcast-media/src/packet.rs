@@ -34,11 +34,12 @@ impl<'a> Packet<'a> {
     }
 
     /// The `transport_error_indicator`, which a demodulator sets on a packet that it could not correct.
-    pub(crate) fn has_transport_error(self) -> bool {
+    pub fn has_transport_error(self) -> bool {
         self.0[1] & 0x80 != 0
     }
 
-    pub(crate) fn is_scrambled(self) -> bool {
+    /// Whether the payload is encrypted.
+    pub fn is_scrambled(self) -> bool {
         self.0[3] & 0xc0 != 0
     }
 

@@ -7,8 +7,9 @@ const MAX_PAYLOAD_SIZE: usize = PACKET_SIZE - 4;
 
 /// The fields of a PES header that identify its stream and its time.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct PesHeader {
+pub struct PesHeader {
     stream_id: u8,
+    packet_length: u16,
     pts: Option<[u8; TIMESTAMP_SIZE]>,
     dts: Option<[u8; TIMESTAMP_SIZE]>,
     size: usize,
@@ -20,8 +21,25 @@ impl PesHeader {
         if !packet.is_unit_start() || packet.is_scrambled() {
             return None;
         }
-        let (&[0, 0, 1, stream_id, _, _, 0x80..=0xbf, flags, field_size], fields) =
-            packet.payload().split_first_chunk()?
+        Self::parse_bytes(packet.payload())
+    }
+
+    /// Parses the beginning of a PES packet.
+    pub fn parse_bytes(bytes: &[u8]) -> Option<Self> {
+        let (
+            &[
+                0,
+                0,
+                1,
+                stream_id,
+                high,
+                low,
+                0x80..=0xbf,
+                flags,
+                field_size,
+            ],
+            fields,
+        ) = bytes.split_first_chunk()?
         else {
             return None;
         };
@@ -29,6 +47,7 @@ impl PesHeader {
         let timestamps = fields[..field_size.min(fields.len())].as_chunks().0;
         Some(Self {
             stream_id,
+            packet_length: u16::from_be_bytes([high, low]),
             pts: timestamps.first().copied().filter(|_| flags & 0x80 != 0),
             dts: timestamps.get(1).copied().filter(|_| flags >> 6 == 3),
             size: 9 + field_size,
@@ -36,8 +55,13 @@ impl PesHeader {
     }
 
     /// The size in bytes, which can exceed the payload of the first transport packet.
-    pub(crate) fn size(self) -> usize {
+    pub fn size(self) -> usize {
         self.size
+    }
+
+    /// Returns the size of the PES packet with its header, which video may leave unspecified.
+    pub fn get_packet_size(self) -> Option<usize> {
+        (self.packet_length != 0).then(|| 6 + usize::from(self.packet_length))
     }
 
     pub(crate) fn is_video(self) -> bool {
@@ -45,9 +69,13 @@ impl PesHeader {
     }
 
     /// Returns the DTS, or the PTS if there is none, in 90 kHz ticks.
-    pub(crate) fn get_decoding_time(self) -> Option<u64> {
-        let [a, b, c, d, e] = self.dts.or(self.pts)?.map(u64::from);
-        Some((a >> 1 & 7) << 30 | b << 22 | (c >> 1) << 15 | d << 7 | e >> 1)
+    pub fn get_decoding_time(self) -> Option<u64> {
+        self.dts.or(self.pts).map(decode_timestamp)
+    }
+
+    /// Returns the PTS in 90 kHz ticks.
+    pub fn get_presentation_time(self) -> Option<u64> {
+        self.pts.map(decode_timestamp)
     }
 
     /// Builds the transport packets of a PES packet with this header's stream ID and timestamps.
@@ -88,4 +116,9 @@ impl PesHeader {
         }
         packets
     }
+}
+
+fn decode_timestamp(bytes: [u8; TIMESTAMP_SIZE]) -> u64 {
+    let [a, b, c, d, e] = bytes.map(u64::from);
+    (a >> 1 & 7) << 30 | b << 22 | (c >> 1) << 15 | d << 7 | e >> 1
 }

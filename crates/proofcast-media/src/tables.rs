@@ -26,7 +26,7 @@ static SECTION_CRC: Crc<u32> = Crc::<u32>::new(&CRC_32_MPEG_2);
 ///
 /// A *run* is a sequence of consecutive table packets that begins with a PAT.
 #[derive(Debug, Default)]
-pub(crate) struct ProgramTables {
+pub struct ProgramTables {
     pat_assembler: SectionAssembler,
     pmt_assemblers: BTreeMap<u16, SectionAssembler>,
     pat_packets: Vec<u8>,
@@ -35,6 +35,34 @@ pub(crate) struct ProgramTables {
     maps: BTreeMap<Program, ProgramMap>,
     run_length: usize,
     is_pat_in_run: bool,
+}
+
+/// One entry of a PMT.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ElementaryStream {
+    pub pid: u16,
+    pub stream_type: u8,
+    descriptors: Vec<u8>,
+}
+
+impl ElementaryStream {
+    /// Yields the tag and the body of each descriptor.
+    pub fn list_descriptors(&self) -> impl Iterator<Item = (u8, &[u8])> {
+        let mut remaining = &self.descriptors[..];
+        std::iter::from_fn(move || {
+            let (&[tag, size], rest) = remaining.split_first_chunk()?;
+            let body;
+            (body, remaining) = rest.split_at_checked(size.into())?;
+            Some((tag, body))
+        })
+    }
+
+    fn to_video_stream(&self) -> Option<VideoStream> {
+        Some(VideoStream {
+            pid: self.pid,
+            codec: VideoCodec::from_stream_type(self.stream_type)?,
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -60,6 +88,7 @@ struct Program {
 #[derive(Debug)]
 struct ProgramMap {
     packets: Vec<u8>,
+    streams: Vec<ElementaryStream>,
     video_streams: Vec<VideoStream>,
     is_in_run: bool,
 }
@@ -75,8 +104,8 @@ impl ProgramTables {
         tables
     }
 
-    /// Returns whether `packet` belongs to a table. If it does not, call [`Self::end_run`].
-    pub(crate) fn handle_packet(&mut self, packet: Packet<'_>) -> bool {
+    /// Returns whether `packet` belongs to a table. If it does not, `end_run` ends the run.
+    pub fn handle_packet(&mut self, packet: Packet<'_>) -> bool {
         let pid = packet.pid();
         let is_table = self.pmt_assemblers.contains_key(&pid)
             || pid == PAT_PID
@@ -120,6 +149,12 @@ impl ProgramTables {
         self.programs
             .iter()
             .map(|program| Some(&self.maps.get(program)?.video_streams[..]))
+    }
+
+    /// Yields the streams of each program whose PMT has arrived, in the order of the PAT.
+    pub fn list_streams_by_program(&self) -> impl Iterator<Item = &[ElementaryStream]> {
+        let maps = self.programs.iter().filter_map(|key| self.maps.get(key));
+        maps.map(|map| &map.streams[..])
     }
 
     pub(crate) fn find_codec(&self, pid: u16) -> Option<VideoCodec> {
@@ -182,9 +217,12 @@ impl ProgramTables {
                 pmt_pid,
             };
             if section.table_id == PMT_TABLE_ID && self.programs.contains(&program) {
+                let streams = section.list_streams().unwrap_or_default();
+                let video_streams = streams.iter().filter_map(ElementaryStream::to_video_stream);
                 let map = ProgramMap {
                     packets: packets.to_vec(),
-                    video_streams: section.list_video_streams().unwrap_or_default(),
+                    video_streams: video_streams.collect(),
+                    streams,
                     is_in_run: true,
                 };
                 self.maps.insert(program, map);
@@ -268,20 +306,22 @@ impl<'a> Section<'a> {
         programs.filter(|program| program.number != 0).collect()
     }
 
-    fn list_video_streams(&self) -> Option<Vec<VideoStream>> {
+    fn list_streams(&self) -> Option<Vec<ElementaryStream>> {
         let (&[_, _, high, low], remaining) = self.body.split_first_chunk()?;
         let mut entries = remaining.get(decode_length(high, low)..)?;
         let mut streams = Vec::new();
         while let Some((&[stream_type, pid_high, pid_low, high, low], remaining)) =
             entries.split_first_chunk()
         {
-            let pid = decode_pid(pid_high, pid_low);
-            streams.extend(
-                VideoCodec::from_stream_type(stream_type).map(|codec| VideoStream { pid, codec }),
-            );
-            entries = remaining
-                .get(decode_length(high, low)..)
+            let descriptors;
+            (descriptors, entries) = remaining
+                .split_at_checked(decode_length(high, low))
                 .unwrap_or_default();
+            streams.push(ElementaryStream {
+                pid: decode_pid(pid_high, pid_low),
+                stream_type,
+                descriptors: descriptors.to_vec(),
+            });
         }
         Some(streams)
     }

@@ -6,5 +6,5 @@ mod syntax;
 mod track;
 
 pub(crate) use parameter_sets::ParameterSets;
-pub(crate) use syntax::{FrameType, VideoCodec};
+pub use syntax::{FrameType, ParameterSetKind, Unit, VideoCodec, skip_hevc_profiles};
 pub(crate) use track::VideoTrack;

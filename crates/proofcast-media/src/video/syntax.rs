@@ -11,7 +11,7 @@ const MAX_UNIT_SIZE: usize = 4096;
 const UNIT_HEADER_SIZE: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum VideoCodec {
+pub enum VideoCodec {
     H264,
     Hevc,
     /// MPEG-1 has the same start codes.
@@ -22,7 +22,7 @@ pub(crate) enum VideoCodec {
 
 /// Ordered from the worst start point to the best.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum FrameType {
+pub enum FrameType {
     Predicted,
     /// An I frame, or the first frame of an intra refresh. Later frames may refer to earlier ones.
     Intra,
@@ -32,7 +32,7 @@ pub(crate) enum FrameType {
 
 /// Ordered as a decoder must receive them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) enum ParameterSetKind {
+pub enum ParameterSetKind {
     Video,
     /// An SPS, or an MPEG-2 sequence header.
     Sequence,
@@ -41,7 +41,7 @@ pub(super) enum ParameterSetKind {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Unit {
+pub enum Unit {
     ParameterSet {
         kind: ParameterSetKind,
         /// `None` for a malformed set.
@@ -60,7 +60,7 @@ pub(super) enum Unit {
 
 impl VideoCodec {
     /// Maps a PMT `stream_type`. Returns `None` for a stream that is not video.
-    pub(crate) fn from_stream_type(stream_type: u8) -> Option<Self> {
+    pub fn from_stream_type(stream_type: u8) -> Option<Self> {
         match stream_type {
             0x01 | 0x02 => Some(Self::Mpeg2),
             0x1b => Some(Self::H264),
@@ -84,7 +84,7 @@ impl VideoCodec {
         }
     }
 
-    pub(super) fn list_required_parameter_sets(self) -> &'static [ParameterSetKind] {
+    pub fn list_required_parameter_sets(self) -> &'static [ParameterSetKind] {
         use ParameterSetKind::{Picture, Sequence, Video};
         match self {
             Self::H264 => &[Sequence, Picture],
@@ -110,7 +110,7 @@ impl VideoCodec {
     }
 
     /// Returns `None` for a unit that is malformed or has no bearing on start points.
-    pub(super) fn parse_unit(self, bytes: &[u8]) -> Option<Unit> {
+    pub fn parse_unit(self, bytes: &[u8]) -> Option<Unit> {
         let unit = match self {
             Self::H264 => parse_h264_unit(bytes),
             Self::Hevc => parse_hevc_unit(bytes),
@@ -231,8 +231,13 @@ fn parse_sei(body: &[u8]) -> Unit {
     Unit::Prefix
 }
 
-/// ITU-T H.265, sections 7.3.2.2 and 7.3.3.
 fn read_hevc_sps_id(reader: &mut impl BitRead) -> Result<u32, BitReaderError> {
+    skip_hevc_profiles(reader)?;
+    reader.read_ue("sps_seq_parameter_set_id")
+}
+
+/// Skips the fields of an SPS before its ID (ITU-T H.265, sections 7.3.2.2 and 7.3.3).
+pub fn skip_hevc_profiles(reader: &mut impl BitRead) -> Result<(), BitReaderError> {
     const PROFILE_BIT_COUNT: u32 = 88;
     const LEVEL_BIT_COUNT: u32 = 8;
     reader.skip(4, "sps_video_parameter_set_id")?;
@@ -249,7 +254,7 @@ fn read_hevc_sps_id(reader: &mut impl BitRead) -> Result<u32, BitReaderError> {
         }
         reader.skip(bit_count, "sub-layer profiles and levels")?;
     }
-    reader.read_ue("sps_seq_parameter_set_id")
+    Ok(())
 }
 
 fn create_parameter_set(kind: ParameterSetKind, id: Result<u32, BitReaderError>) -> Option<Unit> {
