@@ -1,12 +1,18 @@
 //! `proofcast lab faults`
 
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, NonZeroUsize};
 
 use anyhow::ensure;
 use proofcast_lab::campaign::{
     create_feed_partition_scenario, create_kickoff_scenario, create_mixed_outage_scenario,
-    create_partition_scenario, create_scenario, run_campaign,
+    create_overload_control_scenario, create_overload_scenario, create_partition_scenario,
+    create_scenario, run_campaign,
 };
+use proofcast_lab::plan::Plan;
+use proofcast_lab::report::TimelineTable;
+use proofcast_lab::sim::run_scenario;
+
+use crate::lab_run::publish_report;
 
 /// The count of schedules between two progress lines.
 const PROGRESS_INTERVAL: usize = 25;
@@ -25,6 +31,12 @@ pub struct Arguments {
     /// Print the scenario file of this seed, for `lab run`, and run nothing
     #[arg(long, value_name = "SEED", conflicts_with_all = ["count", "first_seed"])]
     print_scenario: Option<u32>,
+    /// Run only this seed, and print its timeline and its report
+    #[arg(long, value_name = "SEED", conflicts_with_all = ["count", "first_seed", "print_scenario"])]
+    replay: Option<u32>,
+    /// How many schedules to run at a time [default: the count of cores]
+    #[arg(long, value_name = "N")]
+    jobs: Option<NonZeroUsize>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -39,6 +51,10 @@ enum ScheduleKind {
     FeedPartition,
     /// Cuts between splitters around a kickoff at which only the standbys get the feed
     Kickoff,
+    /// A trigger of up to 10 s on hosts with 1.5 to 3 times their steady load
+    Overload,
+    /// The overload schedules without their triggers
+    OverloadControl,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
@@ -48,14 +64,22 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         ScheduleKind::Partition => create_partition_scenario,
         ScheduleKind::FeedPartition => create_feed_partition_scenario,
         ScheduleKind::Kickoff => create_kickoff_scenario,
+        ScheduleKind::Overload => create_overload_scenario,
+        ScheduleKind::OverloadControl => create_overload_control_scenario,
     };
     if let Some(seed) = arguments.print_scenario {
         print!("{}", create_scenario(seed.into()).to_toml()?);
         return Ok(());
     }
+    if let Some(seed) = arguments.replay {
+        let plan = Plan::new(create_scenario(seed.into()));
+        let report = run_scenario(&plan, NonZeroUsize::MIN, |_| {});
+        println!("{}", TimelineTable(&report.timeline));
+        return publish_report(&report, None);
+    }
     let (first_seed, count) = (u64::from(arguments.first_seed), arguments.count.get());
     let seeds = first_seed..first_seed + u64::from(count);
-    let thread_count = std::thread::available_parallelism()?;
+    let thread_count = (arguments.jobs).map_or_else(std::thread::available_parallelism, Ok)?;
     let summary = run_campaign(create_scenario, seeds, thread_count, |summary| {
         if summary.schedule_count.is_multiple_of(PROGRESS_INTERVAL) {
             eprintln!(
@@ -68,7 +92,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     println!("{summary}");
     ensure!(
         summary.failures.is_empty(),
-        "a schedule failed; `--print-scenario SEED` with the same `--kind` prints it for `lab run`"
+        "a schedule failed; with the same `--kind`, `--replay SEED` shows its timeline, and `--print-scenario SEED` prints it for `lab run`"
     );
     Ok(())
 }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
 use proofcast_lab::plan::Plan;
-use proofcast_lab::report::{Progress, Report, Verdict};
+use proofcast_lab::report::{Progress, Report, TimelineTable, Verdict};
 use proofcast_lab::scenario::Scenario;
 use proofcast_lab::sim;
 
@@ -25,6 +25,9 @@ pub struct Arguments {
     /// Write the report as JSON, and as HTML beside it
     #[arg(long, value_name = "FILE.json")]
     report: Option<PathBuf>,
+    /// Print the run second by second
+    #[arg(long)]
+    timeline: bool,
 }
 
 #[derive(clap::Args)]
@@ -72,6 +75,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         #[cfg(target_os = "linux")]
         Mode::Net => crate::lab_net::run_scenario(&plan)?,
     };
+    if arguments.timeline {
+        println!("{}", TimelineTable(&report.timeline));
+    }
     publish_report(&report, arguments.report.as_deref())
 }
 

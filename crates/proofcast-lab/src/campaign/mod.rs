@@ -2,16 +2,19 @@
 
 mod long_outage;
 mod outage;
+mod overload;
 mod partition;
 mod pool;
 mod schedule;
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::num::NonZeroUsize;
 use std::ops::Range;
 
 pub use long_outage::create_mixed_outage_scenario;
 pub use outage::create_outage_scenario;
+pub use overload::{create_overload_control_scenario, create_overload_scenario};
 pub use partition::{
     create_feed_partition_scenario, create_kickoff_scenario, create_partition_scenario,
 };
@@ -43,6 +46,8 @@ pub struct Summary {
     pub schedule_count: usize,
     /// The seed and the causes of each run that did not pass, in seed order.
     pub failures: Vec<(u64, String)>,
+    /// The counts of passed runs and of all runs, by the scenario's name.
+    run_counts: BTreeMap<String, (usize, usize)>,
     /// The value and the seed of each run for each of [`SUMMARY_METRICS`], highest value first.
     samples: [Vec<(f64, u64)>; SUMMARY_METRICS.len()],
 }
@@ -88,6 +93,9 @@ pub(crate) fn list_promise_criteria() -> Vec<Criterion> {
 impl Summary {
     fn add_report(&mut self, report: &Report) {
         self.schedule_count += 1;
+        let (passed_count, run_count) = self.run_counts.entry(report.scenario.clone()).or_default();
+        *passed_count += usize::from(report.verdict == Verdict::Pass);
+        *run_count += 1;
         for (metric, samples) in SUMMARY_METRICS.iter().zip(&mut self.samples) {
             samples.extend(
                 report
@@ -101,11 +109,19 @@ impl Summary {
                 .filter(|result| result.fails_run())
                 .map(|result| {
                     let value = result.value.unwrap_or(f64::NAN);
-                    format!("{} = {value}", result.criterion.metric.get_name())
+                    let scope = if result.criterion.is_unaffected {
+                        " of unaffected viewers"
+                    } else {
+                        ""
+                    };
+                    format!("{}{scope} = {value}", result.criterion.metric.get_name())
                 })
                 .chain(report.partial_reasons.iter().cloned())
                 .collect();
-            self.failures.push((report.seed, causes.join(", ")));
+            self.failures.push((
+                report.seed,
+                format!("{}: {}", report.scenario, causes.join(", ")),
+            ));
         }
     }
 }
@@ -133,6 +149,11 @@ impl fmt::Display for Summary {
                 get_value(100),
                 worst.join(", ")
             )?;
+        }
+        for (name, (passed_count, run_count)) in &self.run_counts {
+            if *run_count < self.schedule_count {
+                writeln!(formatter, "{name}: {passed_count} of {run_count} passed")?;
+            }
         }
         let passed_count = self.schedule_count - self.failures.len();
         write!(

@@ -6,9 +6,7 @@ use rand::rngs::SmallRng;
 
 use super::{choose_item, create_fault};
 use crate::random::create_generator;
-use crate::scenario::{
-    Criterion, Direction, ExpectedOutcome, Fault, FaultKind, Metric, Scenario, Selector,
-};
+use crate::scenario::{Criterion, Direction, ExpectedOutcome, Fault, FaultKind, Metric, Scenario};
 
 /// A process needs this long beside another one, or with the store, to learn its records.
 const EXCHANGE_S: f64 = 1.0;
@@ -104,15 +102,9 @@ pub(super) fn limit_recovery(scenario: &mut Scenario) {
     let start_s = end_times.fold(0.0, f64::max) + RECOVERY_S;
     let is_reached = !is_permanent && start_s + 2.0 < scenario.duration_s;
     criteria.extend(is_reached.then_some(Criterion {
-        metric: Metric::PlaybackStallMaxMs,
-        min: None,
         max: Some(1_000.0),
-        promise: None,
         start_s: Some(start_s),
-        end_s: None,
-        viewers: Selector::All,
-        exclude_classes: Vec::new(),
-        group_by: None,
+        ..Criterion::new(Metric::PlaybackStallMaxMs)
     }));
 }
 

@@ -471,15 +471,10 @@ impl ScheduleBuilder {
     ) -> &mut Criterion {
         let criteria = &mut self.scenario.criteria.required;
         criteria.push(Criterion {
-            metric,
-            min: None,
             max: Some(max),
-            promise: None,
             start_s: Some(start_s),
-            end_s: None,
-            viewers: Selector::All,
             exclude_classes: convert_names(exclude_classes),
-            group_by: None,
+            ..Criterion::new(metric)
         });
         criteria
             .last_mut()

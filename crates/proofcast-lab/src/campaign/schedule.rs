@@ -18,7 +18,7 @@ const TAIL_S: f64 = 4.5;
 
 /// The checker needs a forgery at least 8 s before the end of the run, and a forger may wait several
 /// seconds for its first relay turn.
-const MIN_FORGERY_DURATION_S: f64 = 14.0;
+pub(super) const MIN_FORGERY_DURATION_S: f64 = 14.0;
 
 /// Returns a small team with forgers, one to three host faults, up to three store and clock faults,
 /// and at most one viewer fault.

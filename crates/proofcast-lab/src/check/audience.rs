@@ -130,6 +130,7 @@ impl Checker<'_> {
         self.viewers.iter().filter(|viewer| {
             let peer = &self.plan.peers[viewer.peer_index];
             scope.link_classes.contains(&peer.link_class)
+                && !(scope.is_unaffected && self.is_affected(viewer))
                 && self.plan.is_selected(
                     &scope.viewers,
                     viewer.peer_index,

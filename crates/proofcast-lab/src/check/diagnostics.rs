@@ -104,6 +104,15 @@ impl Checker<'_> {
                     epoch,
                 } => format!("{node} is active in epoch {epoch}"),
                 Event::UnscheduledExit { reason } => format!("{node} exited: {reason}"),
+                Event::HostsLimited(capacity) => {
+                    let limits = [
+                        (capacity.packets_per_s).map(|rate| format!("{rate:.0} packets/s")),
+                        (capacity.downlink_kbps).map(|rate| format!("{rate:.0} kb/s of downlink")),
+                        (capacity.cpu_cores).map(|cores| format!("{cores:.4} cores")),
+                    ];
+                    let limits = Vec::from_iter(limits.into_iter().flatten());
+                    format!("each host is limited to [{}]", limits.join(", "))
+                }
                 _ => continue,
             };
             let is_fault = matches!(record.event, Event::FaultStarted { .. });

@@ -215,9 +215,9 @@ impl ExpulsionTiming {
 fn find_unreachable_time(peer: &PeerPlan, start: Time) -> Time {
     (peer.faults.iter())
         .filter_map(|fault| match fault.kind {
-            FaultKind::LinkOutage { .. } | FaultKind::ViewerPause {} => {
-                Some(fault.interval.clone())
-            }
+            FaultKind::LinkOutage { .. }
+            | FaultKind::ViewerPause {}
+            | FaultKind::CpuShortage { .. } => Some(fault.interval.clone()),
             // The old address is dead, and the history does not show when the new one is proven.
             FaultKind::NatRebinding {} => {
                 Some(fault.interval.start..fault.interval.end + RECOVERY_TIME)

@@ -114,6 +114,7 @@ impl Checker<'_> {
                 Some(self.count_readmissions(scope) as f64),
             ),
             (ActivationCount, Some(self.count_activations(scope) as f64)),
+            (SplitterLoadRatioMax, self.measure_splitter_load(scope)),
             (OffloadRatio, self.measure_offload(&scope.interval)),
             (ViewerUploadRatioMean, upload_ratio),
             (ViewerDownloadRatioMean, download_ratio),

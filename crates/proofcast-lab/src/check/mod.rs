@@ -9,6 +9,7 @@ mod durability;
 mod expulsion;
 mod failover;
 mod metrics;
+mod overload;
 #[cfg(test)]
 mod tests;
 mod timeline;
@@ -110,6 +111,7 @@ struct Checker<'a> {
     viewers: Vec<audience::ViewerHistory>,
     expulsions: expulsion::Expulsions,
     traffic: traffic::TrafficLog,
+    load: overload::LoadLog,
 }
 
 /// The viewers and the interval that a measurement covers.
@@ -120,6 +122,8 @@ struct Scope {
     /// Indices into the scenario's `link_classes`.
     link_classes: Vec<usize>,
     team: Option<usize>,
+    /// See [`Criterion::is_unaffected`].
+    is_unaffected: bool,
 }
 
 impl<'a> Checker<'a> {
@@ -135,6 +139,7 @@ impl<'a> Checker<'a> {
             server_faults,
             expulsions: expulsion::Expulsions::new(plan, records),
             traffic: traffic::TrafficLog::new(plan, records),
+            load: overload::LoadLog::new(plan, records),
         }
     }
 
@@ -147,6 +152,7 @@ impl<'a> Checker<'a> {
             viewers: Selector::All,
             link_classes: (0..scenario.link_classes.len()).collect(),
             team: None,
+            is_unaffected: false,
         }
     }
 
@@ -212,6 +218,7 @@ impl<'a> Checker<'a> {
         let classes = &self.plan.scenario.link_classes;
         let mut scope = Scope {
             viewers: criterion.viewers.clone(),
+            is_unaffected: criterion.is_unaffected,
             ..self.create_scope()
         };
         scope.interval = criterion

@@ -17,13 +17,14 @@ impl Checker<'_> {
     fn measure_second(&self, second: u32) -> TimelineEntry {
         let start = convert_to_time(second.into());
         let interval = start..start + SECOND;
-        let delivery = self.measure_spans(
-            &Scope {
+        let [delivery, unaffected_delivery] = [false, true].map(|is_unaffected| {
+            let scope = Scope {
                 interval: interval.clone(),
+                is_unaffected,
                 ..self.create_scope()
-            },
-            |_| true,
-        );
+            };
+            self.measure_spans(&scope, |_| true)
+        });
         let find_index = |time: Time| self.records.partition_point(|record| record.at < time);
         let records = &self.records[find_index(interval.start)..find_index(interval.end)];
         let count_events = |is_counted: fn(&Event) -> bool| {
@@ -46,6 +47,7 @@ impl Checker<'_> {
             attacker_count: count_online(false),
             on_time_ratio: delivery.get_on_time_ratio(),
             error_free_ratio: delivery.get_error_free_ratio(),
+            unaffected_error_free_ratio: unaffected_delivery.get_error_free_ratio(),
             latency_p50_ms: delivery.verified.find_quantile(0.5),
             latency_p99_ms: delivery.verified.find_quantile(0.99),
             stream_kbps: self.source.count_bytes(&interval) / 125,
@@ -53,6 +55,8 @@ impl Checker<'_> {
             upload_ratio: self
                 .measure_viewer_traffic(&delivery, &interval)
                 .map(|(upload, _)| upload),
+            hosts: self.load.list_entries(second as usize),
+            admission_count: count_events(|event| matches!(event, Event::Admitted { .. })),
             expulsion_count: count_events(|event| matches!(event, Event::Expelled { .. })),
             demotion_count: count_events(|event| matches!(event, Event::Demoted { .. })),
         }

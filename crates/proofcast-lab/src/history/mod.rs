@@ -4,6 +4,7 @@
 mod viewer;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use proofcast_proto::{BlockId, ChunkNumber, Epoch, Manifest, PeerId, Time};
@@ -125,6 +126,10 @@ pub enum Event {
     BanDated(Box<(BanKey, u64)>),
     /// The bans that the store has with a valid proof at the end of the run, each with its time.
     ProvenBansListed(Vec<(BanKey, u64)>),
+    /// The load on a simulated host in the second that starts at the record's time.
+    HostLoad(Box<HostLoad>),
+    /// Every simulated host has these capacities from now on.
+    HostsLimited(Box<HostCapacity>),
 }
 
 /// Milliseconds from the source's output of a chunk, rounded up.
@@ -142,6 +147,33 @@ pub struct Traffic {
     pub received_bytes: u64,
     /// Sent by the HTTP cache to this peer, or by this host to the cache.
     pub cache_bytes: u64,
+}
+
+/// What a host was offered in one second, whether or not it served it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HostLoad {
+    /// In both directions, without those on a private network.
+    pub packet_count: u64,
+    pub received_bytes: u64,
+    /// From honest viewers.
+    pub viewer_datagram_count: u64,
+    /// From honest viewers, by peer index.
+    pub viewer_segment_counts: BTreeMap<usize, u64>,
+    /// By the packet queue, the downlink and the socket.
+    pub dropped_count: u64,
+    /// In the packet queue or the downlink.
+    pub max_queue_delay: Duration,
+    /// The age of the oldest write of the source that the process had not read.
+    pub max_feed_delay: Duration,
+    pub cpu_seconds: f64,
+}
+
+/// `None` is no limit.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HostCapacity {
+    pub packets_per_s: Option<f64>,
+    pub downlink_kbps: Option<f64>,
+    pub cpu_cores: Option<f64>,
 }
 
 impl Event {

@@ -131,6 +131,11 @@ impl LinkHalf {
         None
     }
 
+    /// Changes the rate for the packets that are not queued yet.
+    pub fn set_rate(&mut self, rate_kbps: f64) {
+        self.micros_per_byte = 8000.0 / rate_kbps;
+    }
+
     /// Applies `udp_throttle` to a datagram with a payload of `size` bytes, and returns whether it passes.
     pub fn admit_datagram(&mut self, now: Time, size: usize) -> bool {
         let size = (size + super::UDP_HEADER_SIZE) as f64;

@@ -8,6 +8,7 @@
 
 mod half;
 mod nat;
+mod packet_queue;
 pub mod tcp;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ use proofcast_proto::Time;
 
 pub use half::{DropCounts, LinkHalf};
 pub use nat::Nat;
+pub use packet_queue::PacketQueue;
 
 use crate::plan::{Node, Plan};
 use crate::random::create_generator;
@@ -28,9 +30,8 @@ pub const UDP_HEADER_SIZE: usize = 28;
 /// IPv4 and TCP with timestamps.
 pub const TCP_HEADER_SIZE: usize = 52;
 
-/// The scenario caps only a host's uplink, so its downlink is a data-centre port.
+/// Without `host_limits`, a host's downlink is a data-centre port.
 const HOST_DOWNLINK_KBPS: f64 = 10_000_000.0;
-const HOST_QUEUE_MS: f64 = 100.0;
 
 pub struct Link {
     pub uplink: LinkHalf,
@@ -91,12 +92,13 @@ fn create_host_class(deployment: &Deployment) -> LinkClass {
         loss_ratio: 0.0,
         burst_loss_interval_s: 0.0,
         burst_loss_duration_ms: 0.0,
-        queue_ms: HOST_QUEUE_MS,
+        queue_ms: deployment.host_limits.clone().unwrap_or_default().queue_ms,
         mtu_bytes: 1500,
         drops_fragments: false,
         nat: NatKind::None,
         peers_per_address: 1,
         cpu_limit_cores: None,
+        cpu_budget_cores: None,
         max_peer_count: None,
     }
 }

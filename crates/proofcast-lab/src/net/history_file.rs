@@ -157,6 +157,7 @@ impl MergedHistory {
         let mut report = check_history(plan, &source, self.records, Mode::Net);
         self.unsupported
             .into_iter()
+            .chain(plan.scenario.list_simulator_fields())
             .for_each(|field| report.mark_unsupported(field));
         if plan.scenario.authentication.scheme != Scheme::Manifest {
             report.mark_unsupported("authentication.scheme");

@@ -69,6 +69,8 @@ pub struct PeerPlan {
     /// In time order, and never empty.
     pub sessions: Vec<Session>,
     pub faults: Vec<PeerFault>,
+    /// Whether `viewers` and `fraction` of some fault selected this peer.
+    pub is_fault_target: bool,
 }
 
 /// One run of a viewer process.
@@ -270,6 +272,11 @@ impl Plan {
             affected.retain(|node| !others.contains(node));
         } else if others.iter().any(|node| !affected.contains(node)) {
             others.retain(|node| !affected.contains(node));
+        }
+        for node in &affected {
+            if let Node::Peer(index) = node {
+                self.peers[*index].is_fault_target = true;
+            }
         }
         for (side, other_side) in [(&affected, &others), (&others, &affected)] {
             let peer_fault = PeerFault {

@@ -240,6 +240,7 @@ impl Builder<'_> {
             attacker_group: None,
             sessions: Vec::new(),
             faults: Vec::new(),
+            is_fault_target: false,
         });
         self.start_session(index, joined_at);
         index

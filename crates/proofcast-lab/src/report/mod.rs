@@ -2,6 +2,7 @@
 
 mod progress;
 mod summary;
+mod timeline_table;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -10,6 +11,7 @@ use std::path::{Path, PathBuf};
 use serde::Serialize;
 
 pub use progress::Progress;
+pub use timeline_table::TimelineTable;
 
 use crate::attack::PeerProfile;
 use crate::scenario::{Criterion, Metric};
@@ -137,6 +139,8 @@ pub struct TimelineEntry {
     pub attacker_count: usize,
     pub on_time_ratio: Option<f64>,
     pub error_free_ratio: Option<f64>,
+    /// Of the viewers that a criterion with `is_unaffected` covers.
+    pub unaffected_error_free_ratio: Option<f64>,
     pub latency_p50_ms: Option<f64>,
     pub latency_p99_ms: Option<f64>,
     pub stream_kbps: u64,
@@ -144,6 +148,22 @@ pub struct TimelineEntry {
     pub upload_ratio: Option<f64>,
     pub expulsion_count: usize,
     pub demotion_count: usize,
+    pub admission_count: usize,
+    /// By host index. Empty on real processes.
+    pub hosts: Vec<HostTimelineEntry>,
+}
+
+/// One second of [`HostLoad`](crate::history::HostLoad).
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct HostTimelineEntry {
+    pub packet_count: u64,
+    /// From honest viewers, without the TCP segments of granted joins.
+    pub viewer_packet_count: u64,
+    pub received_kbps: u64,
+    pub dropped_count: u64,
+    pub queue_delay_ms: u64,
+    pub feed_delay_ms: u64,
+    pub cpu_cores: f64,
 }
 
 impl Report {

@@ -61,6 +61,7 @@ impl Display for CriterionResult {
             (criterion.viewers != Selector::All).then(|| criterion.viewers.to_string()),
             (!criterion.exclude_classes.is_empty())
                 .then(|| format!("without {}", criterion.exclude_classes.join(" and "))),
+            (criterion.is_unaffected).then(|| "unaffected viewers".into()),
             criterion.start_s.map(|start_s| format!("from {start_s} s")),
             criterion.end_s.map(|end_s| format!("until {end_s} s")),
             worst_group.map(|(name, _)| format!("worst group {name}")),
@@ -143,7 +144,7 @@ impl Display for Diagnostics {
     }
 }
 
-fn format_number(value: f64) -> String {
+pub(super) fn format_number(value: f64) -> String {
     if value >= INFINITE {
         "inf".into()
     } else if value.fract() == 0.0 {

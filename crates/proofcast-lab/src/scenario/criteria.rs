@@ -33,6 +33,27 @@ pub struct Criterion {
     pub exclude_classes: Vec<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub group_by: Option<GroupBy>,
+    /// Leaves out the viewers that a fault or a population event acts on, and those that join later.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unaffected: bool,
+}
+
+impl Criterion {
+    /// Returns a criterion without bounds, on every viewer and the default interval.
+    pub fn new(metric: Metric) -> Self {
+        Self {
+            metric,
+            min: None,
+            max: None,
+            promise: None,
+            start_s: None,
+            end_s: None,
+            viewers: Selector::All,
+            exclude_classes: Vec::new(),
+            group_by: None,
+            is_unaffected: false,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Serialize, PartialEq, Eq)]
@@ -69,6 +90,7 @@ pub enum Metric {
     PlaybackStallMaxMs,
     ReadmissionCount,
     ActivationCount,
+    SplitterLoadRatioMax,
     OffloadRatio,
     ViewerUploadRatioMean,
     ViewerDownloadRatioMean,

@@ -137,6 +137,12 @@ pub enum FaultKind {
     },
     NatRebinding {},
     ViewerPause {},
+    /// In each `period_ms`, the viewer gets `cpu_ratio` times the CPU that it has used on average.
+    CpuShortage {
+        cpu_ratio: f64,
+        #[serde(default = "get_default::<f64, 100>")]
+        period_ms: f64,
+    },
     ClockStep {
         offset_s: f64,
     },
@@ -192,6 +198,7 @@ impl FaultKind {
                 | Self::UdpThrottle { .. }
                 | Self::NatRebinding {}
                 | Self::ViewerPause {}
+                | Self::CpuShortage { .. }
                 | Self::ClockStep { .. }
                 | Self::PacketCorruption { .. }
         )

@@ -5,6 +5,7 @@
 mod attackers;
 mod criteria;
 mod faults;
+mod host_limits;
 mod overrides;
 mod protocol;
 mod scaling;
@@ -21,6 +22,7 @@ use crate::authentication::Authentication;
 pub use attackers::*;
 pub use criteria::*;
 pub use faults::*;
+pub use host_limits::HostLimits;
 pub use protocol::Protocol;
 
 pub use crate::attack::{Behavior, BehaviorKind, Selector};
@@ -86,6 +88,25 @@ impl Scenario {
     /// Returns a document that [`Self::parse`] reads back.
     pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
         toml::to_string(self)
+    }
+
+    /// Returns the fields that are set and that only the simulator applies.
+    pub fn list_simulator_fields(&self) -> Vec<String> {
+        let mut fields = Vec::new();
+        if self.deployment.host_limits.is_some() {
+            fields.push("deployment.host_limits".into());
+        }
+        for (index, class) in self.link_classes.iter().enumerate() {
+            if class.cpu_budget_cores.is_some() {
+                fields.push(format!("link_classes[{index}].cpu_budget_cores"));
+            }
+        }
+        for (index, fault) in self.faults.iter().enumerate() {
+            if matches!(fault.kind, FaultKind::CpuShortage { .. }) {
+                fields.push(format!("faults[{index}]"));
+            }
+        }
+        fields
     }
 
     /// Returns the index of the link class called `name`.
@@ -176,6 +197,7 @@ pub struct Deployment {
     /// Adds an HTTP cache at this one-way delay.
     pub cdn_delay_ms: Option<f64>,
     pub preloaded_ban_count: usize,
+    pub host_limits: Option<HostLimits>,
 }
 
 impl Default for Deployment {
@@ -191,6 +213,7 @@ impl Default for Deployment {
             splitter_delay_ms: 5.0,
             cdn_delay_ms: None,
             preloaded_ban_count: 0,
+            host_limits: None,
         }
     }
 }
@@ -270,7 +293,10 @@ pub struct LinkClass {
     pub nat: NatKind,
     #[serde(default = "get_default::<usize, 1>")]
     pub peers_per_address: usize,
+    /// Applies only on real processes.
     pub cpu_limit_cores: Option<f64>,
+    /// Applies only in the simulator, to its modelled costs.
+    pub cpu_budget_cores: Option<f64>,
     /// The `--max-peers` of the class's viewers.
     pub max_peer_count: Option<u16>,
 }

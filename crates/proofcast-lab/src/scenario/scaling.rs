@@ -118,6 +118,7 @@ impl Scenario {
                 .iter_mut()
                 .map(|event| &mut event.at_s),
         );
+        instants.extend((self.deployment.host_limits.as_mut()).map(|limits| &mut limits.start_s));
         instants.extend(self.faults.iter_mut().map(|fault| &mut fault.at_s));
         for group in &mut self.attacker_groups {
             instants.extend([&mut group.join_at_s, &mut group.leave_at_s]);

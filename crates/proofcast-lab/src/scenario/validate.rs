@@ -15,6 +15,9 @@ pub(super) const MIN_SPLITTER_UPLINK_KBPS: f64 = 1000.0;
 const STREAM_RATE_KBPS: RangeInclusive<f64> = 0.0..=64_000.0;
 /// About a century in each direction.
 const CLOCK_OFFSET_S: RangeInclusive<f64> = -3.2e9..=3.2e9;
+const CPU_BUDGET_CORES: RangeInclusive<f64> = 1e-4..=1024.0;
+/// A multiple of a measured load.
+const LOAD_RATIO: RangeInclusive<f64> = 0.01..=1000.0;
 /// The emulated address range has room for this many peers.
 const MAX_PEER_COUNT: f64 = 1e6;
 /// Shares such as thirds cannot be written exactly.
@@ -49,6 +52,7 @@ impl Scenario {
         )?;
         self.validate_stream()?;
         self.validate_deployment()?;
+        self.validate_host_limits()?;
         self.validate_link_classes()?;
         self.validate_population()?;
         for (table, group) in enumerate_tables("attacker_groups", &self.attacker_groups) {
@@ -154,6 +158,45 @@ impl Scenario {
         ])
     }
 
+    fn validate_host_limits(&self) -> Outcome {
+        let Some(limits) = &self.deployment.host_limits else {
+            return Ok(());
+        };
+        let table = Table("deployment.host_limits.".into());
+        let capacities = [
+            ("packets_per_s", limits.packets_per_s, 1.0..=1e9),
+            ("downlink_kbps", limits.downlink_kbps, LINK_RATE_KBPS),
+            (
+                "cpu_budget_cores",
+                limits.cpu_budget_cores,
+                CPU_BUDGET_CORES,
+            ),
+        ];
+        let headrooms = [
+            ("packet_headroom", limits.packet_headroom),
+            ("downlink_headroom", limits.downlink_headroom),
+            ("cpu_headroom", limits.cpu_headroom),
+        ];
+        for ((key, capacity, range), (headroom_key, headroom)) in
+            capacities.into_iter().zip(headrooms)
+        {
+            table.check_range(key, capacity.unwrap_or(1.0), range)?;
+            table.check_range(headroom_key, headroom.unwrap_or(1.0), LOAD_RATIO)?;
+            let is_exclusive = capacity.is_none() || headroom.is_none();
+            table.require(key, is_exclusive, format!("excludes `{headroom_key}`"))?;
+        }
+        table.require(
+            "start_s",
+            !limits.has_headroom() || limits.start_s >= self.warmup_s + 1.0,
+            "must be at least 1 s after `warmup_s`, because a headroom needs a measured load",
+        )?;
+        table.check_ranges([
+            ("start_s", limits.start_s, 0.0..=self.duration_s),
+            ("queue_ms", limits.queue_ms, DELAY_MS),
+            ("socket_capacity", limits.socket_capacity as f64, 1.0..=1e7),
+        ])
+    }
+
     fn validate_link_classes(&self) -> Outcome {
         let tables = enumerate_tables("link_classes", &self.link_classes);
         for (index, (table, class)) in tables.enumerate() {
@@ -190,6 +233,11 @@ impl Scenario {
                     "cpu_limit_cores",
                     class.cpu_limit_cores.unwrap_or(1.0),
                     0.0..=1024.0,
+                ),
+                (
+                    "cpu_budget_cores",
+                    class.cpu_budget_cores.unwrap_or(1.0),
+                    CPU_BUDGET_CORES,
                 ),
             ])?;
         }
@@ -315,6 +363,13 @@ impl Scenario {
             FaultKind::CrossTraffic { uplink_utilization } => {
                 table.check_range("uplink_utilization", uplink_utilization, RATIO)
             }
+            FaultKind::CpuShortage {
+                cpu_ratio,
+                period_ms,
+            } => table.check_ranges([
+                ("cpu_ratio", cpu_ratio, LOAD_RATIO),
+                ("period_ms", period_ms, 1.0..=10_000.0),
+            ]),
             FaultKind::UdpThrottle { rate_kbps, .. } => {
                 table.check_range("rate_kbps", rate_kbps, 0.0..=1e6)
             }

@@ -10,21 +10,31 @@ use proofcast_splitter::HandshakeLimiter;
 
 use super::Context;
 use super::cache_connections::CacheConnections;
+use super::cpu::{Cpu, Work};
+use super::load_meter::LoadMeter;
 use super::network::{Datagram, Notice, Outbox, Packet, Payload};
 use super::tcp::TcpStack;
 use crate::attack::{AttackerNotice, SharedCapture};
 use crate::history::{Event, Traffic};
-use crate::link::{Link, UDP_HEADER_SIZE, get_link_class};
+use crate::link::{Link, PacketQueue, UDP_HEADER_SIZE, get_link_class};
 use crate::plan::Node;
 use crate::scenario::Direction;
 use crate::time::{SECOND, get_next_second};
 
 const CACHE_ADDRESS: ([u8; 4], u16) = ([203, 0, 113, 1], 443);
+const ENCODER_ADDRESS: ([u8; 4], u16) = ([203, 0, 113, 2], 5000);
 
 pub(super) struct Endpoint<'a> {
     context: &'a Context<'a>,
     pub node: Node,
     pub link: Link,
+    /// A host's limit on the packets of both directions together.
+    pub packet_queue: Option<PacketQueue>,
+    /// Whether the packets between this host and others bypass `packet_queue`.
+    pub has_private_network: bool,
+    pub cpu: Cpu,
+    /// Recorded only for a host.
+    pub load: LoadMeter,
     pub tcp: TcpStack,
     /// Set while a splitter listens.
     pub handshake_limiter: Option<HandshakeLimiter>,
@@ -50,6 +60,10 @@ impl<'a> Endpoint<'a> {
             context,
             node,
             link: Link::new(context.plan, node),
+            packet_queue: None,
+            has_private_network: false,
+            cpu: Cpu::new(node),
+            load: LoadMeter::default(),
             handshake_limiter: None,
             tcp: TcpStack::new(node, get_link_class(context.plan, node).mtu_bytes),
             cache: CacheConnections::new(get_link_class(context.plan, node).mtu_bytes),
@@ -94,6 +108,7 @@ impl<'a> Endpoint<'a> {
             self.flush_traffic(outbox);
             self.traffic_until = get_next_second(now);
         }
+        self.cpu.advance_time(now);
         loop {
             let Some(mut packet) = self
                 .incoming
@@ -117,8 +132,20 @@ impl<'a> Endpoint<'a> {
         self.cache.run_step(now, &self.context.cache);
     }
 
+    /// Returns `None` also while the CPU's quota is used.
     pub fn poll_datagram(&mut self) -> Option<Box<Datagram>> {
-        self.socket.pop_front()
+        let has_quota = self.cpu.get_throttle_end().is_none();
+        (self.socket.pop_front_if(|_| has_quota)).inspect(|_| self.cpu.charge_work(Work::Input))
+    }
+
+    /// Returns when a datagram of the feed has crossed the link, or `None` if it is dropped.
+    pub fn receive_feed_datagram(&mut self, now: Time, size: usize) -> Option<Time> {
+        if !self.is_powered {
+            return Some(now);
+        }
+        let at = self.queue_inbound_packet(now, None, ENCODER_ADDRESS.into(), size)?;
+        self.cpu.charge_work(Work::Input);
+        Some(at)
     }
 
     pub fn has_datagrams(&self) -> bool {
@@ -158,10 +185,12 @@ impl<'a> Endpoint<'a> {
             let size = segment.get_wire_size();
             self.traffic.sent_control_bytes += size as u64;
             if !self.is_partitioned_from(now, receiver, Direction::Uplink)
-                && let Some(at) =
-                    self.link
-                        .uplink
-                        .transmit_packet(now, self.get_address(receiver), size)
+                && let Some(at) = self.queue_outbound_packet(
+                    now,
+                    Some(receiver),
+                    self.get_address(receiver),
+                    size,
+                )
             {
                 self.push_packet(
                     now,
@@ -234,9 +263,7 @@ impl<'a> Endpoint<'a> {
                 Some(now + network.get_delay(self.node))
             } else {
                 self.traffic.sent_control_bytes += size as u64;
-                self.link
-                    .uplink
-                    .transmit_packet(now, CACHE_ADDRESS.into(), size)
+                self.queue_outbound_packet(now, None, CACHE_ADDRESS.into(), size)
             };
             let Some(at) = at else { continue };
             self.sent_count += 1;
@@ -254,11 +281,9 @@ impl<'a> Endpoint<'a> {
     fn transmit_datagram(&mut self, now: Time, datagram: Box<Datagram>, outbox: &mut Outbox) {
         let size = datagram.bytes.len() + UDP_HEADER_SIZE;
         self.traffic.sent_datagram_bytes += self.link.uplink.get_wire_size(size) as u64;
-        if let Some(at) = self
-            .link
-            .uplink
-            .transmit_packet(now, datagram.destination, size)
-            && let Some(receiver) = self.context.plan.find_node(datagram.destination)
+        let receiver = self.context.plan.find_node(datagram.destination);
+        if let Some(at) = self.queue_outbound_packet(now, receiver, datagram.destination, size)
+            && let Some(receiver) = receiver
         {
             self.push_packet(now, at, receiver, Payload::Datagram(datagram), outbox);
         }
@@ -304,13 +329,54 @@ impl<'a> Endpoint<'a> {
         {
             return None;
         }
-        let entered_at = packet.at - self.context.network.get_delay(self.node);
-        let at = self
-            .link
-            .downlink
-            .transmit_packet(entered_at, source, size)?;
+        if matches!(self.node, Node::Host(_)) {
+            self.load.count_viewer_packet(self.context.plan, packet);
+        }
+        let at = self.queue_inbound_packet(packet.at, Some(packet.sender), source, size)?;
         self.traffic.received_bytes += self.link.downlink.get_wire_size(size) as u64;
         Some(at)
+    }
+
+    /// Returns when a packet leaves the packet queue and the uplink, or `None` if it is lost.
+    fn queue_outbound_packet(
+        &mut self,
+        now: Time,
+        receiver: Option<Node>,
+        destination: SocketAddr,
+        size: usize,
+    ) -> Option<Time> {
+        self.cpu.charge_work(Work::Output);
+        let at = self.cross_packet_queue(now, receiver)?;
+        self.link.uplink.transmit_packet(at, destination, size)
+    }
+
+    /// Returns when a packet leaves the packet queue and the downlink, or `None` if it is lost.
+    fn queue_inbound_packet(
+        &mut self,
+        now: Time,
+        sender: Option<Node>,
+        source: SocketAddr,
+        size: usize,
+    ) -> Option<Time> {
+        self.load.second.received_bytes += size as u64;
+        let queued_at = self.cross_packet_queue(now, sender)?;
+        let entered_at = queued_at - self.context.network.get_delay(self.node);
+        let at = self.link.downlink.transmit_packet(entered_at, source, size);
+        self.load.record_wait(at.map(|at| at - now));
+        at
+    }
+
+    fn cross_packet_queue(&mut self, now: Time, remote: Option<Node>) -> Option<Time> {
+        if self.has_private_network && matches!(remote, Some(Node::Host(_))) {
+            return Some(now);
+        }
+        self.load.second.packet_count += 1;
+        let Some(queue) = &mut self.packet_queue else {
+            return Some(now);
+        };
+        let at = queue.transmit_packet(now);
+        self.load.record_wait(at.map(|at| at - now));
+        at
     }
 
     fn deliver_packet(&mut self, packet: Packet) {
@@ -322,12 +388,15 @@ impl<'a> Endpoint<'a> {
                     .nat
                     .accepts_inbound(packet.at, datagram.source, datagram.destination)
                     && (self.link.downlink).admit_datagram(packet.at, datagram.bytes.len())
-                    && self.socket.len() < self.socket_capacity
                 {
-                    self.socket.push_back(datagram);
+                    match self.socket.len() < self.socket_capacity {
+                        true => self.socket.push_back(datagram),
+                        false => self.load.record_wait(None),
+                    }
                 }
             }
             Payload::Segment(segment) => {
+                self.cpu.charge_work(Work::Input);
                 let key = self.tcp.find_new_connection(&segment);
                 self.tcp.handle_segment(packet.at, packet.sender, *segment);
                 let address = self.get_address(packet.sender).ip();
@@ -337,7 +406,12 @@ impl<'a> Endpoint<'a> {
                     self.tcp.reject_connection(key);
                 }
             }
-            Payload::CacheSegment(segment) => self.cache.handle_segment(packet.at, *segment),
+            Payload::CacheSegment(segment) => {
+                if segment.is_from_cache {
+                    self.cpu.charge_work(Work::Input);
+                }
+                self.cache.handle_segment(packet.at, *segment)
+            }
             Payload::Notice(notice) => self.notices.push(*notice),
         }
     }
@@ -347,6 +421,10 @@ impl<'a> Endpoint<'a> {
     }
 
     fn flush_traffic(&mut self, outbox: &mut Outbox) {
+        if matches!(self.node, Node::Host(_)) && self.traffic_until > Time::MIN {
+            let event = self.load.take_event(&self.cpu);
+            outbox.push_record(self.traffic_until - SECOND, self.node, event);
+        }
         if self.traffic != Traffic::default() {
             outbox.push_record(
                 self.traffic_until - SECOND,

@@ -7,6 +7,7 @@ use proofcast_splitter::{Command, FeedEvent, SplitterEvent, StoreEvent};
 use proofcast_store::MemoryStore;
 
 use super::endpoint::Endpoint;
+use super::feed_link::FeedLink;
 use super::network::{Notice, Outbox};
 use super::splitter_process::SplitterProcess;
 use super::store_client::{Spool, deliver_output, list_new_bans};
@@ -15,9 +16,6 @@ use crate::history::Event;
 use crate::plan::Node;
 use crate::scenario::{FaultKind, Trigger};
 use crate::time::convert_to_seconds;
-
-/// The datagrams that fit the production driver's 32 MiB socket buffer.
-const SOCKET_CAPACITY: usize = 29_000;
 
 /// The wall clock at the start of the stream: an instant in 2027.
 pub(super) const START_UNIX_SECONDS: f64 = 1.8e9;
@@ -33,13 +31,17 @@ pub(super) struct Host<'a> {
     start_at: Time,
     paused_until: Time,
     feed_lost_until: Time,
+    /// `None` if the feed bypasses the link.
+    feed_link: Option<FeedLink>,
     next_write_index: usize,
     wall_clock_offset_s: f64,
 }
 
 impl<'a> Host<'a> {
     pub fn new(context: &'a Context<'a>, index: usize) -> Self {
-        let mut endpoint = Endpoint::new(context, Node::Host(index), SOCKET_CAPACITY);
+        let limits = (context.plan.scenario.deployment.host_limits.clone()).unwrap_or_default();
+        let mut endpoint = Endpoint::new(context, Node::Host(index), limits.socket_capacity);
+        endpoint.has_private_network = limits.has_private_network;
         endpoint.is_powered = true;
 
         Self {
@@ -51,24 +53,19 @@ impl<'a> Host<'a> {
             start_at: START_AT + context.plan.hosts[index].get_start_delay(),
             paused_until: Time::MIN,
             feed_lost_until: Time::MIN,
+            feed_link: (limits.has_feed_on_link).then(|| FeedLink::new(context, index)),
             next_write_index: 0,
             wall_clock_offset_s: 0.0,
         }
     }
 
     pub fn poll_timeout(&self) -> Time {
-        let write_at = self
-            .context
-            .source
-            .writes()
-            .get(self.next_write_index)
-            .map_or(Time::MAX, |write| {
-                self.context.plan.get_feed_arrival(write.at, self.index)
-            });
+        let write_at = self.get_write_arrival();
         let process_at = self.process.as_ref().map_or(self.start_at, |process| {
             process.poll_timeout().min(write_at).max(self.paused_until)
         });
-        let deadline = process_at.min(self.endpoint.poll_arrival());
+        let feed_at = (self.feed_link.as_ref()).map_or(Time::MAX, FeedLink::poll_timeout);
+        let deadline = process_at.min(feed_at).min(self.endpoint.poll_arrival());
         self.endpoint
             .poll_timeout()
             .map_or(deadline, |at| at.min(deadline))
@@ -84,36 +81,29 @@ impl<'a> Host<'a> {
         outbox: &mut Outbox,
     ) -> Vec<Trigger> {
         self.endpoint.receive_packets(now, outbox);
+        if let Some(feed_link) = &mut self.feed_link {
+            feed_link.handle_timeout(now, &mut self.endpoint);
+        }
         if self.process.is_none() && now >= self.start_at {
             self.start_process(now);
+        }
+        if let Some(throttle_end) = self.endpoint.cpu.get_throttle_end() {
+            self.paused_until = self.paused_until.max(throttle_end);
+        }
+        let unread_write = self.context.source.writes().get(self.next_write_index);
+        if let Some(write) = unread_write.filter(|_| self.process.is_some()) {
+            let load = &mut self.endpoint.load.second;
+            load.max_feed_delay = load.max_feed_delay.max(now - write.at);
+        }
+        if now >= self.paused_until {
+            self.read_feed(now);
         }
         let notices = std::mem::take(&mut self.endpoint.notices);
         let mut triggers = Vec::new();
         let Some(process) = self.process.as_mut().filter(|_| now >= self.paused_until) else {
             return triggers;
         };
-        let (local_now, source) = (process.clock.to_local(now), self.context.source);
-        let plan = self.context.plan;
-        while let Some(write) = source
-            .writes()
-            .get(self.next_write_index)
-            .filter(|write| plan.get_feed_arrival(write.at, self.index) <= now)
-        {
-            self.next_write_index += 1;
-            if write.at >= self.feed_lost_until
-                && !plan.is_write_lost(write.at, self.next_write_index, self.index)
-            {
-                process.splitter.call(|splitter| {
-                    splitter.handle_feed(
-                        local_now,
-                        FeedEvent::Media {
-                            packets: source.create_bytes(write.packets.clone()).into(),
-                            is_start_point: write.is_start_point,
-                        },
-                    )
-                });
-            }
-        }
+        let (local_now, plan) = (process.clock.to_local(now), self.context.plan);
         process.store.is_disk_full = plan.is_disk_full(now, self.index);
         let peer_ids = process.store.poll_synced_peers(now, sync_latency);
         if !peer_ids.is_empty() {
@@ -239,6 +229,39 @@ impl<'a> Host<'a> {
         }
         self.endpoint.tcp.reset_connections();
         self.endpoint.send_segments(now, outbox);
+    }
+
+    /// Returns when the next write of the source has reached this host.
+    fn get_write_arrival(&self) -> Time {
+        let write = self.context.source.writes().get(self.next_write_index);
+        write.map_or(Time::MAX, |write| match &self.feed_link {
+            Some(feed_link) => feed_link.get_arrival(self.next_write_index),
+            None => self.context.plan.get_feed_arrival(write.at, self.index),
+        })
+    }
+
+    fn read_feed(&mut self, now: Time) {
+        let (plan, source) = (self.context.plan, self.context.source);
+        while self.get_write_arrival() <= now
+            && let Some(process) = &mut self.process
+        {
+            let write = &source.writes()[self.next_write_index];
+            self.next_write_index += 1;
+            if write.at >= self.feed_lost_until
+                && !plan.is_write_lost(write.at, self.next_write_index, self.index)
+            {
+                let local_now = process.clock.to_local(now);
+                process.splitter.call(|splitter| {
+                    splitter.handle_feed(
+                        local_now,
+                        FeedEvent::Media {
+                            packets: source.create_bytes(write.packets.clone()).into(),
+                            is_start_point: write.is_start_point,
+                        },
+                    )
+                });
+            }
+        }
     }
 
     fn start_process(&mut self, now: Time) {

@@ -2,13 +2,19 @@
 
 mod cache;
 mod cache_connections;
+mod cpu;
 mod endpoint;
 #[cfg(test)]
 mod fault_tests;
+mod feed_link;
 mod heap;
 mod host;
+mod host_capacity;
 mod interner;
+mod load_meter;
 mod network;
+#[cfg(test)]
+mod overload_tests;
 mod peer;
 mod protocol;
 #[cfg(test)]

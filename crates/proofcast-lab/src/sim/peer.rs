@@ -1,19 +1,27 @@
 //! One viewer's machine: it starts, pauses and stops the viewer process as the plan says.
 
+use std::time::Duration;
+
 use proofcast_proto::wire::Refusal;
 use proofcast_proto::{PeerId, Time};
 use proofcast_viewer::{ViewerEvent, ViewerState};
+use rand::Rng;
 
+use super::cpu::DEFAULT_PERIOD;
 use super::endpoint::Endpoint;
 use super::network::{Notice, Outbox, Packet};
 use super::viewer_process::ViewerProcess;
 use super::{Context, catch_exit};
 use crate::history::{Event, Record};
 use crate::plan::{Exit, Lifecycle, Node, PeerFault, Transition};
+use crate::random::create_generator;
 use crate::scenario::{FaultKind, Trigger};
 
 /// The datagrams that fit the production driver's 1 MiB socket buffer.
 const SOCKET_CAPACITY: usize = 900;
+
+/// The wakeups of an idle viewer cost this much.
+const MIN_MEAN_CORES: f64 = 0.001;
 
 pub(super) struct Peer<'a> {
     context: &'a Context<'a>,
@@ -26,6 +34,8 @@ pub(super) struct Peer<'a> {
     stopped_attacker: Option<ViewerProcess<'a>>,
     events: Vec<ViewerEvent>,
     pub records: Vec<Record>,
+    /// The `cpu_ratio` and `period_ms` that the CPU's budget follows, or `None` before the first step.
+    applied_shortage: Option<Option<(f64, f64)>>,
     /// The time of the last step.
     now: Time,
 }
@@ -42,6 +52,7 @@ impl<'a> Peer<'a> {
             stopped_attacker: None,
             events: Vec::new(),
             records: Vec::new(),
+            applied_shortage: None,
             now: Time::MIN,
         }
     }
@@ -68,7 +79,8 @@ impl<'a> Peer<'a> {
 
     pub fn poll_timeout(&self) -> Time {
         let process_at = match &self.process {
-            Some(process) if !self.is_paused() => process.poll_timeout(&self.endpoint),
+            Some(process) if !self.is_paused() => (self.endpoint.cpu.get_throttle_end())
+                .unwrap_or_else(|| process.poll_timeout(&self.endpoint)),
             _ => self.endpoint.poll_arrival(),
         };
         let fault_times = self
@@ -113,7 +125,9 @@ impl<'a> Peer<'a> {
                 Transition::Stop(exit) => self.stop_process(exit, outbox),
             }
         }
+        self.update_cpu_budget();
         if !self.is_paused()
+            && self.endpoint.cpu.get_throttle_end().is_none()
             && let Some(process) = &mut self.process
         {
             process.run_step(now, &mut self.endpoint, &mut self.events, outbox);
@@ -122,6 +136,33 @@ impl<'a> Peer<'a> {
             }
         }
         self.endpoint.send_segments(now, outbox);
+    }
+
+    /// Applies the budget of the link class, or of the `cpu_shortage` that holds now.
+    fn update_cpu_budget(&mut self) {
+        let shortage = self.faults.iter().find_map(|fault| match fault.kind {
+            FaultKind::CpuShortage {
+                cpu_ratio,
+                period_ms,
+            } if fault.interval.contains(&self.now) => Some((cpu_ratio, period_ms)),
+            _ => None,
+        });
+        if self.applied_shortage.replace(shortage) == Some(shortage) {
+            return;
+        }
+        let (plan, cpu) = (self.context.plan, &mut self.endpoint.cpu);
+        let peer = &plan.peers[self.index];
+        let Some((cpu_ratio, period_ms)) = shortage else {
+            let cores = plan.scenario.link_classes[peer.link_class].cpu_budget_cores;
+            return cpu.set_budget(self.now, cores, DEFAULT_PERIOD);
+        };
+        let online_s = (self.now - peer.sessions[0].interval.start).as_secs_f64();
+        let mean_cores = (cpu.get_total_seconds() / online_s).max(MIN_MEAN_CORES);
+        let period = Duration::from_secs_f64(period_ms / 1e3);
+        cpu.set_budget(self.now, Some(cpu_ratio * mean_cores), period);
+        // The periods of different machines are not aligned.
+        let mut random = create_generator(plan.scenario.seed, "period phase", self.index as u64);
+        cpu.shorten_period(period.mul_f64(random.random()));
     }
 
     fn is_paused(&self) -> bool {

@@ -11,6 +11,7 @@ use proofcast_splitter::Command;
 use proofcast_store::{Fault as StoreFault, MemoryBackup, MemoryStore, Store};
 
 use super::host::Host;
+use super::host_capacity::HostLimiter;
 use super::network::{Outbox, Packet};
 use super::store_client::list_new_bans;
 use super::{Context, START_AT, catch_exit};
@@ -22,6 +23,7 @@ use crate::time::convert_to_time;
 pub(super) struct Servers<'a> {
     plan: &'a Plan,
     hosts: Vec<Host<'a>>,
+    limiter: HostLimiter<'a>,
     store: MemoryStore,
     /// What a partitioned host sees in place of the store.
     unreachable_store: MemoryStore,
@@ -68,6 +70,7 @@ impl<'a> Servers<'a> {
             hosts: (0..plan.hosts.len())
                 .map(|index| Host::new(context, index))
                 .collect(),
+            limiter: HostLimiter::new(plan),
             store,
             unreachable_store,
             sync_latency: Duration::ZERO,
@@ -84,10 +87,14 @@ impl<'a> Servers<'a> {
         loop {
             let timeouts = self.hosts.iter().map(Host::poll_timeout).zip(0..);
             let (now, host_index) = timeouts.min().expect("a plan has a host");
-            if let Some((at, action, fault_index)) =
-                self.schedule.pop_if(|(at, ..)| *at <= now && *at < end)
+            let limit_at = self.limiter.poll_timeout();
+            if let Some((at, action, fault_index)) = self
+                .schedule
+                .pop_if(|(at, ..)| *at <= now.min(limit_at) && *at < end)
             {
                 self.apply_action(at, action, fault_index, outbox);
+            } else if limit_at <= now && limit_at < end {
+                self.limiter.handle_timeout(&mut self.hosts, outbox);
             } else if now >= end {
                 return;
             } else if let Err(exit) = catch_exit(|| self.run_host(now, host_index, outbox)) {

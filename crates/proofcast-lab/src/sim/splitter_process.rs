@@ -8,6 +8,7 @@ use proofcast_proto::{ConnectionId, Epoch, PeerId, Time};
 use proofcast_splitter::{Command, ConnectionEvent, Splitter, SplitterEvent, StoreEvent};
 
 use super::cache::Cache;
+use super::cpu::Work;
 use super::endpoint::Endpoint;
 use super::heap::Metered;
 use super::network::{Notice, Outbox};
@@ -227,7 +228,7 @@ impl<'a> SplitterProcess<'a> {
         local_now: Time,
         key: ConnectionKey,
         event: TcpEvent,
-        endpoint: &Endpoint,
+        endpoint: &mut Endpoint,
     ) {
         match (event, self.connection_ids.get(&key).copied()) {
             (TcpEvent::Opened(Some(peer_id)), _) => {
@@ -240,6 +241,8 @@ impl<'a> SplitterProcess<'a> {
                 let address = endpoint.get_address(key.client);
                 let queue_delay = self.joins_served_at - local_now;
                 self.joins_served_at = local_now + queue_delay + JOIN_SERVICE_TIME;
+                let queue_delay = queue_delay.max(endpoint.cpu.get_join_delay());
+                endpoint.cpu.charge_work(Work::Handshake);
                 self.splitter.call(|splitter| {
                     splitter.handle_connection(
                         local_now,
@@ -283,6 +286,7 @@ impl<'a> SplitterProcess<'a> {
             Event::RoleChanged { is_active, epoch } => {
                 self.active_epoch = is_active.then_some(epoch)
             }
+            Event::Admitted { .. } => endpoint.cpu.charge_work(Work::Admission),
             Event::Banned { peer_id, ref proof } if self.banned_peers.insert(peer_id) => {
                 endpoint.share_capture(now, &SharedCapture::Proof(proof.clone()), outbox)
             }

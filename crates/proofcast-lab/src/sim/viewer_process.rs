@@ -8,6 +8,7 @@ use proofcast_proto::wire::{Join, ViewerMessage, encode_message};
 use proofcast_proto::{ConnectionId, PeerId, Time};
 use proofcast_viewer::{ControlEvent, ViewerEvent, ViewerStatus};
 
+use super::cpu::Work;
 use super::endpoint::Endpoint;
 use super::heap::Metered;
 use super::host::START_UNIX_SECONDS;
@@ -139,6 +140,7 @@ impl<'a> ViewerProcess<'a> {
             return;
         }
         self.read_datagrams(now, endpoint, outbox);
+        endpoint.cpu.charge_work(Work::Wakeup);
         while let Some((request, body)) = endpoint.cache.poll_response() {
             let unix_time_s = (START_UNIX_SECONDS + convert_to_seconds(now)) as u64;
             let unix_time_s = self.plan.read_peer_clock(now, self.peer_index, unix_time_s);

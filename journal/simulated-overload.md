@@ -1,0 +1,35 @@
+# Making the simulator see overload
+
+## Problem
+
+With 10,080 real viewers, one group collapsed and stayed collapsed, and every simulated scenario passed. A simulated host had a
+10 Gb/s downlink, no limit in packets, a queue of 100 ms, a feed that bypassed its link, and free CPU. So no amount of traffic
+*toward* a splitter could delay anything, and a loop in which failed delivery causes requests that cause failed delivery could not close.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where does the steady load come from? | The run measures it between `warmup_s` and `start_s`, and then applies a headroom. | A constant goes stale as soon as the product sends less, and then eases the test. A calibration run doubles the cost, and makes a printed scenario depend on the build. |
+| The load of two groups | The sum, because a survivor must carry both. | The survivor's own load: then "who fits" needs a model of the product. |
+| CPU | A fixed cost for each input and output, and a quota for each period | Measured CPU time is not deterministic. |
+| A join's CPU | Its own queue, which takes at least half of the quota, like the real connection threads. The splitter sees it as `queue_delay`. | In the event loop: at 0.015 cores one join would stop the splitter for 100 ms, which is an artifact of the small scale. |
+| The feed on the link | Each dropped datagram is sent again after 200 ms, and writes are read in order. | Losing it: the feeds of the large run were delayed by up to 30 s and lost nothing. |
+| The bound on viewers' traffic | Packets per online viewer, over 2 s, counted where they reach the host's link | The total rate makes every wave of joins a violation. Leaving out a newcomer's datagrams would hide its requests for a backlog. |
+
+The costs are fitted to profiles of commit 8d62bb2, and are good to perhaps a factor of 1.5:
+
+| Process | Measured | Model |
+|---|---|---|
+| Bounded viewer: 154 wakeups and 657 packets each way a second | 0.024 cores, 19% of it in the runtime | 154 × 30 + 657 × (17 + 9) us = 0.022 |
+| Mesh viewer: about 96 wakeups and 352 packets | 0.011 | 0.012 |
+| Splitter, one mesh team: 3,470 datagrams in, about 1,200 out | 0.024 | 3,470 × 5 + 1,200 × 6 us = 0.025 |
+| A join | 1.0 to 2.3 ms, 0.44 of it public-key work | 0.44 + 1.06 ms |
+
+The model cannot reward a product that handles a late packet more cheaply. It rewards fewer packets and wakeups.
+
+## A wrong guess
+
+At first the forger forged from the warmup on, as part of the steady load. Then 3 of 24 schedules failed *without* their trigger. In two
+that were traced, one expulsion filled a queue of 100 ms on a host with 1.5 and 1.7 times its load, and the team did not recover. So an expulsion is itself a trigger.
+The forger now starts with the trigger, and the control leaves out both. That also lowers the measured load, and so the capacity.
