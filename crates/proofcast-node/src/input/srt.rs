@@ -11,7 +11,7 @@ use proofcast_media::DatagramFramer;
 use super::allow_list::AllowList;
 use super::libsrt::{Libsrt, SocketOption, SrtSocket};
 use super::sink::{POLL_INTERVAL, PacketSink};
-use super::srt_listener::SrtListener;
+use super::srt_listener::{SrtListener, SrtListenerSet};
 use super::{InputError, Source, resolve_input_address};
 use crate::host_port::HostPort;
 use crate::text_file::read_text_file;
@@ -88,9 +88,11 @@ pub(super) fn open_source(options: SrtOptions) -> Result<Source, InputError> {
     if !is_protected && !address.ip().is_loopback() {
         return Err(InputError::UnprotectedListener(address));
     }
-    let mut listener = endpoint
-        .create_socket()
-        .and_then(|socket| SrtListener::bind(socket, address, endpoint.options.clone()))
+    let template = endpoint.clone();
+    let bind_listener = move |address| {
+        SrtListener::bind(template.create_socket()?, address, template.options.clone())
+    };
+    let mut listener = SrtListenerSet::bind(address, bind_listener)
         .map_err(|cause| InputError::Bind { address, cause })?;
     Ok(Box::new(move |sink| {
         serve_callers(&endpoint, &mut listener, sink);
@@ -125,7 +127,7 @@ fn call_encoder(endpoint: &Endpoint, sink: &mut PacketSink) {
 
 /// Forwards one caller at a time. A second caller replaces the first if that falls silent, and
 /// is disconnected once the first delivers data that it sent after the second connected.
-fn serve_callers(endpoint: &Endpoint, listener: &mut SrtListener, sink: &mut PacketSink) {
+fn serve_callers(endpoint: &Endpoint, listener: &mut SrtListenerSet, sink: &mut PacketSink) {
     let mut current: Option<Connection> = None;
     let mut waiting: Option<Connection> = None;
     while !sink.is_closed() {
@@ -166,6 +168,7 @@ fn serve_callers(endpoint: &Endpoint, listener: &mut SrtListener, sink: &mut Pac
     }
 }
 
+#[derive(Clone)]
 struct Endpoint {
     library: &'static Libsrt,
     options: SrtOptions,

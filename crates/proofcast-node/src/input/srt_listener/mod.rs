@@ -1,5 +1,7 @@
 //! Decides which SRT callers may connect, and logs each one that may not.
 
+mod set;
+
 use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
@@ -7,6 +9,7 @@ use std::sync::mpsc::{self, Receiver};
 
 use subtle::ConstantTimeEq;
 
+pub(super) use self::set::SrtListenerSet;
 use super::libsrt::{SocketId, SocketOption, SrtSocket};
 use super::sink::PacketSink;
 use super::srt::SrtOptions;
