@@ -101,14 +101,12 @@ async fn run_splitter(
     connection_runtime: &Handle,
     shard_runtimes: &[Handle],
 ) -> anyhow::Result<()> {
-    let shutdown = listen_for_shutdown()?;
-    let mut options = config
-        .create_options(
-            &SystemNetwork,
-            arguments.listen,
-            arguments.advertise.as_deref(),
-        )
-        .await?;
+    let mut shutdown = std::pin::pin!(listen_for_shutdown()?);
+    let advertised_address = arguments.advertise.as_deref();
+    let mut options = tokio::select! {
+        options = config.create_options(&SystemNetwork, arguments.listen, advertised_address) => options?,
+        () = &mut shutdown => return Ok(()),
+    };
     options.connection_runtime = connection_runtime.clone();
     options.shard_runtimes = shard_runtimes.to_vec();
     let admin = connection_runtime

@@ -133,11 +133,9 @@ impl ConfigFile {
         advertised_address: Option<&str>,
     ) -> Result<SplitterOptions, ConfigFileError> {
         let convert_error = |cause: String| ConfigFileError::new_invalid(&self.path, cause);
-        let entries =
-            position::resolve_entries(network, &self.groups, listen_address, advertised_address)
-                .await;
-        let own_entry =
-            position::find_own_entry(network, &entries, listen_address, advertised_address)
+        let (own_entry, entries) =
+            position::wait_for_own_entry(network, &self.groups, listen_address, advertised_address)
+                .await
                 .map_err(convert_error)?;
         let group = entries
             .iter()

@@ -3,12 +3,16 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use crate::network::Network;
 use crate::network::names::resolve_names;
 
+/// The time between two lookups while this process's own name does not resolve.
+const LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
+
 /// One address of `[groups]`.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Entry {
     pub group_name: String,
     pub server_index: usize,
@@ -17,8 +21,33 @@ pub struct Entry {
     pub addresses: Vec<SocketAddr>,
 }
 
+/// Returns this process's entry and all entries. It waits until the own name resolves, because an
+/// orchestrator may publish a host's record only after the process has started.
+pub async fn wait_for_own_entry(
+    network: &impl Network,
+    groups: &BTreeMap<String, Vec<String>>,
+    listen_address: SocketAddr,
+    advertised_address: Option<&str>,
+) -> Result<(Entry, Vec<Entry>), String> {
+    let mut has_logged = false;
+    loop {
+        let entries = resolve_entries(network, groups, listen_address, advertised_address).await;
+        let own_entry = find_own_entry(network, &entries, listen_address, advertised_address)?;
+        if !own_entry.addresses.is_empty() {
+            return Ok((own_entry.clone(), entries));
+        }
+        if !std::mem::replace(&mut has_logged, true) {
+            tracing::warn!(
+                "this splitter's address {} does not resolve; waiting until it does",
+                own_entry.host_port
+            );
+        }
+        tokio::time::sleep(LOOKUP_INTERVAL).await;
+    }
+}
+
 /// Waits only briefly for the remaining lookups once the own entry is known.
-pub async fn resolve_entries(
+async fn resolve_entries(
     network: &impl Network,
     groups: &BTreeMap<String, Vec<String>>,
     listen_address: SocketAddr,
@@ -44,32 +73,26 @@ pub async fn resolve_entries(
     let host_ports = Vec::from_iter(groups.values().flatten().cloned());
     let results = resolve_names(network, &host_ports, |results| {
         let entries = create_entries(results);
-        find_own_entry(network, &entries, listen_address, advertised_address).is_ok()
+        find_own_entry(network, &entries, listen_address, advertised_address)
+            .is_ok_and(|entry| !entry.addresses.is_empty())
     });
     create_entries(&results.await)
 }
 
-pub fn find_own_entry<'a>(
+fn find_own_entry<'a>(
     network: &impl Network,
     entries: &'a [Entry],
     listen_address: SocketAddr,
     advertised_address: Option<&str>,
 ) -> Result<&'a Entry, String> {
-    let entry = match advertised_address {
+    match advertised_address {
         Some(host_port) => (entries.iter())
             .find(|entry| entry.host_port == host_port)
             .ok_or(format!(
                 "the advertised address {host_port:?} is not in [groups]"
-            ))?,
-        None => match_listen_address(network, entries, listen_address)?,
-    };
-    if entry.addresses.is_empty() {
-        return Err(format!(
-            "this splitter's address {} does not resolve",
-            entry.host_port
-        ));
+            )),
+        None => match_listen_address(network, entries, listen_address),
     }
-    Ok(entry)
 }
 
 /// The first of these rules that matches any entry must match exactly one: the same address; the
@@ -116,6 +139,8 @@ fn match_listen_address<'a>(
 
 #[cfg(test)]
 mod tests {
+    use std::sync::{Arc, Mutex};
+
     use super::*;
     use crate::network::names::tests::ScriptedResolver;
 
@@ -158,17 +183,30 @@ mod tests {
 
     #[tokio::test]
     async fn process_with_an_unresolved_name_does_not_take_another_entry() {
-        for (other_address, listen_address, expected_error) in [
-            ("203.0.113.1:7", "0.0.0.0:7", "--advertise"),
-            ("127.0.0.1:7", "127.0.0.2:7", "--advertise"),
-            ("127.0.0.1:8", "127.0.0.1:7", "absent:7 does not resolve"),
+        let result = find_index(["127.0.0.1:8", "absent:7"], "127.0.0.1:7", None).await;
+        assert_eq!(result, Ok(1));
+        for (other_address, listen_address) in [
+            ("203.0.113.1:7", "0.0.0.0:7"),
+            ("127.0.0.1:7", "127.0.0.2:7"),
         ] {
             let result = find_index([other_address, "absent:7"], listen_address, None).await;
             assert!(
-                result.unwrap_err().contains(expected_error),
+                result.unwrap_err().contains("--advertise"),
                 "{listen_address}"
             );
         }
+    }
+
+    #[tokio::test]
+    async fn start_waits_until_the_own_name_resolves() {
+        let address: SocketAddr = "127.0.0.1:7".parse().unwrap();
+        let answers = vec![None, Some(vec![address])];
+        let network = ScriptedResolver(Arc::new(Mutex::new(answers.into_iter())));
+        let groups = [("main".to_owned(), vec!["late:7".to_owned()])].into();
+        let (own_entry, _) = wait_for_own_entry(&network, &groups, address, None)
+            .await
+            .unwrap();
+        assert_eq!(own_entry.addresses, [address]);
     }
 
     #[tokio::test]

@@ -189,7 +189,7 @@ pub(crate) mod tests {
     /// Resolves literal addresses, never answers for `hanging:7`, and answers any other name with
     /// the next of its scripted results, or an error after the last.
     #[derive(Clone, Default)]
-    pub struct ScriptedResolver(Arc<Mutex<std::vec::IntoIter<Option<Vec<SocketAddr>>>>>);
+    pub struct ScriptedResolver(pub Arc<Mutex<std::vec::IntoIter<Option<Vec<SocketAddr>>>>>);
 
     impl ScriptedResolver {
         pub fn new(answers: Vec<Option<Vec<SocketAddr>>>) -> Self {
