@@ -11,6 +11,7 @@ packages=(
   etcd-server
   faketime
   ffmpeg
+  firefox-esr
   iproute2
   nftables
   nginx-light
