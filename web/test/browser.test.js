@@ -6,6 +6,7 @@ import { after, before, describe, test } from "node:test";
 import { startAlteringProxy } from "./altering-proxy.js";
 import { Broadcast, allocateAddresses, createClip, waitUntil, waitUntilHealthy } from "./broadcast.js";
 import { getStatus, launchBrowser, openFirefoxTab, openHiddenTab, openTab } from "./tab.js";
+import { startThrottlingProxy } from "./throttling-proxy.js";
 
 // The smallest team in which viewers relay.
 const TAB_COUNT = 8;
@@ -187,6 +188,18 @@ describe("one tab", () => {
     ]) {
       await assert.rejects(openTab(browser, broadcast, options), expected);
     }
+  });
+
+  test("has no backlog on a gateway path that is narrower than the stream, and plays on from the cache", async (context) => {
+    const proxy = await startThrottlingProxy(broadcast.gateways[0].address);
+    context.after(() => proxy.close());
+    const page = await openTab(browser, broadcast, { link: broadcast.link.replace(/#gateways=[^#]+/, `#gateways=ws://127.0.0.1:${proxy.address().port}/gateway`) });
+    await waitUntil("frames are decoded", async () => (await getStatus(page)).frameCount > 30);
+    Object.assign(proxy, { rateKbps: 250, maxQueuedSize: 0 });
+    const [growth] = await measureGrowth([page], 15);
+    await page.close();
+    assert.ok(proxy.maxQueuedSize < 100_000, `${proxy.maxQueuedSize} bytes were queued`);
+    assert.ok(growth.splitter_byte_count > 100_000 && growth.cache_byte_count > 0, JSON.stringify(growth));
   });
 
   test("moves on from a gateway that reaches no splitter", async () => {

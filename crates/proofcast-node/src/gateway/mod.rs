@@ -1,6 +1,8 @@
 //! Connects browsers to splitters. A gateway holds no key, and no state beyond its open sockets.
 
+mod outbox;
 mod relay;
+mod send_window;
 mod splitter_names;
 mod table;
 
@@ -13,8 +15,8 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use ipnet::IpNet;
-use proofcast_proto::StreamLink;
 use proofcast_proto::wire::MAX_VIEWER_MESSAGE_SIZE;
+use proofcast_proto::{StreamId, StreamLink};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
@@ -32,6 +34,7 @@ use crate::tls::TlsClient;
 const READ_BUFFER_SIZE: usize = 2_048;
 
 struct Gateway {
+    stream: StreamId,
     clock: Clock,
     tls: TlsClient,
     splitter_names: SplitterNames,
@@ -60,6 +63,7 @@ impl Gateway {
     /// Adds the lookups of the names in `link` to `tasks`.
     fn new(link: &StreamLink, proxy_networks: Vec<IpNet>, tasks: &mut JoinSet<()>) -> Self {
         Self {
+            stream: link.stream,
             clock: Clock::default(),
             tls: TlsClient::for_gateway(link.stream, &generate_key()),
             splitter_names: SplitterNames::new(SystemNetwork, &link.splitters, tasks),

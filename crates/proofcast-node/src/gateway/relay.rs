@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use axum::extract::ws::{Message, WebSocket};
 use bytes::Bytes;
+use futures_util::SinkExt;
 use proofcast_proto::rate_limit::TokenBucket;
 use proofcast_proto::wire::{
     BrowserMessage, GatewayMessage, Introduction, MAX_DATAGRAM_SIZE, MAX_SPLITTER_MESSAGE_SIZE,
@@ -20,6 +21,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Gateway;
+use super::outbox::Outbox;
 use crate::connection::{Connection, InboundMessage, LINGER_TIMEOUT, MessageSender};
 use crate::network::{SystemNetwork, canonicalize_address, create_socket};
 use crate::tls::export_challenge;
@@ -27,7 +29,7 @@ use crate::tls::export_challenge;
 /// A splitter answers a member's pings and a waiting viewer's joins several times in this time.
 const SPLITTER_SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Media that has waited this long for the browser is past its deadline.
+/// The send window keeps the socket's buffer short, so a write that takes this long means that the browser has stopped reading.
 const SEND_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What a splitter accepts from a member in requests and other signals. A browser that exceeds it is disconnected.
@@ -40,7 +42,7 @@ const MAX_CONNECTION_COUNT: usize = 32;
 /// Two joins of the largest size.
 const MAX_QUEUED_SIZE: usize = 32 * 1024;
 
-/// The datagrams of a block share one WebSocket message.
+/// Bounds the datagrams that are read before the next write.
 const MAX_BATCH_COUNT: usize = 64;
 
 pub struct BrowserRelay {
@@ -60,7 +62,7 @@ pub struct BrowserRelay {
     updates: mpsc::UnboundedReceiver<(ConnectionId, Update)>,
     update_sender: mpsc::UnboundedSender<(ConnectionId, Update)>,
     splitter_heard_at: Instant,
-    outbox: Vec<GatewayMessage>,
+    outbox: Outbox,
 }
 
 struct SplitterConnection {
@@ -97,14 +99,16 @@ impl BrowserRelay {
             return Err(io::Error::other("the gateway is at capacity"));
         }
         let (update_sender, updates) = mpsc::unbounded_channel();
+        let mut outbox = Outbox::new(gateway.stream);
+        let splitters_message = GatewayMessage::Splitters(join_addresses.clone());
+        outbox.push_message(gateway.clock.now(), splitters_message);
         Ok(Self {
             gateway,
             address,
             socket,
             is_dual_stack: any_address.is_ipv6(),
-            outbox: vec![GatewayMessage::Splitters(join_addresses.clone())],
+            outbox,
             join_addresses,
-
             splitters,
             message_budget: TokenBucket::new(MESSAGES_PER_SECOND, MESSAGE_BURST),
             connections: HashMap::new(),
@@ -125,13 +129,16 @@ impl BrowserRelay {
 
     /// Sends the outbox and handles the next input. Returns `None` when the relay is to end.
     async fn exchange_messages(&mut self, browser: &mut WebSocket) -> Option<()> {
-        if !self.outbox.is_empty() {
-            let batch = Message::Binary(encode_message(&std::mem::take(&mut self.outbox)));
-            timeout(SEND_TIMEOUT, browser.send(batch))
-                .await
-                .ok()?
-                .ok()?;
-        }
+        let send = async {
+            while let Some((batch, ping)) = self.outbox.poll_transmit(self.gateway.clock.now()) {
+                browser.feed(Message::Binary(batch)).await?;
+                if let Some(payload) = ping {
+                    browser.feed(Message::Ping(payload)).await?;
+                }
+            }
+            browser.flush().await
+        };
+        timeout(SEND_TIMEOUT, send).await.ok()?.ok()?;
         tokio::select! {
             message = browser.recv() => self.handle_batch(message?.ok()?).await?,
             result = self.socket.readable() => {
@@ -150,13 +157,15 @@ impl BrowserRelay {
     }
 
     async fn handle_batch(&mut self, batch: Message) -> Option<()> {
+        let now = self.gateway.clock.now();
         let messages: Vec<BrowserMessage> = match batch {
+            Message::Pong(payload) if self.outbox.handle_pong(now, &payload) => return Some(()),
             Message::Binary(bytes) => decode_message(&bytes).ok()?,
             Message::Ping(_) | Message::Pong(_) => Vec::new(),
             Message::Text(_) | Message::Close(_) => return None,
         };
         let cost = messages.len().max(1) as f64;
-        (self.message_budget.try_take(self.gateway.clock.now(), cost)).then_some(())?;
+        (self.message_budget.try_take(now, cost)).then_some(())?;
         for message in messages {
             match message {
                 BrowserMessage::Datagram(address, bytes) => {
@@ -177,7 +186,7 @@ impl BrowserRelay {
                     self.send_control(id, FrameAuthor::Browser, message)
                 }
                 BrowserMessage::Disconnect(id) => drop(self.connections.remove(&id)),
-                BrowserMessage::Probe => self.outbox.push(GatewayMessage::ProbeReply),
+                BrowserMessage::Probe => self.push_message(GatewayMessage::ProbeReply),
             }
         }
         Some(())
@@ -199,7 +208,7 @@ impl BrowserRelay {
         let addresses = names.list_join_addresses(self.gateway.clock.now());
         if addresses != self.join_addresses {
             self.join_addresses.clone_from(&addresses);
-            self.outbox.push(GatewayMessage::Splitters(addresses));
+            self.push_message(GatewayMessage::Splitters(addresses));
         }
     }
 
@@ -220,7 +229,7 @@ impl BrowserRelay {
             let source = canonicalize_address(source);
             if self.is_splitter(source) {
                 self.splitter_heard_at = Instant::now();
-                self.outbox.push(GatewayMessage::Datagram(
+                self.push_message(GatewayMessage::Datagram(
                     source,
                     Bytes::copy_from_slice(&buffer[..size]),
                 ));
@@ -245,7 +254,7 @@ impl BrowserRelay {
             || !self.is_splitter(address)
             || !(self.gateway.browsers).try_handshake(self.gateway.clock.now(), self.address.ip())
         {
-            return self.outbox.push(GatewayMessage::Closed(id));
+            return self.push_message(GatewayMessage::Closed(id));
         }
         let (sender, mut connection) = Connection::new(MAX_QUEUED_SIZE);
         let next_author = FrameAuthor::Gateway;
@@ -279,7 +288,7 @@ impl BrowserRelay {
         if !self.connections.contains_key(&id) {
             return;
         }
-        self.outbox.push(match update {
+        let message = match update {
             Update::Opened(challenge, splitter_key) => GatewayMessage::Challenge {
                 id,
                 challenge,
@@ -293,7 +302,12 @@ impl BrowserRelay {
                 self.connections.remove(&id);
                 GatewayMessage::Closed(id)
             }
-        });
+        };
+        self.push_message(message);
+    }
+
+    fn push_message(&mut self, message: GatewayMessage) {
+        self.outbox.push_message(self.gateway.clock.now(), message);
     }
 }
 

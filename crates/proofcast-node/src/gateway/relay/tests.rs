@@ -30,6 +30,14 @@ fn encode_introduction(address: SocketAddr) -> Bytes {
     encode_message(&Introduction { address, proof })
 }
 
+fn take_batch(relay: &mut BrowserRelay) -> Vec<GatewayMessage> {
+    let (batch, _) = relay
+        .outbox
+        .poll_transmit(relay.gateway.clock.now())
+        .unwrap();
+    decode_message(&batch).unwrap()
+}
+
 /// Sends `messages` on an open connection. Returns the keys for the browser, and the splitter's frames.
 async fn relay_messages(
     messages: &[BrowserMessage],
@@ -59,12 +67,14 @@ async fn relay_messages(
     while let Ok(frame) = read_frame(&mut stream, MAX_QUEUED_SIZE).await {
         frames.push(frame.into());
     }
-    let keys = relay.outbox.iter().filter_map(|message| match message {
-        GatewayMessage::Challenge {
-            id, splitter_key, ..
-        } => Some((*id, *splitter_key)),
-        _ => None,
-    });
+    let keys = take_batch(&mut relay)
+        .into_iter()
+        .filter_map(|message| match message {
+            GatewayMessage::Challenge {
+                id, splitter_key, ..
+            } => Some((id, splitter_key)),
+            _ => None,
+        });
     (keys.collect(), frames)
 }
 
@@ -124,7 +134,7 @@ async fn datagrams_pass_in_both_address_families() {
         relay.socket.readable().await.unwrap();
         relay.receive_datagrams();
         let expected = GatewayMessage::Datagram(address, "pong".into());
-        assert_eq!(relay.outbox.last(), Some(&expected));
+        assert_eq!(take_batch(&mut relay).last(), Some(&expected));
     }
 }
 
@@ -161,5 +171,5 @@ async fn moved_name_is_followed_on_demand_and_its_old_address_stays_usable() {
         GatewayMessage::Closed(ID),
         GatewayMessage::Splitters(vec![new]),
     ];
-    assert_eq!(relay.outbox[1..], expected);
+    assert_eq!(take_batch(&mut relay)[1..], expected);
 }
