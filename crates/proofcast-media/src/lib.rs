@@ -38,7 +38,7 @@ pub use rtp::RtpRelation;
 pub use segmenter::{MediaSegment, Segmenter};
 pub use start_policy::FeedFault;
 pub use startup_header::StartupHeader;
-pub use tables::{ElementaryStream, ProgramTables};
+pub use tables::{ElementaryStream, ProgramTables, SectionAssembler};
 pub use timestamp::Timestamp;
 pub use video::{FrameType, ParameterSetKind, Unit, VideoCodec, skip_hevc_profiles};
 

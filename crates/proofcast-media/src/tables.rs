@@ -190,7 +190,10 @@ impl ProgramTables {
     }
 
     fn handle_pat_packet(&mut self, packet: Packet<'_>) {
-        self.pat_assembler.push(packet, |section, packets| {
+        self.pat_assembler.push(packet, |bytes, packets| {
+            let Some(section) = Section::parse(bytes) else {
+                return;
+            };
             let programs = section.list_programs();
             if section.table_id != PAT_TABLE_ID || programs.is_empty() {
                 return;
@@ -211,7 +214,10 @@ impl ProgramTables {
         let Some(assembler) = self.pmt_assemblers.get_mut(&pmt_pid) else {
             return;
         };
-        assembler.push(packet, |section, packets| {
+        assembler.push(packet, |bytes, packets| {
+            let Some(section) = Section::parse(bytes) else {
+                return;
+            };
             let program = Program {
                 number: section.table_id_extension,
                 pmt_pid,
@@ -233,15 +239,15 @@ impl ProgramTables {
 
 /// Reassembles the sections of one PID.
 #[derive(Debug, Default)]
-struct SectionAssembler {
+pub struct SectionAssembler {
     /// The beginning of an incomplete section.
     pending: Vec<u8>,
     packets: Vec<u8>,
 }
 
 impl SectionAssembler {
-    /// Calls `handle_section` with each valid section that `packet` completes, and its packets.
-    fn push(&mut self, packet: Packet<'_>, mut handle_section: impl FnMut(Section<'_>, &[u8])) {
+    /// Calls `handle_section` with each section with a correct CRC that `packet` completes, and its packets.
+    pub fn push(&mut self, packet: Packet<'_>, mut handle_section: impl FnMut(&[u8], &[u8])) {
         let (continuation, beginning) = match packet.payload() {
             [pointer, payload @ ..] if packet.is_unit_start() => payload
                 .split_at_checked(usize::from(*pointer))
@@ -262,22 +268,22 @@ impl SectionAssembler {
         &mut self,
         packet: Packet<'_>,
         fragment: &[u8],
-        handle_section: &mut impl FnMut(Section<'_>, &[u8]),
+        handle_section: &mut impl FnMut(&[u8], &[u8]),
     ) {
         self.packets.extend_from_slice(packet.as_bytes());
         self.pending.extend_from_slice(fragment);
         while let [_, high, low, ..] = self.pending[..]
             && let Some(bytes) = self.pending.get(..3 + decode_length(high, low))
         {
-            if let Some(section) = Section::parse(bytes) {
-                handle_section(section, &self.packets);
+            if SECTION_CRC.checksum(bytes) == 0 {
+                handle_section(bytes, &self.packets);
             }
             self.pending.drain(..bytes.len());
         }
     }
 }
 
-/// The first section of a table that is currently applicable, with a correct CRC.
+/// The first section of a table that is currently applicable.
 struct Section<'a> {
     table_id: u8,
     table_id_extension: u16,
@@ -290,7 +296,7 @@ impl<'a> Section<'a> {
             bytes.split_first_chunk()?;
         let (body, _crc) = remaining.split_last_chunk::<4>()?;
         let is_current = version & 1 != 0;
-        (is_current && section_number == 0 && SECTION_CRC.checksum(bytes) == 0).then_some(Self {
+        (is_current && section_number == 0).then_some(Self {
             table_id,
             table_id_extension: u16::from_be_bytes([high, low]),
             body,

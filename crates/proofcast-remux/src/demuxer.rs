@@ -2,9 +2,12 @@
 
 use std::collections::VecDeque;
 
-use proofcast_media::{ElementaryStream, Packet, PesHeader, ProgramTables, split_packets};
+use proofcast_media::{
+    ElementaryStream, Packet, PesHeader, ProgramTables, SectionAssembler, split_packets,
+};
 
-use crate::codec::{FrameParser, Timestamps, TrackOutput, create_parser};
+use crate::codec::{FrameParser, Timestamps, TrackOutput, create_parser, identify_codec};
+use crate::cue::{CUE_STREAM_TYPE, Cue};
 use crate::pes_assembler::{PesAssembler, PesEvent};
 use crate::track::{Sample, TrackConfig, TrackInfo};
 
@@ -23,6 +26,8 @@ pub struct Demuxer {
     tables: ProgramTables,
     streams: Vec<ElementaryStream>,
     tracks: Vec<Track>,
+    /// For each SCTE-35 track, with its PID.
+    cue_assemblers: Vec<(u16, SectionAssembler)>,
     /// The latest decoding time of any track, to which the next one is unwrapped.
     last_dts: Option<i64>,
     events: VecDeque<Event>,
@@ -34,12 +39,19 @@ pub enum Event {
     Program(Vec<TrackInfo>),
     /// Precedes the first sample of a track, and each sync sample at which its format changes.
     Config(TrackConfig),
+    /// The track yields no samples until its next config.
+    UnsupportedFormat {
+        pid: u16,
+        name: &'static str,
+    },
     Sample(Sample),
+    Cue(Cue),
 }
 
 #[derive(Debug)]
 struct Track {
-    stream_type: u8,
+    /// The stream type and the codec's name.
+    codec: (u8, &'static str),
     assembler: PesAssembler,
     parser: Box<dyn FrameParser>,
     output: TrackOutput,
@@ -91,13 +103,14 @@ impl Demuxer {
         let mut previous_tracks = std::mem::take(&mut self.tracks);
         let mut infos = Vec::new();
         for stream in streams {
-            let index = previous_tracks.iter().position(|track| {
-                (track.output.pid, track.stream_type) == (stream.pid, stream.stream_type)
-            });
+            let codec = (stream.stream_type, identify_codec(stream).1);
+            let index = previous_tracks
+                .iter()
+                .position(|track| (track.output.pid, track.codec) == (stream.pid, codec));
             let track = match index {
                 Some(index) => Some(previous_tracks.swap_remove(index)),
                 None => create_parser(stream).map(|parser| Track {
-                    stream_type: stream.stream_type,
+                    codec,
                     assembler: PesAssembler::default(),
                     parser,
                     output: TrackOutput::new(stream.pid),
@@ -106,12 +119,26 @@ impl Demuxer {
             infos.push(TrackInfo::new(stream, track.is_some()));
             self.tracks.extend(track);
         }
+        let cue_streams = streams
+            .iter()
+            .filter(|stream| stream.stream_type == CUE_STREAM_TYPE);
+        self.cue_assemblers =
+            Vec::from_iter(cue_streams.map(|stream| (stream.pid, SectionAssembler::default())));
         self.streams = streams.to_vec();
         self.events.push_back(Event::Program(infos));
     }
 
     fn handle_media_packet(&mut self, packet: Packet<'_>) {
         let pid = packet.pid();
+        if let Some((_, assembler)) = self.cue_assemblers.iter_mut().find(|entry| entry.0 == pid) {
+            return assembler.push(packet, |section, _| {
+                if let Some(mut cue) = Cue::parse(section) {
+                    cue.pts = (cue.pts.zip(self.last_dts))
+                        .map(|(pts, last)| last + subtract_wrapped(pts, last));
+                    self.events.push_back(Event::Cue(cue));
+                }
+            });
+        }
         let Some(track) = self.tracks.iter_mut().find(|track| track.output.pid == pid) else {
             return;
         };

@@ -1,6 +1,8 @@
 //! The descriptions of a track and of its frames.
 
-use proofcast_media::{ElementaryStream, VideoCodec};
+use proofcast_media::ElementaryStream;
+
+use crate::codec::identify_codec;
 
 /// The unit of every time in a [`Sample`].
 pub const TICKS_PER_SECOND: u32 = 90_000;
@@ -16,6 +18,8 @@ pub struct TrackInfo {
     pub pid: u16,
     pub stream_type: u8,
     pub kind: TrackKind,
+    /// For a user, such as `H.264`. It is empty for [`TrackKind::Other`].
+    pub codec_name: &'static str,
     /// Whether the demuxer yields samples for the track's codec.
     pub is_supported: bool,
     /// An ISO 639-2 code: three lowercase ASCII letters.
@@ -41,6 +45,8 @@ pub struct TrackConfig {
     pub(crate) entry_type: [u8; 4],
     /// The boxes inside the sample entry, such as `avcC`.
     pub(crate) entry_boxes: Vec<u8>,
+    /// A frame that decodes to silence, where the codec has a simple one.
+    pub(crate) silent_frame: Option<Vec<u8>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,16 +82,12 @@ impl TrackInfo {
             .map(|body| &body[..3])
             .filter(|code| code.iter().all(u8::is_ascii_alphabetic))
             .and_then(|code| String::from_utf8(code.to_ascii_lowercase()).ok());
-        let kind = match stream.stream_type {
-            // MPEG audio, AAC in ADTS and LATM, and ATSC's AC-3 and E-AC-3.
-            0x03 | 0x04 | 0x0f | 0x11 | 0x81 | 0x87 => TrackKind::Audio,
-            stream_type if VideoCodec::from_stream_type(stream_type).is_some() => TrackKind::Video,
-            _ => TrackKind::Other,
-        };
+        let (kind, codec_name) = identify_codec(stream);
         Self {
             pid: stream.pid,
             stream_type: stream.stream_type,
             kind,
+            codec_name,
             is_supported,
             language,
             is_audio_description: descriptor.is_some_and(|body| body[3] == AUDIO_DESCRIPTION_TYPE),

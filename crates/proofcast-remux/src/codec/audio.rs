@@ -14,7 +14,13 @@ pub(super) trait AudioSyntax: Debug + Send + Sync {
     fn parse_header(&mut self, bytes: &[u8]) -> Option<FrameHeader>;
 
     /// Describes the frame that begins with `bytes`. It is called when `format_id` changes.
-    fn create_config(&self, pid: u16, bytes: &[u8]) -> Option<TrackConfig>;
+    /// The error names a format that is not supported.
+    fn create_config(&self, pid: u16, bytes: &[u8]) -> Result<TrackConfig, &'static str>;
+
+    /// Returns the sample of the last frame, which has `bytes` from its `payload_offset` on.
+    fn take_payload(&mut self, bytes: &[u8]) -> Vec<u8> {
+        bytes.to_vec()
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -29,6 +35,19 @@ pub(super) struct FrameHeader {
     pub(super) format_id: u32,
 }
 
+impl FrameHeader {
+    /// Describes a frame that is skipped, or of which only a lower bound of the size is known yet.
+    pub(super) fn without_samples(frame_size: usize) -> Self {
+        Self {
+            frame_size,
+            payload_offset: 0,
+            sample_count: 0,
+            sample_rate: 1,
+            format_id: 0,
+        }
+    }
+}
+
 /// A frame may span PES packets. A timestamp applies to the first frame that begins in its packet.
 #[derive(Debug)]
 pub(super) struct AudioParser<S> {
@@ -39,6 +58,7 @@ pub(super) struct AudioParser<S> {
     /// The latest timestamp that a frame took, and the count of PCM samples since then.
     clock: Option<(i64, u64)>,
     format_id: Option<u32>,
+    is_format_supported: bool,
 }
 
 impl<S: AudioSyntax> AudioParser<S> {
@@ -49,23 +69,31 @@ impl<S: AudioSyntax> AudioParser<S> {
             next_timestamp: None,
             clock: None,
             format_id: None,
+            is_format_supported: false,
         }
     }
 
     fn emit_frame(&mut self, offset: usize, header: FrameHeader, output: &mut TrackOutput) {
         if let Some((_, dts)) = self.next_timestamp.take_if(|(start, _)| *start <= offset) {
-            self.clock = Some((dts, 0));
+            // The duration of a skipped frame is unknown.
+            self.clock = (header.sample_count > 0).then_some((dts, 0));
         }
-        let Some((base_dts, sample_count)) = &mut self.clock else {
+        let Some((base_dts, sample_count)) =
+            self.clock.as_mut().filter(|_| header.sample_count > 0)
+        else {
             return;
         };
         let frame = &self.data[offset..offset + header.frame_size];
-        if self.format_id != Some(header.format_id) {
-            let Some(config) = self.syntax.create_config(output.pid, frame) else {
-                return;
-            };
-            self.format_id = Some(header.format_id);
-            output.set_config(config);
+        if self.format_id.replace(header.format_id) != Some(header.format_id) {
+            let result = self.syntax.create_config(output.pid, frame);
+            self.is_format_supported = result.is_ok();
+            match result {
+                Ok(config) => output.set_config(config),
+                Err(name) => output.reject_format(name),
+            }
+        }
+        if !self.is_format_supported {
+            return;
         }
         let convert_to_ticks =
             |count: u64| count * u64::from(TICKS_PER_SECOND) / u64::from(header.sample_rate);
@@ -76,7 +104,7 @@ impl<S: AudioSyntax> AudioParser<S> {
             composition_offset: 0,
         };
         let duration = (convert_to_ticks(*sample_count) - start_ticks) as u32;
-        let data = frame[header.payload_offset..].to_vec();
+        let data = self.syntax.take_payload(&frame[header.payload_offset..]);
         output.push_sample(timestamps, duration, true, data);
     }
 }

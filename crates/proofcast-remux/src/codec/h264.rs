@@ -73,6 +73,7 @@ pub(super) fn create_config(pid: u16, parameter_sets: &ParameterSets) -> Option<
         },
         entry_type: *b"avc1",
         entry_boxes,
+        silent_frame: None,
     })
 }
 

@@ -52,6 +52,7 @@ pub(super) fn create_config(pid: u16, parameter_sets: &ParameterSets) -> Option<
         format: sps.format,
         entry_type: *b"hvc1",
         entry_boxes,
+        silent_frame: None,
     })
 }
 

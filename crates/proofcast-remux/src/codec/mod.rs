@@ -1,9 +1,13 @@
 //! Splits elementary streams into frames. Each codec has a module.
 
 mod aac;
+mod ac3;
 mod audio;
+mod bits;
 mod h264;
 mod hevc;
+mod mpeg_audio;
+mod opus;
 mod video;
 
 use std::collections::VecDeque;
@@ -14,14 +18,53 @@ use proofcast_media::{ElementaryStream, VideoCodec};
 use self::audio::AudioParser;
 use self::video::VideoParser;
 use crate::demuxer::Event;
-use crate::track::{Sample, TrackConfig};
+use crate::track::{Sample, TrackConfig, TrackKind};
+
+/// Returns the kind of `stream`, and the name of its codec for a user.
+pub(crate) fn identify_codec(stream: &ElementaryStream) -> (TrackKind, &'static str) {
+    use TrackKind::{Audio, Other, Video};
+    const PRIVATE_STREAM_TYPE: u8 = 0x06;
+    // A DVB descriptor, or a registered format, identifies a track of the private type.
+    let identify_descriptor = |descriptor: (u8, &[u8])| match descriptor {
+        (0x6a, _) => Some((Audio, "AC-3")),
+        (0x7a, _) => Some((Audio, "E-AC-3")),
+        (0x7b, _) => Some((Audio, "DTS")),
+        (0x05, [b'A', b'V', b'0', b'1', ..]) => Some((Video, "AV1")),
+        (0x05, [b'B', b'S', b'S', b'D', ..]) => Some((Audio, "SMPTE 302M")),
+        (0x05, [b'O', b'p', b'u', b's', ..]) => Some((Audio, "Opus")),
+        _ => None,
+    };
+    match stream.stream_type {
+        0x01 => (Video, "MPEG-1"),
+        0x02 => (Video, "MPEG-2"),
+        0x03 | 0x04 => (Audio, "MP2/MP3"),
+        PRIVATE_STREAM_TYPE => {
+            (stream.list_descriptors().find_map(identify_descriptor)).unwrap_or((Other, ""))
+        }
+        0x0f | 0x11 => (Audio, "AAC"),
+        0x10 => (Video, "MPEG-4 Part 2"),
+        0x1b => (Video, "H.264"),
+        0x21 => (Video, "JPEG 2000"),
+        0x24 => (Video, "HEVC (H.265)"),
+        0x33 => (Video, "VVC (H.266)"),
+        0x81 => (Audio, "AC-3"),
+        0x82 => (Audio, "DTS"),
+        0x87 => (Audio, "E-AC-3"),
+        0xea => (Video, "VC-1"),
+        _ => (Other, ""),
+    }
+}
 
 /// Returns `None` for an unsupported codec.
 pub(crate) fn create_parser(stream: &ElementaryStream) -> Option<Box<dyn FrameParser>> {
-    Some(match stream.stream_type {
-        0x0f => Box::new(AudioParser::new(aac::Adts)),
-        0x1b => Box::new(VideoParser::new(VideoCodec::H264, h264::create_config)),
-        0x24 => Box::new(VideoParser::new(VideoCodec::Hevc, hevc::create_config)),
+    Some(match (stream.stream_type, identify_codec(stream).1) {
+        (0x03 | 0x04, _) => Box::new(AudioParser::new(mpeg_audio::MpegAudio)),
+        (0x0f, _) => Box::new(AudioParser::new(aac::Adts::default())),
+        (0x11, _) => Box::new(AudioParser::new(aac::Latm::default())),
+        (0x1b, _) => Box::new(VideoParser::new(VideoCodec::H264, h264::create_config)),
+        (0x24, _) => Box::new(VideoParser::new(VideoCodec::Hevc, hevc::create_config)),
+        (_, "AC-3" | "E-AC-3") => Box::new(AudioParser::new(ac3::Ac3::default())),
+        (_, "Opus") => Box::new(AudioParser::new(opus::Opus::new(stream)?)),
         _ => return None,
     })
 }
@@ -85,6 +128,15 @@ impl TrackOutput {
             self.config = Some(config.clone());
             self.events.push_back(Event::Config(config));
         }
+    }
+
+    fn reject_format(&mut self, name: &'static str) {
+        self.config = None;
+        self.mark_gap();
+        self.events.push_back(Event::UnsupportedFormat {
+            pid: self.pid,
+            name,
+        });
     }
 
     fn push_sample(&mut self, timestamps: Timestamps, duration: u32, is_sync: bool, data: Vec<u8>) {

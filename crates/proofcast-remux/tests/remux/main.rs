@@ -1,5 +1,7 @@
 //! Remuxes FFmpeg's clips, and compares what FFmpeg decodes from the input and from the output.
 
+mod player;
+
 use std::path::Path;
 use std::process::Command;
 
@@ -38,6 +40,51 @@ fn output_decodes_to_the_frames_of_the_input() {
             let output = write_mp4(&events, pid);
             assert_eq!(decode_frame_hashes(&output, stream), expected, "{options}");
         }
+    }
+}
+
+#[test]
+fn every_audio_codec_decodes_to_the_frames_of_the_input() {
+    for (options, codec, sample_rate, channel_count) in [
+        ("-mpegts_flags latm -ac 6", "mp4a.40.2", 48_000, 6),
+        ("-c:a libmp3lame -ar 44100 -ac 2", "mp4a.6b", 44_100, 2),
+        ("-c:a libmp3lame -ar 24000", "mp4a.69", 24_000, 1),
+        ("-c:a mp2 -ac 2", "mp4a.6b", 48_000, 2),
+        ("-c:a ac3 -ac 6", "ac-3", 48_000, 6),
+        (
+            "-c:a ac3 -ac 2 -ar 44100 -mpegts_flags system_b",
+            "ac-3",
+            44_100,
+            2,
+        ),
+        ("-c:a eac3 -ac 6", "ec-3", 48_000, 6),
+        ("-c:a libopus -ac 2 -b:a 256k", "opus", 48_000, 2),
+        ("-c:a libopus -ac 6", "opus", 48_000, 6),
+    ] {
+        let clip = encode_clip(&format!("{H264} {options}"));
+        let events = demux(&[&clip]);
+        let config = find_config(&events, AUDIO_PID);
+        let format = MediaFormat::Audio {
+            sample_rate,
+            channel_count,
+        };
+        assert_eq!((&config.codec[..], config.format), (codec, format));
+        let samples = list_samples(&events, AUDIO_PID);
+        let duration: u32 = samples.iter().map(|sample| sample.duration).sum();
+        assert!(
+            (360_000..370_000).contains(&duration),
+            "{options}: {duration}"
+        );
+        // FFmpeg decodes MP2 in MP4 with another decoder, whose rounding differs.
+        let stream = if options.contains("mp2") {
+            "a -c copy"
+        } else {
+            "a"
+        };
+        // FFmpeg trims the first and the last frame of Opus.
+        let [input, output] =
+            [&clip, &write_mp4(&events, AUDIO_PID)].map(|file| decode_frame_hashes(file, stream));
+        assert_eq!(input[1..100], output[1..100], "{options}");
     }
 }
 
