@@ -34,7 +34,7 @@ done
 
 if wait "$browser_build_pid"; then
   for path in web/test/*.test.js; do
-    start_tests "$path" scripts/isolate.sh env --chdir web node --test "${path#web/}"
+    start_tests "$path" scripts/isolate.sh --default-route env --chdir web node --test "${path#web/}"
   done
   start_step "expected failures" /usr/bin/python3 tests/known_bugs/run.py
 fi
