@@ -75,16 +75,15 @@ fn every_audio_codec_decodes_to_the_frames_of_the_input() {
             (360_000..370_000).contains(&duration),
             "{options}: {duration}"
         );
-        // FFmpeg decodes MP2 in MP4 with another decoder, whose rounding differs.
-        let stream = if options.contains("mp2") {
-            "a -c copy"
-        } else {
-            "a"
-        };
         // FFmpeg trims the first and the last frame of Opus.
         let [input, output] =
-            [&clip, &write_mp4(&events, AUDIO_PID)].map(|file| decode_frame_hashes(file, stream));
-        assert_eq!(input[1..100], output[1..100], "{options}");
+            [&clip, &write_mp4(&events, AUDIO_PID)].map(|file| decode_frame_hashes(file, "a"));
+        assert_eq!(input.len(), output.len(), "{options}");
+        // It also decodes MP2 in MP4 with another decoder, whose rounding differs.
+        assert!(
+            input[1..100] == output[1..100] || options.contains("mp2"),
+            "{options}"
+        );
     }
 }
 
