@@ -75,6 +75,8 @@ pub struct FallbackBudget {
     /// The same as `stream_demand`, from the feed's mean rate. The backlog of a takeover does not inflate it.
     mean_stream_demand: f64,
     turn_headroom: f64,
+    /// The demand of members with UDP that the load budget allows, beside their established reservations.
+    max_optional_demand: f64,
     is_rate_unconfirmed: bool,
     reservation_count: usize,
     takeover: Option<Takeover>,
@@ -148,6 +150,7 @@ impl FallbackBudget {
             max_light_demand: MAX_LIGHT_DEMAND,
             mean_stream_demand: 0.0,
             turn_headroom: 0.0,
+            max_optional_demand: f64::INFINITY,
             is_rate_unconfirmed: false,
             reservation_count: 0,
             takeover: None,
@@ -210,6 +213,10 @@ impl FallbackBudget {
         self.mean_stream_demand = chunk_demand + manifest_demand;
         self.peak_stream_demand = self.peak_stream_demand.max(self.mean_stream_demand);
         self.turn_headroom = convert_to_chunk_rate(headroom_kbps) * DEMAND_DECAY_SECONDS;
+    }
+
+    pub fn set_packet_rate(&mut self, packets_per_second: f64) {
+        self.max_optional_demand = packets_per_second * DEMAND_DECAY_SECONDS * HEAVY_DEMAND_SHARE;
     }
 
     /// While `is_unconfirmed`, a lower rate starts no reservation but ends no established one.
@@ -322,7 +329,7 @@ impl FallbackBudget {
                 self.takeover = None;
             }
         }
-        let (mut partial_amount, mut reservation_count) = (0.0, 0);
+        let (mut partial_amount, mut optional_amount, mut reservation_count) = (0.0, 0.0, 0);
         for demand in heavy {
             let (is_reserved, count) = (demand.reservation.is_some(), reservation_count as f64);
             let min_ratio = WHOLE_DEMAND_RATIOS[usize::from(is_reserved)];
@@ -338,7 +345,12 @@ impl FallbackBudget {
                         <= admission_capacity
                 }
             };
-            demand.is_refused = !fits || (demand.amount > flood_demand && is_newcomer(demand));
+            let is_optional = demand.requester.has_udp && is_newcomer(demand);
+            let added_amount = demand.amount.min(whole_amount) * f64::from(is_optional);
+            demand.is_refused = !fits
+                || (demand.amount > flood_demand && is_newcomer(demand))
+                || (is_optional && optional_amount + added_amount > self.max_optional_demand);
+            optional_amount += added_amount * f64::from(!demand.is_refused);
             demand.reservation = (is_whole && !demand.is_refused).then(|| Reservation {
                 started_at: demand.reservation.map_or(now, |earlier| earlier.started_at),
                 rank: reservation_count,

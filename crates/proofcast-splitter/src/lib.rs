@@ -18,6 +18,7 @@ mod fallback_budget;
 mod group_addresses;
 mod handshake_limiter;
 mod ingest;
+mod load_budget;
 mod match_tracker;
 mod message;
 mod outbox;
@@ -45,6 +46,7 @@ pub use crate::event::{
 #[cfg(feature = "lab")]
 pub use crate::experiments::{Experiments, Schedule};
 pub use crate::handshake_limiter::HandshakeLimiter;
+pub use crate::load_budget::{Cost, LoadState, SpareLoad};
 pub use crate::match_tracker::MatchState;
 pub use crate::server_message::MAX_SERVER_MESSAGE_SIZE;
 pub use crate::status::{

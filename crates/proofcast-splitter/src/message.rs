@@ -16,6 +16,7 @@ use proofcast_proto::{
     SessionId, Time,
 };
 
+use crate::load_budget::SpareLoad;
 use crate::record::{Location, MemberRecord, MemberState};
 use crate::shard::SourceTotals;
 use crate::team::{ParityDemand, TeamSummary};
@@ -162,6 +163,7 @@ pub struct ShardStatus {
     pub member_heard_at: Option<Time>,
     /// The members whose current pings name this process's epoch.
     pub follower_count: usize,
+    pub spare_load: SpareLoad,
     pub counters: ShardCounters,
 }
 
@@ -189,6 +191,10 @@ impl ShardStatus {
             merged.member_heard_at = merged.member_heard_at.max(status.member_heard_at);
             merged.follower_count += status.follower_count;
             merged.counters.add_counters(&status.counters);
+        }
+        let with_teams = statuses.iter().filter(|status| !status.teams.is_empty());
+        if with_teams.clone().next().is_some() {
+            merged.spare_load = with_teams.map(|status| status.spare_load).sum();
         }
         let get_summary = |team_index: usize| {
             statuses[team_index % statuses.len()]

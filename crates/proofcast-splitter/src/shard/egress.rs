@@ -64,6 +64,8 @@ pub struct EgressScheduler {
     uncharged_byte_count: usize,
     datagram_byte_count: u64,
     control_byte_count: u64,
+    /// The segments that were sent since [`Self::take_notice_count`].
+    notice_count: usize,
     /// Of all traffic, with its headers.
     wire_byte_count: u64,
 }
@@ -127,6 +129,7 @@ impl EgressScheduler {
             uncharged_byte_count: 0,
             datagram_byte_count: 0,
             control_byte_count: 0,
+            notice_count: 0,
             wire_byte_count: 0,
         }
     }
@@ -189,6 +192,11 @@ impl EgressScheduler {
 
     pub fn control_byte_count(&self) -> u64 {
         self.control_byte_count
+    }
+
+    /// Returns how many segments of control streams were sent since the last call.
+    pub fn take_notice_count(&mut self) -> usize {
+        std::mem::take(&mut self.notice_count)
     }
 
     pub fn has_queued_notices(&self) -> bool {
@@ -357,6 +365,7 @@ impl EgressScheduler {
             Message::Signal(Signal::Pong(_) | Signal::PathProbe { .. }) => {
                 self.signal_meter.record_bytes(now, wire_size)
             }
+            Message::Signal(Signal::Segment(_)) => self.notice_count += 1,
             _ => {}
         }
     }

@@ -10,9 +10,13 @@ use super::egress::{Class, EgressScheduler, PADDING_LIFETIME, Path};
 use crate::block_archive::BlockArchive;
 use crate::config::SplitterConfig;
 use crate::fallback_budget::{FallbackBudget, Requester};
+use crate::load_budget::LoadBudget;
 
 /// Less than the 100 ms after which a viewer repeats a refused request.
 const MIN_RETRY_INTERVAL: Duration = millis(70);
+
+/// For this long a new member fetches its start point, and gets only what the others leave of the load budget.
+const NEWCOMER_DURATION: Duration = millis(3_000);
 
 pub struct FallbackServer {
     stream: StreamId,
@@ -23,6 +27,13 @@ pub struct FallbackServer {
     play_deadline: Duration,
     block_interval: Duration,
     refusals: BTreeMap<(SessionId, BlockId), Refusals>,
+}
+
+/// The parts of a shard that one request reads or charges.
+pub struct RequestContext<'a> {
+    pub blocks: &'a BlockArchive,
+    pub egress: &'a mut EgressScheduler,
+    pub load_budget: &'a mut LoadBudget,
 }
 
 /// The contents of one block that one member was refused, in the current round of requests and before it.
@@ -64,6 +75,11 @@ impl FallbackServer {
         self.budget.remove_member(session);
     }
 
+    /// Sets what members with UDP may be sent beside their established reservations.
+    pub fn set_packet_rate(&mut self, packets_per_second: f64) {
+        self.budget.set_packet_rate(packets_per_second);
+    }
+
     /// Decides who is served from what `egress` has to spare. `share` is the shard's part of the configured
     /// limit, and `turn_kbps` what its teams' turns may come to need.
     pub fn allocate_rate(
@@ -93,12 +109,16 @@ impl FallbackServer {
     pub fn serve_request(
         &mut self,
         now: Time,
+        context: RequestContext,
         requester: Requester,
         path: Option<Path>,
-        blocks: &BlockArchive,
         request: &BlockSignal,
-        egress: &mut EgressScheduler,
     ) {
+        let RequestContext {
+            blocks,
+            egress,
+            load_budget,
+        } = context;
         let (session, block) = (requester.session, blocks.get_block(request.block));
         // A viewer that guesses the size of a block would get its parity, for which a connection has no use.
         let held = block.map_or(ContentSet::EMPTY, |block| {
@@ -113,7 +133,15 @@ impl FallbackServer {
             true => Class::Reserved,
             false => Class::Fallback,
         };
-        let backlog = egress.get_backlog(media_class);
+        // The demand of a member without UDP, or within an established reservation, does not rise with failure.
+        let is_optional = requester.has_udp && matches!(media_class, Class::Fallback);
+        let is_newcomer = now - requester.entered_team_at < NEWCOMER_DURATION;
+        let load_backlog = match load_budget.get_backlog(now) {
+            _ if !is_optional => Duration::ZERO,
+            backlog if is_newcomer && !backlog.is_zero() => self.play_deadline,
+            backlog => backlog,
+        };
+        let backlog = egress.get_backlog(media_class).max(load_backlog);
         let (is_refused, is_probing) = (self.budget.is_refused(session), egress.is_probing());
         // After this time the viewer has repeated its request.
         let reply_lifetime = self.play_deadline.mul_f64(0.3);
@@ -133,6 +161,7 @@ impl FallbackServer {
                 now - block.header.sealed_at + millis(block.header.age_ms.into()) > self.urgent_age;
             if (self.budget).take_reply(now, requester, available.len(), is_urgent, backlog) {
                 served = available;
+                load_budget.grant_packets(now, served.len() * usize::from(is_optional));
             } else {
                 let refusals = self.refusals.entry(key).or_insert(Refusals {
                     earlier: ContentSet::EMPTY,
@@ -225,7 +254,12 @@ mod tests {
                     has_udp: true,
                     entered_team_at: Time::ZERO,
                 };
-                server.serve_request(now, requester, None, &blocks, &request, &mut egress);
+                let context = RequestContext {
+                    blocks: &blocks,
+                    egress: &mut egress,
+                    load_budget: &mut LoadBudget::default(),
+                };
+                server.serve_request(now, context, requester, None, &request);
                 counts[0] += 1;
             }
             while let Some((_, message, _)) = egress.poll_transmit(now) {

@@ -105,7 +105,7 @@ pub struct LinkSample {
 
 #[derive(Clone, Copy)]
 pub struct LinkLoad {
-    /// What the turns need at least. Only a loss lowers the limit further.
+    /// What the turns need at least. Only a loss that stays at this rate lowers the limit further.
     pub min_kbps: f64,
     /// The configured uplink.
     pub max_kbps: f64,
@@ -272,7 +272,11 @@ impl LinkEstimator {
                 });
                 self.first_loss_check = self.first_loss_check.or(self.loss_check);
                 let capacity_kbps = self.compute_mean_kbps() * (1.0 - loss_ratio).max(0.5);
-                return self.cut_limit(now, capacity_kbps, MIN_LIMIT_KBPS, 1.0);
+                let min_kbps = match self.limit_kbps.is_some_and(|limit| limit <= load.min_kbps) {
+                    true => MIN_LIMIT_KBPS,
+                    false => load.min_kbps,
+                };
+                return self.cut_limit(now, capacity_kbps, min_kbps, 1.0);
             }
             (State::Testing(test), _) => return self.continue_test(now, test, sample, load),
             (State::Draining, _) if sample.sent_at - self.congested_at >= DRAIN_DURATION => {

@@ -11,6 +11,7 @@ mod member_table;
 mod path_sampler;
 mod ping_responder;
 mod playback_ledger;
+mod queue_detector;
 mod session;
 mod session_table;
 mod team_table;
@@ -26,14 +27,14 @@ use proofcast_proto::wire::{
     SplitterMessage, encode_message,
 };
 use proofcast_proto::{
-    ConnectionId, ControlStreamId, DatagramOutcome, PeerId, Revocation, SealedBlock, SessionId,
-    StreamId, Time, TimerTable, millis,
+    CHUNK_SIZE, ConnectionId, ControlStreamId, DatagramOutcome, PeerId, Revocation, SealedBlock,
+    SessionId, StreamId, Time, TimerTable, millis,
 };
 use rand::Rng;
 
 use self::egress::{Class, Path};
 use self::epoch_state::{EpochState, ShardRole};
-use self::fallback_server::FallbackServer;
+use self::fallback_server::{FallbackServer, RequestContext};
 use self::follower_counter::FollowerCounter;
 use self::link_estimator::{LinkEstimator, LinkLoad};
 use self::member_table::MemberTable;
@@ -47,6 +48,7 @@ use crate::cluster::{Beacon, RivalEvidence};
 use crate::config::SplitterConfig;
 use crate::event::SplitterEvent;
 use crate::fallback_budget::Requester;
+use crate::load_budget::{Cost, LoadBudget, SpareLoad};
 use crate::message::{
     Activation, MemberInput, Report, ShardCounters, ShardInput, ShardOutput, ShardStatus,
 };
@@ -76,6 +78,7 @@ pub struct Shard {
     blocks: BlockArchive,
     fallback: FallbackServer,
     link: LinkEstimator,
+    budget: LoadBudget,
     /// As of the last plan.
     load: TeamLoad,
     /// Media that has waited for the uplink for this long would arrive late, and only delay later media.
@@ -144,6 +147,7 @@ impl Shard {
             blocks: BlockArchive::new(config.delivery.parameters()),
             fallback: FallbackServer::new(now, config),
             link: LinkEstimator::default(),
+            budget: LoadBudget::default(),
             load: TeamLoad::default(),
             max_queue_time: config.delivery.parameters().play_deadline() / 2,
             direct_chunk_count: 0,
@@ -222,6 +226,7 @@ impl Shard {
                     turn_backlog: self.transmitter.egress.get_backlog(Class::Turn),
                     control_backlog: self.transmitter.egress.get_backlog(Class::Reply),
                     backlog: self.transmitter.egress.get_backlog(Class::Fallback),
+                    spare_load: self.get_spare_load().scale_rates(1.0 / team_count),
                 };
                 self.load = load;
                 let demands = self
@@ -297,7 +302,7 @@ impl Shard {
                 self.outputs.extend(sessions.map(ShardOutput::MemberLost));
             }
             for team_index in self.members.teams.list_indices() {
-                self.members.teams[team_index].handle_tick(now, &self.blocks);
+                self.members.teams[team_index].handle_tick(now, &self.blocks, &mut self.budget);
                 self.drain_team(now, team_index);
             }
             self.send_segments(now);
@@ -313,6 +318,7 @@ impl Shard {
         // The egress scheduler takes seconds to measure them, as after a takeover.
         let pushed_kbps =
             self.load.stream_kbps * pushed_count as f64 / block.data_count().max(1) as f64;
+        self.fallback.set_packet_rate(self.budget.get_packet_rate());
         self.fallback.allocate_rate(
             now,
             block,
@@ -333,13 +339,19 @@ impl Shard {
         } = &mut self.members;
         let members = teams.iter().flat_map(|team| team.members().values());
         let Transmitter { paths, egress, .. } = &mut self.transmitter;
-        for id in paths.start_round(
+        let member_count = sessions.session_count();
+        let probed = paths.start_round(
             now,
             members.map(Member::session),
-            sessions.session_count(),
+            member_count,
             egress.rate_kbps(),
             random,
-        ) {
+        );
+        if !probed.is_empty() {
+            let packet_rate = self.load.stream_kbps * 125.0 / CHUNK_SIZE as f64;
+            (self.budget).start_round(now, packet_rate, teams.team_count(), member_count);
+        }
+        for id in probed {
             egress.push_signal(id, Signal::PathProbe { sent_at: now });
         }
         // Refused members get the padding if there are any. A quarter of a stream fits every other downlink.
@@ -364,6 +376,17 @@ impl Shard {
             }
         }
         egress.set_link_control(self.link.poll_control(now));
+        self.budget
+            .record_spare_usage(egress.take_notice_count() as f64);
+        self.budget.handle_sample(now, paths.sample_queue(now));
+    }
+
+    fn get_spare_load(&self) -> SpareLoad {
+        let reserved_kbps = self.load.reserved_kbps * self.members.teams.team_count() as f64;
+        let turn_kbps = self.load.compute_assured_kbps() * self.members.teams.team_count() as f64;
+        let rate_kbps = f64::from(self.transmitter.egress.rate_kbps());
+        // A tenth is left in any case, or reservations would keep every newcomer out.
+        (self.budget).get_spare_load((rate_kbps - turn_kbps - reserved_kbps).max(rate_kbps / 10.0))
     }
 
     /// A shard without teams needs no tick.
@@ -400,6 +423,7 @@ impl Shard {
             teams,
             member_heard_at: self.member_heard_at,
             follower_count: self.followers.count_followers(),
+            spare_load: self.get_spare_load(),
             counters: ShardCounters {
                 repair_chunk_count: self.fallback.budget().granted_chunk_count(),
                 fallback_chunk_count: self.direct_chunk_count,
@@ -431,6 +455,7 @@ impl Shard {
                 is_resumed,
                 claimed_stream,
             } => {
+                self.budget.record_spare_usage(Cost::JOIN.packet_count);
                 session.set_connection(Some(connection));
                 team.handle_presence(now, slot, Presence::Connected);
                 let Some(stream_id) = session.select_stream(
@@ -638,6 +663,7 @@ impl Shard {
                     team,
                     egress: &mut self.transmitter.egress,
                     is_fallback_refused: self.fallback.budget().is_refused(id),
+                    queue_delay: self.budget.get_queue_delay(),
                 };
                 self.pings.handle_ping(now, context, id, path, &ping);
                 self.members.continue_stream(now, id, team_index, slot);
@@ -746,8 +772,12 @@ impl Shard {
             Path::Tunnel(connection) if session.connection() != Some(connection) => Some(path),
             _ => return,
         };
-        let egress = &mut self.transmitter.egress;
-        (self.fallback).serve_request(now, requester, path, &self.blocks, request, egress);
+        let context = RequestContext {
+            blocks: &self.blocks,
+            egress: &mut self.transmitter.egress,
+            load_budget: &mut self.budget,
+        };
+        (self.fallback).serve_request(now, context, requester, path, request);
     }
 
     fn drain_team(&mut self, now: Time, team_index: usize) {

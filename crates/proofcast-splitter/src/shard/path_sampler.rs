@@ -15,6 +15,8 @@ use rand::seq::IteratorRandom;
 
 use super::egress::Path;
 use super::link_estimator::{DRAINED_DELAY, LinkSample, Reset};
+use super::queue_detector::{QueueDetector, RoundTrips};
+use crate::load_budget::QueueSample;
 
 /// With 20% liars, two thirds of this many lie in one sample of a million.
 const MAX_SAMPLE_SIZE: usize = 24;
@@ -78,6 +80,7 @@ pub struct PathSampler {
     /// The sending time of the last probe that has met no queue.
     idle_at: Option<Time>,
     witness: Option<Witness>,
+    queue: QueueDetector,
     /// Probes from before this time start no window.
     loss_reset_at: Option<Time>,
     /// The sums over all reports.
@@ -101,6 +104,7 @@ struct PathState {
     sent_byte_count: u32,
     probes: VecDeque<Probe>,
     clock: ClockOffset,
+    round_trips: Option<RoundTrips>,
     last_report: Option<Report>,
     /// The delay of the last report that preceded the latest batch of probes.
     delay_before_batch: Duration,
@@ -220,6 +224,8 @@ impl PathSampler {
             .min(now - claim.probe_sent_at),
             received_byte_count: claim.byte_count,
         };
+        let lost_count = path.probes.len() - index - 1;
+        (self.queue).record_answer(now, &mut path.round_trips, claim.probe_sent_at, lost_count);
         path.probes.truncate(index);
         self.has_new_report = true;
         // A queue keeps delivering. An outage or a retransmission holds a connection's probes and releases them at once.
@@ -246,6 +252,16 @@ impl PathSampler {
         if self.loss_reset_at <= Some(report.probe.sent_at) {
             path.advance_window(report);
         }
+    }
+
+    /// Returns the queue that all round trips have in common, unless too few members answer.
+    pub fn sample_queue(&mut self, now: Time) -> Option<QueueSample> {
+        let members =
+            (self.paths.values_mut().filter(|path| !path.has_guessed)).filter_map(|path| {
+                let awaited_since = path.probes.back().map(|probe| probe.sent_at);
+                Some((path.round_trips.as_mut()?, awaited_since))
+            });
+        self.queue.take_sample(now, members)
     }
 
     /// Returns the state of the link, at most once for each round of probes.

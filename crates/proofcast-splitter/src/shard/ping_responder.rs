@@ -35,6 +35,8 @@ pub struct PingContext<'a> {
     pub team: &'a mut Team,
     pub egress: &'a mut EgressScheduler,
     pub is_fallback_refused: bool,
+    /// Of the queue that all members have in common.
+    pub queue_delay: Duration,
 }
 
 impl PingResponder {
@@ -103,6 +105,7 @@ impl PingResponder {
             team,
             egress,
             is_fallback_refused,
+            queue_delay,
         } = context;
         let location = session.location();
 
@@ -153,7 +156,7 @@ impl PingResponder {
             mode: reply.mode,
             is_fallback_refused,
             hold_time_ms: 0,
-            queue_delay_ms: 0,
+            queue_delay_ms: u16::try_from(queue_delay.as_millis()).unwrap_or(u16::MAX),
             acknowledged_report: acknowledged_report.map(|report| report.sequence),
             has_stream_started: epoch.has_stream_started(),
 

@@ -9,6 +9,7 @@ use proofcast_proto::{Slot, millis};
 use super::stripe_plan::{RELAYS_PER_STRIPE, plan_stripes};
 use crate::delivery_config::DeliveryConfig;
 use crate::experiments::Schedule;
+use crate::load_budget::SpareLoad;
 use crate::record::RelayState;
 
 /// In a smaller team one relay carries too much of a block for parity to cover its loss.
@@ -106,6 +107,8 @@ pub struct TeamLoad {
     pub control_backlog: Duration,
     /// The same for all queued traffic.
     pub backlog: Duration,
+    /// The team's share of what the members' requests leave.
+    pub spare_load: SpareLoad,
 }
 
 /// One member at the time of planning.

@@ -65,6 +65,13 @@ impl Liveness {
             .min(now - self.ping_interval - PING_GRACE_PERIOD);
     }
 
+    /// Leaves `duration` of the member's silence out of the count.
+    pub fn discount_silence(&mut self, now: Time, duration: Duration) {
+        if !self.is_silent(now - duration) {
+            self.heard_at = (self.heard_at + duration).min(now);
+        }
+    }
+
     pub fn is_silent(&self, now: Time) -> bool {
         now - self.heard_at > self.ping_interval + PING_GRACE_PERIOD
     }

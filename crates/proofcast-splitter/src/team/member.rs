@@ -270,6 +270,18 @@ impl Member {
         self.score.clone().into_penalty()
     }
 
+    pub fn score(&self) -> &RelayScore {
+        &self.score
+    }
+
+    pub fn set_score(&mut self, score: RelayScore) {
+        self.score = score;
+    }
+
+    pub fn discount_silence(&mut self, now: Time, duration: Duration) {
+        self.liveness.discount_silence(now, duration);
+    }
+
     pub fn restore_penalty(&mut self, score: RelayScore) {
         self.score.merge_penalty(score);
     }

@@ -7,7 +7,7 @@ mod block_plan;
 mod deficit_monitor;
 mod delivery_tracker;
 mod dispatch;
-
+mod failure_log;
 mod liveness;
 mod member;
 mod neighbor_graph;
@@ -32,6 +32,7 @@ use rand::rngs::StdRng;
 pub use self::block_plan::{ParityDemand, TeamLoad};
 use self::deficit_monitor::DeficitMonitor;
 use self::delivery_tracker::Evaluation;
+use self::failure_log::{FailureLog, Reversal};
 pub use self::liveness::{LIVENESS_CHECK_DURATION, compute_ping_interval};
 pub use self::member::{MOVE_TIMEOUT, Member, Presence, SETTLING_TIME};
 use self::neighbor_graph::NeighborGraph;
@@ -42,10 +43,12 @@ use self::roster_log::RosterLog;
 use self::turn_scheduler::{TurnContext, TurnScheduler};
 use crate::block_archive::BlockArchive;
 use crate::config::TeamConfig;
+use crate::load_budget::{LoadBudget, LoadState};
 
 use crate::record::RelayState;
 use crate::slot_map::SlotMap;
 use crate::status::TeamStatus;
+use crate::tick::TICK_INTERVAL;
 
 /// How many members send receipts at a time, beside the monitors; twice as many in a team of one
 /// slice. With 20% liars, the majority of a slice's sample lies in under one case in a thousand.
@@ -60,6 +63,13 @@ const OUTAGE_RATIO: f64 = 0.1;
 /// Exceeds the time in which a live member whose connection closed answers the ping request.
 const OFFLINE_DELAY: Duration = millis(200);
 
+/// A turn is judged within this time, so a verdict this long after a common failure may still be part of it.
+const VERDICT_DELAY: Duration = millis(500);
+
+/// The part of the time in which a queue stands at the splitter that does not count as a member's silence.
+/// It is below 1, so that a crashed member still times out.
+const SILENCE_DISCOUNT_RATIO: f64 = 0.75;
+
 pub struct Team {
     config: TeamConfig,
     random: StdRng,
@@ -70,6 +80,9 @@ pub struct Team {
     /// The neighbors of the members that were expelled since the last announcement.
     forger_neighbors: BTreeSet<Slot>,
     deficit_monitor: DeficitMonitor,
+    failures: FailureLog,
+    /// When a queue last stood at the splitter.
+    congested_at: Option<Time>,
     timers: TimerTable<Timer>,
     counts: MemberCounts,
 
@@ -104,6 +117,8 @@ impl Team {
             turns: TurnScheduler::default(),
             forger_neighbors: BTreeSet::new(),
             deficit_monitor: DeficitMonitor::default(),
+            failures: FailureLog::default(),
+            congested_at: None,
             timers: TimerTable::default(),
             counts: MemberCounts::default(),
 
@@ -237,6 +252,10 @@ impl Team {
 
     /// Replaces the `neighbors` that the member in `slot` cannot reach.
     pub fn handle_unreachable(&mut self, now: Time, slot: Slot, neighbors: &[Slot]) {
+        // The member repeats its report, and new edges would add to the queue.
+        if self.was_congested(now) {
+            return;
+        }
         self.update_graph(|graph| {
             neighbors
                 .iter()
@@ -336,7 +355,12 @@ impl Team {
     }
 
     /// Runs the timers, demotes the relays that failed, and sends their chunks through others.
-    pub fn handle_tick(&mut self, now: Time, blocks: &BlockArchive) {
+    pub fn handle_tick(&mut self, now: Time, blocks: &BlockArchive, budget: &mut LoadBudget) {
+        if budget.state() == LoadState::Congested {
+            self.congested_at = Some(now);
+            let duration = TICK_INTERVAL.mul_f64(SILENCE_DISCOUNT_RATIO);
+            (self.members.values_mut()).for_each(|member| member.discount_silence(now, duration));
+        }
         if self.timers.poll_expired(Timer::LivenessCheckEnd, now) {
             self.timers.stop_timer(Timer::PingRequest);
         } else if self.timers.is_expired(Timer::PingRequest, now) {
@@ -355,7 +379,7 @@ impl Team {
                 if let Some(block) = block.filter(|_| !outcome.missing_contents.is_empty()) {
                     self.schedule_turns(now, |turns, context, random| {
                         turns.update_plan(context, random);
-                        turns.redispatch_contents(context, block, outcome);
+                        turns.redispatch_contents(context, block, outcome, budget);
                     });
                 }
             }
@@ -372,8 +396,9 @@ impl Team {
         }
         self.turns.set_load(now, load);
         self.roster.set_load(now, load);
-        self.graph
-            .set_uplink_busy(load.control_backlog > block_plan::MAX_IDLE_BACKLOG);
+        self.graph.set_uplink_busy(
+            load.control_backlog > block_plan::MAX_IDLE_BACKLOG || self.was_congested(now),
+        );
         self.schedule_turns(now, |turns, context, random| {
             turns.update_plan(context, random)
         });
@@ -453,18 +478,78 @@ impl Team {
             }));
     }
 
+    fn was_congested(&self, now: Time) -> bool {
+        self.congested_at > Some(now - VERDICT_DELAY)
+    }
+
+    /// Returns whether the failures in `evaluation` are nobody's fault. If so, takes back the penalties
+    /// for the earlier ones that had the same cause.
+    fn excuse_failures(&mut self, now: Time, evaluation: &Evaluation) -> bool {
+        if self.was_congested(now) {
+            return true;
+        }
+        let mut has_failures = false;
+        for &(slot, session, result) in &evaluation.relays {
+            match self
+                .members
+                .get(slot)
+                .filter(|member| member.session() == session)
+            {
+                Some(member) if result != TurnResult::Delivered => {
+                    let score = member.score().clone();
+                    (self.failures).record_failure(
+                        now,
+                        Reversal {
+                            slot,
+                            session,
+                            score,
+                        },
+                    );
+                    has_failures = true;
+                }
+                Some(_) => self.failures.record_delivery(now, slot),
+                None => {}
+            }
+        }
+        let relay_count = self.turns.plan().relays.len() + self.counts.demoted;
+        let Some(reversals) = has_failures
+            .then(|| (self.failures).detect_common_failure(self.members.len(), relay_count))
+            .flatten()
+        else {
+            return false;
+        };
+        for Reversal {
+            slot,
+            session,
+            score,
+        } in reversals
+        {
+            self.update_member(now, slot, |member| {
+                if member.session() == session {
+                    member.set_score(score);
+                }
+            });
+        }
+        true
+    }
+
     fn score_relays(&mut self, now: Time, evaluation: &Evaluation) {
+        let is_excused = self.excuse_failures(now, evaluation);
         for (turn, outcome) in evaluation.slices.iter().flat_map(|slice| &slice.turns) {
             if let Some(member) = self.members.get_mut(turn.slot)
                 && member.session() == turn.session
             {
-                let miss_ratio = (!turn.is_in_grace_period).then_some(outcome.miss_ratio);
+                let miss_ratio =
+                    (!turn.is_in_grace_period && !is_excused).then_some(outcome.miss_ratio);
                 member.record_turn(evaluation.block, outcome.was_delivered, miss_ratio);
             }
         }
 
         let demotes = self.config.delivery.experiments.demotion;
         for &(slot, session, result) in &evaluation.relays {
+            if is_excused && result != TurnResult::Delivered {
+                continue;
+            }
             let result = if demotes {
                 result
             } else {

@@ -3,6 +3,7 @@ use std::collections::BTreeSet;
 use proofcast_proto::{ContentKind, ContentSet};
 
 use super::*;
+use crate::load_budget::QueueSample;
 use crate::record::MemberRecord;
 use crate::test_support::{create_block, create_config};
 
@@ -16,6 +17,7 @@ const LOAD: TeamLoad = TeamLoad {
     turn_backlog: Duration::ZERO,
     control_backlog: Duration::ZERO,
     backlog: Duration::ZERO,
+    spare_load: crate::SpareLoad::UNLIMITED,
 };
 
 /// Returns a team of proven relays whose slots equal their sessions.
@@ -123,12 +125,13 @@ fn bounded_member_and_the_others_learn_of_each_other_only_as_neighbors() {
     );
 }
 
-#[test]
-fn withholding_relays_are_demoted_and_their_chunks_go_through_the_others() {
+/// Judges one block of 20 relays, of which the first `failed_count` deliver nothing. Returns the
+/// delivered chunks, the demoted slots and the turns of the redispatch.
+fn judge_block(failed_count: u64, budget: &mut LoadBudget) -> (u64, Vec<u16>, Vec<(u64, usize)>) {
     let (mut team, mut blocks) = (create_team(20), BlockArchive::new(Default::default()));
     let block = create_block(0, 48, 8);
     let turns = list_chunk_turns(&send_block(&mut team));
-    let delivered_turns = turns.iter().filter(|(relay, _)| *relay >= 8);
+    let delivered_turns = turns.iter().filter(|(relay, _)| *relay >= failed_count);
     let chunk_mask: u64 = delivered_turns.map(|(_, index)| 1 << index).sum();
     let receipt = Receipt {
         block: block.header.block,
@@ -140,24 +143,57 @@ fn withholding_relays_are_demoted_and_their_chunks_go_through_the_others() {
     let now = START + millis(600);
     assert!((8..20).all(|slot| team.handle_receipts(now, Slot(slot), &[receipt])));
     blocks.insert_block(block.into(), START);
-    team.handle_tick(now, &blocks);
+    team.handle_tick(now, &blocks, budget);
 
-    let outputs = drain_outputs(&mut team);
+    let turns = list_chunk_turns(&drain_outputs(&mut team));
     let demoted = team
         .members()
         .iter()
         .filter(|(_, member)| member.state().relay_state == RelayState::Demoted);
-    assert_eq!(
-        Vec::from_iter(demoted.map(|(slot, _)| slot.0)),
-        Vec::from_iter(0..8)
-    );
-    let turns = list_chunk_turns(&outputs);
+    (chunk_mask, demoted.map(|(slot, _)| slot.0).collect(), turns)
+}
+
+/// Returns a budget whose probes show `queue_delay`.
+fn create_budget(queue_delay: Duration) -> LoadBudget {
+    let mut budget = LoadBudget::default();
+    let sample = QueueSample {
+        delay: queue_delay,
+        idle_at: START,
+    };
+    budget.handle_sample(START, Some(sample));
+    budget
+}
+
+#[test]
+fn withholding_relays_are_demoted_and_their_chunks_go_through_the_others() {
+    let (chunk_mask, demoted, turns) = judge_block(8, &mut create_budget(Duration::ZERO));
+    assert_eq!(demoted, Vec::from_iter(0..8));
     assert!(
         turns
             .iter()
             .all(|(relay, index)| *relay >= 8 && chunk_mask >> index & 1 == 0)
     );
     assert_eq!(chunk_mask.count_ones() as usize + turns.len(), 49);
+}
+
+#[test]
+fn no_relay_is_demoted_when_most_fail() {
+    let (_, demoted, turns) = judge_block(16, &mut create_budget(Duration::ZERO));
+    assert_eq!(demoted, []);
+    assert!(!turns.is_empty());
+}
+
+#[test]
+fn queue_at_the_splitter_causes_neither_a_demotion_nor_a_redispatch() {
+    let (_, demoted, turns) = judge_block(8, &mut create_budget(millis(200)));
+    assert_eq!((demoted, turns), (vec![], vec![]));
+}
+
+#[test]
+fn exhausted_budget_grants_no_redispatch() {
+    let mut budget = create_budget(Duration::ZERO);
+    budget.grant_packets(START + millis(600), 10_000);
+    assert_eq!(judge_block(8, &mut budget).2, []);
 }
 
 #[test]
@@ -170,7 +206,11 @@ fn liveness_check_asks_three_times_and_counts_the_members_that_never_answer() {
         .step_by(10)
         .map(|time_ms| START + millis(time_ms))
     {
-        team.handle_tick(now, &BlockArchive::new(Default::default()));
+        team.handle_tick(
+            now,
+            &BlockArchive::new(Default::default()),
+            &mut LoadBudget::default(),
+        );
         send_ping(&mut team, now, 0, true);
         for output in drain_outputs(&mut team) {
             if let TeamOutput::Signal {

@@ -17,11 +17,16 @@ use super::output::TeamOutput;
 use super::relay_planner::RelayPlanner;
 use super::roster_log::RosterLog;
 use crate::config::TeamConfig;
+use crate::load_budget::{LoadBudget, LoadState};
 
 use crate::slot_map::SlotMap;
 
 /// From the end of a burst to its last arrival, plus the path from the splitter to the relay.
 const PATH_ALLOWANCE: Duration = millis(100);
+
+/// The backlog of the load budget up to which a redispatch is granted. It exceeds that for one member's
+/// request, because a redispatch serves the whole team.
+const MAX_REDISPATCH_BACKLOG: Duration = millis(600);
 
 #[derive(Default)]
 pub struct TurnScheduler {
@@ -99,7 +104,8 @@ impl TurnScheduler {
             max_copy_count: self.load.get_max_copy_count(),
             max_direct_count: self.load.get_max_direct_count(),
             loss_ratio: self.tracker.loss_ratio(),
-            is_falling_short: self.tracker.is_falling_short(context.now),
+            is_falling_short: self.tracker.is_falling_short(context.now)
+                && self.load.spare_load.state == LoadState::Normal,
 
             previous_mode: previous.mode,
         });
@@ -179,6 +185,7 @@ impl TurnScheduler {
         context: &mut TurnContext,
         block: &SealedBlock,
         outcome: SliceOutcome,
+        budget: &mut LoadBudget,
     ) {
         let SliceOutcome {
             slice,
@@ -187,22 +194,28 @@ impl TurnScheduler {
             ..
         } = outcome;
         // More turns would only lengthen the queue that has made these late.
-        if self.is_backlogged(context.config) {
+        if self.is_backlogged(context.config)
+            || budget.state() == LoadState::Congested
+            || budget.get_backlog(context.now) > MAX_REDISPATCH_BACKLOG
+        {
             return;
         }
         let chunk_count = missing_contents.len();
         context
             .outputs
             .push_back(TeamOutput::Redispatched { chunk_count });
+        let output_count = context.outputs.len();
         if slice.scope == Scope::Neighbors {
-            return self.assign_stripes(context, block, missing_contents, &cut_off_reporters);
+            self.assign_stripes(context, block, missing_contents, &cut_off_reporters);
+        } else {
+            // The relays that have delivered since the seal are not part of whatever failed.
+            self.planner.prefer_relays(chunk_count / 2, |slot| {
+                (context.members.get(slot))
+                    .is_some_and(|member| member.has_delivered_since(block.header.block))
+            });
+            self.assign_bursts(context, block, missing_contents, std::iter::once(slice));
         }
-        // The relays that have delivered since the seal are not part of whatever failed.
-        self.planner.prefer_relays(chunk_count / 2, |slot| {
-            (context.members.get(slot))
-                .is_some_and(|member| member.has_delivered_since(block.header.block))
-        });
-        self.assign_bursts(context, block, missing_contents, std::iter::once(slice));
+        budget.grant_packets(context.now, context.outputs.len() - output_count);
     }
 
     /// Returns whether earlier turns occupy the splitter's uplink for more than one block interval.
