@@ -95,6 +95,10 @@ impl FairBudget {
         Self(TokenBucket::new(rate_per_second, capacity))
     }
 
+    pub fn set_rate(&mut self, now: Time, rate_per_second: f64, capacity: f64) {
+        self.0.set_rate(now, rate_per_second, capacity);
+    }
+
     /// Takes one token for the member that owns `usage`.
     pub fn try_take(&mut self, now: Time, usage: &mut Usage) -> bool {
         usage.amount *= (-(now - usage.updated_at).as_secs_f64() / USAGE_DECAY_SECONDS).exp();
@@ -116,6 +120,13 @@ impl FairBudget {
     /// Returns a token that was taken and not used.
     pub fn refund_token(&mut self) {
         self.0.tokens += 1.0;
+    }
+}
+
+impl Usage {
+    /// Returns the decaying count of attempts, as of the last one.
+    pub fn amount(self) -> f64 {
+        self.amount
     }
 }
 

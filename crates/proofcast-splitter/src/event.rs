@@ -35,7 +35,7 @@ pub enum FeedEvent<'a> {
 pub enum ConnectionEvent<'a> {
     /// The remote end has proven that it holds the key `peer_id`, which passes [`PeerId::is_valid`].
     /// That check costs more than the rest of a join, so it belongs to the handshake. `queue_delay` is
-    /// how long this event has waited for the state machine, which refuses joins while it is overloaded.
+    /// how long the connection has waited for the splitter's threads since its handshake was granted.
     Opened {
         address: SocketAddr,
         peer_id: PeerId,

@@ -16,7 +16,6 @@ mod experiments;
 mod expiring_map;
 mod fallback_budget;
 mod group_addresses;
-mod handshake_limiter;
 mod ingest;
 mod load_budget;
 mod match_tracker;
@@ -34,7 +33,9 @@ mod team;
 mod test_support;
 mod tick;
 
-pub use crate::admission::{compute_team_index, decode_group_status, get_address_prefix};
+pub use crate::admission::{
+    HandshakeRequest, PrefixBudget, compute_team_index, decode_group_status, get_address_prefix,
+};
 pub use crate::command_log::{CommandEffect, CommandLog, DatedCommand};
 pub use crate::config::{ConfigError, Limits, MAX_STREAM_KBPS, SplitterConfig, TicketVerifier};
 pub use crate::delivery_config::DeliveryConfig;
@@ -45,7 +46,6 @@ pub use crate::event::{
 };
 #[cfg(feature = "lab")]
 pub use crate::experiments::{Experiments, Schedule};
-pub use crate::handshake_limiter::HandshakeLimiter;
 pub use crate::load_budget::{Cost, LoadState, SpareLoad};
 pub use crate::match_tracker::MatchState;
 pub use crate::server_message::MAX_SERVER_MESSAGE_SIZE;

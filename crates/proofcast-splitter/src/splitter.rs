@@ -1,11 +1,13 @@
 //! A whole splitter on one thread, for simulations and tests.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use proofcast_proto::{ConnectionId, DatagramOutcome, Route, Time};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use crate::admission::HandshakeRequest;
 use crate::config::{ConfigError, SplitterConfig};
 use crate::coordinator::Coordinator;
 use crate::event::{Command, ConnectionEvent, FeedEvent, ServerEvent, SplitterEvent, StoreEvent};
@@ -46,6 +48,15 @@ impl Splitter {
     pub fn handle_feed(&mut self, now: Time, event: FeedEvent) {
         self.coordinator.handle_feed(now, event);
         self.exchange_messages(now);
+    }
+
+    /// See [`Coordinator::request_handshake`].
+    pub fn request_handshake(
+        &mut self,
+        now: Time,
+        request: HandshakeRequest,
+    ) -> Result<(), Duration> {
+        self.coordinator.request_handshake(now, request)
     }
 
     pub fn handle_connection(&mut self, now: Time, id: ConnectionId, event: ConnectionEvent) {

@@ -11,8 +11,8 @@ use proofcast_proto::cache::CdnUrl;
 pub use proofcast_proto::wire::MediaPath;
 use proofcast_proto::wire::{DatagramCounts, Refusal, WelcomeError};
 use proofcast_proto::{
-    Certificate, ChunkNumber, ConnectionId, DatagramOutcome, Epoch, PeerId, SecretKey, StreamId,
-    Time,
+    Certificate, ChunkNumber, ConnectionId, DatagramOutcome, Epoch, PeerId, SecretKey, SessionId,
+    StreamId, Time,
 };
 
 /// The interface through which drivers run a viewer. The crate documentation gives the call order.
@@ -51,6 +51,11 @@ pub trait ViewerProtocol: Send {
 
     /// Returns the next event. The driver must carry out events in order.
     fn poll_event(&mut self) -> Option<ViewerEvent>;
+
+    /// Returns the session that a new connection names, so that an overloaded splitter prefers it.
+    fn get_session_id(&self) -> Option<SessionId> {
+        None
+    }
 
     /// Returns a snapshot of the state and the counters.
     fn get_status(&self) -> ViewerStatus;
@@ -125,6 +130,11 @@ pub enum ControlEvent<'a> {
     Message(&'a [u8]),
     /// The connection ended or could not be made.
     Closed,
+    /// An overloaded splitter has closed the connection before the handshake. Nothing authenticates this.
+    Refused {
+        /// When that splitter expects to have room.
+        retry_after: std::time::Duration,
+    },
 }
 
 /// An output of the viewer: a command for its driver, or a notification for the application.

@@ -661,6 +661,12 @@ impl ViewerProtocol for Viewer {
                 self.session.handle_opened(now, connection, resume);
             }
             ControlEvent::Closed => self.session.handle_closed(now, connection),
+            ControlEvent::Refused { retry_after } => (self.session).handle_handshake_refusal(
+                now,
+                connection,
+                retry_after,
+                &mut self.random,
+            ),
             ControlEvent::Message(bytes) => {
                 (self.session).handle_control_message(now, connection, bytes)
             }
@@ -730,6 +736,10 @@ impl ViewerProtocol for Viewer {
         let tick_at = self.timers.get_deadline(Timer::Tick);
         let send_at = self.egress.poll_timeout(self.media.relay().has_media());
         (tick_at.into_iter().chain(send_at).min()).filter(|_| !self.is_stopped())
+    }
+
+    fn get_session_id(&self) -> Option<proofcast_proto::SessionId> {
+        Some(self.session.paths()?.session_id())
     }
 
     fn poll_idle_timeout(&self) -> Option<Time> {

@@ -81,7 +81,7 @@ impl Flooder {
                     message,
                 });
             }
-            (ControlEvent::Closed, _) => {
+            (ControlEvent::Closed | ControlEvent::Refused { .. }, _) => {
                 self.connections.remove(&connection);
             }
             _ => {}

@@ -419,6 +419,10 @@ impl ViewerProtocol for Attacker {
         }
     }
 
+    fn get_session_id(&self) -> Option<proofcast_proto::SessionId> {
+        self.context.viewer.get_session_id()
+    }
+
     fn get_status(&self) -> ViewerStatus {
         self.context.viewer.get_status()
     }

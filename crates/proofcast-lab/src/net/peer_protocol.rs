@@ -172,6 +172,10 @@ impl ViewerProtocol for PeerProtocol<'_> {
         Some(event)
     }
 
+    fn get_session_id(&self) -> Option<proofcast_proto::SessionId> {
+        self.machine.as_dyn().get_session_id()
+    }
+
     fn get_status(&self) -> ViewerStatus {
         self.machine.as_dyn().get_status()
     }

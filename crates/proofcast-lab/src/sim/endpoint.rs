@@ -6,7 +6,6 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::net::SocketAddr;
 
 use proofcast_proto::Time;
-use proofcast_splitter::HandshakeLimiter;
 
 use super::Context;
 use super::cache_connections::CacheConnections;
@@ -36,8 +35,6 @@ pub(super) struct Endpoint<'a> {
     /// Recorded only for a host.
     pub load: LoadMeter,
     pub tcp: TcpStack,
-    /// Set while a splitter listens.
-    pub handshake_limiter: Option<HandshakeLimiter>,
     pub cache: CacheConnections,
     /// While false, the machine answers nothing.
     pub is_powered: bool,
@@ -64,7 +61,6 @@ impl<'a> Endpoint<'a> {
             has_private_network: false,
             cpu: Cpu::new(node),
             load: LoadMeter::default(),
-            handshake_limiter: None,
             tcp: TcpStack::new(node, get_link_class(context.plan, node).mtu_bytes),
             cache: CacheConnections::new(get_link_class(context.plan, node).mtu_bytes),
             is_powered: false,
@@ -397,14 +393,7 @@ impl<'a> Endpoint<'a> {
             }
             Payload::Segment(segment) => {
                 self.cpu.charge_work(Work::Input);
-                let key = self.tcp.find_new_connection(&segment);
                 self.tcp.handle_segment(packet.at, packet.sender, *segment);
-                let address = self.get_address(packet.sender).ip();
-                if let Some((key, limiter)) = key.zip(self.handshake_limiter.as_mut())
-                    && !limiter.try_accept(packet.at, address)
-                {
-                    self.tcp.reject_connection(key);
-                }
             }
             Payload::CacheSegment(segment) => {
                 if segment.is_from_cache {

@@ -271,10 +271,6 @@ impl<'a> Host<'a> {
         });
         self.endpoint.is_powered = true;
         self.endpoint.tcp.is_listening = true;
-        let uplink_kbps = self.context.plan.scenario.deployment.splitter_uplink_kbps;
-        self.endpoint.handshake_limiter = Some(proofcast_splitter::HandshakeLimiter::new(
-            uplink_kbps as u32,
-        ));
         self.endpoint.clear_socket();
         let spool = std::mem::take(&mut self.spool);
         self.process = Some(SplitterProcess::new(now, self.context, self.index, spool));

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use proofcast_node::records::{create_archive_events, decode_record};
 use proofcast_proto::{ConnectionId, Epoch, PeerId, Time};
-use proofcast_splitter::{Command, ConnectionEvent, Splitter, SplitterEvent, StoreEvent};
+use proofcast_splitter::{
+    Command, ConnectionEvent, HandshakeRequest, Splitter, SplitterEvent, StoreEvent,
+};
 
 use super::cache::Cache;
 use super::cpu::Work;
@@ -113,7 +115,7 @@ impl<'a> SplitterProcess<'a> {
                     &mut self.splitter,
                     &mut endpoint.tcp,
                 ),
-                Node::Peer(_) => self.handle_control(local_now, key, event, endpoint),
+                Node::Peer(_) => self.handle_control(now, key, event, endpoint),
             }
         }
         while let Some(datagram) = endpoint.poll_datagram() {
@@ -225,12 +227,28 @@ impl<'a> SplitterProcess<'a> {
 
     fn handle_control(
         &mut self,
-        local_now: Time,
+        now: Time,
         key: ConnectionKey,
         event: TcpEvent,
         endpoint: &mut Endpoint,
     ) {
+        let local_now = self.clock.to_local(now);
+        let queue_delay = (self.joins_served_at - local_now).max(endpoint.cpu.get_join_delay());
         match (event, self.connection_ids.get(&key).copied()) {
+            (TcpEvent::Hello(session), _) => {
+                let request = HandshakeRequest {
+                    address: Some(endpoint.get_address(key.client).ip()),
+                    session,
+                    queue_delay,
+                };
+                let result =
+                    (self.splitter).call(|splitter| splitter.request_handshake(local_now, request));
+                if result.is_ok() {
+                    self.joins_served_at = self.joins_served_at.max(local_now) + JOIN_SERVICE_TIME;
+                    endpoint.cpu.charge_work(Work::Handshake);
+                }
+                endpoint.tcp.answer_hello(now, key, result);
+            }
             (TcpEvent::Opened(Some(peer_id)), _) => {
                 let id = ConnectionId(self.connection_keys.len() as u64);
                 self.connection_keys.push(key);
@@ -239,10 +257,6 @@ impl<'a> SplitterProcess<'a> {
                     self.attacker_nodes.insert(peer_id, key.client);
                 }
                 let address = endpoint.get_address(key.client);
-                let queue_delay = self.joins_served_at - local_now;
-                self.joins_served_at = local_now + queue_delay + JOIN_SERVICE_TIME;
-                let queue_delay = queue_delay.max(endpoint.cpu.get_join_delay());
-                endpoint.cpu.charge_work(Work::Handshake);
                 self.splitter.call(|splitter| {
                     splitter.handle_connection(
                         local_now,

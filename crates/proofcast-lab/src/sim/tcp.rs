@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use proofcast_proto::{PeerId, Time};
+use proofcast_proto::{PeerId, SessionId, Time};
 
 use crate::link::TCP_HEADER_SIZE;
 use crate::link::tcp::{self, Stream, get_max_segment_size};
@@ -45,6 +45,10 @@ pub(super) struct ConnectionKey {
 
 #[derive(Debug, PartialEq)]
 pub(super) enum TcpEvent {
+    /// A viewer's ClientHello names this session. Answer it with [`TcpStack::answer_hello`].
+    Hello(Option<SessionId>),
+    /// The splitter has refused the handshake, with this time to retry after. No more events follow.
+    Refused(Duration),
     /// The handshake is complete. At the accepting end, it names the client's key.
     Opened(Option<PeerId>),
     Message(Bytes),
@@ -72,7 +76,8 @@ enum Body {
 enum Item {
     Syn { max_segment_size: usize },
     SynAck,
-    ClientHello,
+    ClientHello(Option<SessionId>),
+    Alert(Duration),
     ServerFinished,
     ClientFinished(PeerId),
     Message(Bytes),
@@ -87,7 +92,8 @@ struct Connection {
     state: State,
     failure: Option<Failure>,
     is_rebound: bool,
-    is_rejected: bool,
+    /// What the connecting end names in its ClientHello.
+    session: Option<SessionId>,
     /// When the handshake or the linger time ends.
     expires_at: Option<Time>,
     /// This connection's entry in `timers`.
@@ -192,16 +198,19 @@ impl TcpStack {
             .for_each(|connection| connection.is_rebound = true);
     }
 
-    /// Returns the connection that `segment` opens, if it is a first SYN.
-    pub fn find_new_connection(&self, segment: &Segment) -> Option<ConnectionKey> {
-        let is_syn = matches!(&segment.body, Body::Stream(body) if matches!(body.get_first_item(), Some(Item::Syn { .. })));
-        (is_syn && !self.connections.contains_key(&segment.key)).then_some(segment.key)
+    /// Call it right after [`Self::open_connection`].
+    pub fn claim_session(&mut self, key: ConnectionKey, session: Option<SessionId>) {
+        (self.connections.entry(key)).and_modify(|connection| connection.session = session);
     }
 
-    /// Makes the process close the connection instead of starting TLS. The kernel still accepts it.
-    pub fn reject_connection(&mut self, key: ConnectionKey) {
+    /// Continues the handshake, or refuses it with the time to retry after.
+    pub fn answer_hello(&mut self, now: Time, key: ConnectionKey, result: Result<(), Duration>) {
         if let Some(connection) = self.connections.get_mut(&key) {
-            connection.is_rejected = true;
+            connection.write_item(result.map_or_else(Item::Alert, |()| Item::ServerFinished));
+            self.writable.insert(key);
+        }
+        if result.is_err() {
+            self.close_connection(now, key);
         }
     }
 
@@ -286,7 +295,7 @@ impl TcpStack {
                 .get_mut(&key)
                 .and_then(Connection::read_event)
             {
-                if matches!(event, TcpEvent::Closed { .. }) {
+                if matches!(event, TcpEvent::Closed { .. } | TcpEvent::Refused(_)) {
                     self.close_connection(now, key);
                 }
                 return Some((key, event));
@@ -345,7 +354,7 @@ impl Connection {
             state: State::Opening,
             failure: None,
             is_rebound: false,
-            is_rejected: false,
+            session: None,
             expires_at: Some(now + HANDSHAKE_TIMEOUT),
             timer_at: None,
         }
@@ -370,9 +379,12 @@ impl Connection {
             let item = self.stream.read_item();
             match item.or(self.failure.map(|_| Item::Finish))? {
                 Item::Syn { .. } => {}
-                Item::SynAck => self.write_item(Item::ClientHello),
-                Item::ClientHello if self.is_rejected => self.abort(),
-                Item::ClientHello => self.write_item(Item::ServerFinished),
+                Item::SynAck => self.write_item(Item::ClientHello(self.session)),
+                Item::ClientHello(session) if matches!(self.remote, Node::Peer(_)) => {
+                    return Some(TcpEvent::Hello(session));
+                }
+                Item::ClientHello(_) => self.write_item(Item::ServerFinished),
+                Item::Alert(retry_after) => return Some(TcpEvent::Refused(retry_after)),
                 Item::ServerFinished => {
                     self.write_item(Item::ClientFinished(self.identity?));
                     break None;
@@ -405,7 +417,8 @@ impl Item {
     fn get_size(&self) -> usize {
         match self {
             Self::Syn { .. } | Self::SynAck | Self::Finish => 0,
-            Self::ClientHello => 250,
+            Self::ClientHello(_) => 250,
+            Self::Alert(_) => 7,
             Self::ServerFinished => 550,
             Self::ClientFinished(_) => 250,
             Self::Message(message) => {

@@ -207,6 +207,11 @@ impl<'a> ViewerProcess<'a> {
             let event = match &event {
                 TcpEvent::Opened(_) => ControlEvent::Opened,
                 TcpEvent::Message(message) => ControlEvent::Message(message),
+                TcpEvent::Hello(_) => continue,
+                &TcpEvent::Refused(retry_after) => {
+                    self.connections.remove(&id);
+                    ControlEvent::Refused { retry_after }
+                }
                 TcpEvent::Closed { .. } => {
                     self.connections.remove(&id);
                     ControlEvent::Closed
@@ -280,7 +285,11 @@ impl<'a> ViewerProcess<'a> {
                         .plan
                         .find_node(address)
                         .map(|node| endpoint.tcp.open_connection(now, node, self.peer_id));
-                    self.connections.extend(key.map(|key| (connection, key)));
+                    if let Some(key) = key {
+                        let session = self.protocol.machine.as_dyn().get_session_id();
+                        endpoint.tcp.claim_session(key, session);
+                        self.connections.insert(connection, key);
+                    }
                 }
                 ViewerEvent::SendControl {
                     connection,

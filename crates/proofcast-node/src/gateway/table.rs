@@ -5,20 +5,20 @@ use std::net::IpAddr;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use proofcast_proto::Time;
-use proofcast_splitter::{HandshakeLimiter, get_address_prefix};
+use proofcast_splitter::{PrefixBudget, get_address_prefix};
 
 /// Each browser takes a UDP port, of which Linux offers about 28,000.
 const MAX_BROWSER_COUNT: usize = 20_000;
 
-/// Allows about 1,500 handshakes a second, which take one core of a splitter.
-const HANDSHAKE_UPLINK_KBPS: u32 = 100_000;
+/// They take one core of a splitter.
+const HANDSHAKES_PER_SECOND: f64 = 1_500.0;
 
 pub struct BrowserTable(Mutex<Counts>);
 
 struct Counts {
     total: usize,
     by_prefix: HashMap<IpAddr, usize>,
-    handshakes: HandshakeLimiter,
+    handshakes: PrefixBudget,
 }
 
 impl BrowserTable {
@@ -44,7 +44,10 @@ impl BrowserTable {
     }
 
     pub fn try_handshake(&self, now: Time, address: IpAddr) -> bool {
-        self.lock_counts().handshakes.try_accept(now, address)
+        self.lock_counts()
+            .handshakes
+            .take_token(now, address)
+            .is_ok()
     }
 
     fn lock_counts(&self) -> MutexGuard<'_, Counts> {
@@ -57,7 +60,7 @@ impl Default for BrowserTable {
         Self(Mutex::new(Counts {
             total: 0,
             by_prefix: HashMap::new(),
-            handshakes: HandshakeLimiter::new(HANDSHAKE_UPLINK_KBPS),
+            handshakes: PrefixBudget::new(HANDSHAKES_PER_SECOND, HANDSHAKES_PER_SECOND),
         }))
     }
 }

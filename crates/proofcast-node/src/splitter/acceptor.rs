@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use ipnet::IpNet;
@@ -10,19 +10,20 @@ use proofcast_proto::wire::{
     Introduction, MAX_VIEWER_MESSAGE_SIZE, Refusal, SplitterMessage, decode_message, encode_message,
 };
 use proofcast_proto::{ConnectionId, StreamId};
-use proofcast_splitter::HandshakeLimiter;
+use proofcast_splitter::{HandshakeRequest, PrefixBudget};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::runtime::Handle;
 use tokio::task::{AbortHandle, JoinSet};
 
+use super::Update;
 use super::pending::PendingHandshakes;
 use super::server_link::ServerLinks;
-use super::{Update, UpdateSender};
+use super::viewer_queue::ViewerSender;
 use crate::address_prefix::contains_address;
 use crate::clock::Clock;
 use crate::connection::{Connection, MAX_CONTROL_QUEUE_SIZE, read_frame};
 use crate::network::{Network, StreamListener};
-use crate::tls::{ClientIdentity, TlsServer};
+use crate::tls::{ClientClaim, ClientIdentity, TlsServer};
 
 /// For TLS and the first message. It allows two retransmissions on a lossy path.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -33,14 +34,18 @@ const MAX_PENDING_COUNT: usize = 8_192;
 /// Gives an evicted handshake time to release its descriptor.
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 
+/// Anyone can claim to be a splitter, so such handshakes have a limit too. They take 5% of a core.
+const SERVER_LINKS_PER_SECOND: f64 = 200.0;
+
 pub struct Acceptor<N> {
     pub clock: Clock,
     pub stream: StreamId,
-    pub uplink_kbps: u32,
+    /// Links between splitters never wait for the coordinator, or compete with viewers.
+    pub server_link_budget: Mutex<PrefixBudget>,
     /// Empty unless the stream is for browsers.
     pub gateway_networks: Vec<IpNet>,
     pub tls: TlsServer,
-    pub updates: UpdateSender,
+    pub updates: ViewerSender,
     pub server_links: Arc<ServerLinks<N>>,
     /// Server links run beside the state machine, so that heartbeats do not wait behind handshakes.
     pub server_link_runtime: Handle,
@@ -50,7 +55,6 @@ impl<N: Network> Acceptor<N> {
     pub async fn accept_connections(self: Arc<Self>, mut listener: N::Listener) {
         let mut tasks = JoinSet::<(IpAddr, ConnectionId)>::new();
         let mut pending = PendingHandshakes::<AbortHandle>::new();
-        let mut limiter = HandshakeLimiter::new(self.uplink_kbps);
         let mut has_logged_error = false;
         for id in (0..).map(ConnectionId) {
             let result = listener.accept_stream().await;
@@ -58,10 +62,6 @@ impl<N: Network> Acceptor<N> {
                 pending.remove(address, id);
             }
             match result {
-                // A gateway limits its browsers by their own addresses.
-                Ok((_, address))
-                    if !self.is_gateway(address)
-                        && !limiter.try_accept(self.clock.now(), address.ip()) => {}
                 Ok((stream, address)) => {
                     let handshake = self.clone().open_connection(stream, address, id);
                     let task = tasks.spawn(async move {
@@ -99,13 +99,40 @@ impl<N: Network> Acceptor<N> {
         contains_address(&self.gateway_networks, address.ip())
     }
 
+    /// Returns how long the decision has waited for this runtime, or else the time to retry after.
+    async fn request_handshake(
+        &self,
+        address: SocketAddr,
+        claim: ClientClaim,
+    ) -> Result<Duration, Duration> {
+        let ClientClaim::Viewer(session) = claim else {
+            let mut budget =
+                (self.server_link_budget.lock()).unwrap_or_else(PoisonError::into_inner);
+            let result = budget.take_token(self.clock.now(), address.ip());
+            return result.map(|()| Duration::ZERO).or(Err(HANDSHAKE_TIMEOUT));
+        };
+        let request = HandshakeRequest {
+            address: (!self.is_gateway(address)).then_some(address.ip()),
+            session,
+            queue_delay: Duration::ZERO,
+        };
+        let reply = self.updates.request_handshake(request).await;
+        let (result, decided_at) = reply.ok_or(HANDSHAKE_TIMEOUT)?;
+        result.map(|()| decided_at.elapsed())
+    }
+
     async fn open_connection(
         self: Arc<Self>,
         stream: N::Stream,
         mut address: SocketAddr,
         id: ConnectionId,
     ) -> io::Result<()> {
-        let (stream, identity) = self.tls.accept(stream).await?;
+        let pending = self.tls.read_hello(stream).await?;
+        let runtime_delay = match self.request_handshake(address, pending.claim()).await {
+            Ok(runtime_delay) => runtime_delay,
+            Err(retry_after) => return pending.refuse(retry_after).await,
+        };
+        let (stream, identity) = self.tls.complete_handshake(pending).await?;
         // Boxed, so that the long-lived task does not reserve room for moved copies of it.
         let mut stream = Box::new(stream);
         let mut first_message = read_frame(&mut stream, MAX_VIEWER_MESSAGE_SIZE).await?;
@@ -139,24 +166,35 @@ impl<N: Network> Acceptor<N> {
         };
         let (sender, connection) = Connection::new(MAX_CONTROL_QUEUE_SIZE);
         let updates = self.updates.clone();
-        updates.send_update(Update::ViewerOpened {
+        let opened = Update::ViewerOpened {
             id,
             address,
             gateway_address,
             peer_id,
             first_message,
             sender,
-            queued_at: Instant::now(),
-        });
+            queued_at: Instant::now() - runtime_delay,
+        };
         tokio::spawn(async move {
-            let handle_message = |message| updates.send_update(Update::ViewerMessage(id, message));
+            // Boxed, so that the task keeps no room for it.
+            if !Box::pin(updates.send_join(opened)).await {
+                return;
+            }
+            let handle_message = |message| updates.send_message(Update::ViewerMessage(id, message));
             connection
                 .exchange_messages(stream, MAX_VIEWER_MESSAGE_SIZE, handle_message)
                 .await;
-            updates.send_update(Update::ViewerClosed(id));
+            updates.send_message(Update::ViewerClosed(id));
         });
         Ok(())
     }
+}
+
+pub fn create_server_link_budget() -> Mutex<PrefixBudget> {
+    Mutex::new(PrefixBudget::new(
+        SERVER_LINKS_PER_SECOND,
+        SERVER_LINKS_PER_SECOND,
+    ))
 }
 
 async fn send_refusal(stream: impl AsyncRead + AsyncWrite, refusal: Refusal) -> io::Result<()> {

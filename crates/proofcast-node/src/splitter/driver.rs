@@ -7,7 +7,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures_util::FutureExt;
 use proofcast_media::StartupHeader;
@@ -21,7 +21,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinSet, unconstrained};
 
-use super::acceptor::Acceptor;
+use super::acceptor::{Acceptor, create_server_link_budget};
 use super::expiry_warning::ExpiryWarnings;
 use super::feed_warning::FeedWarnings;
 use super::refusal_log::RefusalLog;
@@ -29,6 +29,7 @@ use super::server_link::{
     KEEPALIVE_INTERVAL, OtherGroupServer, ServerLinks, ServerNames, watch_names,
 };
 use super::store_worker::StoreWorker;
+use super::viewer_queue::ViewerQueue;
 use super::{Update, UpdateSender};
 use crate::Clock;
 use crate::connection::MessageSender;
@@ -66,7 +67,7 @@ pub struct SplitterDriver {
     shards: ShardPool,
     store: StoreWorker,
     viewers: HashMap<ConnectionId, MessageSender>,
-    viewer_updates: mpsc::UnboundedReceiver<Update>,
+    viewer_updates: ViewerQueue,
     servers: HashMap<usize, MessageSender>,
     /// A queue of their own, so that heartbeats do not wait behind joins.
     server_updates: mpsc::UnboundedReceiver<Update>,
@@ -218,11 +219,11 @@ impl SplitterDriver {
         {
             tasks.spawn(server_links.clone().maintain_outbound_link(server_index));
         }
-        let (updates, viewer_updates) = UpdateSender::new();
+        let (updates, viewer_updates) = ViewerQueue::new();
         let acceptor = Arc::new(Acceptor {
             clock,
             stream: config.stream,
-            uplink_kbps: config.limits.uplink_kbps,
+            server_link_budget: create_server_link_budget(),
             gateway_networks: options.gateway_networks,
             tls: TlsServer::new(
                 config.stream,
@@ -376,7 +377,7 @@ impl SplitterDriver {
                 () = self.clock.sleep_until(self.coordinator.poll_timeout()) => {}
                 batch = self.shards.receive_outputs() => self.handle_shard_outputs(batch.ok_or(SplitterError::ShardStopped)?),
                 Some(update) = self.server_updates.recv() => self.handle_update(update),
-                Some(update) = self.viewer_updates.recv() => self.handle_update(update),
+                Some(update) = self.viewer_updates.receive_update() => self.handle_update(update),
                 update = self.store.updates.recv() => {
                     self.handle_store_events(update.ok_or(SplitterError::StoreStopped)?);
                 }
@@ -509,7 +510,7 @@ impl SplitterDriver {
         }
         let deadline = self.clock.now() + VIEWER_UPDATE_BUDGET;
         while self.clock.now() < deadline
-            && let Ok(update) = self.viewer_updates.try_recv()
+            && let Some(update) = self.viewer_updates.poll_update()
         {
             self.handle_update(update);
         }
@@ -518,6 +519,14 @@ impl SplitterDriver {
     fn handle_update(&mut self, update: Update) {
         let (now, coordinator) = (self.clock.now(), &mut self.coordinator);
         match update {
+            Update::HandshakeRequested {
+                mut request,
+                queued_at,
+                reply,
+            } => {
+                request.queue_delay = queued_at.elapsed();
+                let _ = reply.send((coordinator.request_handshake(now, request), Instant::now()));
+            }
             Update::ViewerOpened {
                 id,
                 address,

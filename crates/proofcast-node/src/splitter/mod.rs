@@ -16,19 +16,27 @@ mod shard_driver;
 mod shard_pool;
 mod spool_worker;
 mod store_worker;
+mod viewer_queue;
 
 use std::net::SocketAddr;
 use std::time::Instant;
 
 use proofcast_proto::{ConnectionId, PeerId, PublicKey};
-use tokio::sync::mpsc;
+use proofcast_splitter::HandshakeRequest;
+use tokio::sync::{mpsc, oneshot};
 
 pub use self::driver::{MediaSource, SplitterDriver, SplitterError, SplitterOptions};
 pub use self::server_link::{OtherGroupServer, ServerNames};
+use self::viewer_queue::HandshakeReply;
 use crate::connection::{InboundMessage, MessageSender};
 
 /// What the connection tasks tell the state machine.
 enum Update {
+    HandshakeRequested {
+        request: HandshakeRequest,
+        queued_at: Instant,
+        reply: oneshot::Sender<HandshakeReply>,
+    },
     ViewerOpened {
         id: ConnectionId,
         address: SocketAddr,

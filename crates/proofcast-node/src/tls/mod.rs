@@ -3,6 +3,7 @@
 //! Each end's one certificate entry is a viewer's 32-byte public key or a splitter's encoded
 //! [`Certificate`]. rustls checks the handshake signature under the key that the entry names.
 
+mod refusal;
 #[cfg(feature = "splitter")]
 mod server;
 
@@ -11,7 +12,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use proofcast_proto::{Certificate, PublicKey, Role, SecretKey, StreamId};
+use proofcast_proto::{Certificate, PublicKey, Role, SecretKey, SessionId, StreamId};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
@@ -19,14 +20,18 @@ use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{AlertDescription, CertificateError, DigitallySignedStruct, SignatureScheme};
 use tokio_rustls::{TlsConnector, client};
 
+pub use self::refusal::HandshakeRefusal;
 #[cfg(feature = "splitter")]
 pub(crate) use self::server::export_challenge;
 #[cfg(feature = "splitter")]
-pub use self::server::{ClientIdentity, TlsServer};
+pub use self::server::{ClientClaim, ClientIdentity, PendingHandshake, TlsServer};
 use crate::network::Network;
 use crate::trust::TrustStore;
 
 const VIEWER_ALPN: &str = "proofcast";
+
+/// A member also offers this protocol ID, followed by its session ID in big-endian order. No splitter selects it.
+const SESSION_ALPN_PREFIX: &[u8] = b"proofcast-session/";
 
 /// The DER that precedes the 32 key bytes of an Ed25519 private or public key (RFC 8410).
 const PRIVATE_KEY_PREFIX: &[u8] =
@@ -37,6 +42,7 @@ const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\
 #[derive(Clone)]
 pub struct TlsClient {
     connector: TlsConnector,
+    session: Option<SessionId>,
     trust: TrustStore,
 }
 
@@ -48,6 +54,11 @@ impl TlsClient {
             create_signer(identity, identity.public_key().0.to_vec()),
             VIEWER_ALPN,
         )
+    }
+
+    /// Returns a client that names `session`, so that an overloaded splitter prefers it to newcomers.
+    pub fn with_session(self, session: Option<SessionId>) -> Self {
+        Self { session, ..self }
     }
 
     /// Returns the store against which each handshake checks the splitter's certificate.
@@ -62,8 +73,10 @@ impl TlsClient {
         address: SocketAddr,
     ) -> io::Result<(client::TlsStream<N::Stream>, PublicKey)> {
         let stream = network.connect_stream(address).await?;
-        let result = self
-            .connector
+        let mut protocols = self.connector.config().alpn_protocols.clone();
+        let claim = |session: SessionId| [SESSION_ALPN_PREFIX, &session.0.to_be_bytes()].concat();
+        protocols.extend(self.session.map(claim));
+        let result = (self.connector.with_alpn(protocols))
             .connect(ServerName::from(address.ip()), stream)
             .await;
         let stream = result.map_err(|error| match error.get_ref().and_then(|cause| cause.downcast_ref()) {
@@ -78,6 +91,9 @@ impl TlsClient {
                 error.kind(),
                 "it serves another stream; check the stream name",
             ),
+            Some(rustls::Error::AlertReceived(description)) => {
+                HandshakeRefusal::from_alert(*description).map_or(error, io::Error::other)
+            }
             _ => error,
         })?;
         let entry = stream
@@ -102,6 +118,7 @@ impl TlsClient {
         config.resumption = rustls::client::Resumption::disabled();
         Self {
             connector: Arc::new(config).into(),
+            session: None,
             trust,
         }
     }
@@ -276,6 +293,50 @@ mod tests {
                 true,
                 Some(ClientIdentity::Splitter(create_key(SPLITTER).public_key()))
             )
+        );
+    }
+
+    #[tokio::test]
+    async fn server_reads_the_claim_and_its_refusal_reaches_the_client_rounded_and_bounded() {
+        let viewer = TlsClient::for_viewer(get_stream(), &create_key(VIEWER));
+        let certificate = issue_certificate(ROOT, Role::Splitter);
+        let splitter = TlsClient::for_splitter(get_stream(), &create_key(SPLITTER), &certificate);
+        let session = Some(SessionId(0x0102_0304_0506_0708));
+        for (client, expected_claim, sent_ms, expected_ms) in [
+            (viewer.clone(), ClientClaim::Viewer(None), 0, 100),
+            (
+                viewer.with_session(session),
+                ClientClaim::Viewer(session),
+                830,
+                800,
+            ),
+            (splitter, ClientClaim::Splitter, u64::MAX, 21_526),
+        ] {
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let refuse = async {
+                let stream = listener.accept().await.unwrap().0;
+                let pending = create_server().read_hello(stream).await.unwrap();
+                assert_eq!(pending.claim(), expected_claim);
+                (pending.refuse(proofcast_proto::millis(sent_ms)).await).unwrap();
+            };
+            let connect = client.connect(&SystemNetwork, listener.local_addr().unwrap());
+            let error = tokio::join!(connect, refuse).0.unwrap_err();
+            let refusal = HandshakeRefusal::from_error(&error).unwrap();
+            assert_eq!(refusal.retry_after.as_millis(), expected_ms);
+        }
+    }
+
+    #[tokio::test]
+    async fn hello_of_a_client_that_has_closed_gets_no_handshake() {
+        let client = TlsClient::for_viewer(get_stream(), &create_key(VIEWER));
+        let (local, remote) = tokio::io::duplex(4_096);
+        let name = ServerName::from(std::net::IpAddr::from([192, 0, 2, 1]));
+        let connect = client.connector.connect(name, local);
+        assert!(futures_util::FutureExt::now_or_never(connect).is_none());
+        let result = create_server().read_hello(remote).await;
+        assert_eq!(
+            result.err().unwrap().kind(),
+            io::ErrorKind::ConnectionAborted
         );
     }
 

@@ -2,17 +2,20 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
-use proofcast_proto::{Certificate, PeerId, PublicKey, SecretKey, StreamId};
+use futures_util::FutureExt;
+use proofcast_proto::{Certificate, PeerId, PublicKey, SecretKey, SessionId, StreamId};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::{DigitallySignedStruct, DistinguishedName, SignatureScheme};
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio_rustls::{TlsAcceptor, server};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio_rustls::{LazyConfigAcceptor, StartHandshake, server};
 
 use super::{
-    TlsClient, VIEWER_ALPN, Verifier, create_provider, create_signer, format_alpn, parse_subject,
+    HandshakeRefusal, SESSION_ALPN_PREFIX, TlsClient, VIEWER_ALPN, Verifier, create_provider,
+    create_signer, format_alpn, parse_subject,
 };
 use crate::trust::TrustStore;
 
@@ -26,8 +29,23 @@ const CHALLENGE_LABEL: &[u8] = b"EXPORTER-proofcast-join";
 /// Accepts viewers and other splitters on one port.
 #[derive(Clone)]
 pub struct TlsServer {
-    acceptor: TlsAcceptor,
+    config: Arc<rustls::ServerConfig>,
     pub(super) verifier: Arc<Verifier>,
+}
+
+/// A connection whose ClientHello has been read. It has cost no public-key operation yet.
+pub struct PendingHandshake<S> {
+    start: StartHandshake<S>,
+    claim: ClientClaim,
+}
+
+/// Who a ClientHello says that its sender is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClientClaim {
+    /// A viewer or a browser's gateway, with the session that it continues.
+    Viewer(Option<SessionId>),
+    /// Such a handshake yields [`ClientIdentity::Splitter`] or fails.
+    Splitter,
 }
 
 /// Who a client has proven to be.
@@ -80,17 +98,53 @@ impl TlsServer {
             .into();
         config.send_tls13_tickets = 0;
         Self {
-            acceptor: Arc::new(config).into(),
+            config: Arc::new(config),
             verifier,
         }
     }
 
-    /// Completes the handshake on `stream`. The caller applies the timeout.
-    pub async fn accept<S: AsyncRead + AsyncWrite + Unpin>(
+    /// Reads the ClientHello on `stream`. It fails if the client has given up already. The caller applies the timeout.
+    pub async fn read_hello<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        stream: S,
+    ) -> io::Result<PendingHandshake<S>> {
+        let mut start = LazyConfigAcceptor::new(Default::default(), stream).await?;
+        // A client sends nothing more before the ServerHello, so only the end of the stream can be ready.
+        if start.io.read(&mut [0]).now_or_never().is_some() {
+            return Err(io::ErrorKind::ConnectionAborted.into());
+        }
+        let hello = start.client_hello();
+        let protocols = Vec::from_iter(hello.alpn().into_iter().flatten());
+        let claim = if protocols == [format_alpn(SPLITTER_ALPN, self.verifier.stream)] {
+            ClientClaim::Splitter
+        } else {
+            ClientClaim::Viewer(protocols.iter().find_map(|protocol| {
+                let bytes = protocol
+                    .strip_prefix(SESSION_ALPN_PREFIX)?
+                    .try_into()
+                    .ok()?;
+                Some(SessionId(u64::from_be_bytes(bytes)))
+            }))
+        };
+        Ok(PendingHandshake { start, claim })
+    }
+
+    /// Runs a whole handshake on `stream`.
+    #[cfg(test)]
+    pub(crate) async fn accept<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
         stream: S,
     ) -> io::Result<(server::TlsStream<S>, ClientIdentity)> {
-        let stream = self.acceptor.accept(stream).await?;
+        self.complete_handshake(self.read_hello(stream).await?)
+            .await
+    }
+
+    /// Completes the handshake. The caller applies the timeout.
+    pub async fn complete_handshake<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        pending: PendingHandshake<S>,
+    ) -> io::Result<(server::TlsStream<S>, ClientIdentity)> {
+        let stream = pending.start.into_stream(self.config.clone()).await?;
         let session = stream.get_ref().1;
         let has_alpn =
             |alpn| session.alpn_protocol() == Some(&format_alpn(alpn, self.verifier.stream));
@@ -109,6 +163,19 @@ impl TlsServer {
             _ => Err(rustls::Error::NoApplicationProtocol),
         };
         Ok((stream, identity.map_err(io::Error::other)?))
+    }
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> PendingHandshake<S> {
+    /// Returns what the client says of itself.
+    pub fn claim(&self) -> ClientClaim {
+        self.claim
+    }
+
+    /// Tells the client to connect again after `retry_after`, and closes the connection.
+    pub async fn refuse(mut self, retry_after: Duration) -> io::Result<()> {
+        let record = HandshakeRefusal { retry_after }.encode_record();
+        self.start.io.write_all(&record).await
     }
 }
 

@@ -20,7 +20,7 @@ use crate::connection::{
     Connection, InboundMessage, LINGER_TIMEOUT, MAX_CONTROL_QUEUE_SIZE, MessageSender,
 };
 use crate::network::{DatagramPump, DatagramSocket, Network};
-use crate::tls::TlsClient;
+use crate::tls::{HandshakeRefusal, TlsClient};
 
 /// Holds two seconds of the stream, so a scheduling delay loses nothing that could still be played.
 const SOCKET_BUFFER_SIZE: usize = 1024 * 1024;
@@ -256,7 +256,9 @@ impl<P: ViewerProtocol, N: Network> ViewerDriver<P, N> {
         self.connections.insert(id, sender);
         let (network, tls, updates) = (
             self.network.clone(),
-            self.tls.clone(),
+            self.tls
+                .clone()
+                .with_session(self.protocol.get_session_id()),
             self.update_sender.clone(),
         );
         self.connection_tasks.spawn(async move {
@@ -298,11 +300,15 @@ impl<P: ViewerProtocol, N: Network> ViewerDriver<P, N> {
         let event = match &update {
             Update::Opened => ControlEvent::Opened,
             Update::Message(message) => ControlEvent::Message(&message.bytes),
-            Update::Closed | Update::Failed(..) => {
-                self.connections.remove(&id);
-                ControlEvent::Closed
-            }
+            Update::Closed => ControlEvent::Closed,
+            Update::Failed(_, error) => HandshakeRefusal::from_error(error)
+                .map_or(ControlEvent::Closed, |HandshakeRefusal { retry_after }| {
+                    ControlEvent::Refused { retry_after }
+                }),
         };
+        if matches!(update, Update::Closed | Update::Failed(..)) {
+            self.connections.remove(&id);
+        }
         self.protocol.handle_control(self.clock.now(), id, event);
     }
 

@@ -1,7 +1,6 @@
 //! Takes each join from its connection to an admission, a deferral, a redirect or a refusal.
 
 use std::collections::BTreeMap;
-
 use std::time::Duration;
 
 use proofcast_proto::wire::{
@@ -16,14 +15,16 @@ use super::controller::{
 };
 use super::deferred_joins::{DeferredJoins, select_checked_teams};
 use super::directory::FailureCounts;
+use super::handshake_gate::{HandshakeGate, HandshakeRequest, JoinLoad};
+use super::member_table::MemberTable;
 use super::membership::Membership;
-use super::shard_lags::MAX_QUEUE_DELAY;
 use crate::config::SplitterConfig;
 use crate::event::SplitterEvent;
 use crate::message::ShardInput;
 use crate::outbox::Outbox;
 
 pub struct JoinProcessor {
+    gate: HandshakeGate,
     controller: AdmissionController,
     deferred_joins: DeferredJoins,
     admission_count: u64,
@@ -50,8 +51,9 @@ pub struct AcceptedJoin {
 }
 
 impl JoinProcessor {
-    pub fn new(config: &SplitterConfig) -> Self {
+    pub fn new(now: Time, config: &SplitterConfig) -> Self {
         Self {
+            gate: HandshakeGate::new(now, config.limits.uplink_kbps),
             controller: AdmissionController::new(config),
             deferred_joins: DeferredJoins::default(),
             admission_count: 0,
@@ -72,19 +74,24 @@ impl JoinProcessor {
         &self.failure_counts
     }
 
-    pub fn handle_opened(
+    pub fn request_handshake(
         &mut self,
         now: Time,
-        connection: Connection,
-        queue_delay: Duration,
-        membership: &mut Membership,
-        outbox: &mut Outbox,
-    ) {
-        if queue_delay > MAX_QUEUE_DELAY {
-            self.reject_join(connection, Refusal::Overloaded.into(), membership, outbox);
-        } else {
-            membership.handle_connection_opened(now, connection);
-        }
+        mut request: HandshakeRequest,
+        members: &MemberTable,
+    ) -> Result<(), Duration> {
+        (request.session).take_if(|session| members.get_location(*session).is_none());
+        (self.gate.request_handshake(now, request))
+            .inspect_err(|_| self.count_refusal(Refusal::Overloaded))
+    }
+
+    pub fn record_queue_delay(&mut self, queue_delay: Duration) {
+        self.gate.record_queue_delay(queue_delay);
+    }
+
+    /// Runs once per tick.
+    pub fn update_load(&mut self, now: Time, load: JoinLoad) {
+        self.gate.handle_tick(now, load);
     }
 
     /// Handles a message on a connection that has no session yet.
@@ -114,7 +121,6 @@ impl JoinProcessor {
                 let request = JoinRequest {
                     connection,
                     join,
-
                     applicant: None,
                 };
                 return self.answer_join(
@@ -157,6 +163,7 @@ impl JoinProcessor {
     }
 
     pub fn prune_budgets(&mut self, now: Time) {
+        self.gate.prune_budgets(now);
         self.controller.prune_budgets(now);
     }
 
@@ -295,6 +302,10 @@ impl JoinProcessor {
         has_teams
     }
 
+    fn count_refusal(&mut self, refusal: Refusal) {
+        *(self.refusal_counts.entry(refusal.get_label().to_owned())).or_default() += 1;
+    }
+
     fn reject_join(
         &mut self,
         connection: Connection,
@@ -303,10 +314,7 @@ impl JoinProcessor {
         outbox: &mut Outbox,
     ) {
         if let SplitterMessage::Refusal(refusal) = reply {
-            *self
-                .refusal_counts
-                .entry(refusal.get_label().to_owned())
-                .or_default() += 1;
+            self.count_refusal(refusal);
             outbox.push_event(SplitterEvent::JoinRefused {
                 peer_id: connection.peer_id,
                 refusal,

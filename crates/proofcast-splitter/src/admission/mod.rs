@@ -6,6 +6,7 @@ mod controller;
 mod deferred_joins;
 mod departure_log;
 mod directory;
+mod handshake_gate;
 mod join_limiter;
 mod join_processor;
 mod member_table;
@@ -14,6 +15,7 @@ mod monitor_balance;
 mod newcomers;
 mod notice_table;
 mod placement;
+mod prefix_budget;
 mod prefix_table;
 mod redirect_limiter;
 mod remote_sessions;
@@ -41,11 +43,14 @@ use self::controller::JoinConditions;
 pub use self::controller::{Joiner, Service};
 use self::directory::Directory;
 pub use self::directory::decode_group_status;
+pub use self::handshake_gate::HandshakeRequest;
+use self::handshake_gate::JoinLoad;
 use self::join_processor::JoinProcessor;
 pub use self::join_processor::{AcceptedJoin, JoinOutcome};
 pub use self::member_table::MemberTable;
 use self::membership::{MaintenanceInput, Membership};
 pub use self::placement::compute_team_index;
+pub use self::prefix_budget::PrefixBudget;
 pub use self::remote_sessions::AccountMessage;
 pub use self::shard_lags::ShardLags;
 pub use self::source_address::{SourceAddress, get_address_prefix};
@@ -146,7 +151,7 @@ impl Admission {
             timers.set_deadline(timer, now);
         }
         Self {
-            joins: JoinProcessor::new(config),
+            joins: JoinProcessor::new(now, config),
             membership: Membership::new(config, seed),
             enforcer: BanEnforcer::new(config),
             records: RecordSet::new(config),
@@ -339,6 +344,12 @@ impl Admission {
             }
             AdmissionInput::AbsentCounts(counts) => membership.set_absent_counts(counts),
             AdmissionInput::ShardLags(lags) => {
+                let load = JoinLoad {
+                    member_count: membership.members().member_count(),
+                    shard_lag: lags.get_typical_lag(),
+                    spare_rate: f64::INFINITY,
+                };
+                self.joins.update_load(now, load);
                 membership.set_shard_lags(lags.clone());
                 self.shard_lags = lags;
             }
@@ -366,6 +377,15 @@ impl Admission {
                 membership.apply_update(now, update, outbox);
             }
         }
+    }
+
+    /// The error is the time after which the client is to connect again.
+    pub fn request_handshake(
+        &mut self,
+        now: Time,
+        request: HandshakeRequest,
+    ) -> Result<(), Duration> {
+        (self.joins).request_handshake(now, request, self.membership.members())
     }
 
     pub fn handle_connection(
@@ -405,13 +425,8 @@ impl Admission {
                         },
                     );
                 }
-                self.joins.handle_opened(
-                    now,
-                    connection,
-                    queue_delay,
-                    &mut self.membership,
-                    outbox,
-                );
+                self.joins.record_queue_delay(queue_delay);
+                self.membership.handle_connection_opened(now, connection);
             }
             ConnectionEvent::GatewayAddress(address) => {
                 self.membership.handle_gateway_address(id, address)

@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use proofcast_proto::millis;
 
-/// A join that has waited longer for the coordinator, or would for its shard, is refused, so that a surge cannot delay the
-/// members' messages or fill the teams with viewers that have timed out.
-pub const MAX_QUEUE_DELAY: Duration = millis(300);
+use super::handshake_gate::MAX_MEMBER_DELAY;
 
 /// After the default play deadline, the members of a silent shard have nothing left to play.
 const STALL_TIMEOUT: Duration = millis(2_000);
@@ -18,12 +16,19 @@ pub struct ShardLags(pub Vec<Duration>);
 impl ShardLags {
     /// Returns whether a join for the team is to be retried later.
     pub fn is_overloaded(&self, team_index: usize) -> bool {
-        self.get_lag(team_index) > MAX_QUEUE_DELAY
+        self.get_lag(team_index) > MAX_MEMBER_DELAY
     }
 
     /// Returns whether the team's viewers are to enter other teams.
     pub fn is_stalled(&self, team_index: usize) -> bool {
         self.get_lag(team_index) > STALL_TIMEOUT
+    }
+
+    /// Returns the lower median, so that one stalled shard stops no joins to the others.
+    pub fn get_typical_lag(&self) -> Duration {
+        let mut lags = self.0.clone();
+        lags.sort_unstable();
+        (lags.get(lags.len().saturating_sub(1) / 2).copied()).unwrap_or_default()
     }
 
     fn get_lag(&self, team_index: usize) -> Duration {

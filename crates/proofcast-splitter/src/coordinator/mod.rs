@@ -25,7 +25,7 @@ use self::media_source::MediaSource;
 use self::publisher::Publisher;
 use self::seal_statistics::SealStatistics;
 use self::view::{CoordinatorView, create_local_state};
-use crate::admission::{Admission, AdmissionInput, JoinOutcome, ShardLags};
+use crate::admission::{Admission, AdmissionInput, HandshakeRequest, JoinOutcome, ShardLags};
 use crate::block_archive::BlockArchive;
 use crate::cluster::{Cluster, Standby};
 use crate::config::SplitterConfig;
@@ -188,12 +188,19 @@ impl Coordinator {
         }
     }
 
-    pub fn handle_connection(&mut self, now: Time, id: ConnectionId, mut event: ConnectionEvent) {
+    /// Decides whether a client whose ClientHello has arrived gets a handshake. The error is the time
+    /// after which it is to connect again.
+    pub fn request_handshake(
+        &mut self,
+        now: Time,
+        request: HandshakeRequest,
+    ) -> Result<(), Duration> {
+        self.admission.request_handshake(now, request)
+    }
+
+    pub fn handle_connection(&mut self, now: Time, id: ConnectionId, event: ConnectionEvent) {
         self.detect_pause(now);
-        if let ConnectionEvent::Opened { queue_delay, .. } = &mut event {
-            // The join's shard is not known yet.
-            let min_lag = self.shards.lags().iter().min().copied();
-            *queue_delay = min_lag.unwrap_or_default().max(*queue_delay);
+        if let ConnectionEvent::Opened { .. } = event {
             self.outbox.charge_uplink(HANDSHAKE_SIZE);
             self.cluster.handle_viewer_connection(now);
         }

@@ -94,26 +94,36 @@ fn join_of_another_version_is_refused_whatever_its_layout() {
 }
 
 #[test]
-fn overload_is_a_temporary_refusal_with_its_own_counter() {
-    let mut network = Network::create(1, 1, 0, &Default::default());
-    let (now, splitter, connection) = (network.now, &mut network.splitters[0], ConnectionId(0));
-    splitter.handle_connection(
-        now,
-        connection,
-        ConnectionEvent::Opened {
-            address: get_viewer_address(0),
-            peer_id: create_identity(0).public_key(),
-            queue_delay: Duration::from_millis(301),
-        },
-    );
-    let message = take_first_reply(splitter);
-    assert_eq!(
-        message,
-        encode_message(&SplitterMessage::Refusal(Refusal::Overloaded))
-    );
+fn lagging_splitter_refuses_handshakes_except_those_of_members_and_counts_them() {
+    let mut network = Network::start();
+    let request_handshake = |network: &mut Network, session, delay_ms| {
+        let request = proofcast_splitter::HandshakeRequest {
+            address: Some(get_viewer_address(0).ip()),
+            session,
+            queue_delay: Duration::from_millis(delay_ms),
+        };
+        network.splitters[0].request_handshake(network.now, request)
+    };
+    let session = network.viewers[0].viewer.get_session_id();
+    let mut refused_count = 0;
+    for (session, delay_ms, expected) in [
+        (None, 150, false),
+        (Some(proofcast_proto::SessionId(1)), 150, false),
+        (session, 150, true),
+        (session, 1_000, false),
+    ] {
+        for _ in 0..100 {
+            refused_count += u64::from(request_handshake(&mut network, None, delay_ms).is_err());
+            network.run_for(10);
+        }
+        let result = request_handshake(&mut network, session, delay_ms);
+        assert_eq!(result.is_ok(), expected, "{session:?} at {delay_ms} ms");
+        refused_count += u64::from(result.is_err());
+    }
     assert!(!Refusal::Overloaded.is_permanent());
-    let counts = splitter.get_status(now).group.counters.refusal_counts;
-    assert_eq!(counts, [("overloaded".to_owned(), 1)].into());
+    let status = network.splitters[0].get_status(network.now);
+    let expected = [("overloaded".to_owned(), refused_count)].into();
+    assert_eq!(status.group.counters.refusal_counts, expected);
 }
 
 #[test]

@@ -10,7 +10,7 @@ use rand::rngs::StdRng;
 use super::paths::{MAX_TAKEOVER_DELAY, SplitterPaths};
 use crate::api::ViewerEvent;
 use proofcast_proto::wire::{MAX_FAILED_ADDRESS_COUNT, Refusal};
-use proofcast_proto::{ConnectionId, Time, millis};
+use proofcast_proto::{Backoff, ConnectionId, Time, millis};
 
 /// A host without power answers nothing, so the next address is tried in parallel after this long.
 /// A join gets the duration of its handshake on top.
@@ -34,6 +34,12 @@ const RENEWAL_TIMEOUT: Duration = millis(1_100);
 /// The delay between two rounds of addresses starts here and grows by 30% per round.
 const MIN_RETRY_DELAY: Duration = millis(300);
 const MAX_RETRY_DELAY: Duration = millis(5_000);
+
+/// An address that has refused a handshake, or left a join unanswered, is skipped for this long.
+const ADDRESS_BACKOFF: Backoff = Backoff::new(millis(100), millis(2_000));
+
+/// A refusal is not authenticated, so it closes one address for at most this long, plus the jitter.
+const MAX_REFUSAL_DELAY: Duration = millis(20_000);
 
 /// Splitters with different views of the directory could redirect in a circle.
 const MAX_REDIRECTS_PER_ROUND: u32 = 4;
@@ -93,6 +99,8 @@ struct Search {
     refused_round_count: usize,
     /// From when each address counts as having failed the viewer.
     failure_times: BTreeMap<SocketAddr, Time>,
+    /// Of the addresses that are overloaded, or redirect to one that is.
+    backoffs: BTreeMap<SocketAddr, Backoff>,
     /// Whether the search ends if the current connection turns out to work.
     is_optional: bool,
     /// Whether the search only tries other splitters of the own group, and ends if none admits the viewer.
@@ -314,12 +322,17 @@ impl Connector {
         let Some(search) = &mut self.search else {
             return;
         };
-        // The splitter may have renewed its epoch, so a trial has no time to wait for its next round.
-        if search.is_trial
-            && (search.attempts.iter())
-                .any(|attempt| attempt.is_joining && now - attempt.started_at >= JOIN_TIMEOUT)
-        {
-            search.next_attempt_at = now;
+        for attempt in &search.attempts {
+            if !attempt.is_joining || now - attempt.started_at < JOIN_TIMEOUT {
+                continue;
+            }
+            // The splitter may have renewed its epoch, so a trial has no time to wait for its next round.
+            if search.is_trial {
+                search.next_attempt_at = now;
+            } else {
+                let backoff = search.backoffs.entry(attempt.address);
+                (backoff.or_insert(ADDRESS_BACKOFF)).record_failure(now, random);
+            }
         }
         close_connections(
             search.attempts.extract_if(.., |attempt| {
@@ -346,16 +359,23 @@ impl Connector {
             let Some(address) = search.queue.pop_front() else {
                 search.queue =
                     search.create_round(&self.other_group_addresses, &self.link_addresses);
-                search.next_attempt_at =
-                    now + search.retry_delay.mul_f64(random.random_range(0.5..1.0));
+                let round_at = now + search.retry_delay.mul_f64(random.random_range(0.5..1.0));
+                let retry_times = search.backoffs.values().map(Backoff::retry_at);
+                search.next_attempt_at = retry_times
+                    .filter(|time| *time > now)
+                    .fold(round_at, Time::min);
                 search.retry_delay = search.retry_delay.mul_f64(1.3).min(max_retry_delay);
                 search.redirect_count = 0;
                 return;
             };
-            if search.attempts.iter().all(|attempt| {
-                attempt.address != address
-                    || (!attempt.is_joining && now - attempt.started_at >= repeat_delay)
-            }) {
+            let is_ready =
+                (search.backoffs.get(&address)).is_none_or(|backoff| backoff.is_ready(now));
+            if is_ready
+                && search.attempts.iter().all(|attempt| {
+                    attempt.address != address
+                        || (!attempt.is_joining && now - attempt.started_at >= repeat_delay)
+                })
+            {
                 self.next_id.0 += 1;
                 search.attempts.push(Connection {
                     id: self.next_id,
@@ -417,8 +437,35 @@ impl Connector {
         }
     }
 
+    pub fn find_attempt_address(&self, id: ConnectionId) -> Option<SocketAddr> {
+        let mut attempts = self.search.iter().flat_map(|search| &search.attempts);
+        attempts.find_map(|attempt| (attempt.id == id).then_some(attempt.address))
+    }
+
+    /// Call it after [`Self::handle_closed`] for an attempt whose handshake `address` has refused.
+    pub fn handle_refusal(
+        &mut self,
+        now: Time,
+        address: SocketAddr,
+        retry_after: Duration,
+        random: &mut StdRng,
+    ) {
+        let Some(search) = &mut self.search else {
+            return;
+        };
+        let backoff = search.backoffs.entry(address).or_insert(ADDRESS_BACKOFF);
+        let delay = backoff.record_refusal(now, retry_after.min(MAX_REFUSAL_DELAY), random);
+        // The other addresses usually redirect here. They are tried after every second refusal, and
+        // during a long wait, so that a forged refusal cannot lock the viewer out.
+        if search.is_wide && backoff.failure_count() % 2 == 1 {
+            search.queue.push_front(address);
+            search.next_attempt_at = now + delay.min(MAX_RETRY_DELAY);
+        }
+    }
+
     /// Ends the join on the connection `id`, which was refused or redirected to `addresses`.
     pub fn abandon_join(&mut self, now: Time, id: ConnectionId, addresses: &[SocketAddr]) {
+        let source = self.find_attempt_address(id);
         self.handle_closed(now, id);
         self.unanswered_joins.remove(&id);
         self.events
@@ -429,6 +476,13 @@ impl Connector {
 
         for address in addresses {
             (search.failure_times.entry(*address)).or_insert(now + REDIRECT_TIMEOUT);
+        }
+        // Another handshake there would only repeat the redirect.
+        let backoffs = (addresses.iter()).filter_map(|address| search.backoffs.get(address));
+        if let Some(backoff) = backoffs.max_by_key(|backoff| backoff.retry_at()).cloned()
+            && let Some(source) = source.filter(|_| search.is_wide)
+        {
+            search.backoffs.insert(source, backoff);
         }
         search.redirect_count += 1;
         if search.redirect_count <= MAX_REDIRECTS_PER_ROUND {
@@ -552,6 +606,60 @@ mod tests {
             assert!(connector.complete_join(ConnectionId(2)).is_some());
             assert_eq!(connector.may_replace_itself(now + JOIN_TIMEOUT), expected);
             assert!(!connector.may_replace_itself(now + MAX_JOIN_LIFETIME));
+        }
+    }
+
+    /// Returns the time and the address index of each attempt of 60 s, while address 0 refuses every
+    /// handshake and address 1 redirects to it.
+    fn list_refused_attempts(retry_after: Duration) -> Vec<(Duration, usize)> {
+        let addresses = [1, 2].map(|port| SocketAddr::from(([192, 0, 2, 1], port)));
+        let mut connector = Connector::new(Time::ZERO, addresses.to_vec());
+        let (mut random, mut attempts) = (create_random(1), Vec::new());
+        for now in (0..6_000).map(|tick| Time::ZERO + millis(tick * 10)) {
+            connector.handle_timeout(now, &mut random);
+            while let Some(event) = connector.poll_event() {
+                let ViewerEvent::Connect {
+                    connection,
+                    address,
+                } = event
+                else {
+                    continue;
+                };
+                attempts.push((now - Time::ZERO, usize::from(address == addresses[1])));
+                if address == addresses[0] {
+                    connector.handle_closed(now, connection);
+                    connector.handle_refusal(now, address, retry_after, &mut random);
+                } else {
+                    connector.handle_opened(now, connection);
+                    connector.abandon_join(now, connection, &addresses[..1]);
+                }
+            }
+        }
+        attempts
+    }
+
+    #[test]
+    fn refusal_is_honoured_with_jitter_within_a_bound_and_hides_no_other_address() {
+        for (retry_after, expected_delay) in [
+            (millis(3_000), millis(3_000)),
+            (Duration::MAX, MAX_REFUSAL_DELAY),
+        ] {
+            let attempts = list_refused_attempts(retry_after);
+            let list_times = |index| {
+                let attempts = attempts.iter().filter(move |attempt| attempt.1 == index);
+                Vec::from_iter(attempts.map(|attempt| attempt.0))
+            };
+            let (refused_times, other_times) = (list_times(0), list_times(1));
+            let delays =
+                BTreeSet::from_iter(refused_times.windows(2).map(|pair| pair[1] - pair[0]));
+            assert!(delays.len() > 1, "{attempts:?}");
+            let range = expected_delay..=expected_delay * 3 / 2 + millis(300);
+            assert!(
+                delays.iter().all(|delay| range.contains(delay)),
+                "{attempts:?}"
+            );
+            assert!(other_times[0] <= MAX_RETRY_DELAY, "{attempts:?}");
+            assert!(other_times.len() <= refused_times.len(), "{attempts:?}");
         }
     }
 

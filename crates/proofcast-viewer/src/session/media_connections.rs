@@ -6,7 +6,8 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use proofcast_proto::{ConnectionId, Time, millis};
+use proofcast_proto::{Backoff, ConnectionId, Time, millis};
+use rand::Rng;
 
 use crate::api::ViewerEvent;
 
@@ -27,7 +28,7 @@ pub(super) struct MediaConnections {
     has_delivered: bool,
     welcomed_at: Option<Time>,
     refused_at: Option<Time>,
-    closed_at: Option<Time>,
+    reopens_at: Option<Time>,
 }
 
 impl MediaConnections {
@@ -45,8 +46,23 @@ impl MediaConnections {
     pub fn handle_closed(&mut self, now: Time, id: ConnectionId) {
         for ids in [&mut self.opening, &mut self.open] {
             if ids.extract_if(.., |other| *other == id).count() > 0 {
-                self.closed_at = Some(now);
+                self.reopens_at = self.reopens_at.max(Some(now + REOPEN_DELAY));
             }
+        }
+    }
+
+    /// Call it before [`Self::handle_closed`] for a refused handshake. A wait beyond [`MAX_SILENCE`] would stop playback.
+    pub fn delay_reopening(
+        &mut self,
+        now: Time,
+        id: ConnectionId,
+        retry_after: Duration,
+        random: &mut impl Rng,
+    ) {
+        if self.opening.contains(&id) {
+            let mut backoff = Backoff::new(REOPEN_DELAY, REOPEN_DELAY);
+            let delay = backoff.record_refusal(now, retry_after.min(MAX_SILENCE), random);
+            self.reopens_at = Some(now + delay);
         }
     }
 
@@ -85,14 +101,14 @@ impl MediaConnections {
         if std::mem::replace(&mut self.address, address) != address || is_stale {
             let ids = self.opening.drain(..).chain(self.open.drain(..));
             events.extend(ids.map(|connection| ViewerEvent::Disconnect { connection }));
-            (self.active_at, self.closed_at) = (Some(now), None);
+            (self.active_at, self.reopens_at) = (Some(now), None);
         }
         while self.opening.len() + self.open.len() > count
             && let Some(connection) = self.opening.pop().or_else(|| self.open.pop())
         {
             events.push(ViewerEvent::Disconnect { connection });
         }
-        if let Some(address) = address.filter(|_| self.closed_at <= Some(now - REOPEN_DELAY)) {
+        if let Some(address) = address.filter(|_| self.reopens_at <= Some(now)) {
             for _ in self.opening.len() + self.open.len()..count {
                 let connection = allocate_id();
                 self.opening.push(connection);

@@ -247,6 +247,22 @@ impl SplitterSession {
         }
     }
 
+    pub fn handle_handshake_refusal(
+        &mut self,
+        now: Time,
+        connection: ConnectionId,
+        retry_after: std::time::Duration,
+        random: &mut StdRng,
+    ) {
+        (self.media_connections).delay_reopening(now, connection, retry_after, random);
+        let refused = self.connector.find_attempt_address(connection);
+        self.handle_closed(now, connection);
+        if let Some(address) = refused {
+            (self.connector).handle_refusal(now, address, retry_after, random);
+            self.notify_driver(ViewerEvent::Refused(Refusal::Overloaded));
+        }
+    }
+
     /// Stops waiting for a splitter's word on the cache's stream.
     pub fn finish_cache_check(&mut self) {
         if !std::mem::replace(&mut self.is_cache_check_finished, true) {

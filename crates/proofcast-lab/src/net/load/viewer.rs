@@ -154,7 +154,8 @@ impl LoadViewer {
         } else if self.join_task.is_none() {
             let resume = (self.member.as_ref()).map(|member| Box::new(member.create_resume()));
             let task = JoinTask {
-                tls: TlsClient::for_viewer(options.stream, &options.identity),
+                tls: TlsClient::for_viewer(options.stream, &options.identity)
+                    .with_session(self.member.as_ref().map(LoadMember::session)),
                 source_ip: options.source_ip,
                 splitters: options.splitters.clone(),
                 message: encode_message(&ViewerMessage::Join(Join {

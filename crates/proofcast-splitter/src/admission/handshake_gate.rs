@@ -1,0 +1,221 @@
+//! Decides which connections get a TLS handshake, before any public-key work is done for them.
+//!
+//! Members precede newcomers, and the address prefixes that connect most are refused first.
+//! journal/handshake-gate.md has the measurements.
+
+use std::net::IpAddr;
+use std::time::Duration;
+
+use proofcast_proto::rate_limit::TokenBucket;
+use proofcast_proto::{SessionId, Time, millis};
+
+use super::prefix_budget::PrefixBudget;
+use crate::record::SessionMap;
+
+/// Newcomers are admitted at the rate at which the splitter's threads lag by this much.
+const TARGET_DELAY: Duration = millis(50);
+
+/// Beyond this lag members are refused too, because their joins would delay the media of the others.
+pub const MAX_MEMBER_DELAY: Duration = millis(300);
+
+/// The time constant of the measured lag. One late wakeup then does not count as an overload.
+const DELAY_SMOOTHING: Duration = millis(100);
+
+/// Without a lag, the newcomers' rate doubles in this time. It exceeds the time in which a lag shows.
+const DOUBLING_TIME: Duration = millis(250);
+
+/// The time constant of the measured rate of grants.
+const RATE_SMOOTHING: Duration = millis(500);
+
+/// A lag that joins do not cause must not stop them. In handshakes a second.
+const MIN_RATE: f64 = 10.0;
+
+/// The newcomers' bucket holds this much of their rate, and at least [`MIN_BURST`] handshakes.
+const BURST_DURATION: Duration = millis(250);
+const MIN_BURST: f64 = 32.0;
+
+/// Handshakes bypass the egress scheduler, so each class gets at most this share of the uplink.
+const UPLINK_SHARE: f64 = 0.25;
+
+/// The bytes that a splitter sends for one connection: the handshakes and its answer to the join.
+const CONNECTION_SIZE: f64 = 2_000.0;
+
+/// One session has priority for a join and all its media connections twice over, and then for one
+/// connection every 5 s. So a member cannot flood with its priority.
+const SESSION_BURST: f64 = 16.0;
+const SESSION_RATE: f64 = 0.2;
+
+/// Refused newcomers return at this rate for each member, and at [`MIN_RETURN_RATE`] at least. Their
+/// refusals then add about a quarter to the members' packets.
+const RETURN_RATE_PER_MEMBER: f64 = 0.25;
+const MIN_RETURN_RATE: f64 = 40.0;
+
+/// Beyond this rate their refusals cost noticeable CPU, so they return at most at twice the recent peak of grants.
+const CHEAP_RETURN_RATE: f64 = 1_000.0;
+const PEAK_MEMORY: Duration = millis(10_000);
+
+/// A prefix with this many recent attempts counts half in the retry time of the others.
+const LIGHT_ATTEMPT_COUNT: f64 = 16.0;
+
+/// After this long without an overload, retry times assume that the rate keeps doubling.
+const OVERLOAD_MEMORY: Duration = millis(2_000);
+
+/// What a driver knows of a connection when its ClientHello has arrived.
+#[derive(Clone, Copy, Debug)]
+pub struct HandshakeRequest {
+    /// `None` for a gateway, which shares its handshakes among its browsers' prefixes itself.
+    pub address: Option<IpAddr>,
+    /// The session that the client claims. Only members and their paths know its random ID.
+    pub session: Option<SessionId>,
+    /// How long the request has waited for the splitter's threads.
+    pub queue_delay: Duration,
+}
+
+/// The state of the splitter at one tick.
+#[derive(Clone, Copy)]
+pub struct JoinLoad {
+    pub member_count: usize,
+    /// How far the typical shard is behind.
+    pub shard_lag: Duration,
+    /// The joins a second that the members' traffic leaves room for.
+    pub spare_rate: f64,
+}
+
+pub struct HandshakeGate {
+    /// What [`UPLINK_SHARE`] allows, in handshakes a second like the other rates.
+    max_rate: f64,
+    member_budget: PrefixBudget,
+    session_budgets: SessionMap<TokenBucket>,
+    newcomer_budget: PrefixBudget,
+    /// What the splitter's threads are estimated to carry.
+    cpu_rate: f64,
+    /// The rate of `newcomer_budget`.
+    rate: f64,
+    granted_rate: f64,
+    peak_granted_rate: f64,
+    delay: Duration,
+    /// The longest queue delay since the last tick.
+    delay_sample: Duration,
+    overloaded_at: Time,
+    /// The refused newcomers that have yet to return, and the rate at which they are told to.
+    waiting_count: f64,
+    return_rate: f64,
+    updated_at: Time,
+}
+
+impl HandshakeGate {
+    pub fn new(now: Time, uplink_kbps: u32) -> Self {
+        let max_rate = f64::from(uplink_kbps) * 125.0 * UPLINK_SHARE / CONNECTION_SIZE;
+        Self {
+            max_rate,
+            member_budget: PrefixBudget::new(max_rate, max_rate),
+            session_budgets: SessionMap::default(),
+            newcomer_budget: PrefixBudget::new(max_rate, max_rate),
+            cpu_rate: max_rate,
+            rate: max_rate,
+            granted_rate: 0.0,
+            peak_granted_rate: 0.0,
+            delay: Duration::ZERO,
+            delay_sample: Duration::ZERO,
+            overloaded_at: Time::MIN,
+            waiting_count: 0.0,
+            return_rate: max_rate,
+            updated_at: now,
+        }
+    }
+
+    /// `request.session` must be `None` unless it is a member's. The error is the time to retry after.
+    pub fn request_handshake(
+        &mut self,
+        now: Time,
+        request: HandshakeRequest,
+    ) -> Result<(), Duration> {
+        self.record_queue_delay(request.queue_delay);
+        // Loopback and gateways each count as one prefix.
+        let address = request.address.unwrap_or([0; 4].into());
+        let has_priority = request.session.is_some_and(|session| {
+            (self.session_budgets.entry(session))
+                .or_insert(TokenBucket::new(SESSION_RATE, SESSION_BURST))
+                .try_take(now, 1.0)
+        });
+        if has_priority && self.delay > MAX_MEMBER_DELAY {
+            return Err(self.delay);
+        }
+        if has_priority && self.member_budget.take_token(now, address).is_ok() {
+            return Ok(());
+        }
+        match self.newcomer_budget.take_token(now, address) {
+            Ok(()) => {
+                self.granted_rate += 1.0 / RATE_SMOOTHING.as_secs_f64();
+                Ok(())
+            }
+            Err(_) if has_priority => Err(MAX_MEMBER_DELAY),
+            Err(attempt_count) => {
+                self.waiting_count += LIGHT_ATTEMPT_COUNT / (LIGHT_ATTEMPT_COUNT + attempt_count);
+                Err(self.estimate_wait(now, self.waiting_count.max(attempt_count)))
+            }
+        }
+    }
+
+    /// Records how long a connection has waited for the splitter's threads.
+    pub fn record_queue_delay(&mut self, queue_delay: Duration) {
+        self.delay_sample = self.delay_sample.max(queue_delay);
+    }
+
+    pub fn handle_tick(&mut self, now: Time, load: JoinLoad) {
+        // A pause of the whole process counts as one sample, and not as a lasting overload.
+        let elapsed = (now - std::mem::replace(&mut self.updated_at, now)).min(DELAY_SMOOTHING);
+        let compute_decay = |time_constant| (-elapsed.div_duration_f64(time_constant)).exp();
+        let sample = std::mem::take(&mut self.delay_sample).max(load.shard_lag);
+        let decay = compute_decay(DELAY_SMOOTHING);
+        self.delay = self.delay.mul_f64(decay) + sample.mul_f64(1.0 - decay);
+        self.granted_rate *= compute_decay(RATE_SMOOTHING);
+        self.peak_granted_rate =
+            (self.peak_granted_rate * compute_decay(PEAK_MEMORY)).max(self.granted_rate);
+
+        let headroom = (1.0 - self.delay.div_duration_f64(TARGET_DELAY)).max(-2.0);
+        if headroom < 0.0 {
+            self.cpu_rate = self.cpu_rate.min(self.granted_rate);
+        }
+        let growth = (headroom * elapsed.div_duration_f64(DOUBLING_TIME)).exp2();
+        self.cpu_rate = (self.cpu_rate * growth).max(MIN_RATE).min(self.max_rate);
+        self.rate = self.cpu_rate.min(load.spare_rate.max(MIN_RATE));
+        if headroom < 0.0 || load.spare_rate < MIN_RATE {
+            self.overloaded_at = now;
+        }
+        let capacity = match self.rate < self.max_rate {
+            true => (self.rate * BURST_DURATION.as_secs_f64()).max(MIN_BURST),
+            false => self.max_rate,
+        };
+        self.newcomer_budget.set_rate(now, self.rate, capacity);
+        self.return_rate = (load.member_count as f64 * RETURN_RATE_PER_MEMBER)
+            .clamp(
+                MIN_RETURN_RATE,
+                CHEAP_RETURN_RATE.max(self.peak_granted_rate * 2.0),
+            )
+            .min(self.max_rate)
+            .max(self.rate);
+        self.waiting_count =
+            (self.waiting_count - self.return_rate * elapsed.as_secs_f64()).max(0.0);
+    }
+
+    /// Drops the sessions' budgets that have refilled.
+    pub fn prune_budgets(&mut self, now: Time) {
+        self.session_budgets
+            .retain(|_, budget| !budget.is_full(now));
+    }
+
+    /// Returns the time in which `newcomer_count` refused newcomers can return.
+    fn estimate_wait(&self, now: Time, newcomer_count: f64) -> Duration {
+        let seconds = newcomer_count / self.return_rate;
+        let is_growing = self.overloaded_at < now - OVERLOAD_MEMORY && self.rate < self.max_rate;
+        if !is_growing {
+            return Duration::from_secs_f64(seconds);
+        }
+        let growth_time = DOUBLING_TIME.as_secs_f64() / std::f64::consts::LN_2;
+        Duration::from_secs_f64(growth_time * (seconds / growth_time).ln_1p())
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,118 @@
+use std::collections::BTreeMap;
+
+use super::*;
+use crate::tick::TICK_INTERVAL;
+
+const IDLE_LOAD: JoinLoad = JoinLoad {
+    member_count: 0,
+    shard_lag: Duration::ZERO,
+    spare_rate: f64::INFINITY,
+};
+
+/// Returns a request from the prefix with `prefix_number`.
+fn create_request(prefix_number: u32, session: Option<SessionId>) -> HandshakeRequest {
+    HandshakeRequest {
+        address: Some(std::net::Ipv4Addr::from_bits(0x0a00_0001 + (prefix_number << 8)).into()),
+        session,
+        queue_delay: Duration::ZERO,
+    }
+}
+
+fn list_ticks(seconds: std::ops::Range<u32>) -> impl Iterator<Item = Time> {
+    (seconds.start * 100..seconds.end * 100).map(|tick| Time::ZERO + TICK_INTERVAL * tick)
+}
+
+#[test]
+fn kickoff_into_an_idle_splitter_is_not_refused() {
+    let mut gate = HandshakeGate::new(Time::ZERO, 10_000_000);
+    for (tick, now) in (0..).zip(list_ticks(0..3)) {
+        gate.handle_tick(now, IDLE_LOAD);
+        for index in 0..100 {
+            let request = create_request(tick * 100 + index, None);
+            assert_eq!(gate.request_handshake(now, request), Ok(()));
+        }
+    }
+}
+
+#[test]
+fn flood_stays_within_the_uplink_share_and_starves_no_other_prefix() {
+    let (mut gate, mut granted_count) = (HandshakeGate::new(Time::ZERO, 25_000), 0);
+    for (tick, now) in (0..).zip(list_ticks(0..10)) {
+        gate.handle_tick(now, IDLE_LOAD);
+        granted_count += (0..50)
+            .filter(|index| (gate.request_handshake(now, create_request(index % 3, None))).is_ok())
+            .count();
+        if tick % 5 == 0 {
+            let request = create_request(100 + tick, None);
+            assert_eq!(gate.request_handshake(now, request), Ok(()));
+        }
+    }
+    assert!((3_500..4_300).contains(&granted_count), "{granted_count}");
+    assert!(gate.waiting_count < 10.0, "{}", gate.waiting_count);
+}
+
+#[test]
+fn members_pass_a_wave_of_newcomers_but_cannot_flood_with_their_priority() {
+    let mut gate = HandshakeGate::new(Time::ZERO, 10_000_000);
+    let load = JoinLoad {
+        spare_rate: 0.0,
+        ..IDLE_LOAD
+    };
+    let (mut newcomer_count, mut flooder_count) = (0, 0);
+    for (tick, now) in (0..).zip(list_ticks(0..5)) {
+        gate.handle_tick(now, load);
+        let mut count_grants = |request| usize::from(gate.request_handshake(now, request).is_ok());
+        newcomer_count += count_grants(create_request(tick, None));
+        flooder_count += count_grants(create_request(9_000, Some(SessionId(u64::MAX))));
+        for index in 0..10 {
+            let session = SessionId((tick * 10 + index).into());
+            assert_eq!(count_grants(create_request(tick, Some(session))), 1);
+        }
+    }
+    assert!((40..100).contains(&newcomer_count), "{newcomer_count}");
+    assert!((16..40).contains(&flooder_count), "{flooder_count}");
+}
+
+/// Models threads that serve 2,000 handshakes a second, and newcomers that retry as they are told.
+#[test]
+fn three_times_the_capacity_is_served_near_that_capacity_with_a_short_queue() {
+    const SERVICE_TIME: Duration = Duration::from_micros(500);
+    let mut gate = HandshakeGate::new(Time::ZERO, 10_000_000);
+    let mut retries = BTreeMap::<Time, Vec<u32>>::new();
+    let (mut idle_at, mut granted_count, mut refused_count) = (Time::ZERO, 0, 0);
+    let (mut last_grant_at, mut max_delay) = (Time::ZERO, Duration::ZERO);
+    for (tick, now) in (0..).zip(list_ticks(0..60)) {
+        let load = JoinLoad {
+            member_count: granted_count,
+            ..IDLE_LOAD
+        };
+        gate.handle_tick(now, load);
+        let mut numbers = Vec::from_iter((tick * 60..tick * 60 + 60).filter(|_| tick < 1_000));
+        while let Some(entry) = retries.first_entry().filter(|entry| *entry.key() <= now) {
+            numbers.extend(entry.remove());
+        }
+        for number in numbers {
+            let request = HandshakeRequest {
+                queue_delay: idle_at - now,
+                ..create_request(number, None)
+            };
+            if let Err(delay) = gate.request_handshake(now, request) {
+                let jitter = 1.0 + f64::from(number % 100) / 200.0;
+                let retry_at = now + delay.max(millis(100)).mul_f64(jitter);
+                retries.entry(retry_at).or_default().push(number);
+                refused_count += 1;
+            } else {
+                (idle_at, last_grant_at) = (idle_at.max(now) + SERVICE_TIME, now);
+                granted_count += 1;
+                max_delay = max_delay.max(idle_at - now);
+            }
+        }
+    }
+    assert_eq!(granted_count, 60_000);
+    assert!(
+        last_grant_at < Time::ZERO + millis(40_000),
+        "{last_grant_at:?}"
+    );
+    assert!(max_delay < MAX_MEMBER_DELAY, "{max_delay:?}");
+    assert!(refused_count < 3 * granted_count, "{refused_count}");
+}

@@ -1,0 +1,25 @@
+# Refusing joins before the handshake
+
+## Problem
+At 8d62bb2 two mechanisms shed joins. `HandshakeLimiter` closed connections beyond a quarter of the configured uplink, without a word, and knew nothing of
+CPU. The coordinator refused a join that had waited 300 ms, after its handshake had been paid for, and without a time to retry. Both treated members,
+newcomers and links between splitters alike. With 10,000 joins a second the scale test had a join p99 of 22 s, and 4% never joined.
+
+## Options
+| Question | Option | Result |
+|---|---|---|
+| How is a refusal sent? | A plaintext frame in place of the ServerHello | Every client needs a wrapper that inspects the first bytes. |
+| | **A TLS alert whose description encodes the time** | 7 bytes, and rustls reports it. 32 values bound a forged one at 21.5 s. |
+| How does a member prove itself? | A token under the placement secret | Tokens of ended sessions stay valid, and a flooder collects them. |
+| | **Its session ID in an ALPN entry, checked against the member table** | No new secret. An observer on the path can use up a member's priority, but can also drop its packets. |
+| Wait or refuse? | Hold the connection until there is room | Not built. A viewer opens its next address after 250 ms and closes the held one once that answers. |
+| | **Refuse, with a scheduled time** | A refusal costs 7 packets, so the schedule must keep refusals rare. |
+| Where is it decided? | In the acceptor, under a lock | It needs a copy of the member table, and the simulator a second copy of the logic. |
+| | **In the coordinator, last in its queues** | One hop more. A coordinator that is behind grants nothing, by construction. |
+
+## The rate
+The newcomers' rate is multiplied by `2^((1 - lag / 50 ms) * t / 250 ms)`, and starts from the measured rate of grants once the lag exceeds 50 ms.
+In a model of threads that serve 2,000 handshakes a second, 60,000 joins at three times that rate took 32.8 s against a limit of 30 s, with a longest queue of 250 ms.
+
+A first schedule let refused viewers return at a quarter of the member count a second. That bounds their packets, but gave 4.5 refusals for each grant in the model.
+The return rate is now also limited to twice the recent peak of grants.
