@@ -28,6 +28,9 @@ pub struct Arguments {
     /// Print the run second by second
     #[arg(long)]
     timeline: bool,
+    /// The most threads that `sim` uses; fewer waste less CPU on a busy machine [default: the count of cores]
+    #[arg(long, value_name = "N")]
+    jobs: Option<NonZeroUsize>,
 }
 
 #[derive(clap::Args)]
@@ -68,9 +71,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let report = match arguments.mode {
         Mode::Sim => {
             let mut progress = Progress::new(&plan);
-            sim::run_scenario(&plan, std::thread::available_parallelism()?, |now| {
-                progress.update(now)
-            })
+            let thread_count =
+                (arguments.jobs).map_or_else(std::thread::available_parallelism, Ok)?;
+            sim::run_scenario(&plan, thread_count, |now| progress.update(now))
         }
         #[cfg(target_os = "linux")]
         Mode::Net => crate::lab_net::run_scenario(&plan)?,

@@ -17,8 +17,6 @@ mod network;
 mod overload_tests;
 mod peer;
 mod protocol;
-#[cfg(test)]
-mod scenario_tests;
 mod scheduler;
 mod server_links;
 mod servers;

@@ -1,18 +1,21 @@
-//! Runs a scaled-down copy of every file under scenarios/.
+//! Runs one full team, and a scaled-down copy of every file under scenarios/, each as its own test.
 
 use std::collections::BTreeSet;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::process::ExitCode;
 
-use super::run_scenario;
-use crate::plan::Plan;
-use crate::report::Report;
-use crate::scenario::{Metric, Scenario};
-use crate::sync::lock_mutex;
+use libtest_mimic::{Arguments, Failed, Trial};
+use proofcast_lab::plan::Plan;
+use proofcast_lab::report::Report;
+use proofcast_lab::scenario::{Metric, Scenario};
+use proofcast_lab::sim::run_scenario;
 
 const SCENARIO_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios");
-/// The test's CPU time is proportional to this: about 8 minutes for 70 files in the dev profile.
+const FULL_TEAM_FILE: &str = "short_match.toml";
+/// For the full team. More threads would mostly wait for each other beside the other tests.
+const MAX_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(6).unwrap();
+/// The tests' CPU time is proportional to this: about 8 minutes for 70 files in the dev profile.
 const MAX_TEAM_SIZE: NonZeroUsize = NonZeroUsize::new(20).unwrap();
 /// The duration of match_night.toml. Only three_hours.toml is longer.
 const MAX_DURATION_S: NonZeroU32 = NonZeroU32::new(120).unwrap();
@@ -63,8 +66,7 @@ const MARGINAL_FILES: [&str; 12] = [
     "limits",
 ];
 
-#[test]
-fn scaled_down_copy_of_every_scenario_passes() {
+fn main() -> ExitCode {
     let paths = list_scenario_files(Path::new(SCENARIO_DIRECTORY));
     for (prefix, _) in EXCEPTIONS {
         assert!(
@@ -72,36 +74,53 @@ fn scaled_down_copy_of_every_scenario_passes() {
             "no file matches the exception {prefix}"
         );
     }
-    let (pending_paths, failures) = (Mutex::new(paths), Mutex::new(Vec::new()));
-    std::thread::scope(|scope| {
-        for _ in 0..std::thread::available_parallelism().unwrap().get() {
-            scope.spawn(|| {
-                for path in std::iter::from_fn(|| lock_mutex(&pending_paths).pop()) {
-                    let report = run_scaled_scenario(&path);
-                    let violations = list_violations(&path, &report);
-                    if !violations.is_empty() {
-                        lock_mutex(&failures).push(format!(
-                            "lab run {} --max-team-size {MAX_TEAM_SIZE} --max-duration {MAX_DURATION_S}: {violations:?}\n{report}",
-                            path.display()
-                        ));
-                    }
-                }
-            });
-        }
+    let full_team = Trial::test(
+        "sim::full_team_keeps_the_promises_through_a_failover_under_attack",
+        check_full_team,
+    );
+    let scaled_copies = paths.into_iter().map(|path| {
+        let name = path
+            .strip_prefix(SCENARIO_DIRECTORY)
+            .unwrap()
+            .with_extension("");
+        let name = format!(
+            "sim::scenario_tests::scaled_down_copy_passes::{}",
+            name.display()
+        );
+        Trial::test(name, move || check_scaled_copy(&path))
     });
-    let failures = failures.into_inner().unwrap();
-    assert!(failures.is_empty(), "{}", failures.join("\n\n"));
+    let trials = [full_team].into_iter().chain(scaled_copies).collect();
+    libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
 }
 
-fn run_scaled_scenario(path: &Path) -> Report {
-    let mut scenario =
-        Scenario::load(path).unwrap_or_else(|error| panic!("{}: {error}", path.display()));
+fn check_full_team() -> Result<(), Failed> {
+    let path = Path::new(SCENARIO_DIRECTORY).join(FULL_TEAM_FILE);
+    let thread_count = std::thread::available_parallelism()?.min(MAX_THREAD_COUNT);
+    let report = run_scenario(&Plan::new(Scenario::load(&path)?), thread_count, |_| {});
+    check_report(&path, "", &report)
+}
+
+fn check_scaled_copy(path: &Path) -> Result<(), Failed> {
+    let mut scenario = Scenario::load(path)?;
     scenario.limit_team_size(MAX_TEAM_SIZE);
     scenario.limit_duration(MAX_DURATION_S);
-    scenario
-        .validate()
-        .unwrap_or_else(|error| panic!("{}, scaled down: {error}", path.display()));
-    run_scenario(&Plan::new(scenario), NonZeroUsize::MIN, |_| {})
+    scenario.validate()?;
+    let report = run_scenario(&Plan::new(scenario), NonZeroUsize::MIN, |_| {});
+    let options = format!(" --max-team-size {MAX_TEAM_SIZE} --max-duration {MAX_DURATION_S}");
+    check_report(path, &options, &report)
+}
+
+/// `options` are those with which `lab run` repeats the run.
+fn check_report(path: &Path, options: &str, report: &Report) -> Result<(), Failed> {
+    let violations = list_violations(path, report);
+    match violations.is_empty() {
+        true => Ok(()),
+        false => Err(format!(
+            "lab run {}{options}: {violations:?}\n{report}",
+            path.display()
+        )
+        .into()),
+    }
 }
 
 /// Returns the metrics that are out of bounds, and the reasons for which the run was partial.
