@@ -11,4 +11,8 @@ impl Fingerprint {
     pub fn new(packet: Packet) -> Self {
         Self(blake3::hash(packet.as_bytes()).as_bytes().as_chunks().0[0])
     }
+
+    pub fn as_u64(self) -> u64 {
+        u64::from_le_bytes(self.0)
+    }
 }

@@ -13,7 +13,7 @@ use crate::admission::{AccountMessage, DebtRecord};
 use crate::command_log::DatedCommand;
 use crate::epoch_range::EpochRange;
 use crate::event::{Ban, DurableRecord};
-use crate::ingest::{FeedReport, PacketBatch};
+use crate::ingest::{FeedReport, LiveEdge, PacketBatch};
 use crate::match_tracker::MatchState;
 use crate::record::MemberRecord;
 use crate::status::ProcessState;
@@ -89,6 +89,16 @@ pub enum Update {
         is_last: bool,
     },
     Manifest(Bytes),
+    Edge(EdgeReport),
+}
+
+/// The newest media that the active splitter has sealed.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct EdgeReport {
+    pub sent_at: Time,
+    pub edge: LiveEdge,
+    /// Whether it holds its timeline back for packets that only a lagging feed may have.
+    pub is_repairing: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -78,7 +78,7 @@ pub enum Readiness {
     NoEpoch,
     /// The process lacks the active splitter's members.
     NoMembers,
-    /// The group has a stream, but this process's own feed is silent.
+    /// The group has a stream, but this process's own feed is silent, or lags it by over 8 s.
     NoFeed,
     /// The feed has not matched the stream yet. It may lead, and then lacks the media in between.
     AligningFeed,

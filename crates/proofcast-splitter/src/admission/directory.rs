@@ -12,10 +12,12 @@ use proofcast_proto::wire::{decode_extended_record, decode_message, encode_messa
 use proofcast_proto::{Time, millis};
 
 use super::PUBLISH_INTERVAL;
+use super::group_lags::GroupLags;
 use super::monitor_balance::Coverage;
 use super::placement::compute_group_rank;
 use crate::config::SplitterConfig;
 use crate::group_addresses::AddressVersion;
+use crate::ingest::LiveEdge;
 use crate::status::{GroupStatus, Readiness, StaleGroup};
 
 /// A group whose record has not changed for this long is down, or the store is.
@@ -28,12 +30,12 @@ const REDIRECT_TIMEOUT: Duration = millis(2_500);
 /// A group that has sealed no media for this long has no stream. Shorter gaps occur in a takeover.
 const MAX_STREAM_IDLE_MS: u64 = 1_000;
 
-/// A group sends new viewers away once it has lacked a stream for this long while another had one.
-/// It exceeds the age of a record plus the recommended skew between two feeds.
-const MISSING_STREAM_TIMEOUT: Duration = millis(3_500);
+/// A group that lags another by this much takes no viewers, and sends its own there. It exceeds the
+/// stall of a takeover, and the recommended skew between two feeds.
+const MAX_GROUP_LAG: Duration = millis(3_500);
 
-/// The same for members, to whom a needless move costs media. It allows for the largest skew, 8 s.
-const EVACUATION_TIMEOUT: Duration = millis(9_500);
+/// The same, if the other group is drained or full. It allows for the largest skew, 8 s.
+const MAX_LAG_WITHOUT_VACANCY: Duration = millis(9_500);
 
 /// A viewer's report that this group has failed it counts for this long, unless a viewer is heard.
 const FAILURE_REPORT_LIFETIME: Duration = millis(120_000);
@@ -56,25 +58,36 @@ pub struct Directory {
     has_stream: bool,
     /// Since when this group has had no stream, while any other has.
     stream_elsewhere_since: Option<Time>,
-    /// Since when this group has had no stream, while one that can take viewers has.
-    stream_missing_since: Option<Time>,
+    lags: GroupLags,
+    /// The groups that are behind the best known live edge, this one included.
+    lagging_names: BTreeSet<String>,
+    /// Whether this group is one of them, and another can take its viewers.
+    is_replaceable: bool,
     /// When another group last passed on a viewer's report that this group had failed it.
     failure_reported_at: Option<Time>,
     /// Changes with the set of [`Self::list_fallback_addresses`].
     address_version: AddressVersion,
 }
 
+pub struct OwnRecord<'a> {
+    pub status: &'a GroupStatus,
+    pub edge: &'a LiveEdge,
+    /// On the publisher's clock.
+    pub published_at: Time,
+    /// When the record was seen to change. `None` if it may be left over from an earlier broadcast.
+    pub changed_at: Option<Time>,
+}
+
 struct Entry {
     record: GroupRecord,
-    /// The extension of `record`.
-    failure_counts: FailureCounts,
+    extension: RecordExtension,
     /// When the record was seen to change. The store also keeps those of earlier broadcasts.
     changed_at: Option<Time>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct GroupRecord {
-    /// On the publisher's clock. It only makes each record differ from the last.
+    /// On the publisher's clock. It makes each record differ from the last.
     published_at: Time,
     /// The active splitter's addresses first.
     addresses: Vec<SocketAddr>,
@@ -83,44 +96,29 @@ struct GroupRecord {
     status: GroupStatus,
 }
 
+/// Follows a [`GroupRecord`]. One that a release before 0.3.0 has stored decodes as the default.
+#[derive(Default, Serialize, Deserialize)]
+struct RecordExtension {
+    failure_counts: FailureCounts,
+    catching_up_indices: Vec<usize>,
+    edge: LiveEdge,
+    /// The groups that lag the publisher's too far. Only the stream that is ahead can measure that.
+    lagging_names: BTreeSet<String>,
+}
+
 /// Returns the status in a record of the store's directory, unless another version wrote it.
 pub fn decode_group_status(record: &[u8]) -> Option<GroupStatus> {
     Some(decode_message::<GroupRecord>(record).ok()?.status)
 }
 
-pub fn encode_record(
-    now: Time,
-    addresses: Vec<SocketAddr>,
-    has_vacancy: bool,
-    mut status: GroupStatus,
-    failure_counts: &FailureCounts,
-) -> Bytes {
-    let mut catching_up_indices = Vec::new();
-    for (index, process) in status.splitters.iter_mut().enumerate() {
-        if let Some(state) = &mut process.state
-            && state.readiness == Readiness::CatchingUp
-        {
-            state.readiness = Readiness::Ready;
-            catching_up_indices.push(index);
-        }
-    }
-    let record = GroupRecord {
-        published_at: now,
-        addresses,
-        has_vacancy,
-        status,
-    };
-    encode_message(&(record, failure_counts, catching_up_indices))
-}
-
-fn decode_record(bytes: &[u8]) -> Option<(GroupRecord, FailureCounts)> {
-    let (mut record, (counts, catching_up_indices)) =
-        decode_extended_record::<GroupRecord, (FailureCounts, Vec<usize>)>(bytes).ok()?;
+fn decode_record(bytes: &[u8]) -> Option<(GroupRecord, RecordExtension)> {
+    let (mut record, extension) =
+        decode_extended_record::<GroupRecord, RecordExtension>(bytes).ok()?;
     for (index, process) in record.status.splitters.iter_mut().enumerate() {
-        let is_catching_up = catching_up_indices.contains(&index);
+        let is_catching_up = extension.catching_up_indices.contains(&index);
         process.state = (process.state.take()).map(|state| state.with_catch_up(is_catching_up));
     }
-    Some((record, counts))
+    Some((record, extension))
 }
 
 impl Directory {
@@ -135,7 +133,9 @@ impl Directory {
             drain_command: None,
             is_leader_draining: None,
             stream_elsewhere_since: None,
-            stream_missing_since: None,
+            lags: GroupLags::default(),
+            lagging_names: BTreeSet::new(),
+            is_replaceable: false,
             failure_reported_at: None,
             address_version: AddressVersion::default(),
         }
@@ -145,22 +145,19 @@ impl Directory {
         self.is_draining == Some(true)
     }
 
-    /// Returns whether this group sends new viewers to the others: it is drained, or lacks their stream.
-    pub fn is_redirecting(&self, now: Time) -> bool {
-        self.is_draining() || self.has_lacked_stream_for(now, MISSING_STREAM_TIMEOUT)
-    }
-
-    /// Returns whether it sends its members to the others too.
-    pub fn is_evacuating(&self, now: Time) -> bool {
-        self.is_draining() || self.has_lacked_stream_for(now, EVACUATION_TIMEOUT)
+    /// Returns whether this group sends its viewers to the others: it is drained, or lags their stream.
+    pub fn is_evacuating(&self) -> bool {
+        self.is_draining() || self.is_replaceable
     }
 
     /// Returns whether viewers without a session should follow another group. They need no vacancy there.
     pub fn is_evacuating_cache_viewers(&self, now: Time) -> bool {
         let has_target = (self.list_live_groups(now))
-            .any(|status| !status.is_draining && is_streaming(status.stream_idle_ms));
+            .any(|status| !status.is_draining && self.is_current_stream(status));
         (self.is_draining() && (has_target || !self.has_stream))
-            || (self.stream_elsewhere_since).is_some_and(|time| now - time >= EVACUATION_TIMEOUT)
+            || self.lagging_names.contains(&self.own_name)
+            || (self.stream_elsewhere_since)
+                .is_some_and(|time| now - time >= MAX_LAG_WITHOUT_VACANCY)
     }
 
     /// Returns whether a viewer without a session should start with this group's blocks.
@@ -227,10 +224,15 @@ impl Directory {
             })
     }
 
-    /// Returns this group's status as the store has it, and when that record was seen to change.
-    pub fn get_own_record(&self) -> Option<(&GroupStatus, Option<Time>)> {
+    /// Returns this group's record as the store has it.
+    pub fn get_own_record(&self) -> Option<OwnRecord<'_>> {
         let entry = self.own_entry.as_ref()?;
-        Some((&entry.record.status, entry.changed_at))
+        Some(OwnRecord {
+            status: &entry.record.status,
+            edge: &entry.extension.edge,
+            published_at: entry.record.published_at,
+            changed_at: entry.changed_at,
+        })
     }
 
     pub fn is_current(&self, now: Time) -> bool {
@@ -300,20 +302,63 @@ impl Directory {
             });
         self.stream_elsewhere_since =
             is_elsewhere.then(|| self.stream_elsewhere_since.unwrap_or(now));
-        let is_missing = is_active
-            && !self.has_stream
-            && self.list_redirect_targets(now).any(GroupRecord::has_stream);
-        self.stream_missing_since = is_missing.then(|| self.stream_missing_since.unwrap_or(now));
+        self.lagging_names = self.find_lagging_names(now);
+        self.is_replaceable = is_active
+            && self.lagging_names.contains(&self.own_name)
+            && (self.list_redirect_targets(now))
+                .any(|record| self.is_current_stream(&record.status));
     }
 
-    /// Takes a result of [`encode_record`] from the store. One of another version is ignored.
+    /// Takes the media of a block that this process has sealed.
+    pub fn record_media(&mut self, now: Time, media: &[u8]) {
+        self.lags.record_media(now, media);
+    }
+
+    /// Returns the newest media that this process has sealed.
+    pub fn create_edge(&self) -> LiveEdge {
+        self.lags.create_edge()
+    }
+
+    pub fn encode_record(
+        &self,
+        now: Time,
+        addresses: Vec<SocketAddr>,
+        has_vacancy: bool,
+        mut status: GroupStatus,
+        failure_counts: &FailureCounts,
+    ) -> Bytes {
+        let mut catching_up_indices = Vec::new();
+        for (index, process) in status.splitters.iter_mut().enumerate() {
+            if let Some(state) = &mut process.state
+                && state.readiness == Readiness::CatchingUp
+            {
+                state.readiness = Readiness::Ready;
+                catching_up_indices.push(index);
+            }
+        }
+        let record = GroupRecord {
+            published_at: now,
+            addresses,
+            has_vacancy,
+            status,
+        };
+        let extension = RecordExtension {
+            failure_counts: failure_counts.clone(),
+            catching_up_indices,
+            edge: self.create_edge(),
+            lagging_names: self.list_lagging_groups(has_vacancy).cloned().collect(),
+        };
+        encode_message(&(record, extension))
+    }
+
+    /// Takes a result of [`Self::encode_record`] from the store. One of another version is ignored.
     ///
     /// A release that stores no commands writes records without an extension. Returns `is_draining` of
     /// such a record of this group, if it is the first or has changed, and contradicts the command.
     pub fn handle_record(&mut self, now: Time, bytes: &[u8]) -> Option<bool> {
         let mut earlier_build_state = None;
         match decode_record(bytes) {
-            Some((record, counts)) if record.status.name == self.own_name => {
+            Some((record, extension)) if record.status.name == self.own_name => {
                 let is_new = (self.own_entry.as_ref())
                     .is_none_or(|entry| entry.record.published_at != record.published_at);
                 earlier_build_state = Some(record.status.is_draining).filter(|is_draining| {
@@ -323,16 +368,34 @@ impl Directory {
                 });
                 // A drain outlasts a restart of the whole group.
                 self.is_draining.get_or_insert(record.status.is_draining);
-                self.own_entry = Some(Entry::new(now, record, counts, self.own_entry.as_ref()));
+                self.own_entry = Some(Entry::new(now, record, extension, self.own_entry.as_ref()));
             }
-            Some((record, counts)) => self.insert_record(now, record, counts),
+            Some((record, extension)) => self.insert_record(now, record, extension),
             None => {}
         }
         earlier_build_state
     }
 
-    fn has_lacked_stream_for(&self, now: Time, duration: Duration) -> bool {
-        (self.stream_missing_since).is_some_and(|time| now - time >= duration)
+    /// Returns the groups that lag this one too far, given whether it `has_vacancy`.
+    fn list_lagging_groups(&self, has_vacancy: bool) -> impl Iterator<Item = &String> {
+        let max_lag = match has_vacancy {
+            true => MAX_GROUP_LAG,
+            false => MAX_LAG_WITHOUT_VACANCY,
+        };
+        (self.groups.keys())
+            .filter(move |name| self.has_stream && self.lags.get_lag(name) >= max_lag)
+    }
+
+    fn find_lagging_names(&self, now: Time) -> BTreeSet<String> {
+        let entries =
+            (self.groups.values().chain(&self.own_entry)).filter(|entry| entry.is_live(now));
+        entries
+            .flat_map(|entry| entry.extension.lagging_names.iter().cloned())
+            .collect()
+    }
+
+    fn is_current_stream(&self, status: &GroupStatus) -> bool {
+        is_streaming(status.stream_idle_ms) && !self.lagging_names.contains(&status.name)
     }
 
     /// A group without a stream takes viewers only while no group has one, as before a kickoff.
@@ -345,32 +408,41 @@ impl Directory {
             .unwrap_or(now);
         let records = (self.groups.values())
             .filter(move |entry| entry.changed_at > Some(read_at - REDIRECT_TIMEOUT))
-            .map(|entry| &entry.record);
+            .map(|entry| &entry.record)
+            .filter(|record| !self.lagging_names.contains(&record.status.name));
         let is_serving = |record: &GroupRecord| record.has_vacancy && record.has_stream();
-        let is_target: fn(&GroupRecord) -> bool =
-            if self.has_stream || records.clone().any(is_serving) {
-                is_serving
-            } else if records.clone().any(GroupRecord::could_serve_while_drained) {
-                GroupRecord::could_serve_while_drained
-            } else {
-                |record| record.has_vacancy
-            };
+        let is_target: fn(&GroupRecord) -> bool = if (self.has_stream
+            && !self.lagging_names.contains(&self.own_name))
+            || records.clone().any(is_serving)
+        {
+            is_serving
+        } else if records.clone().any(GroupRecord::could_serve_while_drained) {
+            GroupRecord::could_serve_while_drained
+        } else {
+            |record| record.has_vacancy
+        };
         records.filter(move |record| is_target(record))
     }
 
-    fn insert_record(&mut self, now: Time, record: GroupRecord, counts: FailureCounts) {
+    fn insert_record(&mut self, now: Time, record: GroupRecord, extension: RecordExtension) {
         let previous = self.groups.get(&record.status.name);
         if previous.is_some_and(|previous| {
-            counts.get(&self.own_name) > previous.failure_counts.get(&self.own_name)
+            extension.failure_counts.get(&self.own_name)
+                > previous.extension.failure_counts.get(&self.own_name)
         }) {
             self.failure_reported_at = Some(now);
         }
-        let mut entry = Entry::new(now, record, counts, previous);
+        let mut entry = Entry::new(now, record, extension, previous);
         // A restore brings back an earlier record of a stopped group. A new process counts from its second.
         if let Some(previous) = previous.filter(|previous| !previous.is_live(now))
             && entry.record.published_at < previous.record.published_at
         {
             entry.changed_at = previous.changed_at;
+        }
+        if entry.changed_at == Some(now) {
+            let record = &entry.record;
+            let publisher = (record.addresses.first().copied(), record.published_at);
+            (self.lags).handle_edge(now, &record.status.name, publisher, &entry.extension.edge);
         }
         let previous_addresses = previous
             .into_iter()
@@ -401,7 +473,7 @@ impl Entry {
     fn new(
         now: Time,
         record: GroupRecord,
-        failure_counts: FailureCounts,
+        extension: RecordExtension,
         previous: Option<&Self>,
     ) -> Self {
         let changed_at = previous.and_then(|previous| {
@@ -411,7 +483,7 @@ impl Entry {
         });
         Self {
             record,
-            failure_counts,
+            extension,
             changed_at,
         }
     }

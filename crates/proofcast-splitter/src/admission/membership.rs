@@ -425,7 +425,7 @@ impl Membership {
     /// Visits a few members of each team: timeouts, the end of a match, addresses, moves and draining.
     pub fn maintain_teams(&mut self, now: Time, input: MaintenanceInput, outbox: &mut Outbox) {
         self.resize_teams(self.members.member_count(), outbox);
-        let is_draining = input.directory.is_evacuating(now) && !input.match_state.has_ended;
+        let is_draining = input.directory.is_evacuating() && !input.match_state.has_ended;
         let mut move_count = self.compact_ordinals(now, outbox);
         let mut redirect_count = 0;
         for round in 0..VISITS_PER_TEAM_AND_TICK {

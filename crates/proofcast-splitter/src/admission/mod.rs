@@ -6,6 +6,7 @@ mod controller;
 mod deferred_joins;
 mod departure_log;
 mod directory;
+mod group_lags;
 mod handshake_gate;
 mod join_limiter;
 mod join_processor;
@@ -42,7 +43,7 @@ use self::connection_table::Connection;
 use self::controller::JoinConditions;
 pub use self::controller::{Joiner, Service};
 use self::directory::Directory;
-pub use self::directory::decode_group_status;
+pub use self::directory::{OwnRecord, decode_group_status};
 pub use self::handshake_gate::HandshakeRequest;
 use self::handshake_gate::JoinLoad;
 use self::join_processor::JoinProcessor;
@@ -130,6 +131,8 @@ pub enum AdmissionInput {
     ShardLags(ShardLags),
     /// The time in milliseconds since this process last sealed media, if it ever has.
     StreamIdleTime(Option<u64>),
+    /// The media of a block that this process has sealed.
+    MediaSealed(bytes::Bytes),
     /// From the active splitter to a standby.
     OpenTeamCount(usize),
     LeaderDraining(bool),
@@ -356,6 +359,7 @@ impl Admission {
             AdmissionInput::StreamIdleTime(idle_ms) => {
                 self.directory.compare_streams(now, self.is_active, idle_ms)
             }
+            AdmissionInput::MediaSealed(media) => self.directory.record_media(now, &media),
             AdmissionInput::OpenTeamCount(count) => membership.set_open_team_count(count, outbox),
             AdmissionInput::TeamCount(count) => {
                 for team_index in count..membership.members().teams().len() {
@@ -535,10 +539,10 @@ impl Admission {
         let name = status.name.clone();
         let is_expired = (self.trust().get_certificate_remaining_s()).is_some_and(i64::is_negative);
         let can_admit = !is_expired && !self.records.is_stale(now);
-        let record = directory::encode_record(
+        let record = self.directory.encode_record(
             now,
             self.addresses.list_addresses(),
-            can_admit && self.has_vacancy(now),
+            can_admit && self.has_vacancy(),
             status,
             self.joins.failure_counts(),
         );
@@ -562,7 +566,7 @@ impl Admission {
             service,
             match_state: self.matches.state(),
             late_report_match: self.matches.get_late_report_match(now),
-            has_vacancy: self.has_vacancy(now),
+            has_vacancy: self.has_vacancy(),
             shard_lags: &self.shard_lags,
             bans: self.records.bans(),
             ban_debts: self.enforcer.debts(),
@@ -687,8 +691,7 @@ impl Admission {
         }
     }
 
-    fn has_vacancy(&self, now: Time) -> bool {
-        !self.directory.is_redirecting(now)
-            && self.membership.placement().has_vacancy(self.members())
+    fn has_vacancy(&self) -> bool {
+        !self.directory.is_evacuating() && self.membership.placement().has_vacancy(self.members())
     }
 }

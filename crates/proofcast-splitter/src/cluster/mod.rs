@@ -10,6 +10,7 @@ mod epoch_conflict;
 mod failure_detector;
 mod feed_outage;
 mod handover;
+mod leader_lag;
 mod leader_progress;
 mod reachability;
 mod replicator;
@@ -43,7 +44,7 @@ pub use self::role::Role;
 pub use self::server_table::ServerTable;
 use self::server_table::Successor;
 pub use self::standby::Standby;
-use crate::admission::{Joiner, MemberTable};
+use crate::admission::{Joiner, MemberTable, OwnRecord};
 use crate::config::SplitterConfig;
 use crate::event::SplitterEvent;
 use crate::group_addresses::GroupAddresses;
@@ -51,10 +52,10 @@ use crate::ingest::{FEED_TIMEOUT, FeedState, Ingest, Timeline};
 use crate::message::{MemberInput, ShardInput};
 use crate::outbox::Outbox;
 use crate::server_message::{
-    ActiveState, Candidacy, ContactReport, Heartbeat, MediaMessage, MessageId, ServerMessage,
-    TakeoverRank, TeamUpdate, Update,
+    ActiveState, Candidacy, ContactReport, EdgeReport, Heartbeat, MediaMessage, MessageId,
+    ServerMessage, TakeoverRank, TeamUpdate, Update,
 };
-use crate::status::{GroupStatus, Readiness};
+use crate::status::Readiness;
 
 /// A starting process listens this long for an active one that it cannot rule out.
 const DISCOVERY_TIMEOUT: Duration = millis(1_500);
@@ -496,16 +497,19 @@ impl Cluster {
     }
 
     /// See [`ReachabilityMonitor::handle_record`].
-    pub fn handle_group_record(
-        &mut self,
-        now: Time,
-        status: &GroupStatus,
-        changed_at: Option<Time>,
-    ) {
-        if let Some(report) = self.reachability.handle_record(now, status, changed_at)
+    pub fn handle_group_record(&mut self, now: Time, record: OwnRecord) {
+        if let Some(report) =
+            (self.reachability).handle_record(now, record.status, record.changed_at)
             && !self.has_leader_heartbeat(now)
         {
             self.reachability.handle_report(report);
+            if let Role::Standby(standby) = &mut self.role {
+                standby.handle_edge(EdgeReport {
+                    sent_at: record.published_at,
+                    edge: record.edge.clone(),
+                    is_repairing: false,
+                });
+            }
         }
     }
 
@@ -641,6 +645,12 @@ impl Cluster {
                 Some((block, dropped_byte_count))
             }
             _ => None,
+        }
+    }
+
+    pub fn replicate_edge(&mut self, report: EdgeReport) {
+        if let Role::Active { replicator, .. } = &mut self.role {
+            replicator.send_update(|| Update::Edge(report.clone()));
         }
     }
 

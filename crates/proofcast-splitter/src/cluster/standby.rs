@@ -10,11 +10,12 @@ use proofcast_proto::{SessionId, Time, VerifiedEpoch, millis};
 
 use super::LocalState;
 use super::failure_detector::{FailureDetector, SILENCE_TIMEOUT};
+use super::leader_lag::LeaderLag;
 use super::leader_progress::LeaderProgress;
 use super::reachability::{ReachabilityMonitor, STRANDED_TIMEOUT};
 use super::replicator::Replica;
 use crate::ingest::{FEED_TIMEOUT, FeedReport, FeedState, Ingest, Timeline, convert_to_position};
-use crate::server_message::{ActiveState, Update};
+use crate::server_message::{ActiveState, EdgeReport, Update};
 
 /// Exceeds the time until a heartbeat confirms a first report.
 const REPORT_RESTART_INTERVAL: Duration = millis(250);
@@ -30,8 +31,8 @@ const ISOLATED_ANNOUNCEMENT_DURATION: Duration = millis(400);
 pub struct Standby {
     epoch: VerifiedEpoch,
     detector: FailureDetector,
-
     progress: LeaderProgress,
+    lag: LeaderLag,
     replica: Replica,
     has_had_snapshot: bool,
     has_leader_viewers: bool,
@@ -66,6 +67,7 @@ impl Standby {
             epoch,
             detector: FailureDetector::new(now),
             progress: LeaderProgress::default(),
+            lag: LeaderLag::default(),
             replica: Replica::default(),
             has_had_snapshot: false,
             has_leader_viewers: false,
@@ -203,6 +205,11 @@ impl Standby {
         }
     }
 
+    pub fn handle_edge(&mut self, report: EdgeReport) {
+        let sent_at = self.progress.convert_time(report.sent_at);
+        self.lag.handle_report(EdgeReport { sent_at, ..report });
+    }
+
     pub fn handle_liveness_reply(
         &mut self,
         now: Time,
@@ -214,7 +221,7 @@ impl Standby {
         (self.detector).handle_reply(now, session, probe_sent_at, verify_manifest);
     }
 
-    /// Records a manifest, and returns any other update that is to be applied.
+    /// Records a manifest or an edge, and returns any other update that is to be applied.
     pub fn handle_update(&mut self, now: Time, sequence: u64, update: Update) -> Option<Update> {
         let is_in_sequence = self.replica.advance_sequence(sequence, &update);
         self.has_had_snapshot |= self.replica.is_current();
@@ -223,6 +230,7 @@ impl Standby {
             Update::Manifest(manifest) => {
                 _ = self.progress.record_manifest(now, &self.epoch, manifest)
             }
+            Update::Edge(report) => self.handle_edge(report),
             _ => return Some(update),
         }
         None
@@ -293,7 +301,10 @@ impl Standby {
                 || can_serve_minority(count)
         });
         let is_replica_current = has_heartbeats && self.replica.is_current();
+        let is_feed_heard = now - self.heard_at < FEED_TIMEOUT;
+        let is_leader_behind = self.lag.check_lag(now, local.ingest, is_feed_heard);
         let is_leader_unusable = self.is_leader_revoked
+            || is_leader_behind
             || (self.is_leader_expired
                 && is_replica_current
                 && local.ingest.get_feed_state(now) != FeedState::Dead)

@@ -34,7 +34,7 @@ use crate::event::{Command, ConnectionEvent, FeedEvent, ServerEvent, SplitterEve
 use crate::match_tracker::SealProgress;
 use crate::message::{Activation, MemberInput, ShardInput, ShardOutput, ShardStatus};
 use crate::outbox::Outbox;
-use crate::server_message::{Heartbeat, MediaMessage, ServerMessage, Update};
+use crate::server_message::{EdgeReport, Heartbeat, MediaMessage, ServerMessage, Update};
 use crate::status::SplitterStatus;
 use crate::team::ParityDemand;
 use crate::tick::{TICK_INTERVAL, was_paused};
@@ -247,8 +247,8 @@ impl Coordinator {
             }
             StoreEvent::GroupRecord(record) => {
                 self.update_admission(now, AdmissionInput::GroupRecord(record));
-                if let Some((status, changed_at)) = self.admission.directory().get_own_record() {
-                    self.cluster.handle_group_record(now, status, changed_at);
+                if let Some(record) = self.admission.directory().get_own_record() {
+                    self.cluster.handle_group_record(now, record);
                 }
             }
         }
@@ -538,6 +538,12 @@ impl Coordinator {
         self.outbox.push_event(SplitterEvent::BlockSealed {
             block: block.header.block,
             manifest: block.manifest.clone(),
+        });
+        self.update_admission(now, AdmissionInput::MediaSealed(block.media.clone()));
+        self.cluster.replicate_edge(EdgeReport {
+            sent_at: now,
+            edge: self.admission.directory().create_edge(),
+            is_repairing: self.source.ingest().is_repairing(),
         });
         let block = Arc::new(block);
         self.blocks.insert_block(block.clone(), now);

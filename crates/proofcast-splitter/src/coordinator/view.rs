@@ -240,7 +240,7 @@ impl CoordinatorView<'_> {
             viewer_count: members.member_count(),
             feed_idle_ms: state.feed_idle_ms,
             feed_kbps: state.feed_kbps,
-            feed_lag_ms: self.source.ingest().skew().map(|skew| skew.as_millis()),
+            feed_lag_ms: self.source.ingest().get_lag_ms(self.now),
             teams: teams.collect(),
             group: self.get_group_status(),
             other_groups: directory.list_live_groups(self.now).cloned().collect(),

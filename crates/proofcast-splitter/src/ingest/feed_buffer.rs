@@ -7,8 +7,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::packet_log::{Boundary, LoggedPacket, PacketBatch, PacketLog};
+use super::progress::StreamProgress;
+use super::timeline::Timeline;
 use super::timeline_lock::{Skew, TimelineLock};
-use super::{ARRIVAL_JITTER, FEED_TIMEOUT, MAX_REPAIR_LAG, REPORTER_TIMEOUT};
+use super::{ARRIVAL_JITTER, FEED_TIMEOUT, MAX_REPAIR_LAG, MAX_SKEW, REPORTER_TIMEOUT};
 use proofcast_proto::{ClockOffset, Fingerprint, Time, millis};
 
 /// A first report starts this long before the lock's position, so that the recipient can lock too.
@@ -21,6 +23,7 @@ const MAX_LOOKAHEAD_ANCHOR_COUNT: usize = 16;
 #[derive(Default)]
 pub struct FeedBuffer {
     packets: PacketLog,
+    progress: StreamProgress,
     lock: TimelineLock,
     usual_silence: Duration,
     /// `None` for this process's own feed.
@@ -66,6 +69,22 @@ pub struct Continuation<'a> {
 impl FeedBuffer {
     pub fn packets(&self) -> &PacketLog {
         &self.packets
+    }
+
+    pub fn progress(&self) -> &StreamProgress {
+        &self.progress
+    }
+
+    /// Returns by how much the feed lags `timeline`, if it is a copy that has fallen too far behind to lock.
+    pub fn find_unlocked_lag(&self, timeline: &Timeline) -> Option<Duration> {
+        if self.lock.get_doubt_at_end(timeline.packets()).is_some() {
+            return None;
+        }
+        let end_time = timeline.packets().end_time()?;
+        (timeline
+            .progress()
+            .find_lead(end_time, &self.progress.create_edge()))
+        .filter(|lag| *lag > MAX_SKEW)
     }
 
     pub fn lock(&self) -> &TimelineLock {
@@ -130,6 +149,8 @@ impl FeedBuffer {
     }
 
     pub fn push_packet(&mut self, packet: LoggedPacket, usual_silence: Duration) {
+        let summary = packet.summary;
+        (self.progress).record_packet(packet.time, summary.step, || summary.fingerprint);
         self.packets.push_packet(packet);
         self.usual_silence = usual_silence;
     }

@@ -1,5 +1,7 @@
 //! The ingests of a group, which exchange reports, batches and payloads without delay.
 
+use std::ops::Range;
+
 use proofcast_proto::wire::{decode_message, encode_message};
 use proofcast_proto::{PACKET_SIZE, Time, millis};
 use rand::rngs::StdRng;
@@ -243,6 +245,89 @@ fn timeline_is_not_delayed_by_the_length_of_a_cut_from_its_only_feed() {
     }
 }
 
+#[test]
+fn timeline_follows_the_fastest_copy_without_a_gap() {
+    // In percent of the stream rate from step 300 on, with the own feed's constant lag in steps.
+    for (rates, lag) in [
+        ([10, 100], 0),
+        ([30, 100], 0),
+        ([70, 100], 0),
+        ([95, 100], 0),
+        ([100, 100], 170),
+        ([100, 100], 500),
+        ([100, 100], 1_500),
+        ([100, 30], 0),
+        ([30, 60], 0),
+        ([50, 50], 0),
+    ] {
+        let mut group = Group::new();
+        group.run_paced(4_000, |index, step| {
+            let count = step.min(300) + step.saturating_sub(300) * rates.get(index)? / 100;
+            Some(0..count.saturating_sub([lag, 0][index]))
+        });
+        let best_count = 300 + 3_700 * rates[0].max(rates[1]) / 100;
+        assert!(
+            group
+                .output
+                .iter()
+                .copied()
+                .eq(0..group.output.len() as u64),
+            "rates {rates:?}, lag {lag}"
+        );
+        let delay = best_count - group.output.len() as u64;
+        assert!(delay <= 125, "rates {rates:?}, lag {lag}: {delay} steps");
+    }
+}
+
+#[test]
+fn timeline_leaves_a_slow_encoder_for_a_separate_one_only_if_that_is_faster() {
+    for (rates, expected_run_count) in [
+        ([30, 100], 2),
+        ([90, 100], 2),
+        ([50, 50], 1),
+        ([100, 30], 1),
+    ] {
+        let mut group = Group::new();
+        group.run_paced(4_000, |index, step| {
+            let count = step.min(300) + step.saturating_sub(300) * rates.get(index)? / 100;
+            let first_number = index as u64 * OTHER_ENCODER;
+            Some(first_number..first_number + count)
+        });
+        let gaps = (group.output.windows(2)).filter(|pair| pair[0] + 1 != pair[1]);
+        assert_eq!(gaps.count() + 1, expected_run_count, "rates {rates:?}");
+        let best_count = 300 + 3_700 * rates[0].max(rates[1]) / 100;
+        let last_number = group.output.last().unwrap() % OTHER_ENCODER;
+        assert!(last_number + 125 >= best_count, "rates {rates:?}");
+    }
+}
+
+#[test]
+fn timeline_waits_for_a_copy_that_lags_beyond_the_retention() {
+    for is_takeover in [false, true] {
+        let slow_index = usize::from(is_takeover);
+        let get_numbers = |index: usize, step: u64| match index {
+            _ if index == slow_index => Some(0..step.min(300) + step.saturating_sub(2_300)),
+            2 => None,
+            _ => Some(0..step.min(3_500)),
+        };
+        let mut group = Group::new();
+        group.run_paced(3_500, get_numbers);
+        if is_takeover {
+            assert_eq!(group.get_feed_states()[0], FeedState::Dead);
+            group.take_over();
+        }
+        group.run_paced(6_000, get_numbers);
+        assert!(
+            group
+                .output
+                .iter()
+                .copied()
+                .eq(0..group.output.len() as u64)
+        );
+        assert!(group.output.len() > 3_900, "is_takeover {is_takeover}");
+    }
+}
+
 /// Known bug (LOSS-12): the stream does not stall for over 2.2 s to repair a single loss.
 #[test]
 #[should_panic(expected = "the loss was not repaired")]
@@ -309,6 +394,27 @@ impl Group {
             }
             self.seal_block(now);
             self.step += 1;
+        }
+    }
+
+    /// `get_numbers` gives all the packets that a process has received by a step. Each has a PCR.
+    fn run_paced(&mut self, end_step: u64, get_numbers: impl Fn(usize, u64) -> Option<Range<u64>>) {
+        while self.step < end_step {
+            let (now, step) = (self.get_time(), self.step);
+            for (index, ingest) in self.ingests.iter_mut().enumerate() {
+                let [start, end] = [step, step + 1]
+                    .map(|step| get_numbers(index, step).map_or(0, |numbers| numbers.end));
+                for number in start..end {
+                    let mut packet = create_packet(VIDEO_PID, number, number);
+                    let pcr = (number * STEP_MS * 90) << 15;
+                    packet[3] |= 0x20;
+                    packet[4..6].copy_from_slice(&[7, 0x10]);
+                    packet[6..12].copy_from_slice(&pcr.to_be_bytes()[2..]);
+                    let is_start_point = number % START_POINT_INTERVAL == 0;
+                    ingest.handle_media(now, &packet.to_vec().into(), is_start_point);
+                }
+            }
+            self.run_until(step + 1, |_, _| None);
         }
     }
 

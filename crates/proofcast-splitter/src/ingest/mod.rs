@@ -9,12 +9,14 @@ mod backlog_filter;
 mod block_sealer;
 mod block_search;
 mod feed_buffer;
+mod feed_health;
 #[cfg(test)]
 mod group_tests;
 mod history_sampler;
 mod loss_detector;
 mod packet_log;
 mod payload_fetcher;
+mod progress;
 mod source_selector;
 mod substitute;
 #[cfg(test)]
@@ -38,15 +40,19 @@ use self::loss_detector::LossDetector;
 use self::packet_log::{Boundary, LoggedPacket, PacketSummary};
 pub use self::packet_log::{PacketBatch, RETENTION};
 use self::payload_fetcher::{MAX_REQUEST_LENGTH, PayloadFetcher, PayloadRequest};
-use self::source_selector::{
-    Continuity, Decision, Feeds, MAX_REPAIR_LAG, Selection, Source, SourceSelector,
-};
+pub use self::progress::{LagMeter, LiveEdge, StepClock, StreamProgress};
+pub use self::source_selector::MAX_REPAIR_LAG;
+use self::source_selector::{Continuity, Decision, Feeds, Selection, Source, SourceSelector};
 pub use self::timeline::{Timeline, convert_to_index, convert_to_position};
 pub use self::timeline_lock::Skew;
 use proofcast_proto::{Fingerprint, StreamId, Time, millis};
 
 /// Feeds that are further apart count as separate encoders.
 const MAX_SKEW: Duration = millis(8_000);
+
+/// The timeline stays within this time of the best feed. Up to it, the own feed sets the pace, so
+/// that the failure of a standby whose feed leads stalls nobody.
+pub const MAX_LAG: Duration = millis(1_000);
 
 /// How much the skew between two feeds varies from one packet to the next.
 const ARRIVAL_JITTER: Duration = millis(100);
@@ -71,6 +77,7 @@ pub struct Ingest {
     feeds: Feeds,
     backlog_filter: BacklogFilter,
     loss_detector: LossDetector,
+    step_clock: StepClock,
     /// When the own feed last began to deliver.
     feed_started_at: Time,
     timeline: Timeline,
@@ -92,6 +99,8 @@ enum Progress {
     /// signs of loss and other feeds' reports have the most time to arrive.
     CaughtUp,
     Waiting,
+    /// It waits for a lagging feed that may have lost less.
+    Repairing,
     Fetching {
         server_index: usize,
         feed_index: u64,
@@ -108,6 +117,7 @@ pub enum FeedState {
     Separate,
     /// It may be a copy that leads the timeline, and then lacks the packets in between.
     Aligning,
+    /// It is silent, or a copy that lags by more than viewers wait.
     Dead,
 }
 
@@ -117,6 +127,7 @@ impl Ingest {
             feeds: Feeds::from([(Source::Own, FeedBuffer::default())]),
             backlog_filter: BacklogFilter::default(),
             loss_detector: LossDetector::default(),
+            step_clock: StepClock::default(),
             feed_started_at: Time::ZERO,
             timeline: Timeline::default(),
             sealed_end: None,
@@ -157,6 +168,7 @@ impl Ingest {
                 boundary: (self.loss_detector.check_continuity(packet, feed.packets()))
                     .max(std::mem::replace(&mut silence, Boundary::Clean)),
                 is_start_point: std::mem::take(&mut is_start_point),
+                step: self.step_clock.compute_step(now, packet),
                 ..PacketSummary::new(packet)
             };
             if summary.boundary.is_loss() {
@@ -262,6 +274,7 @@ impl Ingest {
             now - feed.get_known_until(now) < max_age
         });
         self.update_locks();
+        self.selector.measure_lags(now, &self.feeds, &self.timeline);
         let mut missing = self.resolve_payloads(now);
         missing.extend(self.resolve_held_payloads());
         let mut requests = (self.fetcher).request_missing_payloads(now, &self.feeds, &missing);
@@ -356,7 +369,7 @@ impl Ingest {
                 Decision::Await(source) => {
                     let silent_since = self.feeds[&source].get_known_until(now).max(end_time);
                     if now - silent_since < REPORTER_TIMEOUT {
-                        break Progress::Waiting;
+                        break Progress::Repairing;
                     }
                     self.feeds.remove(&source);
                     continue;
@@ -367,7 +380,7 @@ impl Ingest {
             // The sealer skips the inherited packets that lack payloads once the timeline has grown.
             if is_payload_expected {
                 self.selector.record_wait(now);
-                break Progress::Waiting;
+                break Progress::Repairing;
             }
             if selection.continuity >= Continuity::AfterOutage && self.skip_to_sealed_end() {
                 continue;
@@ -407,6 +420,33 @@ impl Ingest {
         !matches!(self.progress, Progress::CaughtUp)
     }
 
+    /// Returns whether the timeline is held back for packets that only a lagging feed may have.
+    pub fn is_repairing(&self) -> bool {
+        // A new timeline waits for the own feed.
+        matches!(self.progress, Progress::Repairing) || self.timeline.packets().end_time().is_none()
+    }
+
+    pub fn own_progress(&self) -> &StreamProgress {
+        self.own_feed().progress()
+    }
+
+    /// Returns by how many milliseconds the own feed lags the timeline, if it is a copy of its stream.
+    pub fn get_lag_ms(&self, now: Time) -> Option<i64> {
+        (self.find_unlocked_lag(now))
+            .map(|lag| lag.as_millis() as i64)
+            .or(self.skew().map(Skew::as_millis))
+    }
+
+    /// Returns for how long the own feed has had the timeline's next packet, if it is a copy of its stream.
+    pub fn find_lead(&self, now: Time) -> Option<Duration> {
+        let feed = self.own_feed();
+        let next =
+            (self.count_own_pending()).and(feed.packets().get_packet(feed.lock().feed_index()));
+        let is_behind =
+            feed.lock().feed_index() == feed.packets().end_index() && self.skew().is_some();
+        (next.map(|packet| now - packet.time)).or(is_behind.then_some(Duration::ZERO))
+    }
+
     /// Returns where the timeline would probably end if it were extended now.
     pub fn estimate_end_index(&self) -> u64 {
         let pending_count = self.count_own_pending().filter(|_| !self.is_waiting());
@@ -427,7 +467,9 @@ impl Ingest {
             return FeedState::Usable;
         };
         let expected_at = self.skew().unwrap_or_default().to_feed_time(end_time);
-        if !self.own_feed().is_live_at(expected_at.min(end_time)) && now - end_time < MAX_SKEW {
+        let is_silent =
+            !self.own_feed().is_live_at(expected_at.min(end_time)) && now - end_time < MAX_SKEW;
+        if is_silent || self.find_unlocked_lag(now).is_some() {
             FeedState::Dead
         } else if !self
             .own_feed()
@@ -466,6 +508,11 @@ impl Ingest {
 
     fn own_feed(&self) -> &FeedBuffer {
         &self.feeds[&Source::Own]
+    }
+
+    fn find_unlocked_lag(&self, now: Time) -> Option<Duration> {
+        let feed = self.own_feed();
+        (feed.find_unlocked_lag(&self.timeline)).filter(|_| feed.is_live_at(now))
     }
 
     /// Returns how many packets the own feed has past the timeline's end, if it is locked there.

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use proofcast_media::Packet;
 use serde::{Deserialize, Serialize};
 
+use super::progress::ProgressStep;
 use proofcast_proto::{Fingerprint, PACKET_SIZE, Time, millis};
 
 /// Covers [`super::MAX_SKEW`], the detection of a failure, and the play deadline.
@@ -53,7 +54,7 @@ pub struct LoggedPacket {
     pub payload: Option<Bytes>,
 }
 
-/// What processes tell each other of a packet, in 7% of its size.
+/// What processes tell each other of a packet, in 8% of its size.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct PacketSummary {
     pub fingerprint: Fingerprint,
@@ -61,6 +62,7 @@ pub struct PacketSummary {
     pub kind: PacketKind,
     pub boundary: Boundary,
     pub is_start_point: bool,
+    pub step: ProgressStep,
 }
 
 /// How well a packet identifies one position of a stream.
@@ -351,6 +353,7 @@ impl PacketSummary {
             kind,
             boundary: Boundary::Clean,
             is_start_point: false,
+            step: ProgressStep::default(),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Decides, packet by packet, which feed continues the timeline.
 //!
-//! The own feed does while it shows no loss. At a possible loss the timeline waits for another copy,
+//! The own feed does while it shows no loss and keeps up with the best feed. At a possible loss the timeline waits for another copy,
 //! and takes whichever has more packets of the stream there. journal/one-timeline.md has the alternatives.
 
 use std::cmp::Ordering;
@@ -9,10 +9,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::feed_buffer::{Continuation, FeedBuffer};
+use super::feed_health::FeedHealth;
 use super::packet_log::{Boundary, PacketLog};
-use super::substitute::Substitute;
+use super::substitute::{Substitute, find_entry_index};
+use super::timeline::Timeline;
 use super::timeline_lock::Skew;
-use super::{ARRIVAL_JITTER, FEED_TIMEOUT, INITIAL_BACKLOG, MAX_SKEW, REPORTER_TIMEOUT};
+use super::{ARRIVAL_JITTER, FEED_TIMEOUT, INITIAL_BACKLOG, MAX_LAG, MAX_SKEW, REPORTER_TIMEOUT};
 use proofcast_proto::{Time, millis};
 
 /// The longest lag for which a single loss stalls the stream. With detection and delivery it stays
@@ -57,6 +59,9 @@ pub struct SourceSelector {
     /// After a takeover: the other copies of the stream, each with the deadline of its first report.
     expected_feeds: Vec<(Source, Time)>,
     substitute: Option<Substitute>,
+    health: FeedHealth,
+    /// The copies that lag the timeline by more than a lock spans. They would repeat it.
+    outdated_sources: Vec<Source>,
 }
 
 struct WaitLimit {
@@ -110,7 +115,12 @@ impl SourceSelector {
         if let Some(selection) = self.select_recovered_feed(now, feeds, end_time) {
             return Decision::Append(selection);
         }
-        let continuations = Vec::from_iter(feeds.iter().filter_map(|(source, feed)| {
+        if let Some(selection) = self.select_faster_encoder(now, feeds, timeline, end_time) {
+            return Decision::Append(selection);
+        }
+        let current_feeds =
+            (feeds.iter()).filter(|(source, _)| !self.outdated_sources.contains(source));
+        let continuations = Vec::from_iter(current_feeds.filter_map(|(source, feed)| {
             Some((*source, feed.get_continuation(timeline, end_time)?))
         }));
         let list_continuations = || continuations.iter().copied();
@@ -136,6 +146,11 @@ impl SourceSelector {
         };
         let catches_up = source == Source::Own || own_feed.packets().end_time().is_none();
         let due_at = compute_due_time(&best, end_time, catches_up);
+        // A feed that has had the packet for too long sets the pace, whichever feed supplies the bytes.
+        let due_at = list_locked()
+            .filter(|(_, other)| agrees(other) && due_at - other.packet.time > MAX_LAG)
+            .map(|(_, other)| compute_due_time(&other, end_time, true))
+            .fold(due_at, Time::min);
         let is_due = if list_locked().next().is_none() {
             if self.is_report_awaited(now, feeds) {
                 self.record_wait(now);
@@ -206,6 +221,14 @@ impl SourceSelector {
         })
     }
 
+    /// Runs once per tick.
+    pub fn measure_lags(&mut self, now: Time, feeds: &Feeds, timeline: &Timeline) {
+        self.health.measure_lags(now, feeds);
+        let outdated =
+            (feeds.iter()).filter(|(_, feed)| feed.find_unlocked_lag(timeline).is_some());
+        self.outdated_sources = outdated.map(|(source, _)| *source).collect();
+    }
+
     /// Notes that the packet of `selection` is now the timeline's last.
     pub fn record_append(&mut self, selection: &Selection, feeds: &Feeds) {
         self.waiting_since = None;
@@ -256,15 +279,40 @@ impl SourceSelector {
         feeds: &Feeds,
         end_time: Time,
     ) -> Option<Selection> {
-        let index = (self.substitute.as_mut()?).poll_return_index(now, feeds, end_time)?;
-        Some(Selection {
-            source: Source::Own,
-            index,
-            due_at: feeds[&Source::Own].packets().get_packet(index)?.time,
-            delay: Skew::default(),
-            continuity: Continuity::NewSource,
-            is_expired: false,
-        })
+        let substitute = self.substitute.as_mut()?;
+        if self.health.is_behind_any(feeds, Source::Own)
+            || self.outdated_sources.contains(&Source::Own)
+        {
+            return None;
+        }
+        let index = substitute.poll_return_index(now, feeds, end_time)?;
+        Selection::start_source(feeds, Source::Own, index)
+    }
+
+    /// Leaves the feeds that continue the timeline once they are all behind one that no lock relates to it.
+    fn select_faster_encoder(
+        &self,
+        now: Time,
+        feeds: &Feeds,
+        timeline: &PacketLog,
+        end_time: Time,
+    ) -> Option<Selection> {
+        let list_locked = || {
+            (feeds.iter())
+                .filter(|(_, feed)| feed.lock().get_doubt_at_end(timeline).is_some())
+                .map(|(source, _)| *source)
+        };
+        list_locked().next()?;
+        let (source, feed) = feeds.iter().find(|(source, feed)| {
+            feed.lock().skew().is_none()
+                && list_locked().all(|locked| self.health.is_replaceable(feeds, locked, **source))
+                && !self.outdated_sources.contains(source)
+                && feed.lock().find_lossy_skew(timeline).is_none()
+                && feed.is_live_at(now)
+        })?;
+        // A feed that was far ahead has no start point at the timeline's end any more.
+        let index = find_entry_index(feed, end_time.max(now - MAX_LAG))?;
+        Selection::start_source(feeds, *source, index)
     }
 
     /// Returns how long `next`, which follows `silence`, may wait for another copy.
@@ -301,6 +349,19 @@ impl SourceSelector {
         (self.loss_period.as_ref())
             .filter(|period| now - period.end <= LOSS_RECURRENCE_INTERVAL)
             .map_or(Duration::ZERO, |period| now - period.start)
+    }
+}
+
+impl Selection {
+    fn start_source(feeds: &Feeds, source: Source, index: u64) -> Option<Self> {
+        Some(Self {
+            source,
+            index,
+            due_at: feeds[&source].packets().get_packet(index)?.time,
+            delay: Skew::default(),
+            continuity: Continuity::NewSource,
+            is_expired: false,
+        })
     }
 }
 

@@ -46,7 +46,7 @@ impl Substitute {
 }
 
 /// Returns a start point that is not before `end_time`, or any such packet if `feed` has no start points.
-fn find_entry_index(feed: &FeedBuffer, end_time: Time) -> Option<u64> {
+pub fn find_entry_index(feed: &FeedBuffer, end_time: Time) -> Option<u64> {
     let packets = feed.packets();
     let live_indices = packets.find_index(end_time)..packets.end_index();
     let index = (packets.last_start_point_index())

@@ -5,6 +5,7 @@ use proofcast_media::{Packet, split_packets};
 
 use super::MAX_SKEW;
 use super::packet_log::{LoggedPacket, PacketLog};
+use super::progress::StreamProgress;
 use proofcast_proto::wire::{Landmark, MAX_LANDMARK_COUNT};
 use proofcast_proto::{Fingerprint, PACKET_SIZE, Time};
 
@@ -21,6 +22,8 @@ const MAX_PID_DISTANCE: usize = 8_192;
 #[derive(Default)]
 pub struct Timeline {
     packets: PacketLog,
+    /// It outlasts the packets, so that a copy is recognized however much it lags.
+    progress: StreamProgress,
     /// No packet before this index still waits for its payload.
     unresolved_index: u64,
     decayed_byte_count: f64,
@@ -29,6 +32,10 @@ pub struct Timeline {
 impl Timeline {
     pub fn packets(&self) -> &PacketLog {
         &self.packets
+    }
+
+    pub fn progress(&self) -> &StreamProgress {
+        &self.progress
     }
 
     /// The stream rate up to the newest packet.
@@ -101,6 +108,8 @@ impl Timeline {
         self.decayed_byte_count *= (-elapsed.as_secs_f64() / RATE_DECAY_SECONDS).exp();
         self.decayed_byte_count += PACKET_SIZE as f64;
         self.unresolved_index += u64::from(self.has_all_payloads() && packet.payload.is_some());
+        let summary = packet.summary;
+        (self.progress).record_packet(packet.time, summary.step, || summary.fingerprint);
         self.packets.push_packet(packet);
     }
 

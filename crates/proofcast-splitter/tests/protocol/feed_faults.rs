@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use proofcast_proto::wire::Notice;
 use proofcast_proto::{DatagramOutcome, PACKET_SIZE, millis};
+use proofcast_splitter::{SplitterEvent, StoreEvent};
 use proofcast_viewer::ViewerEvent;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -24,6 +25,42 @@ fn bytes_that_the_active_feed_lost_come_from_the_standby() {
             .map(|splitter| splitter.get_status(network.now).group.counters);
         assert_eq!(active.repaired_feed_byte_count, lost_chunk_count * 1_316);
         assert_eq!(standby.takeover_count, 0);
+    }
+}
+
+#[test]
+fn slow_feed_is_replaced_by_another_copy_or_after_a_cut_by_a_takeover() {
+    for (rates, is_cut, expected_takeover_count) in [
+        ([10, 100], false, 0),
+        ([70, 100], false, 0),
+        ([100, 30], false, 0),
+        ([30, 30], false, 0),
+        ([30, 30], true, 0),
+        ([100, 30], true, 0),
+        ([30, 100], true, 1),
+        ([80, 100], true, 1),
+    ] {
+        let mut network = Network::start();
+        (network.feed_rates, network.drops_server_messages) = (rates, is_cut);
+        for _ in 0..140 {
+            network.run_for(250);
+            let records = (network.splitter_events.drain(..)).filter_map(|event| match event {
+                SplitterEvent::PublishGroup { record, .. } => Some(record),
+                _ => None,
+            });
+            for record in records {
+                network.splitters[1].handle_store(network.now, StoreEvent::GroupRecord(record));
+            }
+        }
+        let counters = network.splitters[1].get_status(network.now).group.counters;
+        assert_eq!(
+            counters.takeover_count, expected_takeover_count,
+            "rates {rates:?}, is_cut {is_cut}"
+        );
+        // `assert_playback` allows a second beyond the lag of the active splitter's feed.
+        let best_lag = network.feed_lags.into_iter().min().flatten();
+        network.feed_lags = [best_lag.map(|lag| lag + 20); 2];
+        (0..TEAM_SIZE).for_each(|index| network.assert_playback(index));
     }
 }
 

@@ -22,7 +22,7 @@ const STORE_POLL_INTERVAL_MS: u64 = 250;
 /// Every viewer plays this long after a fault of one group began.
 const RECOVERY_TIMEOUT_MS: u64 = 10_000;
 
-/// A dead feed differs from a pause of the source only after the largest skew between two feeds.
+/// Viewers leave a dead feed for a drained group only after the largest skew between two feeds.
 const DEAD_FEED_RECOVERY_TIMEOUT_MS: u64 = 13_000;
 
 /// Two groups of one splitter each, and the directory of their store.
@@ -193,7 +193,7 @@ fn every_viewer_plays_under_random_faults_of_one_group() {
 
 /// See journal/drain-lost-on-restart.md.
 #[test]
-#[should_panic(expected = "known issue: a dead feed keeps its viewers for 11 s")]
+#[should_panic(expected = "known issue: a dead feed keeps its viewers for 5 s")]
 fn viewers_leave_a_group_without_a_feed_within_the_time_of_a_failover() {
     let mut groups = Groups::start(1, |_, _| {});
     groups.network.add_viewers(8);
@@ -203,8 +203,43 @@ fn viewers_leave_a_group_without_a_feed_within_the_time_of_a_failover() {
     assert_eq!(
         groups.list_idle_viewers(),
         [0; 0],
-        "known issue: a dead feed keeps its viewers for 11 s"
+        "known issue: a dead feed keeps its viewers for 5 s"
     );
+}
+
+#[test]
+fn viewers_leave_a_group_that_falls_behind_another_and_none_is_sent_there() {
+    for (rates, lag_ms, duration_ms, is_left) in [
+        ([10, 100], 0, 9_000, true),
+        ([80, 100], 0, 23_000, true),
+        ([30, 60], 0, 18_000, true),
+        ([100, 100], 5_000, 10_000, true),
+        ([100, 100], 20_000, 25_000, true),
+        ([100, 100], 2_000, 20_000, false),
+        ([30, 30], 0, 20_000, false),
+    ] {
+        let mut groups = Groups::start(1, |_, _| {});
+        groups.network.add_viewers(8);
+        groups.run_for(2_000);
+        let initial_counts = groups.count_members();
+        groups.network.feed_rates = [0, 100];
+        groups.run_for(lag_ms);
+        groups.network.feed_rates = rates;
+        groups.run_for(duration_ms);
+        let expected = if is_left { [0, 8] } else { initial_counts };
+        assert_eq!(
+            groups.count_members(),
+            expected,
+            "rates {rates:?}, lag {lag_ms}"
+        );
+        groups.network.add_viewers(8);
+        groups.run_for(1_000);
+        assert_eq!(
+            groups.count_members()[0] == 0,
+            is_left,
+            "rates {rates:?}, lag {lag_ms}"
+        );
+    }
 }
 
 #[test]
@@ -498,9 +533,14 @@ fn pause_of_the_source_moves_no_member_between_groups_with_skewed_feeds() {
     groups.network.add_viewers(6);
     groups.run_for(1_000);
     let expected = groups.count_members();
-    for (index, is_present) in [(0, true), (1, true), (0, false), (1, false)] {
+    for (index, is_present, duration_ms) in [
+        (0, true, 2_000),
+        (1, true, 16_000),
+        (0, false, 2_000),
+        (1, false, 16_000),
+    ] {
         groups.set_fault(index, Fault::NoFeed, is_present);
-        groups.run_for(8_000);
+        groups.run_for(duration_ms);
         assert_eq!(groups.count_members(), expected);
     }
 }

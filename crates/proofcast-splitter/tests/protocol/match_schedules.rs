@@ -8,7 +8,7 @@ use proofcast_proto::wire::{Message, Signal};
 use proofcast_proto::*;
 use proofcast_splitter::{
     Command, CommandEffect, DatedCommand, DurableRecord, FeedEvent, MatchState, Publication,
-    SplitterConfig, SplitterEvent, SplitterStatus, StoreEvent,
+    SplitterConfig, SplitterEvent, SplitterStatus, StoreEvent, decode_group_status,
 };
 use proofcast_viewer::{FetchId, Viewer, ViewerConfig, ViewerEvent, ViewerProtocol, ViewerState};
 use rand::rngs::StdRng;
@@ -688,9 +688,10 @@ fn upgrade_keeps_the_drain_state_of_an_earlier_build() {
         let mut broadcast = Broadcast::start(1, false);
         broadcast.set_draining(0, is_draining);
         broadcast.run_for(500);
-        // An earlier build stores no command, and its record lacks the last two bytes: the empty extension.
+        // An earlier build stores no command, and its record has no extension.
         let record = &broadcast.group_records["0"];
-        let earlier_record = record.slice(..record.len() - 2);
+        let size = (0..record.len()).find(|size| decode_group_status(&record[..*size]).is_some());
+        let earlier_record = record.slice(..size.unwrap());
         broadcast.set_draining(0, !is_draining);
         broadcast.run_for(500);
         broadcast.group_records.insert("0".into(), earlier_record);

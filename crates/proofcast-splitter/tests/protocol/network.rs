@@ -45,6 +45,8 @@ pub struct Network {
     pub active_index: usize,
     /// By how many chunks each splitter's feed lags the source, or `None` while it loses them.
     pub feed_lags: [Option<usize>; 2],
+    /// The percentage of the stream rate that each feed delivers. The rest adds to its lag.
+    pub feed_rates: [usize; 2],
     pub viewers: Vec<ViewerNode>,
     pub splitter_events: Vec<SplitterEvent>,
     /// Every datagram that a state machine sent.
@@ -173,6 +175,7 @@ impl Network {
             splitter_keys: keys.map(|key| key.public_key()),
             active_index: 0,
             feed_lags: [None; 2],
+            feed_rates: [100; 2],
             viewers: Vec::new(),
             splitter_events: Vec::new(),
             datagrams: Vec::new(),
@@ -397,8 +400,8 @@ impl Network {
             "the output of viewer {index} differs from the source"
         );
         let feed_lag = self.feed_lags[self.active_index].unwrap_or(0);
-        let lag_ms =
-            ((expected.len() - played.len()) / CHUNK_SIZE - feed_lag) as u64 * CHUNK_INTERVAL_MS;
+        let lag_ms = ((expected.len() - played.len()) / CHUNK_SIZE).saturating_sub(feed_lag) as u64
+            * CHUNK_INTERVAL_MS;
         assert!(lag_ms <= 1_000, "viewer {index} lags by {lag_ms} ms");
     }
 
@@ -410,8 +413,12 @@ impl Network {
                 .extend(self.random.random::<[u8; PACKET_SIZE - 4]>());
         }
         for (index, lag) in self.feed_lags.into_iter().enumerate() {
-            if let Some(lag) = lag {
-                self.feed_chunk(index, lag);
+            let rate = self.feed_rates[index];
+            match lag {
+                Some(lag) if self.source.len() / CHUNK_SIZE * rate % 100 < rate => {
+                    self.feed_chunk(index, lag)
+                }
+                _ => self.feed_lags[index] = lag.map(|lag| lag + 1),
             }
         }
     }

@@ -177,9 +177,8 @@ fn standby_that_wakes_with_a_full_input_buffer_and_takes_over_repeats_nothing() 
     }
 }
 
-/// WRONG-5: a process that lacks CPU time reads its input ever later, without one long pause.
+/// A process that lacks CPU time reads its input ever later, without one long pause.
 #[test]
-#[should_panic(expected = "the output moves backward")]
 fn successor_whose_feed_lags_by_15_s_repeats_nothing() {
     let mut broadcast = Broadcast::start([&CLIPS[0].1; 2], [0, 15_000], 0);
     broadcast.run_for(10_000);

@@ -6,7 +6,7 @@ use proofcast_proto::{AccountId, PeerId, Time, millis};
 
 use super::group::{Group, get_carrier_address};
 use crate::admission::AdmissionInput;
-use crate::admission::directory::encode_record;
+use crate::admission::directory::Directory;
 use crate::config::SplitterConfig;
 use crate::durable::RecordInput;
 use crate::event::BanKey;
@@ -39,7 +39,13 @@ fn proof_against_a_member_of_another_ticketed_group_bans_it_and_its_account() {
             name: "other".to_owned(),
             ..GroupStatus::default()
         };
-        let record = encode_record(published_at, Vec::new(), false, status, &Default::default());
+        let record = Directory::new(&create_config(0)).encode_record(
+            published_at,
+            Vec::new(),
+            false,
+            status,
+            &Default::default(),
+        );
         group.handle_input(AdmissionInput::GroupRecord(record));
     }
     send_proof(&mut group, reporter, 1);
