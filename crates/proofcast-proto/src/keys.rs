@@ -95,6 +95,7 @@ pub(crate) enum Domain {
     Join = 10,
     Welcome = 11,
     StreamHistory = 12,
+    Chunk = 13,
 }
 
 impl SecretKey {
@@ -113,6 +114,18 @@ impl SecretKey {
     pub(crate) fn sign(&self, statement: &[u8]) -> Signature {
         let signature = self.0.sign(statement);
         Signature([*signature.r_bytes(), *signature.s_bytes()])
+    }
+
+    /// Returns a key for the purpose `context` that only this key's holder and that of `peer` can
+    /// derive, and that differs for each `binding`. Returns `None` for a weak `peer`.
+    pub fn derive_shared_key(
+        &self,
+        peer: &PublicKey,
+        context: &str,
+        binding: &[u8],
+    ) -> Option<[u8; 32]> {
+        let secret = self.compute_shared_secret(peer)?;
+        Some(blake3::derive_key(context, &[&secret, binding].concat()))
     }
 
     /// Computes X25519 with the Montgomery forms of both keys. Returns `None` for a weak `peer`.

@@ -4,10 +4,10 @@ use bytes::{BufMut, Bytes};
 use sha2::{Digest, Sha256};
 
 use crate::keys::Domain;
-use crate::wire::{Malformed, Reader};
+use crate::wire::{Malformed, Message, Reader, Slice};
 use crate::{
-    BlockId, CHUNK_SIZE, ChunkNumber, MAX_BLOCK_CHUNKS, PACKET_SIZE, SecretKey, Signature,
-    StreamId, Time, VerifiedEpoch, erasure,
+    BlockId, CHUNK_SIZE, ChunkNumber, MAX_BLOCK_CHUNKS, PACKET_SIZE, PublicKey, SecretKey,
+    Signature, StreamId, Time, VerifiedEpoch, erasure,
 };
 
 /// A forger needs a second preimage, not a collision, so 128 bits of each digest suffice.
@@ -60,7 +60,10 @@ pub struct Manifest {
 
 /// A manifest signed by its epoch's key. Only verification constructs it.
 #[derive(Clone, Debug)]
-pub struct VerifiedManifest(Manifest);
+pub struct VerifiedManifest {
+    manifest: Manifest,
+    epoch_key: PublicKey,
+}
 
 /// A chunk that a verified manifest lists. Only verification constructs it.
 #[derive(Clone, Debug)]
@@ -74,6 +77,8 @@ pub struct SealedBlock {
     pub manifest: Bytes,
     /// The data chunks and then the parity chunks.
     pub chunks: Vec<Content>,
+    /// The epoch key's signature on each of `chunks`. Empty in a rebuilt block, which serves only repairs.
+    pub chunk_signatures: Vec<Signature>,
 }
 
 impl Content {
@@ -108,6 +113,42 @@ impl Content {
 
     pub fn digest(&self) -> &[u8; 32] {
         &self.digest
+    }
+
+    /// Returns whether the key of `epoch` has signed this content, so that a viewer may relay it.
+    ///
+    /// `signature` is that of a chunk's turn. A held `manifest` of the block saves its verification.
+    pub fn is_sealed(
+        &self,
+        epoch: &VerifiedEpoch,
+        signature: Option<&Signature>,
+        manifest: Option<&VerifiedManifest>,
+    ) -> bool {
+        let block = self.number.block();
+        let manifest = manifest
+            .filter(|manifest| manifest.is_of_epoch(epoch) && manifest.header.block == block);
+        match (self.kind, manifest) {
+            (ContentKind::Manifest, Some(manifest)) => manifest.bytes == self.payload,
+            (ContentKind::Manifest, None) => {
+                VerifiedManifest::verify(epoch, block, self.payload.clone()).is_some()
+            }
+            (ContentKind::Chunk, Some(manifest)) => {
+                manifest.lists_digest(self.number, &self.digest)
+            }
+            (ContentKind::Chunk, None) => signature.is_some_and(|signature| {
+                let statement = self.encode_chunk_statement(epoch.stream());
+                block.epoch() == epoch.number()
+                    && epoch
+                        .certificate()
+                        .key
+                        .verify(&statement, signature)
+                        .is_ok()
+            }),
+        }
+    }
+
+    fn encode_chunk_statement(&self, stream: StreamId) -> Vec<u8> {
+        Domain::Chunk.encode_statement(stream, &[&self.number.0.to_be_bytes(), &self.digest])
     }
 }
 
@@ -192,7 +233,15 @@ impl VerifiedManifest {
             .key
             .verify(&statement, &manifest.signature)
             .ok()?;
-        Some(Self(manifest))
+        Some(Self {
+            manifest,
+            epoch_key: epoch.certificate().key,
+        })
+    }
+
+    /// Returns whether the key of `epoch` has signed this manifest. Equal epoch numbers do not imply it.
+    pub fn is_of_epoch(&self, epoch: &VerifiedEpoch) -> bool {
+        self.epoch_key == epoch.certificate().key
     }
 
     /// Returns whether this manifest lists `digest` for `number`.
@@ -217,7 +266,7 @@ impl std::ops::Deref for VerifiedManifest {
     type Target = Manifest;
 
     fn deref(&self) -> &Manifest {
-        &self.0
+        &self.manifest
     }
 }
 
@@ -228,7 +277,7 @@ impl VerifiedChunk {
 }
 
 impl SealedBlock {
-    /// Splits `media`, which must be whole packets, adds parity and signs the manifest.
+    /// Splits `media`, which must be whole packets, adds parity, and signs the manifest and each chunk.
     /// `parity_count` is reduced to what fits in the block.
     pub fn seal(
         stream: StreamId,
@@ -259,6 +308,9 @@ impl SealedBlock {
             header,
             media,
             manifest: manifest.into(),
+            chunk_signatures: (chunks.iter())
+                .map(|chunk| epoch_key.sign(&chunk.encode_chunk_statement(stream)))
+                .collect(),
             chunks,
         }
     }
@@ -273,6 +325,7 @@ impl SealedBlock {
             media,
             manifest: manifest.bytes.clone(),
             chunks,
+            chunk_signatures: Vec::new(),
         })
     }
 
@@ -286,6 +339,19 @@ impl SealedBlock {
             || self.create_manifest_content(stream, 0),
             |index| self.chunks[index].clone(),
         )
+    }
+
+    /// Returns the turn for `content`, which must be of this block, or `None` if the block lacks its signature.
+    pub fn create_turn(&self, content: Content, slice: Slice) -> Option<Message> {
+        let signature = match content.kind {
+            ContentKind::Chunk => Some(*self.chunk_signatures.get(content.number.index())?),
+            ContentKind::Manifest => None,
+        };
+        Some(Message::Turn {
+            content,
+            signature,
+            slice,
+        })
     }
 
     /// Returns the manifest as the content of relayed copy `copy_index`.

@@ -12,8 +12,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use proofcast_proto::wire::{AccountSeal, DatagramCounts, EpochStart, Notice, Refusal, Resume};
 use proofcast_proto::{
-    Accusation, ConnectionId, Epoch, EpochCertificate, PeerId, Revocation, SealedBlock, SecretKey,
-    SessionId, Time,
+    Accusation, ConnectionId, Epoch, EpochCertificate, PeerId, Revocation, SealedBlock, SessionId,
+    Time,
 };
 
 use crate::load_budget::SpareLoad;
@@ -24,10 +24,10 @@ use crate::team::{ParityDemand, TeamSummary};
 /// From the coordinator to a shard. A team index counts the teams of all shards.
 pub enum ShardInput {
     BecomeActive(Box<Activation>),
-    /// `next_epoch_key` lets the shard derive its members' turn keys before a takeover.
+
     BecomeStandby {
         epoch: Epoch,
-        next_epoch_key: Box<SecretKey>,
+
         beacons: BeaconReceiver,
     },
     SetTeamCount(usize),
@@ -139,7 +139,6 @@ pub enum ShardOutput {
 /// The epoch under which this process has become active.
 #[derive(Clone)]
 pub struct Activation {
-    pub epoch_key: SecretKey,
     /// The announcement. Each member gets it with one of `own_addresses`.
     pub start: EpochStart,
     pub own_addresses: Vec<SocketAddr>,

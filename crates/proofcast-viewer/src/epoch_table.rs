@@ -2,17 +2,16 @@
 
 use std::collections::VecDeque;
 
-use proofcast_proto::wire::{EpochStart, TurnKey};
+use proofcast_proto::wire::EpochStart;
 use proofcast_proto::{
-    BlockId, ClockOffset, Content, Epoch, EpochCertificate, Revocation, RevocationList, SecretKey,
-    StreamId, Time, VerifiedEpoch,
+    BlockId, ClockOffset, Epoch, EpochCertificate, Revocation, RevocationList, StreamId, Time,
+    VerifiedEpoch,
 };
 
 /// Exceeds the number of takeovers that fit in the 4.5 s for which a block is retained.
 const MAX_EPOCH_COUNT: usize = 8;
 
 pub(crate) struct EpochTable {
-    identity: SecretKey,
     /// Newest first, all of one lineage.
     epochs: VecDeque<KnownEpoch>,
     revocations: RevocationList,
@@ -30,7 +29,7 @@ struct KnownEpoch {
     verified: VerifiedEpoch,
     first_sequence: u32,
     first_position: u64,
-    turn_key: Option<TurnKey>,
+
     /// Converts the timestamps of this epoch's splitter to local time.
     clock: ClockOffset,
 }
@@ -45,9 +44,8 @@ impl From<&EpochStart> for EpochBoundary {
 }
 
 impl EpochTable {
-    pub fn new(stream: StreamId, identity: SecretKey) -> Self {
+    pub fn new(stream: StreamId) -> Self {
         Self {
-            identity,
             epochs: VecDeque::new(),
             revocations: RevocationList::new(stream),
             unix_time_s: 0,
@@ -66,7 +64,6 @@ impl EpochTable {
         clock.add_sample(sent_at, now);
         self.epochs.truncate(MAX_EPOCH_COUNT - 1);
         self.epochs.push_front(KnownEpoch {
-            turn_key: TurnKey::for_viewer(&self.identity, verified.certificate().key),
             verified,
             first_sequence: start.first_block.sequence(),
             first_position: start.first_position,
@@ -151,13 +148,10 @@ impl EpochTable {
             .filter(|_| !certificate.splitter.is_expired(self.unix_time_s))
     }
 
-    /// Returns the current epoch if `tag` shows that the holder of its key sent `content`.
-    pub fn verify_turn(&self, content: &Content, tag: [u8; 8]) -> Option<&VerifiedEpoch> {
-        let epoch = self.epochs.front()?;
-        let is_valid = epoch.turn_key.as_ref()?.is_valid_tag(content, tag)
-            && epoch.verified.number() == content.number().epoch()
-            && !self.is_revoked(&epoch.verified);
-        is_valid.then_some(&epoch.verified)
+    /// Returns the epoch `number`, unless it is unknown or its key is revoked.
+    pub fn get_trusted_epoch(&self, number: Epoch) -> Option<&VerifiedEpoch> {
+        self.get_epoch(number)
+            .filter(|epoch| !self.is_revoked(epoch))
     }
 
     fn find_epoch(&self, number: Epoch) -> Option<&KnownEpoch> {

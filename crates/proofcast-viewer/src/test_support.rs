@@ -46,7 +46,7 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn new(peer_count: u16) -> Self {
-        let mut epochs = EpochTable::new(get_stream(), create_key(VIEWER_KEY));
+        let mut epochs = EpochTable::new(get_stream());
         epochs.push_epoch(
             Time::ZERO,
             create_epoch(1),

@@ -52,6 +52,27 @@ pub fn compare_schemes(media: &Bytes) {
         );
     }
     measure_manifest(&epoch, &block);
+    measure_turn(&epoch, &key, &block);
+}
+
+/// What a turn's signature costs the sealer and the relay.
+fn measure_turn(epoch: &VerifiedEpoch, key: &SecretKey, block: &SealedBlock) {
+    let (stream, id) = (epoch.stream(), block.header.block);
+    let manifest = VerifiedManifest::verify(epoch, id, block.manifest.clone()).unwrap();
+    measure_operation("per block: seal", 1, || {
+        SealedBlock::seal(stream, key, block.header, block.media.clone(), PARITY_COUNT)
+    });
+    measure_operation("per block: parity and hashes alone", 1, || {
+        SealedBlock::rebuild(stream, &manifest, block.media.clone())
+    });
+    for (label, manifest) in [("without", None), ("with", Some(&manifest))] {
+        measure_operation(&format!("per turn: verify {label} the manifest"), 1, || {
+            assert!(block.chunks[0].is_sealed(epoch, block.chunk_signatures.first(), manifest))
+        });
+    }
+    measure_operation("per turn: relay signature", 1, || {
+        proofcast_proto::RelayStatement::new(&block.chunks[0]).sign(epoch, key)
+    });
 }
 
 /// The code that the simulator runs.

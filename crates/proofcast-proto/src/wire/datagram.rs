@@ -13,7 +13,7 @@ const RELAY_OVERHEAD: usize = 1 + 2 + 64 + 8 + TAG_SIZE;
 
 pub const IP_AND_UDP_HEADER_SIZE: usize = 28;
 
-/// A relayed full chunk. With IPv6 and UDP headers it is 1,451 bytes, which fits PPPoE.
+/// A full chunk, relayed or in a turn. With IPv6 and UDP headers it is 1,451 bytes, which fits PPPoE.
 pub const MAX_DATAGRAM_SIZE: usize = CHUNK_SIZE + RELAY_OVERHEAD;
 
 /// What one relayed chunk costs on an IPv4 link.
@@ -51,8 +51,8 @@ pub enum Message {
     /// Content from the splitter, to be relayed to `slice`.
     Turn {
         content: Content,
-        /// See [`super::TurnKey`].
-        tag: [u8; 8],
+        /// The epoch key's signature on a chunk. `None` for a manifest, which contains its own.
+        signature: Option<Signature>,
         slice: Slice,
     },
     /// Content from the splitter for the recipient alone.
@@ -139,7 +139,9 @@ impl<'a> Datagram<'a> {
                     content: read_content(reader)?,
                 },
                 code @ (3 | 7) => Message::Turn {
-                    tag: reader.read_array()?,
+                    signature: (flag == ContentKind::Chunk as u8)
+                        .then(|| Signature::read(reader))
+                        .transpose()?,
                     slice: Slice {
                         scope: if code == 3 {
                             Scope::Mesh
@@ -227,8 +229,10 @@ impl Message {
         }
         match self {
             Self::Relay { signature, .. } => output.put_slice(signature.as_bytes()),
-            Self::Turn { tag, slice, .. } => {
-                output.put_slice(tag);
+            Self::Turn {
+                signature, slice, ..
+            } => {
+                output.put_slice(signature.as_ref().map_or(&[], Signature::as_bytes));
                 output.put_slice(&[slice.index, slice.count]);
             }
             Self::Direct { .. } => {}

@@ -10,7 +10,7 @@ mod reader;
 mod refusal;
 mod signal;
 mod stream_history;
-mod turn_key;
+
 mod waiting_pass;
 mod welcome_signature;
 
@@ -40,7 +40,7 @@ pub use signal::{
     Pong, RECEIPT_INTERVAL, Receipt, ReportHalf, Signal,
 };
 pub use stream_history::{SignedStreamHistory, StreamHistory, TimestampSample};
-pub use turn_key::TurnKey;
+
 pub use waiting_pass::WaitingPass;
 pub use welcome_signature::{JoinDigest, JoinNonce, WelcomeError, WelcomeSignature};
 

@@ -6,15 +6,16 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use proofcast_proto::wire::TurnKey;
-use proofcast_proto::{PublicKey, SecretKey, Time};
+use proofcast_proto::{EpochCertificate, PublicKey, SecretKey, Time};
 
 use crate::group_addresses::GroupAddresses;
 
 /// The first byte. No datagram of a viewer starts with it.
 const TYPE_BYTE: u8 = 0xf0;
 
-/// The sender's time, under a MAC whose key only the recipient and the holder of the epoch key have.
+type BeaconKey = [u8; 32];
+
+/// The sender's time, under a MAC whose key only the holders of the two splitter keys have.
 pub struct Beacon {
     sent_at: [u8; 8],
     tag: blake3::Hash,
@@ -23,14 +24,16 @@ pub struct Beacon {
 /// The active splitter's end.
 #[derive(Default)]
 pub struct BeaconSender {
-    /// By server index: the splitter key, and the key that it shares with the last used epoch key.
-    recipients: BTreeMap<usize, (PublicKey, Option<TurnKey>)>,
+    /// By server index: the splitter key, and the MAC key once it is derived.
+    recipients: BTreeMap<usize, (PublicKey, Option<BeaconKey>)>,
+    /// The public epoch key to which the MAC keys are bound.
+    epoch_key: Option<PublicKey>,
 }
 
 /// A standby's end, for one epoch.
 #[derive(Clone)]
 pub struct BeaconReceiver {
-    key: Option<TurnKey>,
+    key: Option<BeaconKey>,
     last_sent_at: Time,
 }
 
@@ -44,9 +47,9 @@ impl Beacon {
         })
     }
 
-    fn new(key: &TurnKey, sent_at: Time) -> Self {
+    fn new(key: &BeaconKey, sent_at: Time) -> Self {
         let sent_at = sent_at.as_micros().to_be_bytes();
-        let tag = blake3::keyed_hash(&key.derive_beacon_key(), &sent_at);
+        let tag = blake3::keyed_hash(key, &sent_at);
         Self { sent_at, tag }
     }
 }
@@ -63,15 +66,17 @@ impl BeaconSender {
     pub fn create_beacons(
         &mut self,
         now: Time,
-        epoch_key: &SecretKey,
+        own_key: &SecretKey,
+        epoch: &EpochCertificate,
         addresses: &GroupAddresses,
     ) -> Vec<(Vec<u8>, SocketAddr)> {
+        let is_new_epoch = self.epoch_key.replace(epoch.key) != Some(epoch.key);
         let beacons = self
             .recipients
             .iter_mut()
             .filter_map(|(index, (server_key, key))| {
-                if key.as_ref().map(TurnKey::epoch_key) != Some(epoch_key.public_key()) {
-                    *key = TurnKey::for_splitter(epoch_key, *server_key);
+                if is_new_epoch || key.is_none() {
+                    *key = derive_key(own_key, server_key, epoch.key);
                 }
                 let Beacon { sent_at, tag } = Beacon::new(key.as_ref()?, now);
                 Some((
@@ -84,9 +89,9 @@ impl BeaconSender {
 }
 
 impl BeaconReceiver {
-    pub fn new(splitter_key: &SecretKey, epoch_key: PublicKey) -> Self {
+    pub fn new(own_key: &SecretKey, leader: &EpochCertificate) -> Self {
         Self {
-            key: TurnKey::for_viewer(splitter_key, epoch_key),
+            key: derive_key(own_key, &leader.splitter.subject, leader.key),
             last_sent_at: Time::MIN,
         }
     }
@@ -104,25 +109,38 @@ impl BeaconReceiver {
     }
 }
 
+/// The processes of a group may share one splitter key, so `epoch_key` tells their beacons apart.
+fn derive_key(
+    own_key: &SecretKey,
+    other_key: &PublicKey,
+    epoch_key: PublicKey,
+) -> Option<BeaconKey> {
+    own_key.derive_shared_key(other_key, "proofcast 4 beacon", &epoch_key.0)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn beacon_is_valid_once_and_only_under_the_epoch_key() {
-        let [splitter_key, epoch_key, other_key] =
-            [1, 2, 3].map(|seed| SecretKey::from_bytes(&[seed; 32]));
-        let mut receiver = BeaconReceiver::new(&splitter_key, epoch_key.public_key());
+    fn beacon_is_valid_once_and_only_from_the_leader_in_its_epoch() {
+        let [standby, leader, other] = [1, 2, 3].map(|seed| SecretKey::from_bytes(&[seed; 32]));
+        let [epoch, other_epoch] = [4, 5].map(|byte| PublicKey([byte; 32]));
+        let mut receiver = BeaconReceiver {
+            key: derive_key(&standby, &leader.public_key(), epoch),
+            last_sent_at: Time::MIN,
+        };
         let results = [
-            (&other_key, 9),
-            (&epoch_key, 1),
-            (&epoch_key, 1),
-            (&epoch_key, 2),
+            (&other, epoch, 9),
+            (&leader, other_epoch, 9),
+            (&leader, epoch, 1),
+            (&leader, epoch, 1),
+            (&leader, epoch, 2),
         ]
-        .map(|(signer, micros)| {
-            let key = TurnKey::for_splitter(signer, splitter_key.public_key()).unwrap();
+        .map(|(sender, epoch, micros)| {
+            let key = derive_key(sender, &standby.public_key(), epoch).unwrap();
             receiver.accept_beacon(&Beacon::new(&key, Time::from_micros(micros)))
         });
-        assert_eq!(results, [false, true, false, true]);
+        assert_eq!(results, [false, false, true, false, true]);
     }
 }

@@ -78,8 +78,7 @@ pub struct Cluster {
     role: Role,
     epochs: EpochAllocator,
     servers: ServerTable,
-    /// Drawn in advance, so that a standby derives its members' turn keys before a takeover.
-    next_epoch_key: SecretKey,
+
     started_at: Time,
     /// When this process last became active, or could not hear the others.
     resumed_at: Time,
@@ -123,12 +122,12 @@ pub struct LocalState<'a> {
 
 impl Cluster {
     pub fn new(now: Time, config: SplitterConfig, seed: [u8; 32]) -> Self {
-        let mut random = StdRng::from_seed(seed);
+        let random = StdRng::from_seed(seed);
         Self {
             role: Role::Starting,
             epochs: EpochAllocator::new(config.server_index, config.servers.len()),
             servers: ServerTable::default(),
-            next_epoch_key: SecretKey::from_bytes(&random.random()),
+
             started_at: now,
             resumed_at: now,
             activated_at: now,
@@ -286,7 +285,11 @@ impl Cluster {
         if let Role::Active { epoch, .. } = &self.role
             && self.count_heard_viewers(now, local) > 0
         {
-            for (datagram, address) in self.beacons.create_beacons(now, epoch.key(), addresses) {
+            let (key, certificate) = (&self.config.key, epoch.epoch().certificate());
+            for (datagram, address) in self
+                .beacons
+                .create_beacons(now, key, certificate, addresses)
+            {
                 outbox.send_to_shard(ShardInput::SendBeacon(datagram, address));
             }
         }
@@ -583,10 +586,7 @@ impl Cluster {
             )),
             Role::Active { epoch, .. } => Some((epoch.lineage(), epoch.next_position())),
         };
-        let key = std::mem::replace(
-            &mut self.next_epoch_key,
-            SecretKey::from_bytes(&self.random.random()),
-        );
+        let key = SecretKey::from_bytes(&self.random.random());
         let mut active = ActiveEpoch::new(now, &self.config, key, epoch, predecessor, timeline);
         if matches!(&self.role, Role::Standby(standby) if !standby.has_leader_viewers()) {
             active.extend_backlog_deadline();
@@ -605,22 +605,17 @@ impl Cluster {
     }
 
     pub fn become_standby(&mut self, now: Time, leader_epoch: VerifiedEpoch, outbox: &mut Outbox) {
-        let (epoch, next_epoch_key) =
-            (leader_epoch.number(), Box::new(self.next_epoch_key.clone()));
+        let epoch = leader_epoch.number();
         self.epochs.record_use(epoch);
         self.conflict = None;
         self.reachability.handle_leader_change(now);
-        let beacons = BeaconReceiver::new(&self.config.key, leader_epoch.certificate().key);
+        let beacons = BeaconReceiver::new(&self.config.key, leader_epoch.certificate());
         self.role = Role::Standby(Box::new(Standby::new(
             now,
             leader_epoch,
             self.role.is_active(),
         )));
-        outbox.send_to_shard(ShardInput::BecomeStandby {
-            epoch,
-            next_epoch_key,
-            beacons,
-        });
+        outbox.send_to_shard(ShardInput::BecomeStandby { epoch, beacons });
         outbox.push_event(SplitterEvent::RoleChanged {
             is_active: false,
             epoch,

@@ -811,7 +811,6 @@ impl Coordinator {
         );
         self.outbox
             .send_to_shard(ShardInput::BecomeActive(Box::new(Activation {
-                epoch_key: active.key().clone(),
                 start: active.create_start(now, addresses.select_own_address(None), viewer_count),
                 own_addresses: addresses.own_addresses().to_vec(),
                 silent_sessions,

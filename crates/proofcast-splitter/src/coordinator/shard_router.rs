@@ -106,15 +106,13 @@ impl ShardRouter {
             ShardInput::BecomeActive(activation) => self.broadcast_input(self.shard_count, || {
                 ShardInput::BecomeActive(activation.clone())
             }),
-            ShardInput::BecomeStandby {
-                epoch,
-                next_epoch_key,
-                beacons,
-            } => self.broadcast_input(self.shard_count, || ShardInput::BecomeStandby {
-                epoch,
-                next_epoch_key: next_epoch_key.clone(),
-                beacons: beacons.clone(),
-            }),
+            ShardInput::BecomeStandby { epoch, beacons } => {
+                self.broadcast_input(self.shard_count, || ShardInput::BecomeStandby {
+                    epoch,
+
+                    beacons: beacons.clone(),
+                })
+            }
             ShardInput::KeyRevoked(revocation) => self.broadcast_input(self.shard_count, || {
                 ShardInput::KeyRevoked(revocation.clone())
             }),

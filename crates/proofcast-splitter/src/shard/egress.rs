@@ -489,7 +489,7 @@ mod tests {
             SessionId(1),
             Message::Turn {
                 content,
-                tag: [0; 8],
+                signature: None,
                 slice: Slice::WHOLE_MESH,
             },
             None,

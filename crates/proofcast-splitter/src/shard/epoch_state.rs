@@ -2,7 +2,7 @@
 
 use crate::cluster::{Beacon, BeaconReceiver};
 use proofcast_proto::cache::{BlockKeyPair, BlockKeySchedule};
-use proofcast_proto::{BlockId, Epoch, Revocation, SealedBlock, SecretKey};
+use proofcast_proto::{BlockId, Epoch, PublicKey, Revocation, SealedBlock};
 
 #[derive(Default)]
 pub struct EpochState {
@@ -18,11 +18,11 @@ pub enum ShardRole {
     Starting,
     Standby {
         epoch: Epoch,
-        next_epoch_key: SecretKey,
+
         beacons: BeaconReceiver,
     },
     Active {
-        epoch_key: SecretKey,
+        epoch_key: PublicKey,
         next_block: BlockId,
     },
 }
@@ -68,7 +68,7 @@ impl EpochState {
             next_block.epoch(),
             next_block.sequence().saturating_sub(backlog_count),
         );
-        Some(schedule.derive_pair(epoch_key.public_key(), block))
+        Some(schedule.derive_pair(*epoch_key, block))
     }
 
     pub fn has_stream_started(&self) -> bool {

@@ -164,16 +164,8 @@ impl Shard {
     pub fn handle_input(&mut self, now: Time, input: ShardInput) {
         match input {
             ShardInput::BecomeActive(activation) => self.become_active(now, *activation),
-            ShardInput::BecomeStandby {
-                epoch,
-                next_epoch_key,
-                beacons,
-            } => {
-                self.epoch.set_role(ShardRole::Standby {
-                    epoch,
-                    next_epoch_key: *next_epoch_key,
-                    beacons,
-                });
+            ShardInput::BecomeStandby { epoch, beacons } => {
+                self.epoch.set_role(ShardRole::Standby { epoch, beacons });
                 self.transmitter.egress.clear_queues();
                 self.members.sessions.close_streams();
                 self.members.teams.iter_mut().for_each(Team::stop_delivery);
@@ -239,6 +231,7 @@ impl Shard {
             }
             ShardInput::DispatchBlock(block) => {
                 self.epoch.record_block(&block);
+                self.blocks.insert_block(block.clone(), now);
                 let direct_chunk_count = self.direct_chunk_count;
                 self.probe_paths(now, block.data_count());
                 for team_index in self.members.teams.list_indices() {
@@ -246,7 +239,6 @@ impl Shard {
                     self.drain_team(now, team_index);
                 }
                 self.allocate_fallback(now, &block, self.direct_chunk_count - direct_chunk_count);
-                self.blocks.insert_block(block, now);
             }
             ShardInput::ArchiveBlock { block, sealed_at } => {
                 self.blocks.insert_block(block, sealed_at)
@@ -589,7 +581,7 @@ impl Shard {
         let deadline = (activation.announcement_duration).map(|duration| now + duration);
         self.members.sessions.set_announcement_deadline(deadline);
         self.epoch.set_role(ShardRole::Active {
-            epoch_key: activation.epoch_key,
+            epoch_key: activation.start.certificate.key,
             next_block: activation.start.first_block,
         });
         (self.resumed_at, self.member_heard_at) = (now, Some(now));
@@ -784,9 +776,8 @@ impl Shard {
         while let Some(output) = self.members.teams[team_index].poll_output() {
             match output {
                 TeamOutput::Turn(id, content, slice) => {
-                    if let ShardRole::Active { epoch_key, .. } = self.epoch.role()
-                        && let Some(session) = self.members.sessions.get_session(id)
-                        && let Some(message) = session.create_turn(epoch_key, content, slice)
+                    if let Some(block) = self.blocks.get_block(content.number().block())
+                        && let Some(message) = block.create_turn(content, slice)
                     {
                         (self.transmitter.egress).push_expiring(
                             now,

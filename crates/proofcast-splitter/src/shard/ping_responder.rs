@@ -125,9 +125,7 @@ impl PingResponder {
             if let Some(revocation) = epoch.select_revocation(ping.epoch) {
                 send_reply(session, Signal::Revocation(Box::new(revocation)));
             }
-            if let ShardRole::Standby { next_epoch_key, .. } = epoch.role() {
-                session.derive_turn_key(next_epoch_key);
-            } else {
+            if !matches!(epoch.role(), ShardRole::Standby { .. }) {
                 team.handle_ping(now, location.slot, address, ping);
                 acknowledged_report = ping.playback_report.filter(|report| {
                     let outcome =

@@ -6,12 +6,10 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use proofcast_proto::rate_limit::{FairBudget, TokenBucket, Usage};
-use proofcast_proto::wire::{
-    Datagram, Link, MAX_SIGNALLING_SIZE, Message, Notice, Origin, Signal, Slice, TurnKey,
-};
+use proofcast_proto::wire::{Datagram, Link, MAX_SIGNALLING_SIZE, Message, Notice, Origin, Signal};
 use proofcast_proto::{
-    Acknowledgement, ConnectionId, Content, ControlStream, ControlStreamId, DatagramOutcome, Epoch,
-    PeerId, SecretKey, Segment, StreamId, Time, Urgency, millis,
+    Acknowledgement, ConnectionId, ControlStream, ControlStreamId, DatagramOutcome, Epoch, PeerId,
+    Segment, StreamId, Time, Urgency, millis,
 };
 
 use super::egress::Path;
@@ -52,7 +50,7 @@ pub struct Session {
     location: Location,
     link: Link,
     control_key: ControlKey,
-    turn_key: Option<TurnKey>,
+
     message_budget: TokenBucket,
     request_budget: TokenBucket,
     signalling_budget: TokenBucket,
@@ -85,7 +83,7 @@ impl Session {
             prefix: record.get_prefix(),
             location,
             link: Link::to_viewer(&record.session_key),
-            turn_key: None,
+
             message_budget: TokenBucket::new(MESSAGES_PER_SECOND, MESSAGES_PER_SECOND),
             request_budget: TokenBucket::new(REQUESTS_PER_SECOND, REQUEST_BURST),
             signalling_budget: TokenBucket::new(SIGNALLING_BYTES_PER_SECOND, SIGNALLING_BURST_SIZE),
@@ -238,28 +236,6 @@ impl Session {
                 .then(|| self.link.split_datagram(Origin::Splitter, datagram))
                 .flatten(),
         ))
-    }
-
-    /// Returns the turn key under `epoch_key`. Only the first call for that key costs a key agreement.
-    pub fn derive_turn_key(&mut self, epoch_key: &SecretKey) -> Option<&TurnKey> {
-        if self.turn_key.as_ref().map(TurnKey::epoch_key) != Some(epoch_key.public_key()) {
-            self.turn_key = TurnKey::for_splitter(epoch_key, self.peer_id);
-        }
-        self.turn_key.as_ref()
-    }
-
-    pub fn create_turn(
-        &mut self,
-        epoch_key: &SecretKey,
-        content: Content,
-        slice: Slice,
-    ) -> Option<Message> {
-        let tag = self.derive_turn_key(epoch_key)?.compute_tag(&content);
-        Some(Message::Turn {
-            content,
-            tag,
-            slice,
-        })
     }
 
     pub fn create_probe(&mut self, sent_at: Time, epoch: Epoch) -> Signal {

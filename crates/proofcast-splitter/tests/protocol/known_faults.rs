@@ -192,14 +192,19 @@ fn unverified_chunks_are_not_forwarded() {
         network.send_to_viewer(1, 0, &burst),
         DatagramOutcome::Accepted
     );
-    let epoch_key = network.viewers[0].viewer.epoch().unwrap().certificate().key;
-    let turn_key =
-        proofcast_proto::wire::TurnKey::for_viewer(&create_identity(0), epoch_key).unwrap();
-    let turn = Message::Turn {
-        content: burst.content().unwrap().clone(),
-        tag: turn_key.compute_tag(burst.content().unwrap()),
-        slice: Slice::WHOLE_MESH,
-    };
+    // A teammate cannot pass on even a genuine turn.
+    let turn = (network.datagrams.iter().rev())
+        .map(|datagram| datagram.message.clone())
+        .find(|message| {
+            matches!(
+                message,
+                Message::Turn {
+                    signature: None,
+                    ..
+                }
+            )
+        })
+        .unwrap();
     assert_eq!(
         network.send_to_viewer(1, 0, &turn),
         DatagramOutcome::Ignored

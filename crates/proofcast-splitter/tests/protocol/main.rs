@@ -26,3 +26,4 @@ mod signalling;
 mod soundness;
 mod status;
 mod streams;
+mod turns;

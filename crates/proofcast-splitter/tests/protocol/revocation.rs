@@ -2,11 +2,10 @@
 
 use std::num::NonZeroU64;
 
-use bytes::Bytes;
-use proofcast_proto::wire::{EpochStart, Message, Notice, Signal, Slice, TurnKey, encode_message};
+use proofcast_proto::wire::{EpochStart, Message, Notice, Signal, encode_message};
 use proofcast_proto::{
-    BlockId, Certificate, Content, ContentKind, ControlStream, ControlStreamId, DatagramOutcome,
-    Epoch, EpochCertificate, Revocation, Role, SecretKey, Urgency, VerifiedEpoch,
+    BlockId, Certificate, ControlStream, ControlStreamId, DatagramOutcome, Epoch, EpochCertificate,
+    Revocation, Role, SecretKey, Urgency, VerifiedEpoch,
 };
 use proofcast_splitter::{Command, DurableRecord, SplitterRole, StoreEvent};
 use proofcast_viewer::ViewerEvent;
@@ -176,40 +175,6 @@ fn proof_under_a_revoked_or_expired_key_verifies_but_bans_nobody() {
             network.list_banned_peers(),
             [create_identity(1).public_key()]
         );
-    }
-}
-
-#[test]
-fn session_key_obtains_no_relay_signature_under_an_honest_epoch() {
-    let mut network = Network::start();
-    let number = network.list_blocks()[0].0.get_next().get_chunk_number(0);
-    let content = Content::new(
-        network.stream,
-        ContentKind::Chunk,
-        number,
-        Bytes::from_static(b"forged"),
-    );
-    let (identity, epoch_key) = (create_identity(0), get_epoch(&network, 0).certificate().key);
-    for (turn_key, is_signed) in [
-        (
-            TurnKey::for_splitter(&create_key(STOLEN), identity.public_key()),
-            false,
-        ),
-        (TurnKey::for_viewer(&create_identity(1), epoch_key), false),
-        (TurnKey::for_viewer(&identity, epoch_key), true),
-    ] {
-        let turn = Message::Turn {
-            content: content.clone(),
-            tag: turn_key.unwrap().compute_tag(&content),
-            slice: Slice::WHOLE_MESH,
-        };
-        network.send_as_splitter(0, &turn);
-        network.run_for(100);
-        let mut contents = network
-            .datagrams
-            .iter()
-            .filter_map(|datagram| datagram.message.content());
-        assert_eq!(contents.any(|sent| *sent == content), is_signed);
     }
 }
 

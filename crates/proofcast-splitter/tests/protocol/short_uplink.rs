@@ -58,7 +58,7 @@ fn first_congestion_of_a_link_with_a_short_queue_costs_no_chunk() {
 #[test]
 #[should_panic(expected = "neither served nor refused")]
 fn every_viewer_is_served_or_refused_6_s_after_a_takeover() {
-    run_schedule(&create_schedule(35, false)).unwrap();
+    run_schedule(&create_schedule(47, false)).unwrap();
 }
 
 #[test]

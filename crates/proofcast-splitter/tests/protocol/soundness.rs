@@ -88,7 +88,7 @@ fn recombined_honest_traffic_yields_no_valid_proof() {
                         *manifest = mutate_bytes(&mut random, manifest).into();
                     }
                 }
-                // The only signatures of an epoch key in honest traffic are those on manifests.
+                // `turns.rs` also tries the signatures on chunks.
                 12 => {
                     if let Evidence::Manifest(manifest) = other.evidence {
                         let signature = manifest.as_rchunks().1.last_chunk().unwrap();

@@ -260,12 +260,12 @@ impl MediaPipeline {
         connection: Option<ConnectionId>,
         can_upload: bool,
     ) -> DatagramOutcome {
-        let (content, tag, slice) = match message {
+        let (content, signature, slice) = match message {
             Message::Turn {
                 content,
-                tag,
+                signature,
                 slice,
-            } => (content, tag, slice),
+            } => (content, signature, slice),
             Message::Direct { content } => {
                 let arrival = Arrival::from_splitter(view.now, content);
                 return self.handle_content(
@@ -278,7 +278,8 @@ impl MediaPipeline {
             }
             _ => return DatagramOutcome::Ignored,
         };
-        let outcome = (self.relay).handle_turn(view, &content, tag, slice, can_upload);
+        let outcome =
+            (self.relay).handle_turn(view, &self.blocks, &content, signature, slice, can_upload);
         if outcome != DatagramOutcome::Accepted {
             return outcome;
         }

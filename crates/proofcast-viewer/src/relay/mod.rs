@@ -1,7 +1,6 @@
 //! What the viewer signs and gives to its teammates: bursts and replies.
 //!
-//! It signs only content that came over the splitter's link or that it has verified, so no proof
-//! against an honest viewer can exist.
+//! It signs only content that the epoch key has signed, so no proof against an honest viewer can exist.
 
 mod queue;
 
@@ -129,27 +128,33 @@ impl RelayService {
         self.count_spare_datagrams(1.0) / STRIPE_SIZE * ANNOUNCEMENTS_PER_REQUEST
     }
 
-    /// Authenticates a turn, and queues its burst if `can_upload` is set.
+    /// Verifies a turn, and queues its burst if `can_upload` is set.
     pub fn handle_turn(
         &mut self,
         view: StreamView,
+        blocks: &BlockBuffer,
         content: &Content,
-        tag: [u8; 8],
+        signature: Option<Signature>,
         slice: Slice,
         can_upload: bool,
     ) -> DatagramOutcome {
-        let Some(epoch) = view.epochs.verify_turn(content, tag) else {
-            return DatagramOutcome::Ignored;
-        };
         // A turn has no replay counter, and one datagram causes a whole burst.
         let turn = (*content.digest(), slice);
         if self.turns.contains(&turn) {
             return DatagramOutcome::Duplicate;
         }
+        let block = content.number().block();
+        let manifest = blocks.get_block(block).and_then(Block::manifest);
+        let Some(epoch) = (view.epochs.get_trusted_epoch(block.epoch()))
+            .filter(|epoch| content.is_sealed(epoch, signature.as_ref(), manifest))
+        else {
+            return DatagramOutcome::Ignored;
+        };
         if can_upload {
+            let signature = RelayStatement::new(content).sign(epoch, &self.identity);
             let message = Message::Relay {
                 content: content.clone(),
-                signature: RelayStatement::new(content).sign(epoch, &self.identity),
+                signature,
                 purpose: match slice.scope {
                     Scope::Mesh => Purpose::Burst,
                     Scope::Neighbors => Purpose::Stripe,
@@ -157,10 +162,11 @@ impl RelayService {
             };
             // The first recipient varies, so no member is always last. A stripe's contents share it.
             let mut recipients = view.peers.list_recipients(slice);
-            let stripe_number =
-                content.number().block().0 as usize ^ (content.number().index() / STRIPE_SIZE);
+            let stripe_number = block.0 as usize ^ (content.number().index() / STRIPE_SIZE);
             let offset = match slice.scope {
-                Scope::Mesh => usize::from(u16::from_le_bytes([tag[0], tag[1]])),
+                Scope::Mesh => {
+                    usize::from(u16::from_le_bytes([signature.0[0][0], signature.0[0][1]]))
+                }
                 Scope::Neighbors => stripe_number,
             };
             let offset = offset % recipients.len().max(1);
@@ -245,7 +251,8 @@ impl RelayService {
     ) -> Option<()> {
         let manifest = block.manifest()?;
         let id = manifest.header().block;
-        let epoch = view.epochs.get_epoch(id.epoch())?;
+        let epoch =
+            (view.epochs.get_epoch(id.epoch())).filter(|epoch| manifest.is_of_epoch(epoch))?;
         let content = match index {
             Some(index) => block.get_chunk(index)?.content().clone(),
             None => Content::new(

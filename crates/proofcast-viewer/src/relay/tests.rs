@@ -1,4 +1,4 @@
-use proofcast_proto::wire::TurnKey;
+use proofcast_proto::SealedBlock;
 
 use super::*;
 use crate::test_support::*;
@@ -35,11 +35,19 @@ fn drain_media(service: &mut RelayService, view: StreamView) -> Vec<(u16, usize)
     sent
 }
 
-fn send_turn(service: &mut RelayService, fixture: &Fixture, tag_key: u8) -> DatagramOutcome {
-    let content = &create_block(0, 0).chunks[0];
-    let key = TurnKey::for_splitter(&create_key(tag_key), create_key(VIEWER_KEY).public_key());
-    let (view, tag) = (fixture.create_view(0), key.unwrap().compute_tag(content));
-    service.handle_turn(view, content, tag, ODD_SLOTS, true)
+/// Sends a chunk of a block whose manifest the viewer lacks, under the signature of `signer`.
+fn send_turn(service: &mut RelayService, fixture: &Fixture, signer: u8) -> DatagramOutcome {
+    let SealedBlock { header, media, .. } = create_block(1, 0);
+    let block = SealedBlock::seal(get_stream(), &create_key(signer), header, media, 0);
+    let (view, signature) = (fixture.create_view(0), Some(block.chunk_signatures[0]));
+    service.handle_turn(
+        view,
+        &fixture.blocks,
+        &block.chunks[0],
+        signature,
+        ODD_SLOTS,
+        true,
+    )
 }
 
 fn create_request(chunk_mask: u64) -> BlockSignal {
@@ -103,8 +111,6 @@ fn request_flood_is_limited_and_leaves_budget_for_another_teammate() {
 #[test]
 fn each_neighbor_gets_a_whole_stripe_before_the_next() {
     let (mut service, fixture) = create_service();
-    let key =
-        TurnKey::for_splitter(&create_key(EPOCH_KEY), create_key(VIEWER_KEY).public_key()).unwrap();
     let slice = Slice {
         scope: Scope::Neighbors,
         ..ODD_SLOTS
@@ -112,8 +118,9 @@ fn each_neighbor_gets_a_whole_stripe_before_the_next() {
     for content in &create_block(0, 0).chunks[..STRIPE_SIZE] {
         service.handle_turn(
             fixture.create_view(0),
+            &fixture.blocks,
             content,
-            key.compute_tag(content),
+            None,
             slice,
             true,
         );

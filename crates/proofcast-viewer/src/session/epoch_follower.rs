@@ -53,7 +53,7 @@ impl EpochFollower {
             cached: None,
             last_ended_match: None,
             late_document_time: None,
-            epochs: EpochTable::new(config.stream, config.identity.clone()),
+            epochs: EpochTable::new(config.stream),
             delivery: DeliveryParameters::default(),
         }
     }

@@ -110,9 +110,7 @@ impl ContentVerifier {
         is_held: bool,
     ) -> Result<VerifiedManifest, Rejection> {
         let (now, number) = (view.now, arrival.content.number());
-        let epoch = (view.epochs.get_epoch(number.epoch()))
-            .filter(|epoch| !view.epochs.is_revoked(epoch))
-            .ok_or(Rejection::Ignored)?;
+        let epoch = (view.epochs.get_trusted_epoch(number.epoch())).ok_or(Rejection::Ignored)?;
         // One check is for the relay's signature, and one for the splitter's on a new manifest.
         let (budget, check_count) = (&mut self.signature_budget, 1 + usize::from(!is_held));
         if let Some(sender) = arrival.sender

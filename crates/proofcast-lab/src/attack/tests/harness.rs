@@ -223,17 +223,8 @@ impl Harness {
                 },
             );
         }
-        let turn_key = proofcast_proto::wire::TurnKey::for_viewer(
-            &create_key(0),
-            self.epoch.certificate().key,
-        )
-        .unwrap();
-        let turn = Message::Turn {
-            content: block.chunks[0].clone(),
-            tag: turn_key.compute_tag(&block.chunks[0]),
-            slice: Slice::WHOLE_MESH,
-        };
-        self.send_message(now, SPLITTER, turn);
+        let turn = block.create_turn(block.chunks[0].clone(), Slice::WHOLE_MESH);
+        self.send_message(now, SPLITTER, turn.unwrap());
         self.blocks.push(block);
     }
 
