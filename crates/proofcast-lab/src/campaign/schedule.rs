@@ -174,6 +174,7 @@ pub(crate) fn create_fault(at_s: f64, duration_s: Option<f64>, kind: FaultKind) 
         at_s,
         duration_s,
         team_index: 0,
+        region: None,
         trigger: None,
         trigger_timeout_s: None,
         viewers: Selector::All,

@@ -30,7 +30,16 @@ pub(super) fn list_server_faults(plan: &Plan, records: &[Record]) -> Vec<ServerF
         };
         let fault = &plan.scenario.faults[*fault_index];
         let group_index = plan.hosts[host_index].group_index;
-        fault.kind.is_failover_fault().then(|| ServerFault {
+        let last_role = (records.iter())
+            .filter(|earlier| earlier.node == record.node && earlier.at <= record.at)
+            .rev()
+            .find_map(|earlier| match earlier.event {
+                Event::RoleChanged { is_active, .. } => Some(is_active),
+                _ => None,
+            });
+        // A region's power loss also takes standbys, which served nobody.
+        let has_served = fault.region.is_none() || last_role == Some(true);
+        (fault.kind.is_failover_fault() && has_served).then(|| ServerFault {
             interval: fault.get_interval(record.at),
             has_excluded_window: fault.kind.has_excluded_window(),
             group_index,

@@ -52,6 +52,7 @@ impl Checker<'_> {
             (ViewerOnTimeRatioMin, find_quantile(viewer_ratios(), 0.0)),
             (DeliveryLatencyP50Ms, delivery.verified.find_quantile(0.5)),
             (DeliveryLatencyP99Ms, delivery.verified.find_quantile(0.99)),
+            (PlayoutLatencyP50Ms, delivery.played.find_quantile(0.5)),
             (PlayoutLatencyP99Ms, delivery.played.find_quantile(0.99)),
             (StartupLatencyP95Ms, self.measure_startup(scope)),
             (
@@ -116,6 +117,10 @@ impl Checker<'_> {
             (ActivationCount, Some(self.count_activations(scope) as f64)),
             (SplitterLoadRatioMax, self.measure_splitter_load(scope)),
             (OffloadRatio, self.measure_offload(&scope.interval)),
+            (
+                LocalPeerTrafficRatio,
+                self.measure_locality(&delivery, &scope.interval),
+            ),
             (ViewerUploadRatioMean, upload_ratio),
             (ViewerDownloadRatioMean, download_ratio),
             (ViewerCpuP95Cores, cpu_cores),
@@ -138,6 +143,8 @@ impl Checker<'_> {
             ViewerCpuP95Cores | ViewerMemoryMaxMib if mode == Mode::Sim => {
                 return Some(Outcome::NotApplicable);
             }
+            PlayedBitrateRatio | RenditionSwitchesPerMinute => true,
+            LocalPeerTrafficRatio | SplitterLoadRatioMax if mode == Mode::Net => true,
             ExpulsionLatencyMaxMs if self.measure_expulsion_latency(scope).is_none() => {
                 self.expects_expulsions()
             }

@@ -128,6 +128,17 @@ impl Checker<'_> {
         ratios.reduce(|a, b| (a.0 + b.0, a.1 + b.1))
     }
 
+    /// Returns the share of the bytes from peers that the viewers in `delivery` got from their own region.
+    pub(super) fn measure_locality(
+        &self,
+        delivery: &Delivery,
+        interval: &Range<Time>,
+    ) -> Option<f64> {
+        let nodes = (delivery.viewers.iter()).map(|viewer| Node::Peer(viewer.peer_index));
+        let traffic = self.traffic.sum_traffic(nodes, interval);
+        divide_counts(traffic.local_peer_bytes, traffic.peer_bytes)
+    }
+
     fn count_due_bytes(&self, peer_index: usize, interval: &Range<Time>) -> u64 {
         let interval = widen_to_seconds(interval);
         self.traffic.due_intervals[peer_index]

@@ -147,6 +147,10 @@ pub struct Traffic {
     pub received_bytes: u64,
     /// Sent by the HTTP cache to this peer, or by this host to the cache.
     pub cache_bytes: u64,
+    /// The part of `received_bytes` that peers sent. Only the simulator counts it, and only with regions.
+    pub peer_bytes: u64,
+    /// The part of `peer_bytes` from the node's own region.
+    pub local_peer_bytes: u64,
 }
 
 /// What a host was offered in one second, whether or not it served it.
@@ -279,6 +283,8 @@ impl std::iter::Sum for Traffic {
             sent_datagram_bytes: total.sent_datagram_bytes + sample.sent_datagram_bytes,
             sent_control_bytes: total.sent_control_bytes + sample.sent_control_bytes,
             cache_bytes: total.cache_bytes + sample.cache_bytes,
+            peer_bytes: total.peer_bytes + sample.peer_bytes,
+            local_peer_bytes: total.local_peer_bytes + sample.local_peer_bytes,
             received_bytes: total.received_bytes + sample.received_bytes,
         })
     }

@@ -9,6 +9,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde::Serialize;
 
+use super::RateCycle;
 use crate::plan::PeerFault;
 use crate::random::draw_exponential;
 use crate::scenario::{Direction, FaultKind, LinkClass};
@@ -25,8 +26,10 @@ const THROTTLE_BURST_SECONDS: f64 = 0.25;
 pub struct LinkHalf {
     class: LinkClass,
     micros_per_byte: f64,
-    /// The time that the queue needed to drain at `updated_at`.
+    rate_cycle: RateCycle,
+    /// The time that the queue needed to drain at the full rate, at `updated_at`.
     backlog: f64,
+    /// As [`RateCycle`]'s service.
     updated_at: f64,
     /// The current or next loss burst.
     burst: Range<f64>,
@@ -85,6 +88,7 @@ impl LinkHalf {
                 } else {
                     class.downlink_kbps
                 },
+            rate_cycle: RateCycle::default(),
             backlog: 0.0,
             updated_at: f64::MIN,
             burst: if has_bursts {
@@ -100,21 +104,25 @@ impl LinkHalf {
         }
     }
 
+    pub(super) fn with_rate_cycle(self, rate_cycle: RateCycle) -> Self {
+        Self { rate_cycle, ..self }
+    }
+
     /// Offers a packet of `size` bytes with its IP header, to or from `remote`.
     /// Returns when it leaves this half, or `None` if it is lost.
     pub fn transmit_packet(&mut self, now: Time, remote: SocketAddr, size: usize) -> Option<Time> {
-        let micros = now.as_micros() as f64;
+        let (service, rate_ratio) = self.rate_cycle.convert_to_service(now.as_micros() as f64);
         let fragment_count = self.count_fragments(size);
-        self.drain_queue(micros);
+        self.drain_queue(service);
         let drop_count = if self.is_blocked(now, remote) {
             &mut self.drop_counts.fault
         } else if fragment_count > 1 && self.class.drops_fragments {
             &mut self.drop_counts.mtu
-        } else if self.backlog > self.class.queue_ms * 1e3 {
+        } else if self.backlog > self.class.queue_ms * 1e3 * rate_ratio {
             &mut self.drop_counts.queue
         } else {
             self.backlog += self.get_wire_size(size) as f64 * self.micros_per_byte;
-            let sent_at = micros + self.backlog;
+            let sent_at = self.rate_cycle.convert_to_micros(service + self.backlog);
             if self.is_in_burst(sent_at) {
                 &mut self.drop_counts.burst
             } else if (0..fragment_count)
@@ -187,20 +195,21 @@ impl LinkHalf {
     }
 
     /// Cross traffic is a fluid in the same FIFO queue: it slows the drain, not a packet's own service.
-    fn drain_queue(&mut self, micros: f64) {
-        let elapsed = (micros - self.updated_at).max(0.0);
+    fn drain_queue(&mut self, service: f64) {
+        let elapsed = (service - self.updated_at).max(0.0);
         let mut cross_traffic = 0.0;
         for fault in &self.faults {
             if let FaultKind::CrossTraffic { uplink_utilization } = fault.kind {
-                let start = self.updated_at.max(fault.interval.start.as_micros() as f64);
-                let end = micros.min(fault.interval.end.as_micros() as f64);
+                let [start, end] = [fault.interval.start, fault.interval.end]
+                    .map(|at| self.rate_cycle.convert_to_service(at.as_micros() as f64).0);
+                let (start, end) = (start.max(self.updated_at), end.min(service));
                 cross_traffic += (end - start).max(0.0) * uplink_utilization;
             }
         }
         self.backlog = (self.backlog - elapsed
             + cross_traffic.min(elapsed * MAX_CROSS_TRAFFIC_RATIO))
         .max(0.0);
-        self.updated_at = self.updated_at.max(micros);
+        self.updated_at = self.updated_at.max(service);
     }
 
     fn is_blocked(&self, now: Time, remote: SocketAddr) -> bool {

@@ -9,6 +9,7 @@
 mod half;
 mod nat;
 mod packet_queue;
+mod rate_cycle;
 pub mod tcp;
 #[cfg(test)]
 mod tests;
@@ -16,10 +17,12 @@ mod tests;
 use std::ops::Range;
 
 use proofcast_proto::Time;
+use rand::Rng;
 
 pub use half::{DropCounts, LinkHalf};
 pub use nat::Nat;
 pub use packet_queue::PacketQueue;
+use rate_cycle::RateCycle;
 
 use crate::plan::{Node, Plan};
 use crate::random::create_generator;
@@ -49,6 +52,7 @@ impl Link {
             Node::Host(index) => (&[][..], 2 * index as u64),
             Node::Peer(index) => (&plan.peers[index].faults[..], 2 * index as u64 + 1),
         };
+        let phase = create_generator(plan.scenario.seed, "rate cycle", stream_index).random();
         let create_half = |direction, domain| {
             LinkHalf::new(
                 &class,
@@ -56,6 +60,7 @@ impl Link {
                 faults,
                 create_generator(plan.scenario.seed, domain, stream_index),
             )
+            .with_rate_cycle(RateCycle::new(&class.rate_cycle, phase))
         };
         Self {
             uplink: create_half(Direction::Uplink, "uplink"),
@@ -100,5 +105,9 @@ fn create_host_class(deployment: &Deployment) -> LinkClass {
         cpu_limit_cores: None,
         cpu_budget_cores: None,
         max_peer_count: None,
+        max_upload_kbps: None,
+        max_rendition_index: None,
+        rate_cycle: Vec::new(),
+        region: None,
     }
 }

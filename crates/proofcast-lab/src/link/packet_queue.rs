@@ -1,28 +1,34 @@
-//! A tail-drop queue in front of a device that forwards a fixed count of packets a second.
+//! A tail-drop queue in front of a device that forwards a fixed count of units a second: packets or bytes.
 
 use proofcast_proto::Time;
 
 /// Times inside are fractional microseconds.
 pub struct PacketQueue {
-    micros_per_packet: f64,
+    micros_per_unit: f64,
     max_backlog: f64,
     drained_at: f64,
 }
 
 impl PacketQueue {
-    pub fn new(packets_per_s: f64, queue_ms: f64) -> Self {
+    pub fn new(units_per_s: f64, queue_ms: f64) -> Self {
         Self {
-            micros_per_packet: 1e6 / packets_per_s,
+            micros_per_unit: 1e6 / units_per_s,
             max_backlog: queue_ms * 1e3,
             drained_at: f64::MIN,
         }
     }
 
-    /// Returns when a packet of any size leaves the queue, or `None` if it is dropped.
+    /// As [`Self::transmit_units`], where the unit is a packet.
     pub fn transmit_packet(&mut self, now: Time) -> Option<Time> {
+        self.transmit_units(now, 1)
+    }
+
+    /// Returns when a packet of `unit_count` units leaves the queue, or `None` if it is dropped.
+    pub fn transmit_units(&mut self, now: Time, unit_count: usize) -> Option<Time> {
         let micros = now.as_micros() as f64;
         (self.drained_at - micros <= self.max_backlog).then(|| {
-            self.drained_at = self.drained_at.max(micros) + self.micros_per_packet;
+            self.drained_at =
+                self.drained_at.max(micros) + unit_count as f64 * self.micros_per_unit;
             Time::from_micros(self.drained_at as i64)
         })
     }

@@ -4,7 +4,7 @@ use proofcast_proto::Time;
 
 use super::*;
 use crate::plan::{AddressRange, PeerFault};
-use crate::scenario::FaultKind;
+use crate::scenario::{FaultKind, RateStep};
 use crate::time::{convert_to_seconds, convert_to_time};
 
 /// Takes 10 ms on the 1 Mb/s uplink of [`create_uplink`].
@@ -19,6 +19,26 @@ fn queue_serializes_packets_and_drops_the_tail() {
         [Some(0.03), Some(0.04), Some(0.05), None, Some(1.03)]
     );
     assert_eq!(uplink.take_drop_counts().queue, 1);
+}
+
+#[test]
+fn queued_packets_leave_at_the_current_rate_of_a_cycle() {
+    let steps = [(1.0, 1.0), (1.0, 0.25)].map(|(duration_s, ratio)| RateStep { duration_s, ratio });
+    // The rate falls at 0.5 s, and rises at 1.5 s.
+    let mut uplink =
+        create_uplink("queue_ms = 50", &[]).with_rate_cycle(RateCycle::new(&steps, 0.25));
+    let arrivals =
+        [0.485, 0.485, 0.485, 0.5, 1.48, 2.0, 2.5].map(|at_s| send_packet(&mut uplink, at_s));
+    let expected = [
+        Some(0.495),
+        Some(0.52),
+        Some(0.56),
+        None,
+        Some(1.505),
+        Some(2.01),
+        Some(2.54),
+    ];
+    assert_eq!(arrivals, expected);
 }
 
 #[test]

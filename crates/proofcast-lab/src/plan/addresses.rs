@@ -3,7 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use super::{Node, PeerPlan};
-use crate::scenario::LinkClass;
+use crate::scenario::{MAX_REGION_COUNT, Scenario};
 
 const HOST_PORT: u16 = 7000;
 const FIRST_PEER_PORT: u16 = 1024;
@@ -22,6 +22,8 @@ pub(super) struct AddressMap {
     peer_ranges: Vec<AddressRange>,
     /// The peers behind each public IP address, in port order.
     sites: Vec<Vec<usize>>,
+    /// The count of /24 prefixes that one region has, or that all peers have without regions.
+    prefix_count: usize,
 }
 
 impl AddressRange {
@@ -48,7 +50,12 @@ impl AddressRange {
 }
 
 impl AddressMap {
-    pub fn new(classes: &[LinkClass], peers: &[PeerPlan]) -> Self {
+    pub fn new(scenario: &Scenario, peers: &[PeerPlan]) -> Self {
+        let classes = &scenario.link_classes;
+        let prefix_count = match scenario.regions.is_empty() {
+            true => 1 << 16,
+            false => (1 << 16) / MAX_REGION_COUNT,
+        };
         let mut sites: Vec<Vec<usize>> = Vec::new();
         let mut open_sites: Vec<Option<usize>> = vec![None; classes.len()];
         let mut peer_ranges = Vec::new();
@@ -62,7 +69,13 @@ impl AddressMap {
             });
             open_sites[peer.link_class] = Some(site_index);
             // The low bits select the /24, because the splitter limits joins per prefix.
-            let [_, high, middle, low] = (site_index as u32).to_be_bytes();
+            let region = classes[peer.link_class].region.as_ref();
+            let region_index = region
+                .and_then(|name| scenario.find_region(name))
+                .unwrap_or(0);
+            let prefix = region_index * prefix_count + site_index % prefix_count;
+            let [middle, low] = (prefix as u16).to_be_bytes();
+            let high = (site_index / prefix_count) as u8;
             let port_count = PEER_PORT_COUNT / capacity as u16;
             peer_ranges.push(AddressRange {
                 ip: Ipv4Addr::new(10, middle, low, 1 + high),
@@ -71,7 +84,11 @@ impl AddressMap {
             });
             sites[site_index].push(peer_index);
         }
-        Self { peer_ranges, sites }
+        Self {
+            peer_ranges,
+            sites,
+            prefix_count,
+        }
     }
 
     pub fn get_range(&self, node: Node) -> AddressRange {
@@ -88,9 +105,11 @@ impl AddressMap {
         let owns_address = |node: &Node| self.get_range(*node).contains(address);
         match ip.octets() {
             [10, middle, low, high] => {
-                let site_index = u32::from_be_bytes([0, high.checked_sub(1)?, middle, low]);
+                let prefix = usize::from(u16::from_be_bytes([middle, low]));
+                let site_index = usize::from(high.checked_sub(1)?) * self.prefix_count
+                    + prefix % self.prefix_count;
                 self.sites
-                    .get(site_index as usize)?
+                    .get(site_index)?
                     .iter()
                     .copied()
                     .map(Node::Peer)

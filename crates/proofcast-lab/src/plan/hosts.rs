@@ -21,21 +21,27 @@ pub struct HostPlan {
     pub group_index: usize,
     /// The index within the group. Process 0 starts first, and so becomes active.
     pub server_index: usize,
+    /// An index into the scenario's `host_regions`. A shared standby machine has several processes.
+    pub machine_index: usize,
     pub address: SocketAddr,
 }
 
 pub(super) fn plan_hosts(deployment: &Deployment) -> Vec<HostPlan> {
     let group_count = count_groups(deployment);
-    let standby_count =
-        match deployment.splitter_host_count + deployment.standby_host_count - group_count {
-            0 => 0,
-            // A standby process serves one group, so a shared standby host runs one for each.
-            count => count.max(group_count),
-        };
+    let standby_machine_count =
+        deployment.splitter_host_count + deployment.standby_host_count - group_count;
+    let standby_count = match standby_machine_count {
+        0 => 0,
+        // A standby process serves one group, so a shared standby host runs one for each.
+        count => count.max(group_count),
+    };
     (0..group_count + standby_count)
         .map(|index| HostPlan {
             group_index: index % group_count,
             server_index: index / group_count,
+            machine_index: (index.checked_sub(group_count)).map_or(index, |standby_index| {
+                group_count + standby_index % standby_machine_count
+            }),
             address: AddressRange::for_host(index).get_address(0),
         })
         .collect()

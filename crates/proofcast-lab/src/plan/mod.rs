@@ -6,6 +6,7 @@ mod host_faults;
 mod hosts;
 mod lifecycle;
 mod population;
+mod regions;
 mod server_faults;
 #[cfg(test)]
 mod tests;
@@ -112,7 +113,7 @@ impl Plan {
             end_at: convert_to_time(scenario.duration_s)
                 + deadline.saturating_sub(END_MARGIN)
                 + PLAYOUT_MARGIN,
-            addresses: addresses::AddressMap::new(&scenario.link_classes, &peers),
+            addresses: addresses::AddressMap::new(&scenario, &peers),
             peer_indices: HashMap::new(),
             peers,
             scenario,
@@ -168,9 +169,11 @@ impl Plan {
 
     /// Sets the fields of `config` that the scenario decides for the peer at `peer_index`.
     pub fn apply_viewer_settings(&self, peer_index: usize, config: &mut ViewerConfig) {
-        config.max_peer_count = self.scenario.link_classes[self.peers[peer_index].link_class]
-            .max_peer_count
-            .map(usize::from);
+        let peer = &self.peers[peer_index];
+        let class = &self.scenario.link_classes[peer.link_class];
+        config.max_peer_count = class.max_peer_count.map(usize::from);
+        // A monitor uploads nothing unless it is given a limit.
+        config.max_upload_kbps = (class.max_upload_kbps).filter(|_| peer.role != PeerRole::Monitor);
         proofcast_viewer::lab::set_pull_repair(config, self.scenario.protocol.pull_repair);
     }
 

@@ -17,6 +17,8 @@ pub struct Fault {
     /// Server faults act on the host that serves this team when the fault starts.
     #[serde(default)]
     pub team_index: usize,
+    /// In place of `team_index`: a power loss of every host in this region.
+    pub region: Option<String>,
     /// Defers a fault of one host until an event, for at most `trigger_timeout_s`.
     pub trigger: Option<Trigger>,
     pub trigger_timeout_s: Option<f64>,

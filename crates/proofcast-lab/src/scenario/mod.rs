@@ -6,6 +6,7 @@ mod attackers;
 mod criteria;
 mod faults;
 mod host_limits;
+mod optional_fields;
 mod overrides;
 mod protocol;
 mod scaling;
@@ -45,6 +46,8 @@ pub struct Scenario {
     #[serde(default)]
     pub deployment: Deployment,
     pub population: Population,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub regions: Vec<Region>,
     pub link_classes: Vec<LinkClass>,
     #[serde(default)]
     pub attacker_groups: Vec<AttackerGroup>,
@@ -90,23 +93,9 @@ impl Scenario {
         toml::to_string(self)
     }
 
-    /// Returns the fields that are set and that only the simulator applies.
-    pub fn list_simulator_fields(&self) -> Vec<String> {
-        let mut fields = Vec::new();
-        if self.deployment.host_limits.is_some() {
-            fields.push("deployment.host_limits".into());
-        }
-        for (index, class) in self.link_classes.iter().enumerate() {
-            if class.cpu_budget_cores.is_some() {
-                fields.push(format!("link_classes[{index}].cpu_budget_cores"));
-            }
-        }
-        for (index, fault) in self.faults.iter().enumerate() {
-            if matches!(fault.kind, FaultKind::CpuShortage { .. }) {
-                fields.push(format!("faults[{index}]"));
-            }
-        }
-        fields
+    /// Returns the index of the region called `name`.
+    pub fn find_region(&self, name: &str) -> Option<usize> {
+        self.regions.iter().position(|region| region.name == name)
     }
 
     /// Returns the index of the link class called `name`.
@@ -144,6 +133,8 @@ pub struct Stream {
     pub keyframe_interval_s: f64,
     pub keyframe_size_ratio: f64,
     pub bitrate_steps: Vec<BitrateStep>,
+    /// The bitrate of each rendition as a ratio of `bitrate_steps`, ascending to 1.
+    pub rendition_ratios: Vec<f64>,
 }
 
 impl Default for Stream {
@@ -160,6 +151,7 @@ impl Default for Stream {
                 at_s: 0.0,
                 bitrate_kbps: 3000.0,
             }],
+            rendition_ratios: vec![1.0],
         }
     }
 }
@@ -196,6 +188,11 @@ pub struct Deployment {
     pub splitter_delay_ms: f64,
     /// Adds an HTTP cache at this one-way delay.
     pub cdn_delay_ms: Option<f64>,
+    /// Caps the sum of what the cache sends.
+    pub cdn_egress_kbps: Option<f64>,
+    /// The region of each host: first those that start active, then the standbys.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub host_regions: Vec<String>,
     pub preloaded_ban_count: usize,
     pub host_limits: Option<HostLimits>,
 }
@@ -212,6 +209,8 @@ impl Default for Deployment {
             configured_uplink_kbps: None,
             splitter_delay_ms: 5.0,
             cdn_delay_ms: None,
+            cdn_egress_kbps: None,
+            host_regions: Vec::new(),
             preloaded_ban_count: 0,
             host_limits: None,
         }
@@ -299,7 +298,34 @@ pub struct LinkClass {
     pub cpu_budget_cores: Option<f64>,
     /// The `--max-peers` of the class's viewers.
     pub max_peer_count: Option<u16>,
+    /// The `--max-upload` of the class's viewers.
+    pub max_upload_kbps: Option<u32>,
+    pub max_rendition_index: Option<usize>,
+    /// Repeats for the whole run, from a random offset for each peer.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rate_cycle: Vec<RateStep>,
+    pub region: Option<String>,
 }
+
+/// For `duration_s`, both directions of a link have `ratio` times their rate.
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct RateStep {
+    pub duration_s: f64,
+    pub ratio: f64,
+}
+
+/// A region has one transit link to the core, whose values apply per direction.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Region {
+    pub name: String,
+    pub delay_ms: f64,
+    pub transit_kbps: f64,
+}
+
+/// Each region has a /12 of the emulated 10.0.0.0/8.
+pub const MAX_REGION_COUNT: usize = 16;
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Serialize, PartialEq, Eq)]
 #[serde(rename_all = "snake_case")]

@@ -51,6 +51,14 @@ impl Scenario {
             *count = ((*count as f64 * factor).round() as usize).max(1);
         }
 
+        let transit_rates = self
+            .regions
+            .iter_mut()
+            .map(|region| &mut region.transit_kbps);
+        for rate_kbps in transit_rates.chain(&mut self.deployment.cdn_egress_kbps) {
+            *rate_kbps = (*rate_kbps * factor).max(1.0);
+        }
+
         let capacity =
             (self.deployment.team_capacity * self.count_members()).div_ceil(member_count);
         self.deployment.team_capacity = capacity.max(self.deployment.monitors_per_team);

@@ -54,6 +54,7 @@ impl Scenario {
         self.validate_deployment()?;
         self.validate_host_limits()?;
         self.validate_link_classes()?;
+        self.validate_regions()?;
         self.validate_population()?;
         for (table, group) in enumerate_tables("attacker_groups", &self.attacker_groups) {
             self.validate_attacker_group(&table, group)?;
@@ -108,6 +109,12 @@ impl Scenario {
                 && stream.bitrate_steps.is_sorted_by(|a, b| a.at_s < b.at_s),
             "must start with `at_s = 0` and increase in `at_s`",
         )?;
+        let ratios = &stream.rendition_ratios;
+        table.require(
+            "rendition_ratios",
+            ratios.last() == Some(&1.0) && ratios[0] > 0.0 && ratios.is_sorted_by(|a, b| a < b),
+            format!("is {ratios:?}, but must ascend from above 0 to 1"),
+        )?;
         for (table, step) in enumerate_tables("stream.bitrate_steps", &stream.bitrate_steps) {
             table.check_range("bitrate_kbps", step.bitrate_kbps, STREAM_RATE_KBPS)?;
         }
@@ -117,7 +124,19 @@ impl Scenario {
     fn validate_deployment(&self) -> Outcome {
         let deployment = &self.deployment;
         let capacity = deployment.team_capacity as f64;
-        Table("deployment.".into()).check_ranges([
+        let table = Table("deployment.".into());
+        let has_cache = deployment.cdn_delay_ms.is_some();
+        table.require(
+            "cdn_egress_kbps",
+            has_cache || deployment.cdn_egress_kbps.is_none(),
+            "needs `cdn_delay_ms`",
+        )?;
+        table.check_ranges([
+            (
+                "cdn_egress_kbps",
+                deployment.cdn_egress_kbps.unwrap_or(1.0),
+                LINK_RATE_KBPS,
+            ),
             (
                 "max_team_count",
                 deployment.max_team_count as f64,
@@ -239,7 +258,18 @@ impl Scenario {
                     class.cpu_budget_cores.unwrap_or(1.0),
                     CPU_BUDGET_CORES,
                 ),
+                (
+                    "max_rendition_index",
+                    class.max_rendition_index.unwrap_or(0) as f64,
+                    0.0..=self.stream.rendition_ratios.len() as f64 - 1.0,
+                ),
             ])?;
+            for (table, step) in
+                enumerate_tables(&format!("{}rate_cycle", table.0), &class.rate_cycle)
+            {
+                table.check_range("duration_s", step.duration_s, INTERVAL_S)?;
+                table.check_range("ratio", step.ratio, 1e-6..=1.0)?;
+            }
         }
         let total: f64 = self.link_classes.iter().map(|class| class.share).sum();
         Table(String::new()).require(
@@ -250,6 +280,36 @@ impl Scenario {
                 total.abs()
             ),
         )
+    }
+
+    fn validate_regions(&self) -> Outcome {
+        let root = Table(String::new());
+        let region_count = self.regions.len();
+        let problem = format!("has {region_count} entries, but the limit is {MAX_REGION_COUNT}");
+        root.require("regions", region_count <= MAX_REGION_COUNT, problem)?;
+        for (index, (table, region)) in enumerate_tables("regions", &self.regions).enumerate() {
+            let is_unique = self.find_region(&region.name) == Some(index);
+            table.require(
+                "name",
+                is_unique,
+                format!("repeats the name `{}`", region.name),
+            )?;
+            table.check_range("delay_ms", region.delay_ms, DELAY_MS)?;
+            table.check_range("transit_kbps", region.transit_kbps, LINK_RATE_KBPS)?;
+        }
+        for (table, class) in enumerate_tables("link_classes", &self.link_classes) {
+            match &class.region {
+                Some(name) => self.check_region(&table, "region", name)?,
+                None => table.require("region", region_count == 0, "is required with `regions`")?,
+            }
+        }
+        let (key, deployment) = ("deployment.host_regions", &self.deployment);
+        (deployment.host_regions.iter())
+            .try_for_each(|name| self.check_region(&root, key, name))?;
+        let host_count = deployment.splitter_host_count + deployment.standby_host_count;
+        let name_count = deployment.host_regions.len();
+        let problem = format!("has {name_count} entries, but there are {host_count} hosts");
+        root.require(key, region_count == 0 || name_count == host_count, problem)
     }
 
     fn validate_population(&self) -> Outcome {
@@ -327,6 +387,20 @@ impl Scenario {
         let inapplicable = format!("does not apply to `{}`", fault.kind.get_name());
         let is_trigger_valid = fault.trigger.is_none() || fault.kind.is_failover_fault();
         table.require("trigger", is_trigger_valid, &inapplicable)?;
+        if let Some(name) = &fault.region {
+            table.require(
+                "region",
+                fault.kind == FaultKind::SplitterPowerLoss {},
+                &inapplicable,
+            )?;
+            let is_exclusive = fault.team_index == 0 && fault.trigger.is_none();
+            table.require(
+                "region",
+                is_exclusive,
+                "excludes `team_index` and `trigger`",
+            )?;
+            self.check_region(table, "region", name)?;
+        }
         let is_selector_valid = fault.viewers == Selector::All || fault.kind.is_viewer_fault();
         table.require("viewers", is_selector_valid, &inapplicable)?;
         let host_count = self.deployment.splitter_host_count + self.deployment.standby_host_count;
@@ -414,6 +488,11 @@ impl Scenario {
             Selector::Class(name) => self.check_class(table, key, name),
             _ => Ok(()),
         }
+    }
+
+    fn check_region(&self, table: &Table, key: &str, name: &str) -> Outcome {
+        let problem = format!("names the region `{name}`, which `regions` lacks");
+        table.require(key, self.find_region(name).is_some(), problem)
     }
 
     fn check_class(&self, table: &Table, key: &str, name: &str) -> Outcome {

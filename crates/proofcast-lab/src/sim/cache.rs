@@ -26,8 +26,8 @@ const BLOCK_RETENTION: Duration = millis(12_000);
 const LIVE_RETENTION: Duration = SECOND;
 
 pub(super) struct Cache {
-    /// From an origin to the cache.
-    fill_delay: Duration,
+    /// From each host to the cache.
+    fill_delays: Vec<Duration>,
     outages: Vec<Range<Time>>,
     /// By the time of visibility, and the order of publication.
     entries: Mutex<BTreeMap<(Time, usize), Entry>>,
@@ -44,7 +44,7 @@ struct Entry {
 }
 
 impl Cache {
-    pub fn new(fill_delay: Duration, faults: &[Fault]) -> Self {
+    pub fn new(fill_delays: Vec<Duration>, faults: &[Fault]) -> Self {
         let outages = faults
             .iter()
             .filter(|fault| fault.kind == FaultKind::CacheOutage {});
@@ -52,7 +52,7 @@ impl Cache {
             outages: outages
                 .map(|fault| fault.get_interval(convert_to_time(fault.at_s)))
                 .collect(),
-            fill_delay,
+            fill_delays,
             entries: Mutex::default(),
         }
     }
@@ -74,14 +74,18 @@ impl Cache {
                 (CachePath::LiveOfLineage(lineage), body)
             }
         };
+        let Node::Host(host_index) = origin else {
+            unreachable!("only a host publishes");
+        };
+        let fill_delay = self.fill_delays[host_index];
         let mut entries = lock_mutex(&self.entries);
         let expired = entries
-            .range_mut(..(now - BLOCK_RETENTION - self.fill_delay, 0))
+            .range_mut(..(now - BLOCK_RETENTION - fill_delay, 0))
             .rev();
         for (_, entry) in expired.take_while(|(_, entry)| !entry.body.is_empty()) {
             entry.body = Bytes::new();
         }
-        let key = (now + self.fill_delay, entries.len());
+        let key = (now + fill_delay, entries.len());
         entries.insert(
             key,
             Entry {

@@ -12,6 +12,7 @@ use super::cache_connections::CacheConnections;
 use super::cpu::{Cpu, Work};
 use super::load_meter::LoadMeter;
 use super::network::{Datagram, Notice, Outbox, Packet, Payload};
+use super::shared_links::RoutedPacket;
 use super::tcp::TcpStack;
 use crate::attack::{AttackerNotice, SharedCapture};
 use crate::history::{Event, Traffic};
@@ -176,7 +177,7 @@ impl<'a> Endpoint<'a> {
     }
 
     pub fn send_segments(&mut self, now: Time, outbox: &mut Outbox) {
-        self.send_cache_segments(now);
+        self.send_cache_segments(now, outbox);
         while let Some((receiver, segment)) = self.tcp.poll_segment(now) {
             let size = segment.get_wire_size();
             self.traffic.sent_control_bytes += size as u64;
@@ -250,27 +251,40 @@ impl<'a> Endpoint<'a> {
     }
 
     /// The cache's end of each connection runs here too, so its segments return to this node.
-    fn send_cache_segments(&mut self, now: Time) {
+    fn send_cache_segments(&mut self, now: Time, outbox: &mut Outbox) {
         let network = &self.context.network;
         while let Some(segment) = self.cache.poll_segment(now) {
             let size = segment.get_wire_size();
+            let mut final_delay = network.cache_delay;
             let at = if segment.is_from_cache {
                 self.traffic.cache_bytes += size as u64;
-                Some(now + network.get_delay(self.node))
+                final_delay += network.get_delay(self.node);
+                Some(now)
             } else {
                 self.traffic.sent_control_bytes += size as u64;
                 self.queue_outbound_packet(now, None, CACHE_ADDRESS.into(), size)
             };
             let Some(at) = at else { continue };
             self.sent_count += 1;
-            self.accept_packet(Packet {
-                at: at + network.cache_delay,
+            let route = network.find_cache_route(self.node, segment.is_from_cache);
+            let mut packet = Packet {
+                at,
                 is_past_downlink: !segment.is_from_cache,
                 sender: self.node,
                 sequence: self.sent_count,
                 receiver: self.node,
                 payload: Payload::CacheSegment(Box::new(segment)),
-            });
+            };
+            if let Some(route) = route {
+                outbox.routed_packets.push(RoutedPacket {
+                    packet,
+                    route,
+                    final_delay,
+                });
+            } else {
+                packet.at = at + final_delay;
+                self.accept_packet(packet);
+            }
         }
     }
 
@@ -297,23 +311,39 @@ impl<'a> Endpoint<'a> {
     ) {
         let network = &self.context.network;
         self.sent_count += 1;
-        outbox.push_packet(Packet {
-            at: (left_uplink_at + network.get_delay(receiver)).max(now + network.lookahead),
+        let (final_delay, is_notice) = (
+            network.get_delay(receiver),
+            matches!(payload, Payload::Notice(_)),
+        );
+        let mut packet = Packet {
+            at: left_uplink_at.max(now),
             is_past_downlink: false,
             sender: self.node,
             sequence: self.sent_count,
             receiver,
             payload,
-        });
+        };
+        if let Some(route) = network
+            .find_route(self.node, receiver)
+            .filter(|_| !is_notice)
+        {
+            outbox.routed_packets.push(RoutedPacket {
+                packet,
+                route,
+                final_delay,
+            });
+        } else {
+            packet.at = (left_uplink_at + final_delay).max(now + network.lookahead);
+            outbox.push_packet(packet);
+        }
     }
 
     fn cross_downlink(&mut self, packet: &Packet) -> Option<Time> {
-        let (source, size) = match &packet.payload {
-            Payload::Datagram(datagram) => {
-                (datagram.source, datagram.bytes.len() + UDP_HEADER_SIZE)
-            }
-            Payload::Segment(segment) => (self.get_address(packet.sender), segment.get_wire_size()),
-            Payload::CacheSegment(segment) => (CACHE_ADDRESS.into(), segment.get_wire_size()),
+        let size = packet.payload.get_wire_size();
+        let source = match &packet.payload {
+            Payload::Datagram(datagram) => datagram.source,
+            Payload::Segment(_) => self.get_address(packet.sender),
+            Payload::CacheSegment(_) => CACHE_ADDRESS.into(),
             Payload::Notice(_) => return Some(packet.at),
         };
         if !self.is_powered
@@ -329,7 +359,19 @@ impl<'a> Endpoint<'a> {
             self.load.count_viewer_packet(self.context.plan, packet);
         }
         let at = self.queue_inbound_packet(packet.at, Some(packet.sender), source, size)?;
-        self.traffic.received_bytes += self.link.downlink.get_wire_size(size) as u64;
+        let (network, wire_size) = (
+            &self.context.network,
+            self.link.downlink.get_wire_size(size) as u64,
+        );
+        self.traffic.received_bytes += wire_size;
+        if let (Node::Peer(_), Payload::Datagram(_)) = (packet.sender, &packet.payload)
+            && let Some(region) = network.get_region(packet.sender)
+        {
+            self.traffic.peer_bytes += wire_size;
+            if network.get_region(self.node) == Some(region) {
+                self.traffic.local_peer_bytes += wire_size;
+            }
+        }
         Some(at)
     }
 

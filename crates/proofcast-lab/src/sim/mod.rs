@@ -17,9 +17,12 @@ mod network;
 mod overload_tests;
 mod peer;
 mod protocol;
+#[cfg(test)]
+mod region_tests;
 mod scheduler;
 mod server_links;
 mod servers;
+mod shared_links;
 mod splitter_process;
 mod store_client;
 mod tcp;
@@ -75,7 +78,7 @@ pub fn simulate_plan(
     let thread_count = (plan.peers.len() / MIN_PEERS_PER_THREAD).clamp(1, max_thread_count.get());
     let network = Network::new(plan);
     let context = Context {
-        cache: Cache::new(network.get_fill_delay(), &plan.scenario.faults),
+        cache: Cache::new(network.fill_delays.clone(), &plan.scenario.faults),
         plan,
         source,
         network,

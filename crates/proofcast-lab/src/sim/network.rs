@@ -8,9 +8,11 @@ use proofcast_proto::{ChunkNumber, PeerId, Time};
 
 use super::cache_connections::CacheSegment;
 use super::interner::Interner;
+use super::shared_links::{Route, RoutedPacket, SharedLink};
 use super::tcp::Segment;
 use crate::attack::AttackerNotice;
 use crate::history::{Event, Record};
+use crate::link::UDP_HEADER_SIZE;
 use crate::plan::{Node, Plan};
 use crate::scenario::Trigger;
 
@@ -21,12 +23,18 @@ const MIN_LOOKAHEAD: Duration = Duration::from_micros(500);
 const MAX_SPARE_BUFFER_COUNT: usize = 4096;
 const BUFFER_CAPACITY: usize = 1500;
 
-/// The fixed delay of every access link.
+/// The fixed delay of every access link, and the shared links of every path.
 pub(super) struct Network {
     pub lookahead: Duration,
     pub cache_delay: Duration,
     host_delay: Duration,
     peer_delays: Vec<Duration>,
+    /// From each host to the cache.
+    pub fill_delays: Vec<Duration>,
+    /// Region indices.
+    host_regions: Vec<Option<usize>>,
+    peer_regions: Vec<Option<usize>>,
+    has_cache_egress: bool,
 }
 
 pub(super) struct Packet {
@@ -67,6 +75,8 @@ pub(super) enum Notice {
 pub(super) struct Outbox {
     /// By the receiver's partition.
     pub packets: Vec<Vec<Packet>>,
+    /// The packets that cross a shared link first.
+    pub routed_packets: Vec<RoutedPacket>,
     pub records: Vec<Record>,
     /// `None` while heap use is measured, because each viewer must then own its chunks.
     pub interner: Option<Interner>,
@@ -76,7 +86,6 @@ pub(super) struct Outbox {
 
 impl Network {
     pub fn new(plan: &Plan) -> Self {
-        let convert_delay = |delay_ms: f64| Duration::from_micros((delay_ms * 1e3) as u64);
         let host_delay = convert_delay(plan.scenario.deployment.splitter_delay_ms);
         let classes = &plan.scenario.link_classes;
         let peer_delays: Vec<_> = plan
@@ -85,17 +94,62 @@ impl Network {
             .map(|peer| convert_delay(classes[peer.link_class].delay_ms))
             .collect();
         let min_delay = peer_delays.iter().copied().fold(host_delay, Duration::min);
+        let (deployment, regions) = (&plan.scenario.deployment, &plan.scenario.regions);
+        let cache_delay = deployment.cdn_delay_ms.map(convert_delay);
+        let get_transit_delay = |index: usize| convert_delay(regions[index].delay_ms);
+        let min_transit_delay = (0..regions.len()).map(get_transit_delay).min();
+        let delays_after_shared_queues = [
+            min_transit_delay.map(|delay| delay + cache_delay.unwrap_or(min_delay).min(min_delay)),
+            (deployment.cdn_egress_kbps.and(cache_delay)).map(|delay| delay + min_delay),
+        ];
+        let lookahead = (delays_after_shared_queues.into_iter().flatten())
+            .fold(2 * min_delay, |lookahead, delay| lookahead.min(delay / 2))
+            .max(MIN_LOOKAHEAD);
+        let cache_delay = cache_delay.unwrap_or_default();
+        let host_regions =
+            Vec::from_iter((0..plan.hosts.len()).map(|index| plan.find_region(Node::Host(index))));
+        let fill_delays = host_regions.iter().map(|region| {
+            let transit_delay = region.map(get_transit_delay).unwrap_or_default();
+            (host_delay + transit_delay + cache_delay).max(lookahead)
+        });
         Self {
-            lookahead: (2 * min_delay).max(MIN_LOOKAHEAD),
-            cache_delay: convert_delay(plan.scenario.deployment.cdn_delay_ms.unwrap_or(0.0)),
+            lookahead,
+            cache_delay,
             host_delay,
             peer_delays,
+            fill_delays: fill_delays.collect(),
+            host_regions,
+            peer_regions: Vec::from_iter(
+                (0..plan.peers.len()).map(|index| plan.find_region(Node::Peer(index))),
+            ),
+            has_cache_egress: deployment.cdn_egress_kbps.is_some(),
         }
     }
 
-    /// Returns the delay from an origin to the cache.
-    pub fn get_fill_delay(&self) -> Duration {
-        (self.host_delay + self.cache_delay).max(self.lookahead)
+    pub fn get_region(&self, node: Node) -> Option<usize> {
+        match node {
+            Node::Host(index) => self.host_regions[index],
+            Node::Peer(index) => self.peer_regions[index],
+        }
+    }
+
+    /// Returns `None` if the path crosses no shared link.
+    pub fn find_route(&self, sender: Node, receiver: Node) -> Option<Route> {
+        let (from, to) = (self.get_region(sender)?, self.get_region(receiver)?);
+        (from != to).then_some([SharedLink::ToCore(from), SharedLink::FromCore(to)].map(Some))
+    }
+
+    /// As [`Self::find_route`], between `peer` and the cache.
+    pub fn find_cache_route(&self, peer: Node, is_from_cache: bool) -> Option<Route> {
+        let region = self.get_region(peer);
+        let route = match is_from_cache {
+            true => [
+                self.has_cache_egress.then_some(SharedLink::CacheEgress),
+                region.map(SharedLink::FromCore),
+            ],
+            false => [region.map(SharedLink::ToCore), None],
+        };
+        route.iter().any(Option::is_some).then_some(route)
     }
 
     pub fn get_delay(&self, node: Node) -> Duration {
@@ -106,10 +160,23 @@ impl Network {
     }
 }
 
+impl Payload {
+    /// Includes the IP header, and no fragmentation.
+    pub fn get_wire_size(&self) -> usize {
+        match self {
+            Self::Datagram(datagram) => datagram.bytes.len() + UDP_HEADER_SIZE,
+            Self::Segment(segment) => segment.get_wire_size(),
+            Self::CacheSegment(segment) => segment.get_wire_size(),
+            Self::Notice(_) => 0,
+        }
+    }
+}
+
 impl Outbox {
     pub fn new(partition_count: usize, is_measuring_heap: bool) -> Self {
         Self {
             packets: (0..partition_count).map(|_| Vec::new()).collect(),
+            routed_packets: Vec::new(),
             records: Vec::new(),
             interner: (!is_measuring_heap).then(Interner::new),
             spare_datagrams: Vec::new(),
@@ -147,6 +214,10 @@ impl Outbox {
             self.spare_datagrams.push(datagram);
         }
     }
+}
+
+pub(super) fn convert_delay(delay_ms: f64) -> Duration {
+    Duration::from_micros((delay_ms * 1e3) as u64)
 }
 
 /// The earliest packet is the greatest, so that a `BinaryHeap` yields it first.

@@ -14,6 +14,7 @@ use proofcast_proto::Time;
 use super::network::{Outbox, Packet};
 use super::peer::Peer;
 use super::servers::Servers;
+use super::shared_links::{RoutedPacket, SharedLinks};
 use super::{Context, START_AT};
 use crate::history::Record;
 use crate::plan::Node;
@@ -27,6 +28,8 @@ pub(super) struct Scheduler<'a> {
     peers: Vec<Mutex<Peer<'a>>>,
     /// One per thread. Each has every `n`th peer, and partition 0 also has the servers.
     partitions: Vec<Partition>,
+    /// The mailbox of the shared links, which partition 0 runs.
+    routed_packets: Mutex<Vec<RoutedPacket>>,
     barrier: SpinBarrier,
 }
 
@@ -56,6 +59,7 @@ impl<'a> Scheduler<'a> {
                 .map(|index| Mutex::new(Peer::new(context, index)))
                 .collect(),
             partitions: (0..thread_count).map(|_| Partition::default()).collect(),
+            routed_packets: Mutex::default(),
             barrier: SpinBarrier::default(),
         }
     }
@@ -89,7 +93,9 @@ impl<'a> Scheduler<'a> {
         let mut outbox = Outbox::new(partition_count, self.context.heap_probe.is_some());
         let (mut arrivals, mut due_peers) = (Vec::new(), Vec::new());
         let (mut window_end, mut arrival_count) = (START_AT, 0);
+        let mut shared_links = (index == 0).then(|| SharedLinks::new(self.context.plan));
         while window_end < end_at {
+            let window_start = window_end;
             window_end = (window_end + self.context.network.lookahead).min(end_at);
             // A faster thread may already have added packets from this window. They arrive after its end.
             std::mem::swap(
@@ -116,6 +122,10 @@ impl<'a> Scheduler<'a> {
                 ),
             );
             lock_mutex(&self.partitions[index].due_peers).append(&mut due_peers);
+            if let Some(links) = &mut shared_links {
+                let arrivals = std::mem::take(&mut *lock_mutex(&self.routed_packets));
+                links.forward_packets(arrivals, window_start, window_end, &mut outbox);
+            }
             if let Some(servers) = &mut servers {
                 servers.run_until(window_end, &mut outbox);
             }
@@ -130,9 +140,15 @@ impl<'a> Scheduler<'a> {
                     lock_mutex(&partition.mailbox).append(packets);
                 }
             }
+            if !outbox.routed_packets.is_empty() {
+                lock_mutex(&self.routed_packets).append(&mut outbox.routed_packets);
+            }
             arrival_count += partition_count as u64;
             self.barrier.wait_until(arrival_count);
             report_progress(window_end);
+        }
+        if let Some(links) = shared_links {
+            links.finish_run(end_at, &mut outbox);
         }
         outbox
     }

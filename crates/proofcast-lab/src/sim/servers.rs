@@ -173,7 +173,11 @@ impl<'a> Servers<'a> {
                 if let Some(backup) = self.backups.remove(&fault_index) {
                     self.store.restore_backup(&backup);
                 }
-                if let Some(host_index) = self.select_host(fault) {
+                if let Some(region) = &fault.region {
+                    for host_index in self.plan.list_region_hosts(region) {
+                        self.hosts[host_index].apply_fault(now, fault_index, outbox);
+                    }
+                } else if let Some(host_index) = self.select_host(fault) {
                     // During a fault of the store, the command fails and is not repeated.
                     let _ =
                         (self.plan).run_operator_command(fault_index, host_index, &mut self.store);

@@ -220,7 +220,9 @@ impl<'a> Audience<'a> {
                     _ => 0.0,
                 })
                 .sum();
-            self.get_class(peer).uplink_kbps * (1.0 - utilization).max(0.0)
+            let class = self.get_class(peer);
+            let max_upload_kbps = class.max_upload_kbps.map_or(f64::INFINITY, f64::from);
+            (class.uplink_kbps * (1.0 - utilization).max(0.0)).min(max_upload_kbps)
         });
         (peers.count(), uplinks.sum())
     }

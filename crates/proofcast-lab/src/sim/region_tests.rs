@@ -1,0 +1,181 @@
+//! Regions, shared links, varying links and the fields of a ladder.
+
+use std::num::NonZeroUsize;
+
+use super::tests::load_plan;
+use super::{MIN_PEERS_PER_THREAD, run_scenario, simulate_plan};
+use crate::plan::{Node, Plan};
+use crate::report::{GroupDiagnostics, Report, Verdict};
+use crate::scenario::Metric;
+use crate::source::Source;
+
+#[test]
+fn congested_shared_links_give_one_history_for_any_thread_count() {
+    let audience = format!(
+        "population.initial_honest_count={}",
+        3 * MIN_PEERS_PER_THREAD
+    );
+    let plan = create_plan(&[
+        &audience,
+        "duration_s=4",
+        "regions.1.transit_kbps=2000",
+        "deployment.cdn_egress_kbps=500",
+    ]);
+    let source = Source::new(&plan.scenario, plan.end_at);
+    let [first, second] = [1, 3].map(|count| {
+        simulate_plan(
+            &plan,
+            &source,
+            NonZeroUsize::new(count).unwrap(),
+            None,
+            |_| {},
+        )
+    });
+    assert!(first == second);
+}
+
+#[test]
+fn path_between_regions_has_both_transit_delays_and_one_within_a_region_has_none() {
+    let measure_latency = |regions: &str| {
+        let report = run_plan(&[
+            "population.initial_honest_count=1",
+            "deployment.monitors_per_team=0",
+            regions,
+        ]);
+        report.metrics[&Metric::PlayoutLatencyP50Ms]
+    };
+    let local_ms = measure_latency("deployment.host_regions=['west', 'west']");
+    let remote_ms = measure_latency("deployment.host_regions=['east', 'east']");
+    assert!(
+        (50.0..75.0).contains(&(remote_ms - local_ms)),
+        "{local_ms}, {remote_ms}"
+    );
+}
+
+#[test]
+fn narrow_transit_link_starves_only_the_region_behind_it() {
+    let report = run_plan(&["regions.1.transit_kbps=100"]);
+    assert!(
+        get_class(&report, "west_cable").on_time_ratio > 0.99,
+        "{report}"
+    );
+    assert!(
+        get_class(&report, "east_cable").on_time_ratio < 0.5,
+        "{report}"
+    );
+    assert!(report.diagnostics.counters["transit_drops.east.from_core"] > 0);
+}
+
+#[test]
+fn cache_egress_bounds_what_viewers_without_a_splitter_get() {
+    let faults = "faults=[
+        { at_s = 0, kind = 'host_partition', host_index = 0, link_classes = ['east_cable'] },
+        { at_s = 0, kind = 'host_partition', host_index = 1, link_classes = ['east_cable'] },
+    ]";
+    let [narrow, wide] = [300, 100_000].map(|rate_kbps| {
+        let report = run_plan(&[
+            faults,
+            "duration_s=14",
+            "warmup_s=8",
+            &format!("deployment.cdn_egress_kbps={rate_kbps}"),
+        ]);
+        get_class(&report, "east_cable").download_ratio
+    });
+    assert!(narrow < 0.25 && wide > 0.9, "{narrow}, {wide}");
+}
+
+#[test]
+fn local_traffic_ratio_is_1_only_without_peers_in_another_region() {
+    let ratio = run_plan(&[]).metrics[&Metric::LocalPeerTrafficRatio];
+    assert!(ratio > 0.0 && ratio < 1.0, "{ratio}");
+    let report = run_plan(&[
+        "link_classes.1.region='west'",
+        "link_classes.2.region='west'",
+    ]);
+    assert_eq!(report.metrics[&Metric::LocalPeerTrafficRatio], 1.0);
+}
+
+#[test]
+fn class_without_upload_sends_no_media_and_a_deep_rate_cycle_costs_it_chunks() {
+    let report = run_plan(&["link_classes.1.max_upload_kbps=0"]);
+    let [limited, unlimited] = ["east_cable", "west_cable"].map(|name| get_class(&report, name));
+    assert!(
+        limited.upload_ratio < 0.25 && unlimited.upload_ratio > 1.0,
+        "{report}"
+    );
+    assert!(
+        get_class(&report, "east_phone").on_time_ratio > 0.99,
+        "{report}"
+    );
+    let report = run_plan(&["link_classes.2.rate_cycle.1.ratio=0.005", "duration_s=16"]);
+    let ratio = get_class(&report, "east_phone").on_time_ratio;
+    assert!((0.2..0.95).contains(&ratio), "{ratio}");
+}
+
+#[test]
+fn power_loss_takes_every_host_of_its_region_and_excuses_only_the_viewers_that_they_served() {
+    let run_loss = |host_regions: &str| {
+        let faults = "faults=[{ at_s = 6, kind = 'splitter_power_loss', region = 'east' }]";
+        run_plan(&[
+            faults,
+            "duration_s=14",
+            &format!("deployment.host_regions={host_regions}"),
+        ])
+    };
+    let standby_loss = run_loss("['west', 'east']");
+    assert_eq!(standby_loss.metrics[&Metric::FailoverLatencyMaxMs], 0.0);
+    assert!(run_loss("['east', 'west']").metrics[&Metric::OnTimeRatio] > 0.99);
+    assert_eq!(
+        run_loss("['east', 'east']").metrics[&Metric::OnTimeRatio],
+        0.0
+    );
+}
+
+#[test]
+fn each_region_has_its_own_address_prefix() {
+    let plan = create_plan(&["population.initial_honest_count=5000"]);
+    for node in (0..plan.peers.len()).map(Node::Peer) {
+        let range = plan.get_addresses(node);
+        assert_eq!(
+            plan.find_region(node),
+            Some(usize::from(range.ip.octets()[1] / 16))
+        );
+        assert_eq!(plan.find_node(range.get_address(0)), Some(node));
+    }
+}
+
+#[test]
+fn ladder_is_reported_as_unsupported() {
+    let report = run_plan(&[
+        "stream.rendition_ratios=[0.5, 1.0]",
+        "link_classes.2.max_rendition_index=0",
+        "criteria.required=[{ metric = 'played_bitrate_ratio', min = 0.75 }]",
+    ]);
+    assert_eq!(report.verdict, Verdict::Partial);
+    assert_eq!(
+        report.unsupported,
+        [
+            "stream.rendition_ratios",
+            "link_classes[2].max_rendition_index"
+        ]
+    );
+}
+
+fn create_plan(overrides: &[&str]) -> Plan {
+    let defaults = [
+        "stream.bitrate_steps.0.bitrate_kbps=300",
+        "duration_s=10",
+        "faults=[]",
+    ];
+    let overrides = defaults.iter().chain(overrides).map(ToString::to_string);
+    load_plan("small/two_regions", &Vec::from_iter(overrides))
+}
+
+fn run_plan(overrides: &[&str]) -> Report {
+    run_scenario(&create_plan(overrides), NonZeroUsize::MIN, |_| {})
+}
+
+fn get_class<'a>(report: &'a Report, name: &str) -> &'a GroupDiagnostics {
+    let mut groups = report.diagnostics.groups.iter();
+    (groups.find(|group| group.name == format!("class:{name}"))).unwrap()
+}
