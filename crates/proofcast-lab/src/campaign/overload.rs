@@ -84,6 +84,8 @@ struct ScheduleBuilder {
     duration_s: f64,
     /// The lowest of the hosts' headrooms.
     min_headroom: f64,
+    /// The forger starts this long before the trigger.
+    forgery_lead_s: f64,
     has_unaffected_viewers: bool,
     /// False if the teams lack room for some of the affected viewers.
     has_room_for_all: bool,
@@ -123,6 +125,7 @@ impl ScheduleBuilder {
             start_s: LIMITS_START_S + random.random_range(1.0..3.0),
             duration_s: random.random_range(1.0..=MAX_TRIGGER_DURATION_S),
             min_headroom: headrooms.into_iter().flatten().fold(f64::MAX, f64::min),
+            forgery_lead_s: 0.0,
             has_unaffected_viewers: true,
             has_room_for_all: true,
             random,
@@ -172,6 +175,8 @@ impl ScheduleBuilder {
         (deployment.max_team_count, deployment.monitors_per_team) = (4, 0);
         deployment.splitter_uplink_kbps *= 2.0;
         self.scenario.population.initial_honest_count += 20;
+        // A forger in the lost group may get no further turn, and then promise 2 would go untested.
+        self.forgery_lead_s = 1.0;
         self.add_power_loss();
     }
 
@@ -245,7 +250,8 @@ impl ScheduleBuilder {
         self.scenario.duration_s = (recovered_at_s + TAIL_S)
             .max(self.start_s + MIN_FORGERY_DURATION_S)
             .ceil();
-        self.scenario.attacker_groups[FORGER_GROUP_INDEX].behaviors[0].start_s = self.start_s;
+        self.scenario.attacker_groups[FORGER_GROUP_INDEX].behaviors[0].start_s =
+            self.start_s - self.forgery_lead_s;
         self.scenario
     }
 }

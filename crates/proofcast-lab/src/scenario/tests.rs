@@ -29,22 +29,61 @@ fn parses_byte_order_mark_and_crlf() {
 
 #[test]
 fn errors_in_regions_cycles_ladders_and_host_limits_name_the_field() {
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/small/two_regions.toml");
+    let path = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../../scenarios/small/two_regions.toml"
+    );
     for (setting, expected) in [
         ("regions.1.name='west'", "`regions[1].name` repeats"),
         ("regions.0.transit_kbps=0", "`regions[0].transit_kbps` is 0"),
-        ("regions=[]", "`link_classes[0].region` names the region `west`"),
-        ("deployment.host_regions=['west']", "has 1 entries, but there are 2 hosts"),
-        ("deployment.host_regions=['west', 'north']", "names the region `north`"),
-        ("deployment={ cdn_egress_kbps = 1000 }", "needs `cdn_delay_ms`"),
-        ("faults.0.kind='splitter_pause'", "`faults[0].region` does not apply"),
-        ("faults.0.trigger='first_ban'", "excludes `team_index` and `trigger`"),
-        ("link_classes.2.rate_cycle.1.ratio=0", "`link_classes[2].rate_cycle[1].ratio` is 0"),
-        ("link_classes.0.max_rendition_index=1", "`link_classes[0].max_rendition_index` is 1"),
-        ("stream.rendition_ratios=[]", "must ascend from above 0 to 1"),
-        ("stream.rendition_ratios=[0.5, 0.25, 1.0]", "must ascend from above 0 to 1"),
-        ("deployment.host_limits={ cpu_headroom = 2 }", "at least 1 s after `warmup_s`"),
-        ("deployment.host_limits={ packets_per_s = 9, packet_headroom = 2 }", "excludes `packet_headroom`"),
+        (
+            "regions=[]",
+            "`link_classes[0].region` names the region `west`",
+        ),
+        (
+            "deployment.host_regions=['west']",
+            "has 1 entries, but there are 2 hosts",
+        ),
+        (
+            "deployment.host_regions=['west', 'north']",
+            "names the region `north`",
+        ),
+        (
+            "deployment={ cdn_egress_kbps = 1000 }",
+            "needs `cdn_delay_ms`",
+        ),
+        (
+            "faults.0.kind='splitter_pause'",
+            "`faults[0].region` does not apply",
+        ),
+        (
+            "faults.0.trigger='first_ban'",
+            "excludes `team_index` and `trigger`",
+        ),
+        (
+            "link_classes.2.rate_cycle.1.ratio=0",
+            "`link_classes[2].rate_cycle[1].ratio` is 0",
+        ),
+        (
+            "link_classes.0.max_rendition_index=1",
+            "`link_classes[0].max_rendition_index` is 1",
+        ),
+        (
+            "stream.rendition_ratios=[]",
+            "must ascend from above 0 to 1",
+        ),
+        (
+            "stream.rendition_ratios=[0.5, 0.25, 1.0]",
+            "must ascend from above 0 to 1",
+        ),
+        (
+            "deployment.host_limits={ cpu_headroom = 2 }",
+            "at least 1 s after `warmup_s`",
+        ),
+        (
+            "deployment.host_limits={ packets_per_s = 9, packet_headroom = 2 }",
+            "excludes `packet_headroom`",
+        ),
     ] {
         let error = Scenario::load_with_overrides(path.as_ref(), &[setting.into()]).unwrap_err();
         assert!(error.to_string().contains(expected), "{setting}: {error}");
