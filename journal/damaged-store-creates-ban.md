@@ -15,4 +15,4 @@ Skipping or deleting the entry was rejected: if no archive has it, that admits a
 
 **Cost.** A damaged entry keeps a starting splitter from serving until the operator restores or wipes the store, also if only its time is damaged. A load takes one SHA-256 for each entry, and one scan of the index.
 
-**Open.** The store has no checksums of proofs, so it returns a damaged one (XF: `damaged_proof_is_not_returned`). That needs a new schema, and was not attempted.
+**Open.** The store has no checksums of proofs, so it returns a damaged one (XF: `damaged_proof_is_not_returned`). That needs a new schema. The export no longer depends on it: a proof's signatures serve as its checksum, so `bans proof` and the admin API verify it first (`damaged_proof_is_not_exported`).

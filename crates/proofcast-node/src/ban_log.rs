@@ -1,7 +1,7 @@
 //! Looks up stored bans by peer or by account, and pardons accounts.
 
 use data_encoding::HEXLOWER_PERMISSIVE;
-use proofcast_proto::{AccountId, PeerId, PublicKey};
+use proofcast_proto::{AccountId, PeerId, Proof, PublicKey, StreamId};
 use proofcast_store::{BAN_PAGE_SIZE, BanCursor, BanKey, Id, Store, StoreError};
 use serde::Deserialize;
 
@@ -37,8 +37,22 @@ pub enum LookupError {
     AmbiguousAccount(String),
     #[error("the store has no proof against peer {0}")]
     MissingProof(PeerId),
+    #[error("the stored proof against peer {0} is damaged; restore the store from a backup")]
+    DamagedProof(PeerId),
     #[error(transparent)]
     Store(#[from] StoreError),
+}
+
+/// Fails unless `proof` convicts `peer_id`. The store keeps no checksum of a proof, whose signatures serve as one.
+pub fn verify_stored_proof(
+    stream: StreamId,
+    peer_id: PeerId,
+    proof: &[u8],
+) -> Result<(), LookupError> {
+    match Proof::from_bytes(proof).and_then(|proof| proof.verify(stream)) {
+        Ok(verdict) if verdict.guilty_peer == peer_id => Ok(()),
+        _ => Err(LookupError::DamagedProof(peer_id)),
+    }
 }
 
 impl From<String> for AccountSelector {

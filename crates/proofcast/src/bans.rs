@@ -6,7 +6,9 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::Context;
 use proofcast_node::admin::BanSummary;
-use proofcast_node::ban_log::{AccountHistory, AccountSelector, BanFilter, LookupError};
+use proofcast_node::ban_log::{
+    AccountHistory, AccountSelector, BanFilter, LookupError, verify_stored_proof,
+};
 use proofcast_node::config::ConfigFile;
 use proofcast_proto::PeerId;
 use proofcast_store::Store;
@@ -84,7 +86,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             config,
             output,
         } => {
-            let proof = read_proof(open_store(&config)?.as_mut(), subject)?;
+            let config = ConfigFile::load(&config)?;
+            let (peer_id, proof) = read_proof(config.open_existing_store()?.as_mut(), subject)?;
+            verify_stored_proof(config.stream, peer_id, &proof)?;
             std::fs::write(&output, proof)
                 .with_context(|| format!("cannot write {}", output.display()))
         }
@@ -95,18 +99,18 @@ fn open_store(config_path: &Path) -> anyhow::Result<Box<dyn Store>> {
     Ok(ConfigFile::load(config_path)?.open_existing_store()?)
 }
 
-fn read_proof(store: &mut dyn Store, subject: String) -> anyhow::Result<Vec<u8>> {
+fn read_proof(store: &mut dyn Store, subject: String) -> anyhow::Result<(PeerId, Vec<u8>)> {
     let peer_id = subject.parse::<PeerId>().ok();
     if let Some(peer_id) = peer_id
         && let Some(proof) = store.get_proof(&peer_id.0)?
     {
-        return Ok(proof);
+        return Ok((peer_id, proof));
     }
     match (AccountHistory::load(store, subject.into()), peer_id) {
         (Err(LookupError::UnknownAccount(_)), Some(peer_id)) => {
             anyhow::bail!("the store has no proof against peer or account {peer_id}")
         }
-        (history, _) => Ok(history?.read_proof(store)?.1),
+        (history, _) => Ok(history?.read_proof(store)?),
     }
 }
 

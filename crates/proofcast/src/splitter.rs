@@ -150,6 +150,7 @@ async fn run_splitter(
     info!("serving stream {}", config.stream.name());
 
     connection_runtime.spawn(admin.run(AdminContext {
+        stream: config.stream,
         status: driver.subscribe_status(),
         is_draining: driver.get_drain_switch(),
         store: admin_store,

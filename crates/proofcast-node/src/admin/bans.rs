@@ -7,14 +7,16 @@ use axum::extract::{Path, Query, State};
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use data_encoding::HEXLOWER;
-use proofcast_proto::PeerId;
+use proofcast_proto::{PeerId, StreamId};
 use proofcast_store::{BanKey, NewestBans, Store, StoreError};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
-use crate::ban_log::{AccountHistory, AccountSelector, BanFilter, LookupError};
+use crate::ban_log::{
+    AccountHistory, AccountSelector, BanFilter, LookupError, verify_stored_proof,
+};
 
 const DEFAULT_PAGE_SIZE: usize = 50;
 
@@ -64,11 +66,12 @@ impl From<BanKey> for BanSummary {
     }
 }
 
-pub(super) fn build_router<S>(store: SharedStore) -> Router<S> {
+pub(super) fn build_router<S>(store: SharedStore, stream: StreamId) -> Router<S> {
     Router::new()
         .route("/api/bans", get(list_bans))
         .route("/api/bans/{peer_id}/proof", get(download_peer_proof))
         .route("/api/accounts/{account}/proof", get(download_account_proof))
+        .layer(Extension(stream))
         .with_state(store)
 }
 
@@ -121,6 +124,7 @@ fn read_page(
 
 async fn download_peer_proof(
     State(store): State<SharedStore>,
+    Extension(stream): Extension<StreamId>,
     Path(peer_id): Path<String>,
 ) -> Result<impl IntoResponse, HttpError> {
     let peer_id = parse_peer_id(&peer_id)?;
@@ -129,20 +133,18 @@ async fn download_peer_proof(
             .get_proof(&peer_id.0)?
             .ok_or(LookupError::MissingProof(peer_id))
     };
-    Ok(build_download(
-        peer_id,
-        query_store(store, read_proof).await?,
-    ))
+    build_download(stream, peer_id, query_store(store, read_proof).await?)
 }
 
 async fn download_account_proof(
     State(store): State<SharedStore>,
+    Extension(stream): Extension<StreamId>,
     Path(account): Path<String>,
 ) -> Result<impl IntoResponse, HttpError> {
     let read_proof =
         move |store: &mut dyn Store| AccountHistory::load(store, account.into())?.read_proof(store);
     let (peer_id, proof) = query_store(store, read_proof).await?;
-    Ok(build_download(peer_id, proof))
+    build_download(stream, peer_id, proof)
 }
 
 fn parse_peer_id(text: &str) -> Result<PeerId, HttpError> {
@@ -154,9 +156,14 @@ fn parse_peer_id(text: &str) -> Result<PeerId, HttpError> {
     })
 }
 
-fn build_download(peer_id: PeerId, proof: Vec<u8>) -> impl IntoResponse {
+fn build_download(
+    stream: StreamId,
+    peer_id: PeerId,
+    proof: Vec<u8>,
+) -> Result<impl IntoResponse, HttpError> {
+    verify_stored_proof(stream, peer_id, &proof).map_err(convert_error)?;
     let disposition = format!("attachment; filename=\"{peer_id}.proof\"");
-    ([(header::CONTENT_DISPOSITION, disposition)], proof)
+    Ok(([(header::CONTENT_DISPOSITION, disposition)], proof))
 }
 
 pub(super) async fn query_store<T: Send + 'static>(
@@ -172,12 +179,15 @@ pub(super) async fn query_store<T: Send + 'static>(
         ))
         .into()),
     };
-    result.map_err(|error| {
-        let status = match error {
-            LookupError::UnknownAccount(_) | LookupError::MissingProof(_) => StatusCode::NOT_FOUND,
-            LookupError::AmbiguousAccount(_) => StatusCode::BAD_REQUEST,
-            LookupError::Store(_) => StatusCode::SERVICE_UNAVAILABLE,
-        };
-        (status, format!("{error}\n"))
-    })
+    result.map_err(convert_error)
+}
+
+fn convert_error(error: LookupError) -> HttpError {
+    let status = match error {
+        LookupError::UnknownAccount(_) | LookupError::MissingProof(_) => StatusCode::NOT_FOUND,
+        LookupError::AmbiguousAccount(_) => StatusCode::BAD_REQUEST,
+        LookupError::DamagedProof(_) => StatusCode::INTERNAL_SERVER_ERROR,
+        LookupError::Store(_) => StatusCode::SERVICE_UNAVAILABLE,
+    };
+    (status, format!("{error}\n"))
 }

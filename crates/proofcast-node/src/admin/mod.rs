@@ -41,6 +41,7 @@ pub struct AdminServer {
 
 /// The server's links to its splitter. No request can block the media path through them.
 pub struct AdminContext {
+    pub stream: proofcast_proto::StreamId,
     pub status: watch::Receiver<SplitterStatus>,
     /// Receives `true` on a drain request and `false` on an undrain request.
     pub is_draining: watch::Sender<bool>,
@@ -121,7 +122,7 @@ impl AdminServer {
                 "/api/undrain",
                 build_drain_route(context.is_draining, store.clone(), false),
             )
-            .merge(bans::build_router(store.clone()))
+            .merge(bans::build_router(store.clone(), context.stream))
             .merge(report::build_router(store))
             .layer(middleware::from_fn_with_state(
                 self.policy,

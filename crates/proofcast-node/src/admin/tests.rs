@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 
-use proofcast_proto::Epoch;
+use proofcast_proto::{Epoch, PeerId, StreamLink};
 use proofcast_splitter::{
     GroupStatus, ProcessState, ProcessStatus, Readiness, SplitterRole, SplitterStatus, StaleGroup,
     TeamStatus,
@@ -19,6 +19,19 @@ use super::{AccessPolicy, AdminContext, AdminError, AdminServer};
 
 const TOKEN: &str = "test:token-0123456789";
 const BAN_COUNT: u8 = 12;
+const LINK: &str = include_str!("../../../proofcast-proto/tests/fixtures/version_1.link");
+const PROOF: &[u8] = include_bytes!("../../../proofcast-proto/tests/fixtures/version_1.proof");
+const GUILTY_PEER: &str = "d62f016a1efd1e4fdf793eb42cd84471e1ba9f0cf04d1287b5cc71f616287cb8";
+
+fn build_proven_ban(proof: Vec<u8>) -> BanRecord {
+    BanRecord {
+        peer_id: GUILTY_PEER.parse::<PeerId>().unwrap().0,
+        account: Some(proofcast_proto::AccountId::from_name("a/b").0),
+        proof,
+        banned_at_unix_ms: 0,
+        is_pardon: false,
+    }
+}
 
 struct TestServer {
     url: String,
@@ -52,6 +65,7 @@ impl TestServer {
             .unwrap();
         let url = format!("http://{}", server.local_address());
         runtime.spawn(server.run(AdminContext {
+            stream: LINK.parse::<StreamLink>().unwrap().stream,
             origin_counters: Some(Default::default()),
             status: status.subscribe(),
             is_draining: drain_sender,
@@ -179,7 +193,7 @@ fn status_and_health_follow_the_splitter() {
 
 #[test]
 fn ban_pages_are_newest_first_and_proofs_download() {
-    let server = TestServer::start(None);
+    let mut server = TestServer::start(None);
     let page = server.get_json("/api/bans?limit=11");
     assert_eq!(page["bans"][0]["peer_id"], "0b".repeat(32));
     let expected_page = json!({
@@ -191,8 +205,12 @@ fn ban_pages_are_newest_first_and_proofs_download() {
         server.get_json(&format!("/api/bans?before={}", page["next_before"])),
         expected_page
     );
-    let proof = server.get_path(&format!("/api/bans/{}/proof", "0B".repeat(32)));
-    assert_eq!(proof.body(), &[11; 1_400]);
+    server
+        .store
+        .insert_bans(&[build_proven_ban(PROOF.to_vec())])
+        .unwrap();
+    let proof = server.get_path(&format!("/api/bans/{}/proof", GUILTY_PEER.to_uppercase()));
+    assert_eq!(proof.body(), PROOF);
     assert_eq!(proof.headers()["content-type"], "application/octet-stream");
     let unknown_path = format!("/api/bans/{}/proof", "ff".repeat(32));
     assert_eq!(server.get_path(&unknown_path).status(), 404);
@@ -208,14 +226,35 @@ fn ban_pages_are_newest_first_and_proofs_download() {
 }
 
 #[test]
+fn damaged_proof_is_not_exported() {
+    let mut server = TestServer::start(None);
+    let mut proof = PROOF.to_vec();
+    proof[300] ^= 1;
+    server
+        .store
+        .insert_bans(&[build_proven_ban(proof)])
+        .unwrap();
+    for path in [
+        &format!("/api/bans/{GUILTY_PEER}/proof"),
+        "/api/accounts/a%2Fb/proof",
+    ] {
+        let response = server.get_path(path);
+        assert_eq!(response.status(), 500);
+        assert!(String::from_utf8_lossy(response.body()).contains("is damaged"));
+    }
+}
+
+#[test]
 fn bans_and_proofs_are_found_by_account_and_by_peer() {
     let mut server = TestServer::start(None);
-    let records = [(20, false), (21, false), (21, true)].map(|(number, is_pardon)| BanRecord {
-        peer_id: [number; 32],
-        account: Some(proofcast_proto::AccountId::from_name("a/b").0),
-        proof: if is_pardon { Vec::new() } else { vec![number] },
-        banned_at_unix_ms: 0,
+    server
+        .store
+        .insert_bans(&[build_proven_ban(PROOF.to_vec())])
+        .unwrap();
+    let records = [false, true].map(|is_pardon| BanRecord {
+        peer_id: [21; 32],
         is_pardon,
+        ..build_proven_ban(if is_pardon { Vec::new() } else { vec![21] })
     });
     server.store.insert_bans(&records).unwrap();
     let page = server.get_json("/api/bans?account=a%2Fb&limit=2");
@@ -225,13 +264,13 @@ fn bans_and_proofs_are_found_by_account_and_by_peer() {
     );
     assert_eq!(page["bans"][0]["is_pardon"], true);
     let oldest_bans = &server.get_json("/api/bans?account=a%2Fb&before=1")["bans"];
-    let peer_id = "14".repeat(32);
+    let peer_id = GUILTY_PEER;
     assert_eq!(oldest_bans[0]["peer_id"], peer_id);
     assert_eq!(
         &server.get_json(&format!("/api/bans?peer_id={peer_id}"))["bans"],
         oldest_bans
     );
-    assert_eq!(server.get_path("/api/accounts/a%2Fb/proof").body(), &[20]);
+    assert_eq!(server.get_path("/api/accounts/a%2Fb/proof").body(), PROOF);
     assert_eq!(server.get_path("/api/accounts/other/proof").status(), 404);
     assert_eq!(server.get_path("/api/bans?peer_id=xyz").status(), 400);
 }
@@ -291,9 +330,13 @@ fn non_loopback_address_requires_a_valid_token() {
 
 #[test]
 fn token_protects_every_path_except_health() {
-    let server = TestServer::start(Some(TOKEN));
+    let mut server = TestServer::start(Some(TOKEN));
+    server
+        .store
+        .insert_bans(&[build_proven_ban(PROOF.to_vec())])
+        .unwrap();
     let basic_credentials = data_encoding::BASE64.encode(format!("operator:{TOKEN}").as_bytes());
-    let proof_path = format!("/api/bans/{}/proof", "01".repeat(32));
+    let proof_path = format!("/api/bans/{GUILTY_PEER}/proof");
     for (method, path) in [
         ("GET", "/"),
         ("GET", "/metrics"),
