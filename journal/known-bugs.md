@@ -157,14 +157,14 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | LOSS-10 | Reports lose figures | **Fixed** for a store outage and a restore. **Open** for the last second before a crash, which would need a write before each acknowledgement and datagram. No attempt. | `figures_outlast_a_stop_in_a_store_outage_and_a_restore`, XF: `figures_since_the_last_sample_outlast_a_crash` | [report-figures](report-figures.md) |
 | LOSS-11 | A takeover lost packets after a loss on each feed | **Fixed** | `takeover_keeps_every_packet_that_the_active_splitter_held_back` | [held-packets-at-takeover](held-packets-at-takeover.md) |
 | LOSS-12 | Feed losses pass although a standby has the bytes | **Open**. No attempt. A loss on both feeds in one run of filler has no expected failure. | XF: `single_loss_is_repaired_from_a_standby_that_lags_by_three_seconds`, XF: `first_loss_without_a_sign_is_repaired_or_marked` | [feed-losses-that-pass](feed-losses-that-pass.md) |
-| LOSS-13 | A cut at a loop's first seam | **Open**: it now stalls for 5 s and loses nothing. No attempt. | XF: `cut_at_the_first_seam_of_a_loop_causes_no_long_stall` | [feed-losses-that-pass](feed-losses-that-pass.md) |
+| LOSS-13 | A cut at a loop's first seam | **Open**: viewers skip to the next iteration. They used to stall for a whole one. | XF: `cut_at_the_first_seam_of_a_loop_loses_nothing` | [feed-losses-that-pass](feed-losses-that-pass.md) |
 | LOSS-14 | A group restart clears ban debts | **Open**. No attempt. | XF: `blocked_address_stays_blocked_after_a_restart_of_the_whole_group` | [records-after-total-loss](records-after-total-loss.md) |
 | **Wrong answers** | | | | |
 | WRONG-1 | Epochs recur after a total loss | **Open**: two attempts narrowed it to 1 in 2,000,000. A certain fix needs wider numbers. | XF: `new_site_that_is_rebuilt_at_any_later_second_repeats_no_epoch` | [epoch-recurs-after-total-loss](epoch-recurs-after-total-loss.md) |
 | WRONG-2 | Replays after takeovers between lossy feeds | **Fixed**. The run across machines was not repeated. | `takeover_between_lossy_feeds_never_moves_backward` | [rewinds-on-lagging-feeds](rewinds-on-lagging-feeds.md) |
 | WRONG-3 | A new viewer rewinds | **Fixed** with timestamps. Streams without them remain, below. | `new_viewer_of_a_stream_without_timestamps_skips_what_preceded_its_join`, `output_moves_forward_without_a_freeze_and_counts_every_gap` | [rewinds-on-lagging-feeds](rewinds-on-lagging-feeds.md) |
 | WRONG-4 | A gap is played late | **Fixed** | `output_moves_forward_without_a_freeze_and_counts_every_gap` | [rewinds-on-lagging-feeds](rewinds-on-lagging-feeds.md) |
-| WRONG-5 | Replays under CPU starvation | **Fixed** for one long pause. **Open** under starvation, where it recurred in 1 of 5 runs: the age of an input's backlog is then unknown. | XF: `successor_whose_feed_lags_by_15_s_repeats_nothing` | [woken-splitter-signs-its-backlog](woken-splitter-signs-its-backlog.md) |
+| WRONG-5 | Replays under CPU starvation | **Fixed** | `successor_whose_feed_lags_by_15_s_repeats_nothing`, `move_to_a_feed_that_lags_by_minutes_repeats_nothing_across_the_wraparound` | [forward-only-output](forward-only-output.md) |
 | WRONG-6 | A loss of only padding and PCR packets is not counted | **Open**. No attempt. | XF: `first_loss_without_a_sign_is_repaired_or_marked` | [feed-losses-that-pass](feed-losses-that-pass.md) |
 | WRONG-7 | A damaged last packet is signed | **Fixed** at the end of a read. **Impossible to fix** before a pause: a packet has no checksum. | `damaged_packet_at_the_end_of_a_read_or_datagram_is_dropped`, XF: `damaged_packet_before_a_pause_is_dropped` | [damaged-last-packet](damaged-last-packet.md) |
 | WRONG-8 | Output starts in mid-GOP | **Fixed** with a startup header, or a loss that a continuity counter shows. **Open** without both: the input equals a stream without tables. | `viewer_without_a_startup_header_awaits_a_keyframe_while_losses_hide_the_tables`, XF: `viewer_without_a_startup_header_awaits_a_keyframe_when_every_pat_is_lost` | [start-without-evidence](start-without-evidence.md) |
@@ -381,7 +381,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | Bans | An old or missing seal bans the wrong account, or none | **Impossible to fix** without a new proof format. No expected failure. | None | [second-ticket-diverts-ban](second-ticket-diverts-ban.md) |
 | Bans | A restored backup in which a host had stopped hides its later bans | **Impossible to fix**: the inputs are those of a start after a clean stop. | XF: `host_that_ran_after_a_restored_backup_is_awaited` | [ban-lapses-after-reboot](ban-lapses-after-reboot.md) |
 | Rewinds | A move repeats media in a short loop, or without timestamps | **Narrowed** without timestamps: seeds 228, 265 and 297 of 300 still rewind, and have no expected failure. **Open** for short loops: no attempt. | `takeover_right_after_a_gap_repeats_nothing`, XF: `move_to_a_feed_that_lags_by_most_of_a_short_loop_repeats_nothing` | [rewinds-on-lagging-feeds](rewinds-on-lagging-feeds.md) |
-| Cache | A new cache viewer waits up to 10 s for another encoder | **Open**. No attempt. | XF: `new_viewer_without_a_history_does_not_wait_for_a_separate_encoder` | [separate-encoder-freezes-new-viewer](separate-encoder-freezes-new-viewer.md) |
+| Cache | A new cache viewer waits up to 10 s for another encoder | **Fixed** | `new_viewer_plays_a_separate_encoder_within_half_a_second` | [forward-only-output](forward-only-output.md) |
 | Cache | A ticketed tab cannot follow a takeover without a gateway | **Open**: only a splitter has the next epoch's block keys. Argued, not attempted. | XF: `ticketed_tab_misses_takeover_without_gateways` | [ticketed-tab-without-gateways](ticketed-tab-without-gateways.md) |
 | Clocks | After a suspension, a cache viewer or a standby's feed report keeps a wrong offset | **Fixed** for the viewer. **Open** and unconfirmed for the feed report: no attempt, no expected failure. | `cache_viewer_plays_again_after_the_clock_of_the_splitter_has_stood_still` | [suspended-splitter-clock](suspended-splitter-clock.md) |
 | MTU | One member with a smaller MTU loses its turns and repairs | **Open**. No attempt. | XF: `only_member_whose_mtu_has_fallen_keeps_its_turns` | [smaller-mtu-stops-video](smaller-mtu-stops-video.md) |

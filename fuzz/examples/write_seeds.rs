@@ -89,6 +89,7 @@ fn write_cache_seeds(certificate: &EpochCertificate, manifest: &[u8]) -> io::Res
     let key = SecretKey::from_bytes(&[0xab; 32]);
     let block = SealedBlock::seal(LINK.stream, &key, header, CLIP_PREFIX.into(), 0);
     let document = LiveDocument {
+        history: Default::default(),
         is_evacuating: false,
         match_times: Default::default(),
         certificate: certificate.clone(),
@@ -144,6 +145,10 @@ fn write_media_seeds() -> io::Result<()> {
         .map(|(sequence, packet)| {
             [&[0x80, 33, 0, sequence, 0, 0, 0, 0, 0, 0, 0, 1], packet].concat()
         });
+    let mut history = proofcast_proto::SourceHistory::default();
+    split_packets(CLIP_PREFIX)
+        .for_each(|packet| history.record_packet(history.end_index(), packet));
+    write_seeds("source_history", [encode_message(&history).to_vec()])?;
     write_seeds("rtp", [Vec::from_iter(datagrams).join(RECORD_SEPARATOR)])?;
     let records = split_packets(CLIP_PREFIX).map(|packet| {
         let bytes = packet.as_bytes();

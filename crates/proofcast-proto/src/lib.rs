@@ -25,6 +25,7 @@ mod manifest;
 mod proof;
 pub mod rate_limit;
 mod revocation;
+mod source_history;
 mod stream_id;
 mod stream_link;
 mod time;
@@ -53,6 +54,7 @@ pub use manifest::{
 pub use proof::{Accusation, Evidence, Proof, ProofError, RelayStatement, Verdict};
 pub use proofcast_media::PACKET_SIZE;
 pub use revocation::{Revocation, RevocationList};
+pub use source_history::{MAX_UNPROVEN_LAG, SourceHistory, SourceOrder};
 pub use stream_id::{InvalidStreamName, StreamId, StreamName};
 pub use stream_link::{StreamLink, StreamLinkError};
 pub use time::{Time, millis};

@@ -24,6 +24,8 @@ pub enum FeedEvent<'a> {
         packets: Bytes,
         is_start_point: bool,
     },
+    /// The media that follows is a file that this process plays from its start, and so no lagging copy.
+    FileOpened,
     /// The tables and parameter sets that each joining viewer is sent.
     StartupHeader(&'a StartupHeader),
     /// The splitter shuts down once viewers have had the time to play the last media.

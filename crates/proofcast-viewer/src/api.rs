@@ -181,6 +181,9 @@ pub enum ViewerEvent {
         number: ChunkNumber,
         /// MPEG-TS packets of 188 bytes each.
         bytes: Bytes,
+        /// Whether media is missing, or the source changes, before these packets. A gap in the feed
+        /// is reported at the start of the block that contains it.
+        follows_gap: bool,
     },
     /// The tables and parameter sets that preceded the packets still to be played.
     StartupHeader(Box<StartupHeader>),

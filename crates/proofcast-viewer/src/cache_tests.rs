@@ -34,6 +34,7 @@ fn encode_block(sequence: u32) -> Bytes {
 fn encode_live_document(time_ms: u64) -> Bytes {
     let next_sequence = (time_ms / BLOCK_INTERVAL_MS) as u32 + 1;
     let document = LiveDocument {
+        history: Default::default(),
         is_evacuating: false,
         match_times: Default::default(),
         certificate: create_epoch_start(1).certificate,
@@ -88,7 +89,7 @@ fn run_script(
         }
         viewer.handle_timeout(get_time(time_ms));
         while let Some(event) = viewer.poll_event() {
-            if let ViewerEvent::Play { number, bytes } = event {
+            if let ViewerEvent::Play { number, bytes, .. } = event {
                 let sequence = number.block().sequence();
                 assert_eq!(
                     bytes,

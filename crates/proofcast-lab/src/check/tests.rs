@@ -57,7 +57,14 @@ fn promise_1_fails_on_altered_repeated_or_reordered_output() {
         let mut recorder = ViewerRecorder::new(&RUN.plan, &RUN.source, VIEWER_INDEX);
         for (number, chunk) in (0..).map(ChunkNumber).zip(chunks) {
             let bytes = chunk.clone().into();
-            recorder.handle_event(Time::ZERO, &ViewerEvent::Play { number, bytes });
+            recorder.handle_event(
+                Time::ZERO,
+                &ViewerEvent::Play {
+                    number,
+                    bytes,
+                    follows_gap: false,
+                },
+            );
         }
         [RUN.records.clone(), recorder.take_records(Time::ZERO)].concat()
     };

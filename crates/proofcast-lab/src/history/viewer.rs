@@ -59,7 +59,9 @@ impl<'a> ViewerRecorder<'a> {
     pub fn handle_event(&mut self, now: Time, event: &ViewerEvent) {
         let event = match *event {
             ViewerEvent::ChunkVerified { number } => return self.handle_verification(now, number),
-            ViewerEvent::Play { number, ref bytes } => return self.handle_play(now, number, bytes),
+            ViewerEvent::Play {
+                number, ref bytes, ..
+            } => return self.handle_play(now, number, bytes),
             ViewerEvent::ForgeryRejected { peer_id, .. }
                 if self.rejected_forgers.insert(peer_id) =>
             {

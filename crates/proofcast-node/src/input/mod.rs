@@ -44,6 +44,7 @@ pub struct Input {
     receiver: mpsc::Receiver<Result<Bytes, InputError>>,
     segmenter: Segmenter,
     logged_fault: Option<FeedFault>,
+    is_file: bool,
     /// The thread of a source that owns a port. It is joined on drop, so the port is then free.
     socket_thread: Option<JoinHandle<()>>,
 }
@@ -110,6 +111,7 @@ pub fn open_input(url: &InputUrl) -> Result<Input, InputError> {
         receiver,
         segmenter: Segmenter::default(),
         logged_fault: None,
+        is_file: matches!(url.kind(), InputKind::File { path, .. } if path.is_file()),
         socket_thread: owns_port.then_some(thread),
     })
 }
@@ -144,6 +146,11 @@ impl Input {
     /// Returns the feed's current tables and parameter sets, once after each start point.
     pub fn poll_startup_header(&mut self) -> Option<StartupHeader> {
         self.segmenter.poll_startup_header()
+    }
+
+    /// Returns whether the input is a regular file, which cannot be a copy of a live feed.
+    pub fn is_file(&self) -> bool {
+        self.is_file
     }
 
     fn log_fault(&mut self) {

@@ -120,6 +120,11 @@ pub trait MediaSource {
     fn poll_startup_header(&mut self) -> Option<StartupHeader> {
         None
     }
+
+    /// Returns whether the feed is a file that this process plays from its start.
+    fn is_file(&self) -> bool {
+        false
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -327,6 +332,9 @@ impl SplitterDriver {
         let mut input_result = None;
         let mut is_shutdown_requested = false;
         let mut received = None;
+        if source.is_file() {
+            (self.coordinator).handle_feed(self.clock.now(), FeedEvent::FileOpened);
+        }
         loop {
             // Under load an iteration takes milliseconds, so one item each would fall ever further behind.
             let media_deadline = self.clock.now() + MEDIA_BUDGET;
@@ -602,6 +610,10 @@ impl MediaSource for Input {
 
     fn poll_startup_header(&mut self) -> Option<StartupHeader> {
         Input::poll_startup_header(self)
+    }
+
+    fn is_file(&self) -> bool {
+        Input::is_file(self)
     }
 }
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::BodyError;
 use crate::keys::Domain;
-use crate::wire::{Malformed, MatchTimes, Reader, decode_message, encode_message};
+use crate::wire::{Malformed, MatchTimes, Reader, StreamHistory, decode_message, encode_message};
 use crate::{
     BlockId, DeliveryParameters, EpochCertificate, MatchNumber, RevocationList, SecretKey,
     Signature, StreamId, Time, VerifiedEpoch,
@@ -32,6 +32,7 @@ pub struct LiveDocument {
     pub start_block_sealed_at: Time,
     /// What a player needs from before `start_block`.
     pub startup_header: StartupHeader,
+    pub history: StreamHistory,
     pub next_block: BlockId,
     /// Set once the match has ended: it stops before this position.
     pub end_position: Option<u64>,
@@ -69,7 +70,10 @@ impl LiveDocument {
         let blocks = [self.first_block, self.start_block, self.next_block];
         let is_in_epoch =
             |block: &BlockId| *block == BlockId::new(self.certificate.epoch, block.sequence());
-        blocks.is_sorted() && blocks.iter().all(is_in_epoch) && self.delivery.validate().is_ok()
+        blocks.is_sorted()
+            && blocks.iter().all(is_in_epoch)
+            && self.delivery.validate().is_ok()
+            && self.history.is_well_formed()
     }
 }
 

@@ -50,6 +50,7 @@ fn derive_key(epoch_key_seed: u8, sequence: u32) -> BlockKey {
 
 fn sign_document(epoch: &VerifiedEpoch) -> Bytes {
     let document = LiveDocument {
+        history: Default::default(),
         is_evacuating: false,
         match_times: Default::default(),
         certificate: epoch.certificate().clone(),

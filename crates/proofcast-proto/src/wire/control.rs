@@ -108,6 +108,8 @@ pub enum Notice {
     Revocation(Revocation),
     /// On a ticketed stream, for a member whose pings ask for them.
     BlockKeys(BlockKeyPair),
+    /// The source has changed since shortly before the sender became active.
+    StreamHistory(super::SignedStreamHistory),
     /// What the neighbor in this slot sent as [`MemberMessage::Signalling`].
     Signalling(Slot, Bytes),
 }

@@ -39,7 +39,7 @@ pub use signal::{
     BlockSignal, DeliveryMode, Hello, MIN_PING_INTERVAL, MeshRole, NatBehavior, PathReport, Ping,
     Pong, RECEIPT_INTERVAL, Receipt, ReportHalf, Signal,
 };
-pub use stream_history::{SignedStreamHistory, StreamHistory, TimestampSample};
+pub use stream_history::{SignedStreamHistory, StreamHistory};
 
 pub use waiting_pass::WaitingPass;
 pub use welcome_signature::{JoinDigest, JoinNonce, WelcomeError, WelcomeSignature};

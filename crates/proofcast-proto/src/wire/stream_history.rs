@@ -1,30 +1,19 @@
-//! What a stream's encoder wrote in the seconds before a join. Without it, a new viewer could not tell
-//! a lagging copy of its stream from another encoder, or from later media.
+//! What the sealer knows of its stream's source. It is the evidence by which a viewer tells a lagging
+//! copy from a change of source, also for media from before its join.
 
 use bytes::Bytes;
-use proofcast_media::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::{Landmark, decode_message, encode_message};
+use super::{decode_message, encode_message};
 use crate::keys::Domain;
-use crate::{Fingerprint, SecretKey, Signature, StreamId, VerifiedEpoch};
+use crate::{SecretKey, Signature, SourceHistory, StreamId, Time, VerifiedEpoch};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StreamHistory {
-    pub samples: Vec<TimestampSample>,
-    /// The encoder's first timestamp on each clock, if its start is recent.
-    pub first_timestamps: Vec<Timestamp>,
-    /// For a stream without timestamps, one unique packet per [`super::LANDMARK_INTERVAL`].
-    pub landmarks: Vec<Landmark>,
-}
-
-/// The encoder's only packet from `timestamp` until before `end` on that clock.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct TimestampSample {
-    pub fingerprint: Fingerprint,
-    pub timestamp: Timestamp,
-    /// The clock's next timestamp. It equals `timestamp` if packets may be missing before that.
-    pub end: Timestamp,
+    /// It covers only the current feed, so each restart in it is one that this feed has shown.
+    pub source: SourceHistory,
+    /// If the sealer plays the source from a file, when it began to, on the clock of the seal times.
+    pub file_opened_at: Option<Time>,
 }
 
 /// A [`StreamHistory`] under the epoch key, because a false one could make a viewer repeat media.
@@ -43,13 +32,9 @@ impl StreamHistory {
             signature: epoch_key.sign(&statement),
         }
     }
-}
 
-impl TimestampSample {
-    pub fn covers_timestamp(&self, timestamp: Timestamp) -> bool {
-        let offset = timestamp.duration_since(self.timestamp);
-        timestamp.has_same_clock(self.timestamp)
-            && (offset.is_zero() || offset < self.end.duration_since(self.timestamp))
+    pub fn is_well_formed(&self) -> bool {
+        self.source.is_well_formed()
     }
 }
 
@@ -58,6 +43,6 @@ impl SignedStreamHistory {
     pub fn verify(&self, epoch: &VerifiedEpoch) -> Option<StreamHistory> {
         let statement = Domain::StreamHistory.encode_statement(epoch.stream(), &[&self.history]);
         (epoch.certificate().key.verify(&statement, &self.signature)).ok()?;
-        decode_message(&self.history).ok()
+        (decode_message(&self.history).ok()).filter(StreamHistory::is_well_formed)
     }
 }

@@ -4,14 +4,16 @@ use proofcast_media::StartupHeader;
 use proofcast_proto::wire::{SignedStreamHistory, StreamHistory};
 use proofcast_proto::{BlockId, SealedBlock, StreamId, Time};
 
+use super::history_recorder::HistoryRecorder;
 use crate::cluster::{ActiveEpoch, ServerTable, Standby};
-use crate::ingest::{Ingest, PacketBatch, sample_history};
+use crate::ingest::{Ingest, PacketBatch};
 use crate::outbox::Outbox;
 use crate::rate_meter::RateMeter;
 use crate::server_message::{MediaMessage, ServerMessage};
 
 pub struct MediaSource {
     ingest: Ingest,
+    history: HistoryRecorder,
     own_header: StartupHeader,
     /// From the other processes, which may have seen what an encoder sends only once.
     shared_header: StartupHeader,
@@ -26,6 +28,7 @@ impl MediaSource {
     pub fn new() -> Self {
         Self {
             ingest: Ingest::new(),
+            history: HistoryRecorder::default(),
             own_header: StartupHeader::default(),
             shared_header: StartupHeader::default(),
             feed_meter: RateMeter::default(),
@@ -59,25 +62,38 @@ impl MediaSource {
         header
     }
 
+    pub fn create_history(&self) -> StreamHistory {
+        self.history.create_history(&self.ingest)
+    }
+
+    /// Returns the history if every member must be sent it before the next block.
+    pub fn poll_history(&mut self, active: &ActiveEpoch) -> Option<SignedStreamHistory> {
+        self.history.record_timeline(&self.ingest);
+        (self.history)
+            .poll_announcement(active.epoch().number(), active.started_at())
+            .then(|| self.sign_history(active))?
+    }
+
     /// Returns the timeline's history for a new viewer, unless it is empty.
     pub fn sign_history(&mut self, active: &ActiveEpoch) -> Option<SignedStreamHistory> {
         (self.cached_history).take_if(|(block, _)| *block != active.next_block());
         let (_, history) = self.cached_history.get_or_insert_with(|| {
-            let history = sample_history(self.ingest.timeline().packets());
-            let signed = (history != StreamHistory::default())
+            let history = self.history.create_history(&self.ingest);
+            let signed = (!history.source.is_empty())
                 .then(|| history.sign(active.epoch().stream(), active.key()));
             (active.next_block(), signed)
         });
         history.clone()
     }
 
-    pub fn handle_pause(&mut self, now: Time, duration: std::time::Duration) {
-        self.ingest.handle_pause(now, duration);
+    pub fn handle_file_opened(&mut self, now: Time) {
+        self.history.record_file_opened(now);
     }
 
     pub fn handle_media(&mut self, now: Time, packets: &bytes::Bytes, is_start_point: bool) {
         self.ingested_byte_count += packets.len() as u64;
         self.feed_meter.record_bytes(now, packets.len());
+        self.history.record_own_packets(packets);
         self.ingest.handle_media(now, packets, is_start_point);
     }
 
@@ -127,6 +143,7 @@ impl MediaSource {
             let message = MediaMessage::PayloadRequest(request.fingerprints);
             outbox.send_to_servers(recipients, &ServerMessage::Media(message));
         }
+        self.history.record_timeline(&self.ingest);
     }
 
     /// Reports the packets that the active splitter holds back to its standbys.
@@ -146,6 +163,9 @@ impl MediaSource {
 
     pub fn become_replica(&mut self, is_new_lineage: bool) {
         self.ingest.become_replica(is_new_lineage);
+        if is_new_lineage {
+            self.history.restart_history(0);
+        }
     }
 
     /// Notes at a takeover which processes are about to report copies of the stream, and that the

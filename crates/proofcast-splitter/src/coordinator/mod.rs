@@ -1,5 +1,6 @@
 //! The control plane of a splitter: connects ingest, the cluster and admission, and seals each block once.
 
+mod history_recorder;
 mod media_source;
 mod publisher;
 
@@ -17,7 +18,7 @@ use rand::rngs::StdRng;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofcast_proto::wire::{SplitterMessage, decode_message};
+use proofcast_proto::wire::{Notice, SplitterMessage, decode_message};
 use proofcast_proto::{ConnectionId, Epoch, PublicKey, Time, TimerTable, VerifiedEpoch, millis};
 use rand::Rng;
 
@@ -139,10 +140,6 @@ impl Coordinator {
     fn detect_pause(&mut self, now: Time) {
         let tick_deadline = self.timers.get_deadline(Timer::Tick);
         if was_paused(now, tick_deadline) {
-            // Without another process, viewers have not played the input's backlog.
-            if self.config.servers.len() > 1 {
-                (self.source).handle_pause(now, now - tick_deadline.unwrap_or(now));
-            }
             self.cluster.handle_interruption(now);
             self.update_records(now, RecordInput::Paused);
         }
@@ -180,6 +177,7 @@ impl Coordinator {
                 );
                 self.source.handle_media(now, &packets, is_start_point)
             }
+            FeedEvent::FileOpened => self.source.handle_file_opened(now),
             FeedEvent::StartupHeader(header) => self.source.handle_startup_header(header),
             FeedEvent::Ended => {
                 let delay = self.config.delivery.parameters().play_deadline() + FEED_END_MARGIN;
@@ -547,6 +545,7 @@ impl Coordinator {
         });
         let block = Arc::new(block);
         self.blocks.insert_block(block.clone(), now);
+        self.announce_history();
         self.advance_publisher(now);
         let publications = (self.publisher).create_publications(self.create_view(now), &block);
         if !matches!(self.publisher, Publisher::Disabled) {
@@ -557,6 +556,15 @@ impl Coordinator {
         self.outbox.send_to_shard(ShardInput::DispatchBlock(block));
         self.cluster
             .send_updates(self.source.ingest().timeline(), &mut self.outbox);
+    }
+
+    fn announce_history(&mut self) {
+        let active = self.cluster.role().as_active();
+        if let Some(history) = active.and_then(|active| self.source.poll_history(active)) {
+            for record in self.admission.members().list_records() {
+                (self.outbox).send_notice(record.session, Notice::StreamHistory(history.clone()));
+            }
+        }
     }
 
     fn advance_publisher(&mut self, now: Time) {

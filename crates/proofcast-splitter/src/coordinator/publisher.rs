@@ -109,6 +109,7 @@ impl Publisher {
             start_block,
             start_block_sealed_at,
             startup_header: view.source.create_startup_header(),
+            history: view.source.create_history(),
             next_block: active.next_block(),
             end_position: is_last.then(|| active.next_position()),
 

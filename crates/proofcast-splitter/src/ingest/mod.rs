@@ -5,14 +5,12 @@
 //! role. Standbys replicate the timeline and lock their own feeds to it, so a successor knows where
 //! to continue before any failure. They also copy the packets that the active splitter holds back.
 
-mod backlog_filter;
 mod block_sealer;
 mod block_search;
 mod feed_buffer;
 mod feed_health;
 #[cfg(test)]
 mod group_tests;
-mod history_sampler;
 mod loss_detector;
 mod packet_log;
 mod payload_fetcher;
@@ -29,13 +27,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use proofcast_media::split_packets;
 
-use self::backlog_filter::BacklogFilter;
 pub use self::block_sealer::BlockSealer;
 pub use self::block_search::KnownBlock;
 use self::block_search::find_block;
 use self::feed_buffer::FeedBuffer;
 pub use self::feed_buffer::FeedReport;
-pub use self::history_sampler::sample_history;
 use self::loss_detector::LossDetector;
 use self::packet_log::{Boundary, LoggedPacket, PacketSummary};
 pub use self::packet_log::{PacketBatch, RETENTION};
@@ -75,7 +71,6 @@ const HELD_REPORT_DURATION: Duration = millis(2_000);
 
 pub struct Ingest {
     feeds: Feeds,
-    backlog_filter: BacklogFilter,
     loss_detector: LossDetector,
     step_clock: StepClock,
     /// When the own feed last began to deliver.
@@ -125,7 +120,6 @@ impl Ingest {
     pub fn new() -> Self {
         Self {
             feeds: Feeds::from([(Source::Own, FeedBuffer::default())]),
-            backlog_filter: BacklogFilter::default(),
             loss_detector: LossDetector::default(),
             step_clock: StepClock::default(),
             feed_started_at: Time::ZERO,
@@ -148,16 +142,7 @@ impl Ingest {
         self.own_feed().lock().skew()
     }
 
-    /// Notes that the process resumes from a pause of `duration`, in which another may have served.
-    pub fn handle_pause(&mut self, now: Time, duration: Duration) {
-        let lag = self.skew().unwrap_or_default().lag();
-        self.backlog_filter.handle_pause(now, duration, lag);
-    }
-
     pub fn handle_media(&mut self, now: Time, packets: &Bytes, mut is_start_point: bool) {
-        if (self.backlog_filter).check_backlog(now, packets.len(), self.timeline.rate_kbps()) {
-            return;
-        }
         let feed = self.feeds.entry(Source::Own).or_default();
         if !feed.is_live_at(now) {
             self.feed_started_at = now;
@@ -516,7 +501,7 @@ impl Ingest {
     }
 
     /// Returns how many packets the own feed has past the timeline's end, if it is locked there.
-    fn count_own_pending(&self) -> Option<u64> {
+    pub fn count_own_pending(&self) -> Option<u64> {
         let feed = self.own_feed();
         feed.lock().get_doubt_at_end(self.timeline.packets())?;
         Some(feed.packets().end_index() - feed.lock().feed_index())

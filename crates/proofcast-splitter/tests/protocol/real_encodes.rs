@@ -137,8 +137,8 @@ fn standby_that_was_cut_off_for_longer_than_its_buffer_continues_exactly() {
 
 /// Known bug (LOSS-13): a loop's first seam coincides with the cut and the outage of the standby's feed.
 #[test]
-#[should_panic(expected = "stall of")]
-fn cut_at_the_first_seam_of_a_loop_causes_no_long_stall() {
+#[should_panic(expected = "the output differs")]
+fn cut_at_the_first_seam_of_a_loop_loses_nothing() {
     let mut broadcast = Broadcast::start([&CLIPS[6].1; 2], [0, 0], 90);
     broadcast.network.drops_server_messages = true;
     for (loss_ratio, duration_ms) in [(1.0, 1_000), (0.0, 14_000)] {
@@ -185,6 +185,35 @@ fn successor_whose_feed_lags_by_15_s_repeats_nothing() {
     broadcast.network.active_index = 1;
     broadcast.run_for(20_000);
     broadcast.assert_forward_output(15_000);
+}
+
+#[test]
+fn new_viewer_does_not_rewind_to_a_successor_that_has_restarted_on_a_lagging_feed() {
+    for lag_ms in [11_000, 25_000] {
+        let mut broadcast = Broadcast::new([&CLIPS[0].1; 2], [0, lag_ms], 0);
+        broadcast.network.drops_server_messages = true;
+        broadcast.run_for(28_000);
+        broadcast.network.restart_viewer(0);
+        broadcast.output.clear();
+        broadcast.run_for(1_000);
+        let played_size = broadcast.output.len();
+        broadcast.network.active_index = 1;
+        broadcast.run_for(lag_ms + 4_000);
+        assert!(played_size > 0 && broadcast.output.len() > played_size);
+        broadcast.assert_ordered_output(lag_ms);
+    }
+}
+
+#[test]
+fn successor_with_a_separate_encoder_far_behind_resumes_at_once() {
+    let other_clip = encode_clip(MOTION, "-crf 30", CLIP_DURATION_S);
+    let mut broadcast = Broadcast::start([&CLIPS[0].1, &other_clip], [0, 25_000], 0);
+    broadcast.run_for(15_000);
+    broadcast.network.restart_viewer(0);
+    broadcast.run_for(600);
+    broadcast.network.active_index = 1;
+    broadcast.run_for(4_000);
+    broadcast.assert_one_discontinuity(500 + MAX_TAKEOVER_STALL_MS);
 }
 
 /// TEST-12: viewers get no time to catch up.
@@ -393,9 +422,9 @@ impl Broadcast {
         feed.sent_size = due_size;
     }
 
-    /// Asserts that the output keeps the clip's order, has no uncounted gap, and is at most 2 s behind
-    /// a feed with `lag_ms`.
-    fn assert_forward_output(&self, lag_ms: u64) {
+    /// Asserts that the output keeps the clip's order, and is at most 2 s behind a feed with `lag_ms`.
+    /// Returns the size of the clip up to the output's end.
+    fn assert_ordered_output(&self, lag_ms: u64) -> usize {
         let feed = &self.feeds[0];
         let mut sent_packets = feed.clip.chunks(PACKET_SIZE).zip(1..);
         let mut end_index = 0;
@@ -405,6 +434,12 @@ impl Broadcast {
         }
         let end_size = end_index * PACKET_SIZE;
         assert!(end_size > feed.compute_size(self.elapsed_ms - lag_ms - 2_000));
+        end_size
+    }
+
+    /// Also asserts that the output has no uncounted gap.
+    fn assert_forward_output(&self, lag_ms: u64) {
+        let end_size = self.assert_ordered_output(lag_ms);
         let counters = self.network.viewers[0].viewer.get_status().counters;
         let is_counted = counters.discontinuity_count + counters.skipped_chunk_count > 0;
         assert!(
@@ -460,7 +495,12 @@ impl Broadcast {
     fn assert_intact_output(&self, max_stall_ms: u64, expected_takeover_count: u64) {
         let packets = || split_packets(&self.output).zip(split_packets(&self.feeds[0].clip));
         let difference = packets().position(|(played, sent)| played.as_bytes() != sent.as_bytes());
-        assert_eq!(difference, None, "of {} packets", packets().count());
+        assert_eq!(
+            difference,
+            None,
+            "the output differs, of {} packets",
+            packets().count()
+        );
         assert!(!self.output.is_empty());
         assert!(
             self.max_stall_ms <= max_stall_ms

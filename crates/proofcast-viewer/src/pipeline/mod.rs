@@ -226,7 +226,9 @@ impl MediaPipeline {
                 self.playout.start_at(now, start_block, None)
             }
             StreamUpdate::StreamHistory { epoch, history } => {
-                self.playout.set_history(epoch, *history)
+                let file_opened_at =
+                    (history.file_opened_at).and_then(|time| view.epochs.convert_time(epoch, time));
+                (self.playout).set_history(epoch, history.source, file_opened_at)
             }
             StreamUpdate::BlockExpected { block, sealed_at } => {
                 self.expect_block(view, block, sealed_at)
@@ -602,8 +604,11 @@ impl MediaPipeline {
         (self.meter).record_gaps(output.skipped_chunk_count + output.discontinuity_count);
         for chunk in output.chunks {
             self.meter.record_media(now, chunk.media_times);
-            let (number, bytes) = (chunk.number, chunk.bytes);
-            self.notify_driver(ViewerEvent::Play { number, bytes });
+            self.notify_driver(ViewerEvent::Play {
+                number: chunk.number,
+                bytes: chunk.bytes,
+                follows_gap: chunk.follows_gap,
+            });
         }
     }
 

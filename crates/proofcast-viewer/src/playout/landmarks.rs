@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use proofcast_media::{Packet, Timestamp, split_packets};
 
-use proofcast_proto::wire::{LANDMARK_INTERVAL, Landmark, MAX_LANDMARK_COUNT, StreamHistory};
+use proofcast_proto::wire::{LANDMARK_INTERVAL, Landmark, MAX_LANDMARK_COUNT};
 use proofcast_proto::{Epoch, Fingerprint, PACKET_SIZE, Time, millis};
 
 use crate::block_buffer::Block;
@@ -15,7 +15,8 @@ use crate::block_buffer::Block;
 /// After this long without a timestamp, a packet with only a payload serves as a landmark.
 pub(super) const TIMESTAMP_TIMEOUT: Duration = millis(1_000);
 
-/// A successor repeats at most the largest skew between two feeds, 8 s, and what it sends again.
+/// A successor that is locked to the timeline repeats at most the largest skew between two feeds, 8 s,
+/// and what it sends again. [`super::source_tracker`] orders whatever lags by more.
 const MAX_REPEAT_DURATION: Duration = millis(9_000);
 
 /// Exceeds [`MAX_REPEAT_DURATION`], so that a loop that could be mistaken for a repeat shows twice.
@@ -40,17 +41,13 @@ pub(super) struct Landmarks {
     last_packet: Option<[u8; PACKET_SIZE]>,
     /// The time of playback so far, without the waits between epochs, in which the stream did not advance.
     played_duration: Duration,
-    /// What preceded the played packets, and the `played_duration` at which it expires.
-    join_history: Option<(StreamHistory, Duration)>,
-    /// Replaces `join_history` once a packet of its epoch has been played.
-    next_join_history: Option<(Epoch, StreamHistory)>,
 }
 
 pub(super) struct PlayedPacket {
     pub position: u64,
     pub fingerprint: Fingerprint,
     pub timestamp: Option<Timestamp>,
-    pub sealed_at: Time,
+    sealed_at: Time,
     played_duration: Duration,
     /// Whether the source may lack packets between this landmark and the next.
     pub precedes_gap: bool,
@@ -72,32 +69,9 @@ impl Landmarks {
         self.end_position
     }
 
-    pub fn get_join_history(&self) -> Option<&StreamHistory> {
-        let (history, expiry) = self.join_history.as_ref()?;
-        (self.played_duration < *expiry).then_some(history)
-    }
-
-    /// Returns whether `chunks` have a packet from before the join, or `None` if none is known.
-    pub fn compare_join_landmarks<'a>(
-        &self,
-        chunks: impl Iterator<Item = (u64, &'a [u8])>,
-    ) -> Option<bool> {
-        let landmarks = &self.get_join_history()?.landmarks;
-        let mut fingerprints = chunks
-            .flat_map(|(_, bytes)| split_packets(bytes))
-            .map(Fingerprint::new);
-        (!landmarks.is_empty()).then(|| {
-            fingerprints.any(|fingerprint| {
-                landmarks
-                    .iter()
-                    .any(|known| known.fingerprint == fingerprint)
-            })
-        })
-    }
-
-    pub fn set_join_history(&mut self, epoch: Epoch, history: StreamHistory) {
-        self.next_join_history = Some((epoch, history));
-        self.update_join_history();
+    /// Returns whether a successor may repeat packets from before the first played one.
+    pub fn is_incomplete(&self) -> bool {
+        self.played_duration < RETENTION
     }
 
     /// Yields the landmarks, newest first.
@@ -111,7 +85,7 @@ impl Landmarks {
     }
 
     /// Returns whether a gap may follow a landmark at one of `positions`.
-    pub fn has_gap_in(&self, positions: Range<u64>) -> bool {
+    fn has_gap_in(&self, positions: Range<u64>) -> bool {
         (self.history.iter())
             .any(|packet| packet.precedes_gap && positions.contains(&packet.position))
     }
@@ -120,14 +94,6 @@ impl Landmarks {
     pub fn find_lossy_duration_since(&self, packet: &PlayedPacket) -> Option<Duration> {
         self.has_gap_in(packet.position..self.end_position)
             .then(|| self.played_duration - packet.played_duration)
-    }
-
-    /// Returns the time after which the newest landmark recurred, as it does in a byte-exact loop.
-    pub fn find_loop_period(&self) -> Option<Duration> {
-        let newest = self.history.front()?;
-        let previous = (self.history.iter().skip(1))
-            .find(|packet| packet.fingerprint == newest.fingerprint)?;
-        Some(newest.played_duration - previous.played_duration)
     }
 
     /// Returns whether `chunks` cannot be a repeat of what was played at their positions: they differ
@@ -242,7 +208,6 @@ impl Landmarks {
         self.end_position = position + packets.len() as u64;
         self.end_sealed_at = sealed_at;
         self.last_packet = packets.last_chunk().copied();
-        self.update_join_history();
     }
 
     /// Returns one landmark per [`LANDMARK_INTERVAL`], newest first.
@@ -295,15 +260,6 @@ impl Landmarks {
             end_position: self.end_position,
             landmark_before_gap: has_gap.then_some(self.history[index].fingerprint),
         })
-    }
-
-    fn update_join_history(&mut self) {
-        if let Some((_, mut history)) =
-            (self.next_join_history).take_if(|(epoch, _)| *epoch == self.end_epoch)
-        {
-            (history.landmarks).retain(|landmark| landmark.position < self.end_position);
-            self.join_history = Some((history, self.played_duration + RETENTION));
-        }
     }
 
     fn needs_payload_landmark(&self, sealed_at: Time, position: u64) -> bool {

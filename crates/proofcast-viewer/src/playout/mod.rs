@@ -2,24 +2,26 @@
 
 mod landmarks;
 mod media_order;
+mod source_tracker;
 
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 
-use proofcast_proto::wire::{LANDMARK_INTERVAL, PlayedPosition, StreamHistory};
+use proofcast_proto::wire::{LANDMARK_INTERVAL, PlayedPosition};
 use proofcast_proto::{
-    BlockHeader, BlockId, CHUNK_SIZE, ChunkNumber, Epoch, Fingerprint, Time, VerifiedChunk, millis,
+    BlockHeader, BlockId, CHUNK_SIZE, ChunkNumber, Epoch, Fingerprint, SourceHistory, SourceOrder,
+    Time, VerifiedChunk, millis,
 };
 
 use crate::block_buffer::{Block, BlockBuffer};
 use crate::epoch_table::EpochTable;
-use landmarks::{Landmarks, MIN_LANDMARK_DISTANCE, TIMESTAMP_TIMEOUT};
+use landmarks::{Landmarks, MIN_LANDMARK_DISTANCE, TIMESTAMP_TIMEOUT, list_positioned_packets};
 use media_order::{
-    MAX_BLOCK_SPAN, Order, TimedPacket, contradicts_history, find_order, is_other_encoder,
-    list_timed_packets,
+    MAX_BLOCK_SPAN, Order, TimedPacket, find_order, list_timed_packets, measure_lag,
 };
+use source_tracker::SourceTracker;
 
 /// No block is skipped within this time of a join, although its own deadline may have passed.
 const STARTUP_GRACE: Duration = millis(3_000);
@@ -39,6 +41,10 @@ const MIN_GAP_SEARCH: Duration = millis(2_000);
 /// played position are compared with what was played, because their positions may be stale.
 const RESEND_DURATION: Duration = millis(400);
 
+/// A sealer sends its history with the first block of a new source, but on the control stream. A block
+/// that may be such a one waits this long after its seal, which covers one retransmission.
+const HISTORY_TIMEOUT: Duration = millis(400);
+
 /// The media time of a full block at the highest stream rate.
 const MIN_BLOCK_SPAN: Duration = millis(25);
 
@@ -57,6 +63,9 @@ pub(crate) struct Playout {
     discontinuous_block: Option<BlockId>,
     played_epoch: Epoch,
     landmarks: Landmarks,
+    sources: SourceTracker,
+    /// The position after the last played packet, in the epoch that had it.
+    played_end_position: u64,
     gap_search: Option<GapSearch>,
     epoch_entry: EpochEntry,
     /// Whether an unknown amount of media is missing before the next chunk that plays.
@@ -80,8 +89,8 @@ struct EpochEntry {
     /// The bytes of the blocks in which no played packet was found.
     unmatched_size: u64,
     has_discontinuity: bool,
-    /// Whether a block has contradicted what the played stream had before the join.
-    contradicts_history: bool,
+    /// Whether it is proven to have another source than the played packets.
+    has_new_source: bool,
 }
 
 /// The search of a new epoch's blocks for the packets that were played after a gap.
@@ -95,7 +104,8 @@ struct GapSearch {
 /// How a block relates to what has been played.
 enum PositionCheck {
     Playable,
-    NeedsChunks,
+    /// Chunks of the block, or the history of its source, may still arrive.
+    Undecided,
     /// It may precede played packets, so it is skipped.
     InsideGap,
 }
@@ -114,6 +124,8 @@ pub(crate) struct PlayedChunk {
     pub bytes: Bytes,
     /// When the media of the chunk's block reached the splitter.
     pub media_times: Range<Time>,
+    /// Whether media is missing, or the source changes, directly before `bytes`.
+    pub follows_gap: bool,
 }
 
 impl Playout {
@@ -133,9 +145,14 @@ impl Playout {
         self.end_position.get_or_insert(position);
     }
 
-    /// Takes what the stream of `epoch` had before the join.
-    pub fn set_history(&mut self, epoch: Epoch, history: StreamHistory) {
-        self.landmarks.set_join_history(epoch, history);
+    /// Takes the signed history of the source of `epoch`. `file_opened_at` is on the local clock.
+    pub fn set_history(
+        &mut self,
+        epoch: Epoch,
+        history: SourceHistory,
+        file_opened_at: Option<Time>,
+    ) {
+        (self.sources).set_signed_history(epoch, history, file_opened_at);
     }
 
     pub fn has_position(&self) -> bool {
@@ -216,9 +233,9 @@ impl Playout {
             if id != self.block {
                 self.move_to(id);
             }
-            let is_finished = match self.verify_position(blocks, block, is_overdue) {
+            let is_finished = match self.verify_position(now, blocks, block, is_overdue) {
                 PositionCheck::Playable => self.play_block(block, is_overdue, &mut output),
-                PositionCheck::NeedsChunks => false,
+                PositionCheck::Undecided => false,
                 PositionCheck::InsideGap => true,
             };
             if !is_finished {
@@ -245,6 +262,16 @@ impl Playout {
         is_finished
     }
 
+    /// Returns whether `block`, which has `packets`, may begin a new source whose history is on its way.
+    /// If it is a lagging copy instead, that lags by so much that the wait delays nothing.
+    fn awaits_history(&self, now: Time, block: &Block, packets: &[TimedPacket]) -> bool {
+        let lag = (packets.last()).and_then(|packet| measure_lag(&self.landmarks, packet));
+        (block.manifest()).is_some_and(|manifest| manifest.header().has_discontinuity)
+            && !self.sources.is_signed(self.block.epoch())
+            && now < block.sealed_at() + HISTORY_TIMEOUT
+            && lag > Some(HISTORY_TIMEOUT + MAX_BLOCK_SPAN)
+    }
+
     /// Returns whether the played position comes from an earlier epoch than the current block.
     fn is_position_unverified(&self) -> bool {
         !self.landmarks.is_empty() && self.played_epoch != self.block.epoch()
@@ -254,6 +281,7 @@ impl Playout {
     /// before the first chunk of an epoch plays, the played packets are looked up in its blocks.
     fn verify_position(
         &mut self,
+        now: Time,
         blocks: &BlockBuffer,
         block: &Block,
         is_overdue: bool,
@@ -272,6 +300,12 @@ impl Playout {
         }
         let header = manifest.header();
         self.epoch_entry.has_discontinuity |= header.has_discontinuity;
+        if (self.played_sealed_at)
+            .is_some_and(|time| self.sources.is_replayed_file(self.block.epoch(), time))
+        {
+            (self.position, self.epoch_entry.has_new_source) = (None, true);
+            return PositionCheck::Playable;
+        }
         let positions = header.position..header.position + manifest.length() as u64;
         let is_below_position = Some(positions.end) <= self.position;
         if is_below_position
@@ -282,7 +316,8 @@ impl Playout {
         let is_confirmed = self
             .landmarks
             .compare_newest(list_chunks(blocks, self.block));
-        let has_timestamps = self.landmarks.find_newest_timed().is_some();
+        let has_timestamps =
+            self.landmarks.find_newest_timed().is_some() && self.sources.has_timestamps();
         let is_end_contradicted = (self.landmarks).is_end_contradicted_by(list_block_chunks(block));
         let is_contradicted =
             is_confirmed == Some(false) || (has_timestamps && is_end_contradicted);
@@ -291,7 +326,7 @@ impl Playout {
         }
         // A complete block may still await its decoding, and lack the chunk with the landmark.
         if list_block_chunks(block).count() < manifest.data_count() && !is_overdue {
-            return PositionCheck::NeedsChunks;
+            return PositionCheck::Undecided;
         }
         // A keyframe can exceed a block, so the newest landmark may be in a block that was not awaited.
         if self.position == Some(self.landmarks.end_position())
@@ -300,8 +335,13 @@ impl Playout {
         {
             return PositionCheck::Playable;
         }
+        for (position, packet) in list_block_chunks(block)
+            .flat_map(|(position, bytes)| list_positioned_packets(position, bytes))
+        {
+            (self.sources).record_offered_packet(self.block.epoch(), position, packet);
+        }
         if has_timestamps {
-            return self.locate_by_timestamps(blocks, block, positions, is_contradicted);
+            return self.locate_by_timestamps(now, blocks, block, positions, is_contradicted);
         }
         if is_below_position {
             if !self.landmarks.is_contradicted_by(list_block_chunks(block)) {
@@ -312,6 +352,9 @@ impl Playout {
         let alignment = self.landmarks.align_with(list_chunks(blocks, self.block));
         self.position =
             (alignment.as_ref().map(|alignment| alignment.end_position)).or(self.position);
+        if alignment.is_none() && self.sources.has_timestamps() {
+            return self.locate_by_timestamps(now, blocks, block, positions, is_contradicted);
+        }
         self.gap_search
             .take_if(|search| search.epoch != self.block.epoch());
         // A jump of the positions explains a break of the continuity counter.
@@ -338,20 +381,18 @@ impl Playout {
             .map(|(_, bytes)| bytes.len() as u64)
             .sum::<u64>();
         let may_lie_between_landmarks = self.epoch_entry.unmatched_size < MIN_LANDMARK_DISTANCE * 2;
-        let may_precede_join = match self
-            .landmarks
-            .compare_join_landmarks(list_block_chunks(block))
-        {
-            Some(true) => {
-                self.epoch_entry.untimed_duration = Duration::ZERO;
+        let may_precede_join = match self.sources.order_payload(self.block.epoch(), start) {
+            SourceOrder::Earlier => {
                 self.position = None;
                 true
             }
-            Some(false) => {
+            SourceOrder::Unknown
+                if self.landmarks.is_incomplete() && self.sources.has_signed_history() =>
+            {
                 (is_jump || may_differ)
                     && self.epoch_entry.add_untimed_block(block) < LANDMARK_INTERVAL * 2
             }
-            None => false,
+            _ => false,
         };
         may_precede_join
             || (is_jump
@@ -363,25 +404,19 @@ impl Playout {
     /// the played ones. `is_contradicted` is set if the epoch has other packets at the played position.
     fn locate_by_timestamps(
         &mut self,
+        now: Time,
         blocks: &BlockBuffer,
         block: &Block,
         positions: Range<u64>,
         is_contradicted: bool,
     ) -> PositionCheck {
         let packets = list_timed_packets(list_block_chunks(block));
-        self.epoch_entry.contradicts_history |=
-            self.landmarks.get_join_history().is_some_and(|history| {
-                let retained = list_timed_packets(list_chunks(blocks, self.block));
-                contradicts_history(history, &packets, &retained)
-            });
-        let is_comparable =
-            !self.epoch_entry.contradicts_history && !is_other_encoder(&self.landmarks, &packets);
-        let orders = Vec::from_iter(packets.iter().map(|packet| match is_comparable {
-            true => (
-                packet.position,
-                find_order(&self.landmarks, packet, block.get_produced_at()),
-            ),
-            false => (packet.position, Order::Unrelated),
+        let epoch = self.block.epoch();
+        let elapsed = block.get_produced_at() - self.played_sealed_at.unwrap_or_default();
+        let orders = Vec::from_iter(packets.iter().filter_map(|packet| {
+            let order =
+                (self.sources).order_timestamp(epoch, packet.position, packet.timestamp, elapsed);
+            Some((packet.position, find_order(&self.landmarks, packet, order)?))
         }));
         let is_reached = self
             .position
@@ -396,30 +431,36 @@ impl Playout {
                 _ => {}
             }
         }
-        if is_comparable && let Some(position) = self.align_with_newest_landmark(blocks) {
+        let is_new_source =
+            !orders.is_empty() && orders.iter().all(|(_, order)| *order == Order::NewSource);
+        if !is_new_source && let Some(position) = self.align_with_newest_landmark(blocks) {
             self.position = Some(position);
             self.has_uncounted_gap |= self.epoch_entry.has_discontinuity;
             return PositionCheck::Playable;
         }
         if orders.is_empty() {
-            if self.epoch_entry.add_untimed_block(block) < TIMESTAMP_TIMEOUT {
+            // A feed that trickles may take any time to deliver its next timestamp.
+            let awaits_timestamp = packets.is_empty() && self.sources.has_offered_timestamps(epoch);
+            if awaits_timestamp || self.epoch_entry.add_untimed_block(block) < TIMESTAMP_TIMEOUT {
                 return PositionCheck::InsideGap;
             }
         } else {
             self.epoch_entry.untimed_duration = Duration::ZERO;
         }
-        if orders.iter().all(|(_, order)| *order == Order::Unrelated) {
+        if is_new_source || orders.is_empty() {
             self.position.take_if(|_| !is_reached);
+            self.epoch_entry.has_new_source = true;
         } else {
             let unplayed = (orders.iter().rev()).take_while(|(_, order)| *order != Order::Earlier);
-            let Some((position, _)) = unplayed
-                .filter(|(_, order)| *order != Order::Unrelated)
-                .last()
-            else {
+            let Some((position, order)) = unplayed.last() else {
+                if self.awaits_history(now, block, &packets) {
+                    return PositionCheck::Undecided;
+                }
                 self.position.take_if(|_| is_reached);
                 return PositionCheck::InsideGap;
             };
             self.position = Some(*position);
+            self.epoch_entry.has_new_source = *order == Order::NewSource;
         }
         self.has_uncounted_gap = true;
         PositionCheck::Playable
@@ -483,8 +524,8 @@ impl Playout {
             match block.get_chunk(self.index) {
                 _ if !self.is_playable(&positions) => {}
                 Some(chunk) => {
-                    self.count_gaps(header, start, output);
-                    output.chunks.push(self.play_chunk(block, chunk, positions));
+                    let follows_gap = self.count_gaps(header, start, output);
+                    (output.chunks).push(self.play_chunk(block, chunk, positions, follows_gap));
                 }
                 None if is_overdue => {}
                 None => return false,
@@ -500,8 +541,9 @@ impl Playout {
             && self.end_position.is_none_or(|end| positions.start < end)
     }
 
-    /// Counts what is missing between the played position and the chunk at `start`.
-    fn count_gaps(&mut self, header: &BlockHeader, start: u64, output: &mut PlayoutOutput) {
+    /// Counts what is missing between the played position and the chunk at `start`, and returns
+    /// whether that is a new gap.
+    fn count_gaps(&mut self, header: &BlockHeader, start: u64, output: &mut PlayoutOutput) -> bool {
         let skipped_size = start.saturating_sub(self.position.unwrap_or(start));
         output.skipped_chunk_count += skipped_size.div_ceil(CHUNK_SIZE as u64);
         let has_uncounted_gap = std::mem::take(&mut self.has_uncounted_gap);
@@ -510,10 +552,10 @@ impl Playout {
         if is_discontinuous || skipped_size > 0 {
             self.landmarks.record_gap();
         }
-        if is_discontinuous && self.discontinuous_block != Some(header.block) {
-            self.discontinuous_block = Some(header.block);
-            output.discontinuity_count += 1;
-        }
+        let is_new_discontinuity = is_discontinuous
+            && self.discontinuous_block.replace(header.block) != Some(header.block);
+        output.discontinuity_count += u64::from(is_new_discontinuity);
+        self.played_sealed_at.is_some() && (is_new_discontinuity || skipped_size > 0)
     }
 
     fn play_chunk(
@@ -521,17 +563,28 @@ impl Playout {
         block: &Block,
         chunk: &VerifiedChunk,
         positions: Range<u64>,
+        follows_gap: bool,
     ) -> PlayedChunk {
         let (content, sealed_at) = (chunk.content(), block.sealed_at());
         let start = positions.start.max(self.position.unwrap_or(0));
         let bytes = (content.payload()).slice((start - positions.start) as usize..);
         self.landmarks.record_packets(block, start, &bytes);
-        self.played_epoch = content.number().epoch();
+        let epoch = content.number().epoch();
+        if std::mem::replace(&mut self.played_epoch, epoch) != epoch {
+            let has_new_source = self.epoch_entry.epoch == epoch && self.epoch_entry.has_new_source;
+            let end_position = (!has_new_source).then_some(self.played_end_position);
+            self.sources.enter_epoch(epoch, start, end_position);
+        }
+        for (position, packet) in list_positioned_packets(start, &bytes) {
+            self.sources.record_played_packet(position, packet);
+        }
+        self.played_end_position = positions.end;
         (self.position, self.played_sealed_at) = (Some(positions.end), Some(sealed_at));
         PlayedChunk {
             number: content.number(),
             bytes,
             media_times: block.get_produced_at()..sealed_at,
+            follows_gap,
         }
     }
 

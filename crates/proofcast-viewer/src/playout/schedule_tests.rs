@@ -1,5 +1,6 @@
 //! Seeded schedules of takeovers, moves and restarts between feeds that lag, lose packets or loop.
 
+use proofcast_media::Packet;
 use proofcast_proto::PACKET_SIZE;
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -12,6 +13,9 @@ const STEP_MS: u64 = 10;
 const BLOCK_STEP_COUNT: u64 = 17;
 const PCR_INTERVAL: u64 = 4;
 const MAX_LAG_STEP_COUNT: u64 = 800;
+
+/// The step at which the PCR wraps.
+const WRAPAROUND_STEP: u64 = (1 << 33) / (STEP_MS * 90);
 
 /// The most unplayed media that a viewer may skip while it compares positions: 1 s.
 const MAX_SKIPPED_STEP_COUNT: u64 = 100;
@@ -56,6 +60,47 @@ fn move_to_a_lagging_feed_loses_and_repeats_nothing() {
     });
 }
 
+#[test]
+fn move_to_a_feed_that_lags_by_minutes_repeats_nothing_across_the_wraparound() {
+    run_seeds(|seed| {
+        let mut schedule = Schedule::new(seed, u64::MAX);
+        let lag = schedule.random.random_range(1_100..30_000) >> (seed % 3);
+        schedule.step = WRAPAROUND_STEP + schedule.random.random_range(0..lag);
+        schedule.run_epoch(1, 0, 0.0, 0);
+        // The waiting viewer follows further takeovers, and the feed may lose packets.
+        let (loss_ratio, first_number) = ([0.0, 0.05][seed as usize % 2], schedule.played_number);
+        for epoch in 2..1_000 {
+            schedule.run_epoch(epoch, lag, loss_ratio, 0);
+            if schedule.played_number > first_number {
+                return;
+            }
+        }
+        panic!("seed {seed}: playback has not resumed");
+    });
+}
+
+#[test]
+fn sealer_that_opens_a_file_after_the_last_played_packet_may_repeat_it() {
+    for (opened_step, expected_play) in [(None, false), (Some(900), false), (Some(3_000), true)] {
+        let mut schedule = Schedule::new(1, u64::MAX);
+        let mut chunk_counts = Vec::new();
+        for epoch in [1, 2] {
+            schedule.step = u64::from(epoch - 1) * 3_000;
+            let position = schedule.enter_epoch(epoch);
+            let mut history = SourceHistory::default();
+            history.record_packet(0, Packet::new(&create_packet(0)));
+            let opened_at = opened_step.map(|step| get_time(step * STEP_MS));
+            (schedule.playout).set_history(Epoch(epoch), history, opened_at);
+            chunk_counts.push(schedule.deliver_encoder(epoch, position, 0, 0, 80 / epoch));
+        }
+        assert_eq!(
+            chunk_counts[1] > 0,
+            expected_play,
+            "opened at {opened_step:?}"
+        );
+    }
+}
+
 /// See journal/rewinds-on-lagging-feeds.md.
 #[test]
 #[should_panic(expected = "rewind from")]
@@ -67,39 +112,19 @@ fn move_to_a_feed_that_lags_by_most_of_a_short_loop_repeats_nothing() {
     }
 }
 
-/// See journal/separate-encoder-freezes-new-viewer.md.
 #[test]
-#[should_panic(expected = "known issue: a viewer without a history waits")]
-fn new_viewer_without_a_history_does_not_wait_for_a_separate_encoder() {
+fn new_viewer_plays_a_separate_encoder_within_half_a_second() {
     let mut schedule = Schedule::new(1, u64::MAX);
-    let mut chunk_counts = Vec::new();
-    for (epoch, first_number, block_count) in [(1, 2_000, 3), (2, 1_300, 18)] {
-        let (mut position, mut chunk_count) = (schedule.enter_epoch(epoch), 0);
-        for sequence in 0..block_count {
-            schedule.step += BLOCK_STEP_COUNT;
-            let start = first_number + u64::from(sequence) * BLOCK_STEP_COUNT;
-            let media = Vec::from_iter((start..start + BLOCK_STEP_COUNT).flat_map(|number| {
-                let mut packet = create_packet(number);
-                packet[30] = epoch as u8;
-                packet
-            }));
-            let header = BlockHeader {
-                block: BlockId::new(Epoch(epoch), sequence),
-                position,
-                has_discontinuity: epoch == 2 && sequence == 0,
-                sealed_at: get_time(schedule.step * STEP_MS),
-                age_ms: (BLOCK_STEP_COUNT * STEP_MS) as u16,
-            };
-            position += media.len() as u64;
-            chunk_count += schedule.deliver_block(header, media).chunks.len();
-        }
-        chunk_counts.push(chunk_count);
+    let position = schedule.enter_epoch(1);
+    let mut history = SourceHistory::default();
+    for number in 1_000..2_000 {
+        let index = position / PACKET_SIZE as u64 + number - 2_000;
+        history.record_packet(index, Packet::new(&create_packet(number)));
     }
-    assert!(chunk_counts[0] > 0);
-    assert!(
-        chunk_counts[1] > 0,
-        "known issue: a viewer without a history waits"
-    );
+    (schedule.playout).set_history(Epoch(1), history.summarize(), None);
+    assert!(schedule.deliver_encoder(1, position, 0, 2_000, 3) > 0);
+    let position = schedule.enter_epoch(2);
+    assert!(schedule.deliver_encoder(2, position, 1, 1_050, 3) > 0);
 }
 
 #[test]
@@ -215,6 +240,37 @@ impl Schedule {
             );
         }
         gap_count
+    }
+
+    /// Delivers the packets of `encoder` from `first_number` on, and returns the count of played chunks.
+    fn deliver_encoder(
+        &mut self,
+        epoch: u32,
+        mut position: u64,
+        encoder: u8,
+        first_number: u64,
+        block_count: u32,
+    ) -> usize {
+        let mut chunk_count = 0;
+        for sequence in 0..block_count {
+            self.step += BLOCK_STEP_COUNT;
+            let start = first_number + u64::from(sequence) * BLOCK_STEP_COUNT;
+            let media = Vec::from_iter((start..start + BLOCK_STEP_COUNT).flat_map(|number| {
+                let mut packet = create_packet(number);
+                packet[30] = encoder;
+                packet
+            }));
+            let header = BlockHeader {
+                block: BlockId::new(Epoch(epoch), sequence),
+                position,
+                has_discontinuity: epoch > 1 && sequence == 0,
+                sealed_at: get_time(self.step * STEP_MS),
+                age_ms: (BLOCK_STEP_COUNT * STEP_MS) as u16,
+            };
+            position += media.len() as u64;
+            chunk_count += self.deliver_block(header, media).chunks.len();
+        }
+        chunk_count
     }
 
     fn deliver_block(&mut self, header: BlockHeader, media: Vec<u8>) -> PlayoutOutput {

@@ -1,5 +1,4 @@
 use proofcast_media::split_packets;
-use proofcast_proto::wire::Landmark;
 use rand::seq::SliceRandom;
 
 use super::*;
@@ -147,20 +146,12 @@ fn new_viewer_of_a_stream_without_timestamps_skips_what_preceded_its_join() {
     for (lag_ms, history_sequences) in [(0, 0..0), (5_000, 0..20)] {
         let (mut playout, mut fixture) = (Playout::default(), Fixture::new(0));
         playout.start_at(Time::ZERO, get_block_id(20), None);
-        let landmarks = Vec::from_iter(history_sequences.map(|sequence| {
-            let block = create_untimed_block(sequence, 0);
-            Landmark {
-                position: block.header.position,
-                fingerprint: Fingerprint::new(split_packets(&block.media).next().unwrap()),
-            }
-        }));
-        playout.set_history(
-            Epoch(1),
-            StreamHistory {
-                landmarks,
-                ..Default::default()
-            },
-        );
+        let mut history = SourceHistory::default();
+        for block in history_sequences.map(|sequence| create_untimed_block(sequence, 0)) {
+            split_packets(&block.media)
+                .for_each(|packet| history.record_packet(history.end_index(), packet));
+        }
+        playout.set_history(Epoch(1), history.summarize(), None);
         fixture.store_block(&create_untimed_block(20, 3_400), DATA_MASK);
         play_media(&mut playout, &fixture, 3_400);
         (fixture.epochs).push_epoch(

@@ -213,6 +213,10 @@ impl EpochFollower {
                 now - (live.issued_at - live.start_block_sealed_at),
             ));
         }
+        events.push(SessionEvent::Stream(StreamUpdate::StreamHistory {
+            epoch: live.certificate.epoch,
+            history: Box::new(live.history.clone()),
+        }));
         self.detect_clock_step(now, live);
         let issued_at = self.epochs.add_clock_sample(now, live.issued_at);
         events.extend(issued_at.map(|issued_at| expect_block(live.next_block, issued_at)));

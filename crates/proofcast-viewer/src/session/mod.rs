@@ -945,6 +945,9 @@ impl SplitterSession {
                 }
             }
             Notice::Revocation(revocation) => _ = self.handle_revocation(now, revocation, random),
+            Notice::StreamHistory(history) => {
+                self.push_events(self.follower.verify_history(&history))
+            }
             Notice::BlockKeys(keys) => self.push_event(SessionEvent::BlockKeys(keys)),
             Notice::Signalling(slot, payload) => {
                 self.push_event(SessionEvent::Signalling(slot, payload))

@@ -379,6 +379,7 @@ fn send_live_document(
     let EpochCertificate { splitter, key, .. } = create_epoch_start(epoch).certificate;
     let signer = create_key(SPLITTER_KEY);
     let document = LiveDocument {
+        history: Default::default(),
         certificate: EpochCertificate::issue(
             get_stream(),
             &signer,

@@ -1,0 +1,93 @@
+//! The samples of a stream without timestamps: packets that are selected, and ranked, by their content.
+
+use std::collections::HashMap;
+
+use proofcast_media::Packet;
+use serde::{Deserialize, Serialize};
+
+use super::{RECORDED_DENSITY, SUMMARY_DENSITY, is_bounded, is_retained};
+use crate::Fingerprint;
+
+/// One packet in 16 is sampled.
+const MIN_LEVEL: u8 = 4;
+const MAX_LEVEL: u8 = 32;
+
+/// The levels are random, so more samples are kept than of a clock for two histories to share one.
+const DENSITY_FACTOR: i64 = 4;
+
+/// Samples expire whenever one of this level is added, which is once in 256 packets.
+const EXPIRY_LEVEL: u8 = 8;
+
+/// Oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct PayloadSamples(Vec<Sample>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Sample {
+    fingerprint: Fingerprint,
+    /// `None` if the packet has recurred, as filler does, and so identifies no position.
+    index: Option<i64>,
+    level: u8,
+}
+
+impl PayloadSamples {
+    pub fn record_packet(&mut self, index: i64, packet: Packet) {
+        // The sum spares most packets the hash.
+        let sum = (packet.as_bytes().iter()).fold(0_u8, |sum, byte| sum.wrapping_add(*byte));
+        if sum.trailing_zeros() < MIN_LEVEL.into() || packet.is_null() || packet.is_unit_start() {
+            return;
+        }
+        let fingerprint = Fingerprint::new(packet);
+        if let Some(earlier) = (self.0.iter_mut()).find(|other| other.fingerprint == fingerprint) {
+            earlier.index = None;
+            return;
+        }
+        let level = (MIN_LEVEL + fingerprint.as_u64().trailing_zeros() as u8).min(MAX_LEVEL);
+        self.0.push(Sample {
+            fingerprint,
+            index: Some(index),
+            level,
+        });
+        if level >= EXPIRY_LEVEL {
+            self.remove_samples(index, RECORDED_DENSITY);
+        }
+    }
+
+    pub fn shift_indices(&mut self, offset: i64) {
+        let indices = self.0.iter_mut().filter_map(|sample| sample.index.as_mut());
+        indices.for_each(|index| *index = index.saturating_add(offset));
+    }
+
+    pub fn summarize(&self, end_index: i64) -> Self {
+        let mut summary = self.clone();
+        summary.remove_samples(end_index, SUMMARY_DENSITY);
+        summary
+    }
+
+    pub fn is_well_formed(&self) -> bool {
+        (self.0.iter())
+            .all(|sample| sample.index.is_none_or(is_bounded) && sample.level <= MAX_LEVEL)
+    }
+
+    /// Returns what converts the indices of `other` to these, by its newest sample that is here too.
+    pub fn find_offset(&self, other: &Self) -> Option<i64> {
+        let indices: HashMap<_, _> = (self
+            .0
+            .iter()
+            .map(|sample| (sample.fingerprint, sample.index)))
+        .collect();
+        (other.0.iter().rev())
+            .find_map(|sample| Some((*indices.get(&sample.fingerprint)?)? - sample.index?))
+    }
+
+    /// A sample without an index is as old as the next one that has an index.
+    fn remove_samples(&mut self, end_index: i64, density: i64) {
+        let mut index = end_index;
+        self.0.reverse();
+        self.0.retain(|sample| {
+            index = sample.index.unwrap_or(index);
+            is_retained(sample.level, end_index - index, density * DENSITY_FACTOR)
+        });
+        self.0.reverse();
+    }
+}

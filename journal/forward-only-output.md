@@ -1,0 +1,53 @@
+# Output never moves backward
+
+**Problem.** With 10,080 viewers, 481 output repeated packets. On one machine, 13 of 16 viewers moved to a group whose feed lagged, and rewound by about 17 s.
+A viewer took any timestamp more than 10 s behind for a restarted encoder. Every earlier fix had kept a feed within those 10 s, and CPU starvation does not.
+
+**Rule.** An earlier timestamp is a lagging copy, and the viewer waits. Only evidence under the epoch key makes it a change of source.
+
+## What counts as evidence
+
+| Candidate | Verdict |
+|---|---|
+| A larger limit than 10 s | Rejected. Another encoder then freezes viewers for that long, and a larger lag still rewinds them. |
+| The sealer signs "new source" when its feed does not match its timeline | Rejected. A sealer of another group, or a restarted one, has nothing to compare with. A lagging copy does not match either. |
+| The sealer saw a muxer's start after the viewer's last packet | Rejected. A copy that lags by more than the stream's age shows the same. |
+| A flag in the manifest's position | Rejected. It would reach every viewer for free, but stored proofs freeze the layout. |
+| Another packet at a timestamp that the played stream has | **Chosen.** No copy can have one, whatever its sealer knows. |
+| A timestamp from before the played encoder's start, or another PCR PID | **Chosen**, for the same reason. |
+| One feed had the viewer's media, and then restarted its timestamps | **Chosen.** It covers a loop and a file that is sent again, whose packets are identical. |
+| The sealer itself opened a file after the viewer's last packet | **Chosen.** It covers a restarted splitter that plays a file. |
+
+So the sealer signs what it knows and not a verdict, and the viewer compares that with what it has played. The existing StreamHistory statement carries it.
+
+## A history that covers any lag
+
+The old history had one sample for each 500 ms of the last 12 s. That density would be 230 kB for a clock that has run for two hours, on every join.
+A sample is now the packet whose timestamp interval contains a round number of ticks. It is kept while its distance to the nearer end of the history is at most four times its power of two.
+Two processes that never spoke therefore hold samples at the same times, and two hours take under 1 kB for each clock. The start is kept as densely as the end, because a restarted encoder
+returns there. A viewer keeps 16 times as many samples of what it has played. Without timestamps, the low bits of a packet's hash give its rank.
+
+The history follows a welcome, is part of the live document, and goes to every member if the source has changed around a takeover. Sending it at every takeover
+would cost a team over a second of one stream at the worst moment (computed).
+
+## What it replaced
+
+The limit of 10 s, `is_other_encoder`, `contradicts_history`, the loop period, the history sampler with its four constants, and `BacklogFilter` with its four. That filter dropped up to 2 s of a woken
+splitter's input only to stay within the 10 s. Its unit test went with it; `standby_that_wakes_with_a_full_input_buffer_and_takes_over_repeats_nothing` passes without it.
+`new_viewer_plays_a_separate_encoder_within_half_a_second` replaces the expected failure about a viewer without a history, because every viewer now has one.
+
+## Wrong guesses
+
+- I expected another encoder to be recognized once it had run for half of its offset. Samples can be three quarters of the offset apart, so the test uses the whole offset.
+- The history left the splitter before the first block of a new source, and still arrived after it, so viewers skipped that block and its keyframe. A block that is far behind and marked
+  as discontinuous now waits 400 ms for a history. The first version held every such block, which delayed lossy feeds with a small lag.
+
+## What no evidence decides
+
+| Case | What happens |
+|---|---|
+| A stream precedes everything that the viewer's history covers, and that history has no encoder start | Within 15 minutes it counts as a lag, and the viewer waits. Beyond that it plays: timestamps wrap, so half of all unrelated encoders are behind. |
+| A splitter and its network feed both restart, and the feed has the same bytes as before | It is a lagging copy in every respect. Viewers wait until it reaches their position. |
+| A byte-exact loop lags by over half of its period | It is the same feed as one that leads, and the nearer reading counts. |
+| Another encoder whose sealer has run for less than its offset | The viewer waits for the next sample of its history: at most half of the offset, or 1/32 of it for media that it has played itself. |
+| Two streams without timestamps share no sampled packet | The new one plays. |
