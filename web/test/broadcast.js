@@ -122,7 +122,7 @@ export class Broadcast extends EventEmitter {
   }
 
   #startFeed(clipPath) {
-    const parameters = ["-v", "error", "-re", "-stream_loop", "-1", "-i", clipPath, "-c", "copy", "-f", "mpegts", "-"];
+    const parameters = ["-v", "error", "-re", "-stream_loop", "-1", "-i", clipPath, "-map", "0", "-c", "copy", "-f", "mpegts", "-"];
     const encoder = this.spawnProgram("ffmpeg", parameters, ["ignore", "pipe", "inherit"]);
     encoder.stdout.on("data", (bytes) => this.emit("packets", bytes));
     this.on("packets", (bytes) => {

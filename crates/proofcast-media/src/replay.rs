@@ -9,7 +9,7 @@ use crate::packet::{PACKET_SIZE, split_packets};
 use crate::start_point::{StartPoint, StartPointDetector};
 use crate::startup_header::StartupHeader;
 
-/// A fixed-size ring of packets that remembers the latest start point.
+/// A fixed-size ring of packets that remembers its start points and gaps.
 ///
 /// An output is only a position in the ring, so a slow one costs no memory and delays no other.
 #[derive(Debug)]
@@ -23,7 +23,10 @@ pub struct ReplayBuffer {
     detector: StartPointDetector,
     has_seen_tables: bool,
     first_start: Option<StartPoint>,
-    latest_start: Option<StartPoint>,
+    /// Those in the ring, or else the latest.
+    starts: VecDeque<StartPoint>,
+    /// The positions in the ring before which packets are missing.
+    gap_positions: VecDeque<u64>,
 }
 
 /// One output's position in a [`ReplayBuffer`].
@@ -41,6 +44,18 @@ enum GateState {
     Open { position: u64 },
 }
 
+impl StartGate {
+    /// Continues at the earliest buffered start point that the output has not passed.
+    pub fn seek_earliest_start(&mut self) {
+        let min_position = match self.0 {
+            GateState::AwaitingFirstStart | GateState::AwaitingLatestStart => 0,
+            GateState::AwaitingNextStart { min_position } => min_position,
+            GateState::Open { position } => position,
+        };
+        self.0 = GateState::AwaitingNextStart { min_position };
+    }
+}
+
 impl ReplayBuffer {
     /// Creates a ring of `capacity` bytes, rounded up to whole packets.
     pub fn new(capacity: usize) -> Self {
@@ -53,7 +68,8 @@ impl ReplayBuffer {
             detector: StartPointDetector::default(),
             has_seen_tables: false,
             first_start: None,
-            latest_start: None,
+            starts: VecDeque::new(),
+            gap_positions: VecDeque::new(),
         }
     }
 
@@ -75,19 +91,30 @@ impl ReplayBuffer {
             if !self.has_seen_tables && self.detector.has_tables() {
                 self.has_seen_tables = true;
                 // The start points so far assumed a stream without tables.
-                (self.first_start, self.latest_start) = (None, None);
+                (self.first_start, self.starts) = Default::default();
             }
             while let Some(start) = self.detector.poll_start_point() {
                 self.first_start.get_or_insert_with(|| start.clone());
-                self.latest_start = Some(start);
+                self.starts.push_back(start);
             }
         }
+        while self.starts.len() > 1 && self.starts[0].position < self.first_position {
+            self.starts.pop_front();
+        }
+        (self.gap_positions).retain(|&position| position >= self.first_position);
         while self
             .segments
             .get(1)
             .is_some_and(|(position, _)| *position <= self.first_position)
         {
             self.segments.pop_front();
+        }
+    }
+
+    /// Records that packets are missing before the next push.
+    pub fn mark_gap(&mut self) {
+        if self.gap_positions.back() != Some(&self.end_position) {
+            self.gap_positions.push_back(self.end_position);
         }
     }
 
@@ -98,7 +125,7 @@ impl ReplayBuffer {
 
     /// Creates the gate of a new output.
     pub fn create_gate(&self) -> StartGate {
-        StartGate(match self.latest_start {
+        StartGate(match self.starts.back() {
             None => GateState::AwaitingFirstStart,
             Some(_) => GateState::AwaitingLatestStart,
         })
@@ -114,32 +141,42 @@ impl ReplayBuffer {
     /// Returns up to `max_packet_count` packets for `gate`, after the tables and parameter sets if
     /// it needs them.
     pub fn read(&self, gate: &mut StartGate, max_packet_count: usize) -> Option<Bytes> {
-        let (position, mut output) = match gate.0 {
+        Some(self.read_run(gate, max_packet_count)?.0)
+    }
+
+    /// As [`Self::read`], and also returns whether a gap or the output's start precedes the packets.
+    /// They have no gap among them.
+    pub fn read_run(&self, gate: &mut StartGate, max_packet_count: usize) -> Option<(Bytes, bool)> {
+        let (position, mut output, follows_gap) = match gate.0 {
             GateState::Open { position } if position >= self.first_position => {
-                (position, Vec::new())
+                (position, Vec::new(), self.gap_positions.contains(&position))
             }
             state => self
                 .select_start(state)
-                .map(|start| (start.position, start.prefix_packets))?,
+                .map(|start| (start.position, start.prefix_packets, true))?,
         };
+        let next_gap = self.gap_positions.iter().find(|&&gap| gap > position);
+        let max_packet_count =
+            max_packet_count.min(next_gap.map_or(usize::MAX, |gap| (gap - position) as usize));
         let packet_count = self.copy_packets(position, max_packet_count, &mut output);
         gate.0 = GateState::Open {
             position: position + packet_count as u64,
         };
-        (!output.is_empty()).then(|| output.into())
+        (!output.is_empty()).then(|| (output.into(), follows_gap))
     }
 
     fn select_start(&self, state: GateState) -> Option<StartPoint> {
-        let first_start = match state {
+        let preferred_start = match state {
             GateState::AwaitingFirstStart => self.first_start.as_ref(),
+            GateState::AwaitingNextStart { min_position } => {
+                let min_position = min_position.max(self.first_position);
+                let mut starts = self.starts.iter();
+                return starts.find(|start| start.position >= min_position).cloned();
+            }
             _ => None,
         };
-        let min_position = match state {
-            GateState::AwaitingNextStart { min_position } => min_position.max(self.first_position),
-            _ => self.first_position,
-        };
-        let mut starts = first_start.into_iter().chain(&self.latest_start);
-        starts.find(|start| start.position >= min_position).cloned()
+        let mut starts = preferred_start.into_iter().chain(self.starts.back());
+        (starts.find(|start| start.position >= self.first_position)).cloned()
     }
 
     /// Appends up to `max_count` packets from `position` on to `output`, and returns their count.

@@ -8,7 +8,9 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use proofcast_node::Clock;
 use proofcast_node::key_file::{KeyKind, generate_key, load_certificate, load_or_create_key};
-use proofcast_node::output::{OutputUrl, launch_player, serve_viewer_http, write_output};
+use proofcast_node::output::{
+    HttpEndpoint, OutputUrl, WebOrigin, launch_player, serve_viewer_http, write_output,
+};
 use proofcast_node::viewer::{
     DriverOptions, PeerTransport, Playback, ViewerConfig, ViewerState, resolve_link,
 };
@@ -36,9 +38,12 @@ pub struct Arguments {
     /// The identity key file, which is created if absent [default: a new identity for this run]
     #[arg(long, value_name = "FILE")]
     identity: Option<PathBuf>,
-    /// The address of the player page and /stream.ts [default: 127.0.0.1:8470, or any free port]
+    /// The address of the player page, /stream.ts and /live.m3u8 [default: 127.0.0.1:8470, or any free port]
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_listen_address)]
     http: Option<SocketAddr>,
+    /// Let pages of this origin, such as https://tv.example.com, read /live.m3u8 [default: only pages on localhost]
+    #[arg(long = "allow-origin", value_name = "ORIGIN")]
+    allowed_origins: Vec<WebOrigin>,
     /// Launch mpv, ffplay or VLC, and exit when it does
     #[arg(long)]
     play: bool,
@@ -97,7 +102,11 @@ async fn watch_stream(arguments: Arguments) -> anyhow::Result<()> {
 
     let status = playback.subscribe_status();
     let final_status = status.clone();
-    let http_server = tokio::spawn(serve_viewer_http(listener, playback.media(), move || {
+    let endpoint = HttpEndpoint {
+        listener,
+        allowed_origins: arguments.allowed_origins,
+    };
+    let http_server = tokio::spawn(serve_viewer_http(endpoint, playback.media(), move || {
         status.borrow().clone()
     }));
     let mut outputs = JoinSet::<anyhow::Result<()>>::new();

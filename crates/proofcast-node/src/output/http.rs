@@ -1,4 +1,4 @@
-//! The viewer's HTTP interface: the stream, the player page and the status.
+//! The viewer's HTTP interface: the stream, HLS, the player page and the status.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -15,7 +15,8 @@ use proofcast_viewer::ViewerStatus;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
-use super::{MediaHub, MediaReader};
+use super::hls::create_hls_service;
+use super::{MediaHub, MediaReader, WebOrigin};
 use crate::http_server::serve_http_until;
 
 /// Enough for a household. It leaves connections free for the page and the status.
@@ -27,22 +28,47 @@ const SHUTDOWN_DELAY: Duration = Duration::from_millis(1_500);
 /// Media Source Extensions attach to a video element through a `blob:` URL.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; media-src blob:; img-src data:";
 
-/// Serves `/stream.ts`, `/api/status` and the player page until the stream has ended and every
-/// player has received all of it.
-pub fn serve_viewer_http<F>(
-    listener: TcpListener,
+/// Where a viewer serves HTTP, and to which web pages.
+#[derive(Debug)]
+pub struct HttpEndpoint {
+    /// The bound socket.
+    pub listener: TcpListener,
+    /// The pages that may read HLS, besides those that are served from a loopback address.
+    pub allowed_origins: Vec<WebOrigin>,
+}
+
+impl From<TcpListener> for HttpEndpoint {
+    fn from(listener: TcpListener) -> Self {
+        Self {
+            listener,
+            allowed_origins: Vec::new(),
+        }
+    }
+}
+
+/// Serves `/stream.ts`, `/live.m3u8`, `/api/status` and the player page until the stream has ended
+/// and every player has received all of it.
+pub fn serve_viewer_http<E, F>(
+    endpoint: E,
     hub: &MediaHub,
     get_status: F,
-) -> impl Future<Output = ()> + Send + use<F>
+) -> impl Future<Output = ()> + Send + use<E, F>
 where
+    E: Into<HttpEndpoint>,
     F: Fn() -> ViewerStatus + Send + Sync + 'static,
 {
     let get_status = Arc::new(get_status);
+    let HttpEndpoint {
+        listener,
+        allowed_origins,
+    } = endpoint.into();
     let players = Arc::new(Players {
         reader: hub.subscribe(),
         permits: Arc::new(Semaphore::new(MAX_PLAYER_COUNT)),
     });
+    let (hls_router, hls_packaging) = create_hls_service(hub, allowed_origins);
     let router = super::page::create_file_router()
+        .merge(hls_router)
         .route("/stream.ts", get(serve_stream).with_state(players))
         .route(
             "/api/status",
@@ -50,8 +76,11 @@ where
         );
     let reader = hub.subscribe();
     let shutdown = async {
-        reader.wait_for_end().await;
-        tokio::time::sleep(SHUTDOWN_DELAY).await;
+        let page_delay = async {
+            reader.wait_for_end().await;
+            tokio::time::sleep(SHUTDOWN_DELAY).await;
+        };
+        tokio::join!(page_delay, hls_packaging);
     };
     serve_http_until(
         listener,

@@ -41,6 +41,11 @@ impl MediaHub {
             .send_modify(|buffer| chunks.into_iter().for_each(|chunk| buffer.push(chunk, now)));
     }
 
+    /// Records that packets are missing before the next push.
+    pub fn mark_gap(&self) {
+        self.buffer.send_modify(ReplayBuffer::mark_gap);
+    }
+
     /// Supplies the tables and parameter sets that the stream had before its next chunk.
     pub fn apply_startup_header(&self, header: &StartupHeader) {
         self.buffer
@@ -72,13 +77,15 @@ impl MediaReader {
     ///
     /// A reader that falls more than 4 MiB behind continues at the latest start point.
     pub async fn read(&mut self) -> Option<Bytes> {
+        Some(self.read_run().await?.0)
+    }
+
+    /// As [`Self::read`], and also returns whether a gap or the reader's start precedes the packets.
+    pub async fn read_run(&mut self) -> Option<(Bytes, bool)> {
         loop {
-            let packets = self
-                .buffer
-                .borrow_and_update()
-                .read(&mut self.gate, MAX_READ_PACKET_COUNT);
-            if packets.is_some() {
-                return packets;
+            let run = self.poll_run();
+            if run.is_some() {
+                return run;
             }
             // It fails only if the stream has ended and its last push has been seen.
             self.buffer.changed().await.ok()?;
@@ -103,6 +110,16 @@ impl MediaReader {
     /// Skips the buffered packets, and continues at the next start point.
     pub fn skip_to_next_start(&mut self) {
         self.gate = self.buffer.borrow().create_next_start_gate();
+    }
+
+    /// As [`Self::read_run`], but returns `None` instead of waiting.
+    pub(super) fn poll_run(&mut self) -> Option<(Bytes, bool)> {
+        (self.buffer.borrow_and_update()).read_run(&mut self.gate, MAX_READ_PACKET_COUNT)
+    }
+
+    /// Continues at the earliest buffered start point that this reader has not passed.
+    pub(super) fn seek_earliest_start(&mut self) {
+        self.gate.seek_earliest_start();
     }
 
     fn new(buffer: watch::Receiver<ReplayBuffer>) -> Self {

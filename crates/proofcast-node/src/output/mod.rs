@@ -1,7 +1,9 @@
 //! Media outputs: a [`MediaHub`] distributes verified packets to players.
 
+mod hls;
 mod http;
 mod hub;
+mod origin;
 mod page;
 mod player;
 mod url;
@@ -10,10 +12,12 @@ mod writer;
 use std::io;
 
 pub use bytes::Bytes;
+pub use proofcast_hls::MULTIVARIANT_PATH as HLS_PATH;
 pub use proofcast_media::StartupHeader;
 
-pub use self::http::serve_viewer_http;
+pub use self::http::{HttpEndpoint, serve_viewer_http};
 pub use self::hub::{MediaHub, MediaReader};
+pub use self::origin::{WebOrigin, WebOriginError};
 pub use self::player::launch_player;
 pub use self::url::OutputUrl;
 pub use self::writer::write_output;

@@ -4,6 +4,7 @@
 
 mod browser;
 mod ffmpeg;
+mod hls_output;
 mod http_input;
 mod http_output;
 mod input_urls;

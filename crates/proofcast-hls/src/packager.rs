@@ -1,0 +1,259 @@
+//! Distributes the stream's frames to its tracks, and answers requests from them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofcast_remux::{Demuxer, Event, Sample, TrackConfig, TrackInfo, TrackKind};
+
+use crate::playlist::{ListedTrack, MediaPlaylist, MultivariantPlaylist};
+use crate::rendition::{Frame, Rendition};
+use crate::request::{PlaylistPosition, Request, RequestError, Resource, Response, TrackFile};
+use crate::track::{AudioTrack, MainTrack};
+
+/// Bounds the memory. A sports feed has a few languages.
+const MAX_AUDIO_TRACK_COUNT: usize = 16;
+
+/// Turns a live stream into playlists and fragments, in bounded memory.
+///
+/// After a series of pushes, call [`Self::handle_time`], and then ask again for each pending response.
+/// A gap, a jump of the timestamps or another video format is a discontinuity at the next keyframe.
+#[derive(Debug, Default)]
+pub struct Packager {
+    demuxer: Demuxer,
+    configs: Vec<Arc<TrackConfig>>,
+    has_program: bool,
+    /// `None` unless the program has a supported track.
+    main_info: Option<TrackInfo>,
+    /// It has index 0 in URLs, and the audio tracks follow.
+    main_track: MainTrack,
+    audio_tracks: Vec<AudioTrack>,
+    is_finished: bool,
+}
+
+impl Packager {
+    /// Consumes whole MPEG-TS `packets`.
+    pub fn push(&mut self, packets: &[u8]) {
+        if !self.is_finished {
+            self.demuxer.push(packets);
+            self.handle_events();
+        }
+    }
+
+    /// Reports that packets are missing before the next push.
+    pub fn mark_gap(&mut self) {
+        self.demuxer.mark_gap();
+    }
+
+    /// Publishes the pushed media. If it begins a period, its newest frame is dated `unix_time_ms`.
+    pub fn handle_time(&mut self, unix_time_ms: i64) {
+        self.main_track.publish();
+        for track in &mut self.audio_tracks {
+            track.rendition.targets = self.main_track.rendition.targets;
+        }
+        if self.main_track.is_published() {
+            self.main_track.timeline.assign_dates(unix_time_ms);
+        }
+    }
+
+    /// Ends the playlists at the end of the stream.
+    pub fn finish(&mut self, unix_time_ms: i64) {
+        self.demuxer.flush();
+        self.handle_events();
+        self.main_track.flush();
+        self.main_track.rendition.close_segment();
+        for track in &mut self.audio_tracks {
+            track.follow_main_track(&self.main_track);
+            track.flush(&self.main_track);
+            track.rendition.close_segment();
+        }
+        self.is_finished = true;
+        self.handle_time(unix_time_ms);
+    }
+
+    /// Frees all media while no player needs it. The numbers in URLs and playlists continue.
+    pub fn clear(&mut self) {
+        self.mark_gap();
+        self.main_track.clear();
+        self.audio_tracks.iter_mut().for_each(AudioTrack::clear);
+    }
+
+    /// A request that is pending for three times as long gets status 503 (section 6.2.5.2).
+    pub fn get_target_duration(&self) -> Duration {
+        Duration::from_secs(self.main_track.rendition.targets.segment_seconds as u64)
+    }
+
+    /// For a media playlist without directives, returns the request that awaits its next segment.
+    pub fn create_blocking_reload(&self, request: Request) -> Option<Request> {
+        let Resource::Track {
+            index,
+            file: TrackFile::Playlist(None),
+        } = request.0
+        else {
+            return None;
+        };
+        let position = PlaylistPosition {
+            sequence_number: self.find_rendition(index)?.get_incomplete_sequence_number(),
+            part_index: None,
+        };
+        let file = TrackFile::Playlist(Some(position));
+        Some(Request(Resource::Track { index, file }))
+    }
+
+    pub fn create_response(&self, request: Request) -> Result<Response, RequestError> {
+        if self.has_program && self.main_info.is_none() {
+            return Err(RequestError::NoSupportedTrack);
+        }
+        let response = match request.0 {
+            Resource::MultivariantPlaylist => self.create_multivariant_playlist(),
+            Resource::Track { index, file } => self.read_track_file(index, file)?,
+        };
+        match response {
+            Response::Pending if self.is_finished => Err(RequestError::NotFound),
+            response => Ok(response),
+        }
+    }
+
+    fn handle_events(&mut self) {
+        while let Some(event) = self.demuxer.poll_event() {
+            match event {
+                Event::Program(tracks) => self.assign_tracks(tracks),
+                Event::Config(config) => {
+                    self.configs.retain(|other| other.pid != config.pid);
+                    self.configs.push(Arc::new(config));
+                }
+                Event::Sample(sample) => self.handle_sample(sample),
+                _ => {}
+            }
+        }
+    }
+
+    /// A player reads the list of tracks once. So an audio track keeps its index and its language
+    /// when the PIDs change, and carries the first audio track while the PMT lacks its own.
+    fn assign_tracks(&mut self, mut infos: Vec<TrackInfo>) {
+        self.has_program = true;
+        (self.configs).retain(|config| infos.iter().any(|info| info.pid == config.pid));
+        infos.retain(|info| info.is_supported && info.kind != TrackKind::Other);
+        let video_index = infos.iter().position(|info| info.kind == TrackKind::Video);
+        self.main_info = (!infos.is_empty()).then(|| infos.remove(video_index.unwrap_or(0)));
+        infos.retain(|info| info.kind == TrackKind::Audio);
+        let substitute_pid = infos.first().map(|info| info.pid);
+        for track in &mut self.audio_tracks {
+            let index = infos.iter().position(|info| {
+                info.language == track.info.language
+                    && info.is_audio_description == track.info.is_audio_description
+            });
+            track.is_declared = index.is_some();
+            let pid = index.map(|index| infos.remove(index).pid);
+            track.info.pid = pid.or(substitute_pid).unwrap_or(track.info.pid);
+        }
+        infos.truncate(MAX_AUDIO_TRACK_COUNT - self.audio_tracks.len());
+        (self.audio_tracks).extend(infos.into_iter().map(AudioTrack::new));
+    }
+
+    fn handle_sample(&mut self, sample: Sample) {
+        let pid = sample.pid;
+        let Some(config) = self.configs.iter().find(|config| config.pid == pid) else {
+            return;
+        };
+        let config = Arc::clone(config);
+        let frame = Frame { sample, config };
+        if self.main_info.as_ref().is_some_and(|info| info.pid == pid) {
+            return self.handle_main_frame(frame);
+        }
+        for track in &mut self.audio_tracks {
+            if track.info.pid == pid {
+                track.enqueue_frame(frame.clone());
+            }
+        }
+    }
+
+    fn handle_main_frame(&mut self, frame: Frame) {
+        if !self.main_track.is_continued_by(&frame) {
+            self.main_track.timeline.interrupt();
+            if !frame.sample.is_sync {
+                return;
+            }
+            for track in &mut self.audio_tracks {
+                track.finish_period(&self.main_track);
+            }
+            self.main_track.timeline.begin_period(&frame.sample);
+        }
+        self.main_track.push_frame(frame);
+        for track in &mut self.audio_tracks {
+            track.follow_main_track(&self.main_track);
+        }
+    }
+
+    /// It waits for the audio that has begun, because a player would never learn of it later.
+    fn create_multivariant_playlist(&self) -> Response {
+        let tracks = Vec::from_iter(self.list_tracks());
+        let has_begun = |track: &ListedTrack<'_>| track.rendition.get_open_segment().is_some();
+        let is_starting = |track| has_begun(track) && !track.rendition.is_playable();
+        if !self.main_track.is_published() || tracks.iter().any(is_starting) {
+            return Response::Pending;
+        }
+        Response::from_playlist(MultivariantPlaylist { tracks: &tracks }.to_string())
+    }
+
+    fn read_track_file(&self, index: usize, file: TrackFile) -> Result<Response, RequestError> {
+        let rendition = match self.find_rendition(index) {
+            Some(rendition) => rendition,
+            None if self.has_program => return Err(RequestError::NotFound),
+            None => return Ok(Response::Pending),
+        };
+        let response = match file {
+            TrackFile::Playlist(position) => {
+                let is_awaited = match position.filter(|_| !self.is_finished) {
+                    Some(position) => !rendition.has_reached(position)?,
+                    None => false,
+                };
+                let is_ready = self.main_track.is_published() && rendition.is_playable();
+                Some(match is_awaited || !is_ready {
+                    true => Response::Pending,
+                    false => self.create_media_playlist(index, rendition),
+                })
+            }
+            TrackFile::InitSegment(number) => rendition.read_init_segment(number),
+            TrackFile::Segment(number) => rendition.read_segment(number),
+            TrackFile::Part(number) if number == rendition.get_next_part_number() => {
+                Some(Response::Pending)
+            }
+            TrackFile::Part(number) => rendition.read_part(number),
+        };
+        response.ok_or(RequestError::NotFound)
+    }
+
+    fn create_media_playlist(&self, index: usize, rendition: &Rendition) -> Response {
+        let other_tracks = self.list_tracks().filter(|track| track.index != index);
+        let playlist = MediaPlaylist {
+            rendition,
+            timeline: &self.main_track.timeline,
+            other_tracks: &Vec::from_iter(other_tracks),
+            is_finished: self.is_finished,
+        };
+        Response::from_playlist(playlist.to_string())
+    }
+
+    fn find_rendition(&self, index: usize) -> Option<&Rendition> {
+        match index.checked_sub(1) {
+            None => Some(&self.main_track.rendition),
+            Some(index) => Some(&self.audio_tracks.get(index)?.rendition),
+        }
+    }
+
+    fn list_tracks(&self) -> impl Iterator<Item = ListedTrack<'_>> {
+        let main_track = self.main_info.as_ref().map(|info| ListedTrack {
+            index: 0,
+            info,
+            rendition: &self.main_track.rendition,
+        });
+        let audio_tracks = (1..).zip(&self.audio_tracks);
+        let declared_tracks = audio_tracks.filter(|(_, track)| track.is_declared);
+        let listed_tracks = declared_tracks.map(|(index, track)| ListedTrack {
+            index,
+            info: &track.info,
+            rendition: &track.rendition,
+        });
+        main_track.into_iter().chain(listed_tracks)
+    }
+}
