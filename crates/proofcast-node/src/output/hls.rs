@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use axum::Router;
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::{HeaderMap, StatusCode, Uri, header};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use bytes::Bytes;
@@ -33,14 +33,17 @@ const MAX_PENDING_REQUEST_COUNT: usize = 32;
 struct Service {
     packager: watch::Receiver<Packager>,
     last_request_time: watch::Sender<Instant>,
-    /// For each media playlist, its last load without directives.
+    /// The latest loads of media playlists without directives, oldest first.
     plain_loads: Mutex<Vec<PlainLoad>>,
     permits: Semaphore,
     allowed_origins: Vec<WebOrigin>,
 }
 
+/// A request with the `User-Agent` that tells its player from others.
+type PlayerRequest = (hls::Request, Option<HeaderValue>);
+
 struct PlainLoad {
-    request: hls::Request,
+    request: PlayerRequest,
     time: Instant,
     /// Awaits the first segment that the response lacked.
     blocking_reload: hls::Request,
@@ -126,7 +129,9 @@ async fn wait_until_idle(request_times: &mut watch::Receiver<Instant>, duration:
 }
 
 async fn serve_file(State(service): State<Arc<Service>>, uri: Uri, headers: HeaderMap) -> Response {
-    let mut response = service.create_response(&uri).await.unwrap_or_else(|error| {
+    let user_agent = headers.get(header::USER_AGENT).cloned();
+    let result = service.create_response(&uri, user_agent).await;
+    let mut response = result.unwrap_or_else(|error| {
         let status = StatusCode::from_u16(error.get_status_code()).expect("the code is valid");
         (status, format!("{error}\n")).into_response()
     });
@@ -139,20 +144,25 @@ async fn serve_file(State(service): State<Arc<Service>>, uri: Uri, headers: Head
 }
 
 impl Service {
-    async fn create_response(&self, uri: &Uri) -> Result<Response, RequestError> {
+    async fn create_response(
+        &self,
+        uri: &Uri,
+        user_agent: Option<HeaderValue>,
+    ) -> Result<Response, RequestError> {
         let request = hls::Request::parse(uri.path(), uri.query().unwrap_or_default())?;
         let Ok(_permit) = self.permits.try_acquire() else {
             let message = format!("{MAX_PENDING_REQUEST_COUNT} requests are pending already\n");
             return Ok((StatusCode::SERVICE_UNAVAILABLE, message).into_response());
         };
-        self.delay_early_reload(request).await;
+        let player_request = (request, user_agent);
+        self.delay_early_reload(&player_request).await;
         let mut content = pin!(self.wait_for_content(request));
         loop {
             self.last_request_time.send_replace(Instant::now());
             let target_duration = self.packager.borrow().get_target_duration();
             match timeout(3 * target_duration, &mut content).await {
                 Ok(result) => {
-                    self.record_plain_load(request);
+                    self.record_plain_load(player_request);
                     return result;
                 }
                 // A player may be started before the match, as with `/stream.ts`.
@@ -167,20 +177,23 @@ impl Service {
 
     /// Holds a reload within a target duration of the last until there is a new segment. Chromium's
     /// own player makes one if it has fetched all segments before it starts, and fails without a new one.
-    async fn delay_early_reload(&self, request: hls::Request) {
+    async fn delay_early_reload(&self, request: &PlayerRequest) {
         let target_duration = self.packager.borrow().get_target_duration();
         let blocking_reload = (self.lock_plain_loads().iter())
-            .find(|load| load.request == request && load.time.elapsed() < target_duration)
+            .find(|load| load.request == *request && load.time.elapsed() < target_duration)
             .map(|load| load.blocking_reload);
         if let Some(reload) = blocking_reload {
             let _ = timeout(target_duration * 3 / 2, self.wait_for_content(reload)).await;
         }
     }
 
-    fn record_plain_load(&self, request: hls::Request) {
-        if let Some(blocking_reload) = self.packager.borrow().create_blocking_reload(request) {
+    fn record_plain_load(&self, request: PlayerRequest) {
+        if let Some(blocking_reload) = self.packager.borrow().create_blocking_reload(request.0) {
             let mut loads = self.lock_plain_loads();
             loads.retain(|load| load.request != request);
+            if loads.len() == MAX_PENDING_REQUEST_COUNT {
+                loads.remove(0);
+            }
             loads.push(PlainLoad {
                 request,
                 time: Instant::now(),

@@ -181,7 +181,15 @@ impl Playback {
                 self.problems
                     .handle_event(&event, self.driver.protocol().is_stopped());
                 match event {
-                    ViewerEvent::Play { bytes, .. } => chunks.push(bytes),
+                    ViewerEvent::Play {
+                        bytes, follows_gap, ..
+                    } => {
+                        if follows_gap {
+                            self.media.push(chunks.drain(..));
+                            self.media.mark_gap();
+                        }
+                        chunks.push(bytes);
+                    }
                     ViewerEvent::StartupHeader(header) => self.media.apply_startup_header(&header),
                     ViewerEvent::Refused(refusal)
                         if refusal.is_permanent() && self.driver.protocol().is_stopped() =>
