@@ -24,8 +24,12 @@ macro_rules! define_id {
 }
 
 define_id! {
-    /// One period in which one splitter is active. The store never issues a value twice.
+    /// One period in which one process seals a stream. The store never issues a value twice.
     Epoch(u32)
+}
+define_id! {
+    /// One period in which one splitter serves a group's teams. It is independent of the epoch.
+    Generation(u32)
 }
 define_id! {
     /// From the top: 32 bits of epoch, 26 bits of block sequence, 6 bits of index in the block.

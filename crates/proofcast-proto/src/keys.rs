@@ -96,6 +96,10 @@ pub(crate) enum Domain {
     Welcome = 11,
     StreamHistory = 12,
     Chunk = 13,
+    Generation = 15,
+    EpochDescription = 16,
+    StartupHeader = 17,
+    MatchEnd = 18,
 }
 
 impl SecretKey {

@@ -13,18 +13,21 @@
 
 mod backoff;
 pub mod cache;
+mod catalog;
 mod clock;
 mod content_set;
 mod control_stream;
 mod delivery_parameters;
 pub mod erasure;
 mod fingerprint;
+mod generation;
 mod id;
 mod keys;
 mod manifest;
 mod proof;
 pub mod rate_limit;
 mod revocation;
+mod signed;
 mod source_history;
 mod stream_id;
 mod stream_link;
@@ -33,6 +36,7 @@ mod timer_table;
 pub mod wire;
 
 pub use backoff::Backoff;
+pub use catalog::{Catalog, Rendition};
 pub use clock::ClockOffset;
 pub use content_set::{ContentSet, STRIPE_SIZE};
 pub use control_stream::{
@@ -40,9 +44,10 @@ pub use control_stream::{
 };
 pub use delivery_parameters::{DeliveryParameters, OutOfRange, check_range};
 pub use fingerprint::Fingerprint;
+pub use generation::GenerationCertificate;
 pub use id::{
-    AccountId, BlockId, ChunkNumber, ConnectionId, Epoch, MatchNumber, Route, SessionId, Slot,
-    create_mask, iterate_mask,
+    AccountId, BlockId, ChunkNumber, ConnectionId, Epoch, Generation, MatchNumber, Route,
+    SessionId, Slot, create_mask, iterate_mask,
 };
 pub use keys::{
     Certificate, EpochCertificate, KeyError, PeerId, PublicKey, Role, SecretKey, Signature,
@@ -54,6 +59,7 @@ pub use manifest::{
 pub use proof::{Accusation, Evidence, Proof, ProofError, RelayStatement, Verdict};
 pub use proofcast_media::PACKET_SIZE;
 pub use revocation::{Revocation, RevocationList};
+pub use signed::{CertifiedMatchEnd, EpochDescription, MatchEnd, Signed};
 pub use source_history::{MAX_UNPROVEN_LAG, SourceHistory, SourceOrder};
 pub use stream_id::{InvalidStreamName, StreamId, StreamName};
 pub use stream_link::{StreamLink, StreamLinkError};

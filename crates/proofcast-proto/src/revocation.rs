@@ -61,6 +61,10 @@ impl RevocationList {
         }
     }
 
+    pub fn stream(&self) -> StreamId {
+        self.stream
+    }
+
     /// Returns whether `revocation` is valid and was not known.
     pub fn insert_revocation(&mut self, revocation: Revocation) -> bool {
         let is_new = !self.contains_key(revocation.subject)

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use proofcast_proto::wire::MatchTimes;
-use proofcast_proto::{MatchNumber, Time, millis};
+use proofcast_proto::{CertifiedMatchEnd, MatchNumber, Signed, Time, millis};
 
 use crate::command_log::CommandLog;
 
@@ -32,31 +32,24 @@ pub struct MatchTracker {
     confirmed_at: Option<Time>,
     /// Oldest first. Each applies to the members that no earlier one covers.
     ends: Vec<MatchEnd>,
+    /// The latest end that the sealer has signed.
+    signed_end: Option<CertifiedMatchEnd>,
 }
 
 struct MatchEnd {
     /// The state that ended the match, and when this process learned it.
     state: MatchState,
     learned_at: Time,
-    /// The position at which the match stops, and when it was selected.
-    position: Option<(u64, Time)>,
-}
-
-/// How far the active splitter has sealed.
-#[derive(Clone, Copy)]
-pub struct SealProgress {
-    pub active_since: Time,
-    pub next_position: u64,
+    /// The sealer's statement with the position, and when it arrived.
+    announcement: Option<(Signed<proofcast_proto::MatchEnd>, Time)>,
 }
 
 /// What the active splitter does with a member of an ended match.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum EndPhase {
     /// Media that arrived before the end may still be unsealed.
     Sealing,
-    Announcing {
-        position: u64,
-    },
+    Announcing(Box<Signed<proofcast_proto::MatchEnd>>),
     Removing,
 }
 
@@ -94,6 +87,7 @@ impl MatchTracker {
             play_deadline,
             confirmed_at: None,
             ends: Vec::new(),
+            signed_end: None,
         }
     }
 
@@ -135,22 +129,42 @@ impl MatchTracker {
             self.ends.push(MatchEnd {
                 state,
                 learned_at: now,
-                position: None,
+                announcement: None,
             });
         }
         self.state = state;
         true
     }
 
+    pub fn signed_end(&self) -> Option<&CertifiedMatchEnd> {
+        self.signed_end.as_ref()
+    }
+
+    /// The first statement of a new epoch restarts the phases, because members verify under that epoch.
+    pub fn handle_signed_end(&mut self, now: Time, certified: CertifiedMatchEnd) {
+        let statement = *certified.end.unverified_value();
+        let previous = self.signed_end.take_if(|previous| {
+            previous.certificate != certified.certificate
+                || previous.end.unverified_value().number <= statement.number
+        });
+        let is_new_epoch =
+            previous.is_some_and(|previous| previous.certificate != certified.certificate);
+        for end in &mut self.ends {
+            end.announcement.take_if(|_| is_new_epoch);
+            if statement.position.is_some()
+                && end.state.get_last_ended_match() <= Some(statement.number)
+            {
+                end.announcement
+                    .get_or_insert_with(|| (certified.end.clone(), now));
+            }
+        }
+        self.signed_end.get_or_insert(certified);
+    }
+
     /// Returns the phase of each end with the state that caused it, oldest first.
-    pub fn poll_end_phases(
-        &mut self,
-        now: Time,
-        progress: SealProgress,
-    ) -> Vec<(MatchState, EndPhase)> {
+    pub fn poll_end_phases(&mut self, now: Time) -> Vec<(MatchState, EndPhase)> {
         let phases = Vec::from_iter(
-            (self.ends.iter_mut())
-                .map(|end| (end.state, end.poll_phase(now, self.play_deadline, progress))),
+            (self.ends.iter()).map(|end| (end.state, end.get_phase(now, self.play_deadline))),
         );
         let last_removal_index = phases
             .iter()
@@ -161,31 +175,21 @@ impl MatchTracker {
 }
 
 impl MatchEnd {
-    /// Each byte is sealed within the play deadline of its arrival, and played within as long again.
-    /// A takeover restarts the phases, because the successor may have a backlog.
-    fn poll_phase(
-        &mut self,
-        now: Time,
-        play_deadline: Duration,
-        progress: SealProgress,
-    ) -> EndPhase {
-        let sealed_at = self.learned_at.max(progress.active_since) + play_deadline;
-        if now < sealed_at {
-            return EndPhase::Sealing;
-        }
-        self.position
-            .take_if(|(_, selected_at)| *selected_at < sealed_at);
-        let (position, selected_at) = *self.position.get_or_insert((progress.next_position, now));
-        if now - selected_at < play_deadline + REMOVAL_MARGIN {
-            EndPhase::Announcing { position }
-        } else {
-            EndPhase::Removing
+    fn get_phase(&self, now: Time, play_deadline: Duration) -> EndPhase {
+        match &self.announcement {
+            None => EndPhase::Sealing,
+            Some((end, signed_at)) if now - *signed_at < play_deadline + REMOVAL_MARGIN => {
+                EndPhase::Announcing(Box::new(end.clone()))
+            }
+            Some(_) => EndPhase::Removing,
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use proofcast_proto::{Certificate, Epoch, EpochCertificate, Role, SecretKey, StreamId};
+
     use super::EndPhase::{Announcing, Removing, Sealing};
     use super::*;
 
@@ -206,25 +210,45 @@ mod tests {
 
     #[test]
     fn end_position_is_fixed_until_a_takeover() {
+        let (key, number) = (SecretKey::from_bytes(&[1; 32]), MatchNumber(1));
+        let stream = StreamId::from_root_key(key.public_key());
+        let sign_end =
+            |position| Signed::sign(proofcast_proto::MatchEnd { number, position }, stream, &key);
+        let announce = |position| Announcing(Box::new(sign_end(Some(position))));
         let mut tracker = MatchTracker::new(millis(2_000));
         tracker.merge_state(Time::ZERO, create_state(1, true));
-        for (time_ms, active_since_ms, expected) in [
-            (1_999, 0, Sealing),
-            (2_000, 0, Announcing { position: 2_000 }),
-            (3_000, 0, Announcing { position: 2_000 }),
-            (4_000, 3_500, Sealing),
-            (5_500, 3_500, Announcing { position: 5_500 }),
-            (9_500, 3_500, Removing),
+        for (time_ms, statement, expected) in [
+            (0, Some((1, None)), Sealing),
+            (2_000, Some((1, Some(2_000))), announce(2_000)),
+            (3_000, None, announce(2_000)),
+            (3_500, Some((2, None)), Sealing),
+            (5_500, Some((2, Some(5_500))), announce(5_500)),
+            (9_500, None, Removing),
         ] {
-            let [now, active_since] = [time_ms, active_since_ms].map(|ms| Time::ZERO + millis(ms));
-            let phases = tracker.poll_end_phases(
-                now,
-                SealProgress {
-                    active_since,
-                    next_position: time_ms,
-                },
+            let now = Time::ZERO + millis(time_ms);
+            if let Some((epoch, position)) = statement {
+                let splitter = Certificate::issue(&key, Role::Splitter, key.public_key());
+                let certificate = EpochCertificate::issue(
+                    stream,
+                    &key,
+                    splitter,
+                    Epoch(epoch),
+                    Epoch(1),
+                    key.public_key(),
+                );
+                tracker.handle_signed_end(
+                    now,
+                    CertifiedMatchEnd {
+                        certificate,
+                        end: sign_end(position),
+                    },
+                );
+            }
+            assert_eq!(
+                tracker.poll_end_phases(now),
+                [(tracker.state(), expected)],
+                "at {time_ms} ms"
             );
-            assert_eq!(phases, [(tracker.state(), expected)], "at {time_ms} ms");
         }
     }
 }

@@ -10,10 +10,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use proofcast_proto::wire::{AccountSeal, DatagramCounts, EpochStart, Notice, Refusal, Resume};
+use proofcast_proto::wire::{
+    AccountSeal, DatagramCounts, EpochStart, Notice, Refusal, Resume, Takeover,
+};
 use proofcast_proto::{
-    Accusation, ConnectionId, Epoch, EpochCertificate, PeerId, Revocation, SealedBlock, SessionId,
-    Time,
+    Accusation, BlockId, ConnectionId, Epoch, EpochCertificate, PeerId, Revocation, SealedBlock,
+    SessionId, Time,
 };
 
 use crate::load_budget::SpareLoad;
@@ -23,7 +25,10 @@ use crate::team::{ParityDemand, TeamSummary};
 
 /// From the coordinator to a shard. A team index counts the teams of all shards.
 pub enum ShardInput {
+    /// Begins a generation.
     BecomeActive(Box<Activation>),
+    /// The next blocks are of this epoch. The generation continues.
+    BeginEpoch(Box<EpochStart>),
 
     BecomeStandby {
         epoch: Epoch,
@@ -136,11 +141,14 @@ pub enum ShardOutput {
     Status(Box<ShardStatus>),
 }
 
-/// The epoch under which this process has become active.
+/// The generation under which this process has become active.
 #[derive(Clone)]
 pub struct Activation {
     /// The announcement. Each member gets it with one of `own_addresses`.
-    pub start: EpochStart,
+    pub takeover: Takeover,
+    /// It may have begun before this generation.
+    pub epoch: EpochStart,
+    pub next_block: BlockId,
     pub own_addresses: Vec<SocketAddr>,
     /// Members that ignored the failure detector's probes.
     pub silent_sessions: Vec<SessionId>,
@@ -160,7 +168,7 @@ pub struct ShardStatus {
     pub teams: Vec<TeamSummary>,
     /// When a ping last reached this process as the active splitter.
     pub member_heard_at: Option<Time>,
-    /// The members whose current pings name this process's epoch.
+    /// The members whose current pings name this process's generation.
     pub follower_count: usize,
     pub spare_load: SpareLoad,
     pub counters: ShardCounters,

@@ -249,6 +249,9 @@ pub struct ViewerStatus {
     pub path: MediaPath,
     /// The current epoch, or `None` before the first admission.
     pub epoch: Option<Epoch>,
+    /// The name of the rendition that the viewer receives, or `None` before the first admission.
+    #[serde(default)]
+    pub rendition: Option<String>,
     /// The number of members in the team, the viewer included.
     pub team_size: usize,
     /// The number of teammates from which datagrams arrive.

@@ -1,28 +1,42 @@
-//! The current epoch, its predecessors whose last blocks may be in flight, and the revoked keys.
+//! The current epoch, its predecessors whose last blocks may be in flight, its announced successors,
+//! and the revoked keys.
 
 use std::collections::VecDeque;
 
 use proofcast_proto::wire::EpochStart;
 use proofcast_proto::{
-    BlockId, ClockOffset, Epoch, EpochCertificate, Revocation, RevocationList, StreamId, Time,
-    VerifiedEpoch,
+    BlockId, ClockOffset, Epoch, EpochCertificate, Revocation, RevocationList, StreamId,
+    StreamName, Time, VerifiedEpoch,
 };
 
 /// Exceeds the number of takeovers that fit in the 4.5 s for which a block is retained.
 const MAX_EPOCH_COUNT: usize = 8;
 
+/// One for each process that may become the sealer.
+const MAX_ANNOUNCED_COUNT: usize = 4;
+
 pub(crate) struct EpochTable {
     /// Newest first, all of one lineage.
     epochs: VecDeque<KnownEpoch>,
+    /// Later epochs of the lineage that have not started, by time of announcement.
+    announced: VecDeque<VerifiedEpoch>,
     revocations: RevocationList,
     /// The wall time against which certificates expire. It stays 0 if the driver's TLS checks that.
     unix_time_s: u64,
 }
 
 /// Where an epoch's media starts.
+#[derive(Clone, Copy)]
 pub(crate) struct EpochBoundary {
     pub first_block: BlockId,
     pub first_position: u64,
+}
+
+/// An [`EpochStart`] whose signatures and catalog are valid.
+pub(crate) struct VerifiedStart {
+    pub epoch: VerifiedEpoch,
+    pub boundary: EpochBoundary,
+    pub rendition: StreamName,
 }
 
 struct KnownEpoch {
@@ -34,19 +48,11 @@ struct KnownEpoch {
     clock: ClockOffset,
 }
 
-impl From<&EpochStart> for EpochBoundary {
-    fn from(start: &EpochStart) -> Self {
-        Self {
-            first_block: start.first_block,
-            first_position: start.first_position,
-        }
-    }
-}
-
 impl EpochTable {
     pub fn new(stream: StreamId) -> Self {
         Self {
             epochs: VecDeque::new(),
+            announced: VecDeque::new(),
             revocations: RevocationList::new(stream),
             unix_time_s: 0,
         }
@@ -62,6 +68,8 @@ impl EpochTable {
     ) {
         let mut clock = ClockOffset::default();
         clock.add_sample(sent_at, now);
+        self.announced
+            .retain(|next| next.number() > verified.number());
         self.epochs.truncate(MAX_EPOCH_COUNT - 1);
         self.epochs.push_front(KnownEpoch {
             verified,
@@ -74,6 +82,19 @@ impl EpochTable {
     /// Removes the epochs and keeps the revocations.
     pub fn clear_epochs(&mut self) {
         self.epochs.clear();
+        self.announced.clear();
+    }
+
+    /// Ignores `certificate` unless it is genuine, and of a later epoch of the current lineage.
+    pub fn announce_epoch(&mut self, certificate: &EpochCertificate) {
+        if self.is_successor(certificate)
+            && let Some(epoch) = self.verify_certificate(certificate)
+        {
+            self.announced
+                .retain(|other| other.number() != epoch.number());
+            self.announced.truncate(MAX_ANNOUNCED_COUNT - 1);
+            self.announced.push_front(epoch);
+        }
     }
 
     /// Returns whether `revocation` is valid and new.
@@ -105,11 +126,25 @@ impl EpochTable {
         Some(&self.epochs.front()?.verified)
     }
 
-    /// Returns the epoch of `start` if it is genuine, and a later one of the current lineage.
-    pub fn verify_successor(&self, start: &EpochStart) -> Option<VerifiedEpoch> {
-        let (current, offered) = (self.current()?.certificate(), &start.certificate);
-        (offered.epoch > current.epoch && offered.lineage == current.lineage)
-            .then(|| self.verify_certificate(offered))?
+    /// Returns whether `offered`, if it is genuine, is of a later epoch of the current lineage.
+    pub fn is_successor(&self, offered: &EpochCertificate) -> bool {
+        (self.current().map(VerifiedEpoch::certificate)).is_some_and(|current| {
+            offered.epoch > current.epoch && offered.lineage == current.lineage
+        })
+    }
+
+    pub fn verify_start(&self, start: &EpochStart) -> Option<VerifiedStart> {
+        let epoch = self.verify_certificate(&start.certificate)?;
+        let description = start.description.verify(&epoch)?;
+        let broadcast = self.revocations.stream().name();
+        Some(VerifiedStart {
+            rendition: description.catalog.find_rendition(broadcast, &epoch)?.name,
+            boundary: EpochBoundary {
+                first_block: description.first_block,
+                first_position: description.first_position,
+            },
+            epoch,
+        })
     }
 
     pub fn unix_time_s(&self) -> u64 {
@@ -132,7 +167,7 @@ impl EpochTable {
     pub fn get_successor(&self, number: Epoch) -> Option<EpochBoundary> {
         let epoch = (self.epochs.iter().rev()).find(|epoch| epoch.verified.number() > number)?;
         Some(EpochBoundary {
-            // The certificate's epoch is used, because `EpochStart::first_block` may name another.
+            // The certificate's epoch is used, because `EpochBoundary::first_block` may name another.
             first_block: BlockId::new(epoch.verified.number(), epoch.first_sequence),
             first_position: epoch.first_position,
         })
@@ -152,6 +187,13 @@ impl EpochTable {
     pub fn get_trusted_epoch(&self, number: Epoch) -> Option<&VerifiedEpoch> {
         self.get_epoch(number)
             .filter(|epoch| !self.is_revoked(epoch))
+    }
+
+    /// As [`Self::get_trusted_epoch`], but an announced epoch counts too. A turn comes from the viewer's
+    /// own splitter, whereas a teammate could show the blocks of a sealer that this splitter does not follow.
+    pub fn get_turn_epoch(&self, number: Epoch) -> Option<&VerifiedEpoch> {
+        let find_announced = || self.announced.iter().find(|epoch| epoch.number() == number);
+        (self.get_epoch(number).or_else(find_announced)).filter(|epoch| !self.is_revoked(epoch))
     }
 
     fn find_epoch(&self, number: Epoch) -> Option<&KnownEpoch> {

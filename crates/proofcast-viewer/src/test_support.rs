@@ -6,17 +6,17 @@ use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 
 use proofcast_proto::wire::{
-    EdgeQuotas, EpochStart, Hello, Message, Purpose, RosterEntry, RosterUpdate,
+    EdgeQuotas, EpochStart, Hello, Message, Purpose, RosterEntry, RosterUpdate, Takeover,
 };
 use proofcast_proto::{
     BlockHeader, BlockId, CHUNK_SIZE, Certificate, Content, ContentKind, DeliveryParameters, Epoch,
-    EpochCertificate, RelayStatement, Role, SealedBlock, SecretKey, Slot, StreamId, Time,
-    VerifiedEpoch, VerifiedManifest, iterate_mask, millis,
+    EpochCertificate, Generation, GenerationCertificate, RelayStatement, Role, SealedBlock,
+    SecretKey, Slot, StreamId, Time, VerifiedEpoch, VerifiedManifest, iterate_mask, millis,
 };
 
 use crate::api::ViewerConfig;
 use crate::block_buffer::BlockBuffer;
-use crate::epoch_table::EpochTable;
+use crate::epoch_table::{EpochBoundary, EpochTable};
 use crate::messages::Arrival;
 use crate::peers::PeerTable;
 use crate::stream_view::StreamView;
@@ -47,12 +47,7 @@ pub struct Fixture {
 impl Fixture {
     pub fn new(peer_count: u16) -> Self {
         let mut epochs = EpochTable::new(get_stream());
-        epochs.push_epoch(
-            Time::ZERO,
-            create_epoch(1),
-            (&create_epoch_start(1)).into(),
-            Time::ZERO,
-        );
+        epochs.push_epoch(Time::ZERO, create_epoch(1), create_boundary(1), Time::ZERO);
         let mut peers = create_peer_table(&create_config(), peer_count);
         for index in 0..peer_count {
             peers.handle_hello(Time::ZERO, Slot(index), get_address(index), HELLO);
@@ -115,36 +110,55 @@ pub fn create_config() -> ViewerConfig {
     ViewerConfig::new(get_stream(), vec![get_address(901)], create_key(VIEWER_KEY))
 }
 
-/// The splitter of epoch `number` has the address with index `900 + number`.
-pub fn create_epoch_start(number: u32) -> EpochStart {
-    let splitter_key = create_key(SPLITTER_KEY);
-    let splitter = Certificate::issue(
+pub fn create_splitter_certificate(seed: u8) -> Certificate {
+    Certificate::issue(
         &create_key(ROOT_KEY),
         Role::Splitter,
-        splitter_key.public_key(),
+        create_key(seed).public_key(),
+    )
+}
+
+/// The splitter of generation `number` has the address with index `900 + number`.
+pub fn create_takeover(number: u32) -> Takeover {
+    let (key, splitter) = (
+        create_key(SPLITTER_KEY),
+        create_splitter_certificate(SPLITTER_KEY),
     );
-    EpochStart {
-        certificate: EpochCertificate::issue(
+    Takeover {
+        certificate: GenerationCertificate::issue(
             get_stream(),
-            &splitter_key,
+            &key,
             splitter,
-            Epoch(number),
-            Epoch(1),
-            create_key(EPOCH_KEY).public_key(),
+            Generation(number),
+            Generation(1),
         ),
         address: get_address(900 + number as u16),
-        first_block: BlockId::new(Epoch(number), 0),
-        first_position: 0,
-        sent_at: Time::ZERO,
         resume_window_ms: 0,
     }
 }
 
+pub fn create_boundary(number: u32) -> EpochBoundary {
+    EpochBoundary {
+        first_block: BlockId::new(Epoch(number), 0),
+        first_position: 0,
+    }
+}
+
+pub fn create_epoch_start(number: u32) -> EpochStart {
+    let (epoch, first_block) = (create_epoch(number), BlockId::new(Epoch(number), 0));
+    EpochStart::sign(Time::ZERO, &epoch, &create_key(EPOCH_KEY), first_block, 0)
+}
+
 pub fn create_epoch(number: u32) -> VerifiedEpoch {
-    create_epoch_start(number)
-        .certificate
-        .verify(get_stream())
-        .unwrap()
+    let certificate = EpochCertificate::issue(
+        get_stream(),
+        &create_key(SPLITTER_KEY),
+        create_splitter_certificate(SPLITTER_KEY),
+        Epoch(number),
+        Epoch(1),
+        create_key(EPOCH_KEY).public_key(),
+    );
+    certificate.verify(get_stream()).unwrap()
 }
 
 pub fn create_entry(index: u16) -> RosterEntry {

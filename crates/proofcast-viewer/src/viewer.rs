@@ -784,6 +784,7 @@ impl ViewerProtocol for Viewer {
             service: self.session.service(),
             path: self.get_media_path(),
             epoch: self.session.epochs().current().map(|epoch| epoch.number()),
+            rendition: self.session.rendition().map(|name| name.to_string()),
             team_size: self.peers.peer_count() + usize::from(paths.is_some()),
             reachable_peer_count: self.peers.reachable_slots().len(),
             uplink_kbps: self.egress.uplink().capacity_kbps(),

@@ -99,32 +99,39 @@ mod tests {
             BlockId::new(EPOCH, 0),
         );
         let splitter = Certificate::issue(&key, Role::Splitter, key.public_key());
+        let certificate = EpochCertificate::issue(
+            stream,
+            &key,
+            splitter.clone(),
+            EPOCH,
+            Epoch(1),
+            key.public_key(),
+        );
         encode_message(&SplitterMessage::Welcome(Box::new(Welcome {
             match_number: Default::default(),
             session: SessionId(0),
             session_key: [0; 32],
             route: Default::default(),
-            epoch: EpochStart {
-                certificate: EpochCertificate::issue(
-                    stream,
-                    &key,
-                    splitter,
-                    EPOCH,
-                    Epoch(1),
-                    key.public_key(),
-                ),
-                address: ([127, 0, 0, 1], 1).into(),
-                first_block: block,
-                first_position: 0,
-                sent_at: Time::ZERO,
-                resume_window_ms: 0,
-            },
+            generation: GenerationCertificate::issue(
+                stream,
+                &key,
+                splitter,
+                Generation(1),
+                Generation(1),
+            ),
+            epoch: EpochStart::sign(
+                Time::ZERO,
+                &certificate.verify(stream).unwrap(),
+                &key,
+                block,
+                0,
+            ),
             standbys: Vec::new(),
             delivery: DeliveryParameters::default(),
             start_block: block,
             position_offset: None,
             start_block_sealed_at: Time::ZERO,
-            startup_header: Default::default(),
+            startup_header: Signed::sign(Default::default(), stream, &key),
             next_block: block,
         })))
     }

@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 use super::{AccountSeal, JoinNonce, PlaybackReport, Refusal, WaitingPass, WelcomeSignature};
 use crate::cache::BlockKeyPair;
 use crate::{
-    BlockId, Certificate, ControlStreamId, DeliveryParameters, Epoch, EpochCertificate,
-    Fingerprint, MatchNumber, PeerId, Revocation, SessionId, Slot, Time,
+    BlockId, Catalog, Certificate, CertifiedMatchEnd, ControlStreamId, DeliveryParameters, Epoch,
+    EpochCertificate, EpochDescription, Fingerprint, GenerationCertificate, MatchEnd, MatchNumber,
+    PeerId, Revocation, SecretKey, SessionId, Signed, Slot, Time, VerifiedEpoch,
 };
 
 /// Fits a join with a ticket and the playback reports of an outage.
@@ -74,13 +75,19 @@ pub enum SplitterMessage {
 
     /// Follows a welcome, once the stream has media.
     StreamHistory(super::SignedStreamHistory),
+    /// Precedes [`Refusal::MatchEnded`], which ends nothing without it.
+    MatchEnd(Box<CertifiedMatchEnd>),
 }
 
 /// A message on the [`crate::ControlStream`] from the active splitter to a viewer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Notice {
-    /// The sender has become active. As the first message of a stream, it also opens that stream.
-    Takeover(Box<EpochStart>),
+    /// A new generation. As the first message of a stream, it also opens that stream.
+    Takeover(Box<Takeover>),
+    /// The sender's blocks are of this epoch from now on. It also follows each [`Self::Takeover`].
+    EpochStart(Box<EpochStart>),
+    /// An epoch that may start later. The viewer relays its turns without waiting for its start.
+    NextEpoch(Box<EpochCertificate>),
     /// Replaces [`Welcome::route`], after a takeover or a move to another team.
     Route(Route),
     /// Removes proven forgers ahead of the roster update.
@@ -100,9 +107,9 @@ pub enum Notice {
     OtherGroups(Vec<SocketAddr>),
     /// Join at one of these splitters instead. The member keeps watching until it has.
     Redirect(Vec<SocketAddr>),
-    /// The match stops before this position. All media before it has been sealed.
+    /// Sent once `end` has a position, under the key of the last [`EpochStart`].
     MatchEnd {
-        position: u64,
+        end: Box<Signed<MatchEnd>>,
         times: MatchTimes,
     },
     Revocation(Revocation),
@@ -200,6 +207,7 @@ pub struct Welcome {
     pub session: SessionId,
     pub session_key: [u8; 32],
     pub route: Route,
+    pub generation: GenerationCertificate,
     pub epoch: EpochStart,
     /// The other splitters of the group.
     pub standbys: Vec<SocketAddr>,
@@ -208,24 +216,29 @@ pub struct Welcome {
     pub start_block: BlockId,
     pub start_block_sealed_at: Time,
     /// What a player needs from before `start_block`.
-    pub startup_header: StartupHeader,
+    pub startup_header: Signed<StartupHeader>,
     /// Added to a position of the lineage in [`Resume`], it gives the same byte's position here.
     pub position_offset: Option<i64>,
     pub next_block: BlockId,
 }
 
-/// A splitter's live word that it is active under an epoch.
+/// A splitter's word that it now serves the viewer's team.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Takeover {
+    pub certificate: GenerationCertificate,
+    /// The splitter's advertised address.
+    pub address: SocketAddr,
+    /// Viewers spread their [`RosterState`]s over this time.
+    pub resume_window_ms: u16,
+}
+
+/// A sealer's epoch, as a splitter passes it on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct EpochStart {
     pub certificate: EpochCertificate,
-    /// The splitter's advertised address.
-    pub address: SocketAddr,
-    pub first_block: BlockId,
-    pub first_position: u64,
-    /// On the splitter's clock.
+    pub description: Signed<EpochDescription>,
+    /// On the clock of the epoch's seal times.
     pub sent_at: Time,
-    /// After a takeover, viewers spread their [`RosterState`]s over this time.
-    pub resume_window_ms: u16,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -265,6 +278,28 @@ pub struct EdgeQuotas {
     /// What the recipient may request.
     pub download_percent: u8,
     pub upload_percent: u8,
+}
+
+impl EpochStart {
+    /// Describes `epoch` as the only rendition of its stream. `key` must be the key of `epoch`.
+    pub fn sign(
+        sent_at: Time,
+        epoch: &VerifiedEpoch,
+        key: &SecretKey,
+        first_block: BlockId,
+        first_position: u64,
+    ) -> Self {
+        let description = EpochDescription {
+            first_block,
+            first_position,
+            catalog: Catalog::create_single(epoch),
+        };
+        Self {
+            certificate: epoch.certificate().clone(),
+            description: Signed::sign(description, epoch.stream(), key),
+            sent_at,
+        }
+    }
 }
 
 /// A first join without credentials or limits.

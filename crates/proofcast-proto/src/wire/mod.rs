@@ -19,7 +19,8 @@ pub use control::{
     EdgeQuotas, EpochStart, Join, LANDMARK_INTERVAL, Landmark, MAX_FAILED_ADDRESS_COUNT,
     MAX_LANDMARK_COUNT, MAX_MEDIA_CONNECTION_COUNT, MAX_NEIGHBOR_COUNT, MAX_SPLITTER_MESSAGE_SIZE,
     MAX_TICKET_SIZE, MAX_VIEWER_MESSAGE_SIZE, MatchTimes, MemberMessage, Notice, PlayedPosition,
-    Resume, RosterEntry, RosterState, RosterUpdate, SplitterMessage, ViewerMessage, Welcome,
+    Resume, RosterEntry, RosterState, RosterUpdate, SplitterMessage, Takeover, ViewerMessage,
+    Welcome,
 };
 pub use datagram::CHUNK_WIRE_SIZE;
 pub use datagram::{

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::PlaybackReport;
 use crate::{
-    Accusation, Acknowledgement, BlockId, ContentSet, Epoch, EpochCertificate, Revocation, Segment,
-    Slot, Time,
+    Accusation, Acknowledgement, BlockId, ContentSet, Epoch, EpochCertificate, Generation,
+    Revocation, Segment, Slot, Time,
 };
 
 /// About one block. A multiple of the viewer's tick.
@@ -154,6 +154,8 @@ pub struct Ping {
     /// The cookie of this splitter's last pong, which proves the viewer's address. All splitters
     /// compute the same cookie for the same session and address.
     pub cookie: [u8; 8],
+    /// The last ones that the session's splitters have announced.
+    pub generation: Generation,
     pub epoch: Epoch,
 
     /// Of the viewer's control stream.
@@ -178,6 +180,8 @@ pub struct Pong {
     pub cookie: [u8; 8],
     /// When the ping arrived, on the splitter's clock.
     pub received_at: Time,
+    /// A standby sends `None`.
+    pub generation: Option<Generation>,
     /// The next block to be sealed. A standby sends `None`.
     pub next_block: Option<BlockId>,
     /// How long after a block is sealed its bursts are late.

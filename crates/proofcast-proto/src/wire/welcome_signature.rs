@@ -15,7 +15,7 @@ pub struct JoinNonce(pub [u8; 16]);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct JoinDigest([u8; 32]);
 
-/// The epoch key's statement that a welcome answers one join.
+/// The splitter key's statement that a welcome answers one join.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct WelcomeSignature {
     /// The subjects of the splitter's revocations, so that a gateway cannot omit one.
@@ -49,10 +49,10 @@ impl JoinDigest {
 }
 
 impl WelcomeSignature {
-    /// `epoch_key` must be the key in the certificate of `welcome`.
+    /// `splitter_key` must be the one that has certified the generation of `welcome`.
     pub fn sign(
         stream: StreamId,
-        epoch_key: &SecretKey,
+        splitter_key: &SecretKey,
         join: JoinDigest,
         welcome: &Welcome,
         revocations: &RevocationList,
@@ -60,7 +60,7 @@ impl WelcomeSignature {
         let revoked_keys =
             Vec::from_iter((revocations.list_revocations()).map(|revocation| revocation.subject));
         Self {
-            signature: epoch_key.sign(&encode_statement(stream, join, welcome, &revoked_keys)),
+            signature: splitter_key.sign(&encode_statement(stream, join, welcome, &revoked_keys)),
             revoked_keys,
         }
     }
@@ -74,11 +74,11 @@ impl WelcomeSignature {
         revocations: &RevocationList,
         unix_time_s: u64,
     ) -> Result<(), WelcomeError> {
-        let certificate = &welcome.epoch.certificate;
-        let stream = revocations.verify_epoch(certificate)?.stream();
-        let statement = encode_statement(stream, join, welcome, &self.revoked_keys);
-        certificate.key.verify(&statement, &self.signature)?;
-        if certificate.splitter.is_expired(unix_time_s) {
+        welcome.generation.verify(revocations)?;
+        let splitter = &welcome.generation.splitter;
+        let statement = encode_statement(revocations.stream(), join, welcome, &self.revoked_keys);
+        splitter.subject.verify(&statement, &self.signature)?;
+        if splitter.is_expired(unix_time_s) {
             Err(WelcomeError::ExpiredCertificate)
         } else if !(self.revoked_keys.iter()).all(|key| revocations.contains_key(*key)) {
             Err(WelcomeError::MissingRevocation)

@@ -86,6 +86,7 @@ pub struct JoinConditions<'a> {
     pub unix_time_s: u64,
     pub service: Service,
     pub match_state: MatchState,
+    pub signed_match_end: Option<&'a proofcast_proto::CertifiedMatchEnd>,
     pub late_report_match: Option<MatchNumber>,
     /// False while the group is full, or sends its viewers to the others.
     pub has_vacancy: bool,

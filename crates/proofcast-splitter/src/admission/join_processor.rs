@@ -254,6 +254,10 @@ impl JoinProcessor {
                 (Some(result.err().unwrap_or(Refusal::NoMatch).into()), None)
             }
             (Err(Refusal::MatchEnded), _) => {
+                if let Some(end) = conditions.signed_match_end {
+                    outbox
+                        .send_control(connection.id, SplitterMessage::MatchEnd(end.clone().into()));
+                }
                 if self
                     .controller
                     .accepts_late_reports(&request, conditions, membership.members())

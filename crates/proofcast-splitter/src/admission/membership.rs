@@ -649,10 +649,10 @@ impl Membership {
                 .end_phases
                 .last()
                 .filter(|_| input.match_state.has_ended));
-        match end.map(|(_, phase)| *phase) {
-            Some(EndPhase::Announcing { position }) => {
-                let times = input.match_times;
-                outbox.send_notice(session, Notice::MatchEnd { position, times })
+        match end.map(|(_, phase)| phase) {
+            Some(EndPhase::Announcing(end)) => {
+                let (end, times) = (end.clone(), input.match_times);
+                outbox.send_notice(session, Notice::MatchEnd { end, times })
             }
             Some(EndPhase::Removing) => {
                 self.remove_member(now, session, Some(Refusal::MatchEnded), outbox)

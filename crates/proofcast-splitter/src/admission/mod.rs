@@ -34,7 +34,8 @@ use proofcast_proto::wire::{
     MatchTimes, Refusal, SplitterMessage, ViewerMessage, Welcome, decode_message,
 };
 use proofcast_proto::{
-    Accusation, ConnectionId, Proof, Revocation, SessionId, Time, TimerTable, millis,
+    Accusation, CertifiedMatchEnd, ConnectionId, Proof, Revocation, SessionId, Time, TimerTable,
+    millis,
 };
 
 pub use self::bans::DebtRecord;
@@ -61,7 +62,7 @@ use crate::config::SplitterConfig;
 use crate::durable::{RecordInput, RecordOutput, RecordSet, TrustPolicy, hash_name};
 use crate::event::{ConnectionEvent, DurableRecord, SplitterEvent};
 use crate::group_addresses::GroupAddresses;
-use crate::match_tracker::{MatchState, MatchTracker, SealProgress};
+use crate::match_tracker::{MatchState, MatchTracker};
 use crate::message::{MemberInput, Report, ShardInput};
 use crate::outbox::Outbox;
 use crate::record::MemberState;
@@ -101,6 +102,8 @@ pub enum AdmissionInput {
     Redirect(GroupRedirect),
     Record(RecordInput),
     Debts(Vec<DebtRecord>),
+    /// From the sealer.
+    MatchEnd(Box<CertifiedMatchEnd>),
     /// From the process of another group with this server index.
     Account(usize, AccountMessage),
     UnixTime {
@@ -283,6 +286,7 @@ impl Admission {
                 self.records.handle_input(now, input);
                 self.drain_records(now, outbox);
             }
+            AdmissionInput::MatchEnd(end) => self.matches.handle_signed_end(now, *end),
             AdmissionInput::Debts(debts) => self.enforcer.merge_debts(now, debts),
             AdmissionInput::WallClock { unix_ms } => self.records.set_wall_clock(now, unix_ms),
             AdmissionInput::UnixTime { seconds } => self.records.set_unix_time(seconds),
@@ -500,19 +504,13 @@ impl Admission {
     }
 
     /// Runs once per tick while this process is active. It became so, or resumed from a pause, at `resumed_at`.
-    pub fn maintain_teams(
-        &mut self,
-        now: Time,
-        resumed_at: Time,
-        progress: SealProgress,
-        outbox: &mut Outbox,
-    ) {
+    pub fn maintain_teams(&mut self, now: Time, resumed_at: Time, outbox: &mut Outbox) {
         let match_state = self.matches.state();
         let input = MaintenanceInput {
             resumed_at,
             match_state,
             match_times: self.get_match_times(now),
-            end_phases: &self.matches.poll_end_phases(now, progress),
+            end_phases: &self.matches.poll_end_phases(now),
             addresses: &self.addresses,
             directory: &self.directory,
         };
@@ -565,6 +563,7 @@ impl Admission {
             unix_time_s: self.records.trust().unix_time_s().unwrap_or(0),
             service,
             match_state: self.matches.state(),
+            signed_match_end: self.matches.signed_end(),
             late_report_match: self.matches.get_late_report_match(now),
             has_vacancy: self.has_vacancy(),
             shard_lags: &self.shard_lags,

@@ -1,12 +1,11 @@
 //! The active splitter's epoch: its signing key, its block numbers and its announcement to viewers.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use crate::config::SplitterConfig;
 use crate::delivery_config::DeliveryConfig;
 use crate::ingest::{BlockSealer, Timeline, convert_to_index};
-use proofcast_proto::wire::EpochStart;
+
 use proofcast_proto::{
     Accusation, BlockId, CHUNK_SIZE, Epoch, EpochCertificate, Proof, SealedBlock, SecretKey, Time,
     VerifiedEpoch, millis,
@@ -14,12 +13,6 @@ use proofcast_proto::{
 
 /// A viewer ignores turns of an epoch whose announcement has not reached it.
 const ANNOUNCEMENT_LEAD: Duration = millis(30);
-
-/// The roster states that a successor takes per millisecond, beside its media.
-const RESUMES_PER_MILLISECOND: usize = 25;
-/// The successor's first blocks leave within this time, and rosters would share the uplink with them.
-const MIN_RESUME_WINDOW_MS: usize = 1_000;
-const MAX_RESUME_WINDOW_MS: usize = 20_000;
 
 pub struct ActiveEpoch {
     epoch: VerifiedEpoch,
@@ -105,19 +98,6 @@ impl ActiveEpoch {
 
     pub fn started_at(&self) -> Time {
         self.started_at
-    }
-
-    pub fn create_start(&self, now: Time, address: SocketAddr, viewer_count: usize) -> EpochStart {
-        EpochStart {
-            certificate: self.epoch.certificate().clone(),
-            address,
-            first_block: self.first_block,
-            first_position: self.first_position,
-            sent_at: now,
-            resume_window_ms: (viewer_count / RESUMES_PER_MILLISECOND)
-                .clamp(MIN_RESUME_WINDOW_MS, MAX_RESUME_WINDOW_MS)
-                as u16,
-        }
     }
 
     /// Returns an unverified proof, if this epoch has not issued the number of `accusation`.

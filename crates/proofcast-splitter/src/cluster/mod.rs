@@ -7,8 +7,10 @@ mod active_epoch;
 mod beacon;
 mod epoch_allocator;
 mod epoch_conflict;
+mod epoch_statements;
 mod failure_detector;
 mod feed_outage;
+mod generation;
 mod handover;
 mod leader_lag;
 mod leader_progress;
@@ -35,8 +37,10 @@ pub use self::beacon::{Beacon, BeaconReceiver};
 use self::epoch_allocator::EpochAllocator;
 pub use self::epoch_conflict::RivalEvidence;
 use self::epoch_conflict::{EpochConflict, OwnService, Resolution};
+pub use self::epoch_statements::EpochStatements;
 use self::failure_detector::SILENCE_TIMEOUT;
 use self::feed_outage::{FeedOutageTimer, REDIRECTED_MEMBER_COUNT};
+pub use self::generation::{certify_generation, create_takeover};
 use self::handover::{Handover, has_running_server};
 use self::reachability::{ReachabilityMonitor, ServiceReport};
 use self::replicator::{Replica, Replicator};
@@ -159,6 +163,11 @@ impl Cluster {
 
     pub fn activated_at(&self) -> Time {
         self.activated_at
+    }
+
+    /// Returns whether a new epoch only replaces one whose block numbers ran out, with no rival to outrank.
+    pub fn can_keep_generation(&self) -> bool {
+        self.role.is_active() && self.conflict.is_none()
     }
 
     pub fn takeover_count(&self) -> u64 {

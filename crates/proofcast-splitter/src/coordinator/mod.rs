@@ -19,7 +19,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofcast_proto::wire::{Notice, SplitterMessage, decode_message};
-use proofcast_proto::{ConnectionId, Epoch, PublicKey, Time, TimerTable, VerifiedEpoch, millis};
+use proofcast_proto::{
+    ConnectionId, Epoch, GenerationCertificate, PublicKey, Time, TimerTable, VerifiedEpoch, millis,
+};
 use rand::Rng;
 
 use self::media_source::MediaSource;
@@ -28,11 +30,11 @@ use self::seal_statistics::SealStatistics;
 use self::view::{CoordinatorView, create_local_state};
 use crate::admission::{Admission, AdmissionInput, HandshakeRequest, JoinOutcome, ShardLags};
 use crate::block_archive::BlockArchive;
-use crate::cluster::{Cluster, Standby};
+use crate::cluster::{Cluster, EpochStatements, Standby, certify_generation, create_takeover};
 use crate::config::SplitterConfig;
 use crate::durable::RecordInput;
 use crate::event::{Command, ConnectionEvent, FeedEvent, ServerEvent, SplitterEvent, StoreEvent};
-use crate::match_tracker::SealProgress;
+
 use crate::message::{Activation, MemberInput, ShardInput, ShardOutput, ShardStatus};
 use crate::outbox::Outbox;
 use crate::server_message::{EdgeReport, Heartbeat, MediaMessage, ServerMessage, Update};
@@ -58,6 +60,9 @@ pub struct Coordinator {
     blocks: BlockArchive,
     publisher: Publisher,
     cluster: Cluster,
+    /// Of the latest time as the active splitter.
+    generation: Option<GenerationCertificate>,
+    statements: Option<EpochStatements>,
     admission: Admission,
     router: ShardRouter,
     shards: ShardReports,
@@ -92,6 +97,8 @@ impl Coordinator {
             statistics: SealStatistics::default(),
             blocks: BlockArchive::new(config.delivery.parameters()),
             publisher: Publisher::Disabled,
+            generation: None,
+            statements: None,
             cluster: Cluster::new(now, config.clone(), random.random()),
             admission: Admission::new(now, &config, random.random()),
             router: ShardRouter::new(shard_count),
@@ -409,6 +416,8 @@ impl Coordinator {
             statistics: &self.statistics,
             blocks: &self.blocks,
             cluster: &self.cluster,
+            generation: self.generation.as_ref(),
+            statements: self.statements.as_ref(),
             admission: &self.admission,
             shard: self.shards.status(),
             control_byte_count: self.outbox.control_byte_count(),
@@ -440,6 +449,13 @@ impl Coordinator {
         match outcome {
             JoinOutcome::NotActive(joiner) => self.cluster.handle_join_attempt(now, joiner),
             JoinOutcome::Accepted(join) => {
+                if let Some((statements, active)) = self
+                    .statements
+                    .as_mut()
+                    .zip(self.cluster.role().as_active())
+                {
+                    statements.update_header(active, self.source.create_startup_header());
+                }
                 if let Some(welcome) = self.create_view(now).create_welcome(&join) {
                     if let Some(message) = self.create_view(now).sign_welcome(&join, &welcome) {
                         self.outbox.send_control(join.connection.id, message);
@@ -457,7 +473,22 @@ impl Coordinator {
         }
     }
 
+    fn sign_match_ends(&mut self, now: Time) {
+        let last_ended_match = self.admission.match_state().get_last_ended_match();
+        let play_deadline = self.config.delivery.parameters().play_deadline();
+        while let Some((statements, active)) = self
+            .statements
+            .as_mut()
+            .zip(self.cluster.role().as_active())
+            && let Some(end) =
+                statements.poll_match_end(now, active, last_ended_match, play_deadline)
+        {
+            self.update_admission(now, AdmissionInput::MatchEnd(Box::new(end)));
+        }
+    }
+
     fn maintain_audience(&mut self, now: Time) {
+        self.sign_match_ends(now);
         for input in [
             AdmissionInput::ShardLags(ShardLags(self.shards.lags().to_vec())),
             AdmissionInput::StreamIdleTime(self.statistics.stream_meter().get_idle_ms(now)),
@@ -469,28 +500,19 @@ impl Coordinator {
             self.cluster.role().as_active(),
         );
         let attest_accusation = |accusation| active?.attest_unissued(accusation);
-        let progress = active.map(|active| SealProgress {
-            active_since: active.started_at(),
-            next_position: active.next_position(),
-        });
+        let is_active = active.is_some();
         for outcome in
             self.admission
                 .handle_tick(now, service, &attest_accusation, &mut self.outbox)
         {
             self.complete_join(now, outcome);
         }
-        if let Some(progress) = progress {
-            self.admission.maintain_teams(
-                now,
-                self.cluster.resumed_at(),
-                progress,
-                &mut self.outbox,
-            );
+        if is_active {
+            self.admission
+                .maintain_teams(now, self.cluster.resumed_at(), &mut self.outbox);
         }
         let local = create_local_state(&self.admission, self.source.ingest(), self.shards.status());
-        if progress.is_some()
-            && let Some(redirect) = self.cluster.poll_redirect(now, local)
-        {
+        if is_active && let Some(redirect) = self.cluster.poll_redirect(now, local) {
             self.update_admission(now, AdmissionInput::Redirect(redirect));
         }
         if self.admission.poll_publication(now) {
@@ -792,6 +814,7 @@ impl Coordinator {
     }
 
     fn become_active(&mut self, now: Time, epoch: Epoch) {
+        let keeps_generation = self.cluster.can_keep_generation();
         let mut silent_sessions = Vec::new();
         let announcement_duration =
             (self.cluster.role().as_standby()).and_then(Standby::get_announcement_duration);
@@ -813,19 +836,33 @@ impl Coordinator {
             &mut self.outbox,
         );
         let active = (self.cluster.role().as_active()).expect("the process has just become active");
+        let start = (self.statements.insert(EpochStatements::new(active))).create_start(now);
+        self.timers.set_deadline(Timer::Heartbeat, now);
+        if keeps_generation {
+            return self
+                .outbox
+                .send_to_shard(ShardInput::BeginEpoch(Box::new(start)));
+        }
+        let generation = certify_generation(&self.config, &start.certificate);
+        self.generation = Some(generation.clone());
         let (addresses, viewer_count) = (
             self.admission.addresses(),
             self.admission.members().member_count(),
         );
         self.outbox
             .send_to_shard(ShardInput::BecomeActive(Box::new(Activation {
-                start: active.create_start(now, addresses.select_own_address(None), viewer_count),
+                takeover: create_takeover(
+                    generation,
+                    addresses.select_own_address(None),
+                    viewer_count,
+                ),
+                epoch: start,
+                next_block: active.next_block(),
                 own_addresses: addresses.own_addresses().to_vec(),
                 silent_sessions,
                 announcement_duration,
             })));
         self.update_admission(now, AdmissionInput::RoleChanged { is_active: true });
-        self.timers.set_deadline(Timer::Heartbeat, now);
     }
 
     fn become_standby(&mut self, now: Time, epoch: VerifiedEpoch) {

@@ -106,6 +106,9 @@ impl ShardRouter {
             ShardInput::BecomeActive(activation) => self.broadcast_input(self.shard_count, || {
                 ShardInput::BecomeActive(activation.clone())
             }),
+            ShardInput::BeginEpoch(start) => {
+                self.broadcast_input(self.shard_count, || ShardInput::BeginEpoch(start.clone()))
+            }
             ShardInput::BecomeStandby { epoch, beacons } => {
                 self.broadcast_input(self.shard_count, || ShardInput::BecomeStandby {
                     epoch,

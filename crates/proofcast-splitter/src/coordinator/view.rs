@@ -4,13 +4,13 @@ use proofcast_proto::Route;
 use std::time::Duration;
 
 use proofcast_proto::wire::{MediaPath, SplitterMessage, Welcome, WelcomeSignature};
-use proofcast_proto::{Time, millis};
+use proofcast_proto::{GenerationCertificate, Time, millis};
 
 use super::media_source::MediaSource;
 use super::seal_statistics::SealStatistics;
 use crate::admission::{AcceptedJoin, Admission, Service};
 use crate::block_archive::{BlockArchive, StartRule};
-use crate::cluster::{Cluster, LocalState};
+use crate::cluster::{Cluster, EpochStatements, LocalState};
 use crate::config::{MAX_STREAM_KBPS, SplitterConfig};
 use crate::ingest::Ingest;
 use crate::message::ShardStatus;
@@ -42,6 +42,8 @@ pub struct CoordinatorView<'a> {
     pub statistics: &'a SealStatistics,
     pub blocks: &'a BlockArchive,
     pub cluster: &'a Cluster,
+    pub generation: Option<&'a GenerationCertificate>,
+    pub statements: Option<&'a EpochStatements>,
     pub admission: &'a Admission,
     /// Of all shards.
     pub shard: &'a ShardStatus,
@@ -135,18 +137,19 @@ impl CoordinatorView<'_> {
             .map_or((active.next_block(), now), |block| {
                 (block.header.block, block.header.sealed_at)
             });
-        let own_address = addresses.select_own_address(Some(join.connection.transport_address));
+
         Some(Welcome {
             match_number: record.match_number,
             session: record.session,
             session_key: record.session_key,
             route: Route::from_team_index(team_index),
-            epoch: active.create_start(now, own_address, members.member_count()),
+            generation: self.generation?.clone(),
+            epoch: self.statements?.create_start(now),
             standbys: addresses.list_standbys(join.connection.transport_address),
             delivery: self.config.delivery.parameters(),
             start_block,
             start_block_sealed_at,
-            startup_header: self.source.create_startup_header(),
+            startup_header: self.statements?.header().clone(),
             position_offset,
             next_block: active.next_block(),
         })
@@ -156,7 +159,7 @@ impl CoordinatorView<'_> {
     pub fn sign_welcome(self, join: &AcceptedJoin, welcome: &Welcome) -> Option<SplitterMessage> {
         Some(SplitterMessage::WelcomeSignature(WelcomeSignature::sign(
             self.config.stream,
-            self.cluster.role().as_active()?.key(),
+            &self.config.key,
             join.digest?,
             welcome,
             self.admission.trust().revocations(),

@@ -2,7 +2,8 @@
 
 use crate::cluster::{Beacon, BeaconReceiver};
 use proofcast_proto::cache::{BlockKeyPair, BlockKeySchedule};
-use proofcast_proto::{BlockId, Epoch, PublicKey, Revocation, SealedBlock};
+use proofcast_proto::wire::EpochStart;
+use proofcast_proto::{BlockId, Epoch, Generation, PublicKey, Revocation, SealedBlock};
 
 #[derive(Default)]
 pub struct EpochState {
@@ -22,6 +23,7 @@ pub enum ShardRole {
         beacons: BeaconReceiver,
     },
     Active {
+        generation: Generation,
         epoch_key: PublicKey,
         next_block: BlockId,
     },
@@ -44,6 +46,13 @@ impl EpochState {
         }
     }
 
+    pub fn generation(&self) -> Option<Generation> {
+        match self.role {
+            ShardRole::Active { generation, .. } => Some(generation),
+            _ => None,
+        }
+    }
+
     pub fn next_block(&self) -> Option<BlockId> {
         match self.role {
             ShardRole::Active { next_block, .. } => Some(next_block),
@@ -60,6 +69,7 @@ impl EpochState {
         let ShardRole::Active {
             epoch_key,
             next_block,
+            ..
         } = &self.role
         else {
             return None;
@@ -92,6 +102,20 @@ impl EpochState {
 
     pub fn set_role(&mut self, role: ShardRole) {
         self.role = role;
+    }
+
+    pub fn begin_epoch(&mut self, start: &EpochStart) {
+        if let ShardRole::Active {
+            epoch_key,
+            next_block,
+            ..
+        } = &mut self.role
+        {
+            (*epoch_key, *next_block) = (
+                start.certificate.key,
+                start.description.unverified_value().first_block,
+            );
+        }
     }
 
     pub fn record_revocation(&mut self, revocation: Revocation) {

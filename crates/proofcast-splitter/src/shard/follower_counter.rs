@@ -1,4 +1,4 @@
-//! Counts a shard's *followers*: the members whose current pings name this process's epoch.
+//! Counts a shard's *followers*: the members whose current pings name this process's generation.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

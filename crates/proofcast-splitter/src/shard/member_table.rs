@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use proofcast_proto::wire::{EpochStart, Notice};
+use proofcast_proto::wire::{EpochStart, Notice, Takeover};
 use proofcast_proto::{
     ControlStream, ControlStreamId, PeerId, Route, SessionId, Slot, Time, Urgency, millis,
 };
@@ -115,10 +115,10 @@ impl MemberTable {
         state
     }
 
-    /// Starts the delivery in every team, and queues the new epoch for every member.
+    /// Starts the delivery in every team, and queues the new generation and its epoch for every member.
     pub fn announce_takeover(&mut self, now: Time, activation: &Activation) {
-        let member_count = self.sessions.session_count();
-        let timeout = ANNOUNCEMENT_TIMEOUT + ANNOUNCEMENT_TIMEOUT_PER_MEMBER * member_count as u32;
+        let urgency = self.get_announcement_urgency();
+        let epoch_start = Notice::EpochStart(activation.epoch.clone().into());
         self.sessions
             .open_streams(ControlStreamId(self.random.random()));
         for team_index in self.teams.list_indices() {
@@ -126,19 +126,40 @@ impl MemberTable {
             team.start_delivery(now, &activation.silent_sessions);
             for member in team.members().values() {
                 let address = select_address(&activation.own_addresses, member.state().address);
-                let start = EpochStart {
-                    address: address.unwrap_or(activation.start.address),
-                    ..activation.start.clone()
+                let takeover = Takeover {
+                    address: address.unwrap_or(activation.takeover.address),
+                    ..activation.takeover.clone()
                 };
-                let notice = Notice::Takeover(Box::new(start));
+                self.sessions.push_notice(
+                    now,
+                    member.session(),
+                    &Notice::Takeover(takeover.into()),
+                    urgency,
+                );
                 self.sessions
-                    .push_notice(now, member.session(), &notice, Urgency::Urgent(timeout));
+                    .push_notice(now, member.session(), &epoch_start, urgency);
                 // The member's move may not have reached it, or this process.
                 let route = Notice::Route(Route::from_team_index(team_index));
                 self.sessions
                     .push_notice(now, member.session(), &route, Urgency::Routine);
             }
         }
+    }
+
+    pub fn announce_epoch(&mut self, now: Time, start: &EpochStart) {
+        let (notice, urgency) = (
+            Notice::EpochStart(start.clone().into()),
+            self.get_announcement_urgency(),
+        );
+        for member in self.teams.iter().flat_map(|team| team.members().values()) {
+            self.sessions
+                .push_notice(now, member.session(), &notice, urgency);
+        }
+    }
+
+    fn get_announcement_urgency(&self) -> Urgency {
+        let member_count = self.sessions.session_count() as u32;
+        Urgency::Urgent(ANNOUNCEMENT_TIMEOUT + ANNOUNCEMENT_TIMEOUT_PER_MEMBER * member_count)
     }
 
     pub fn announce_expulsions(&mut self, now: Time, team_index: usize, peer_ids: &[PeerId]) {

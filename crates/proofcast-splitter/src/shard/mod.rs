@@ -164,6 +164,12 @@ impl Shard {
     pub fn handle_input(&mut self, now: Time, input: ShardInput) {
         match input {
             ShardInput::BecomeActive(activation) => self.become_active(now, *activation),
+            ShardInput::BeginEpoch(start) => {
+                self.epoch.begin_epoch(&start);
+                self.members.announce_epoch(now, &start);
+                self.transmitter
+                    .push_segments(now, &mut self.members.sessions);
+            }
             ShardInput::BecomeStandby { epoch, beacons } => {
                 self.epoch.set_role(ShardRole::Standby { epoch, beacons });
                 self.transmitter.egress.clear_queues();
@@ -581,8 +587,9 @@ impl Shard {
         let deadline = (activation.announcement_duration).map(|duration| now + duration);
         self.members.sessions.set_announcement_deadline(deadline);
         self.epoch.set_role(ShardRole::Active {
-            epoch_key: activation.start.certificate.key,
-            next_block: activation.start.first_block,
+            generation: activation.takeover.certificate.generation,
+            epoch_key: activation.epoch.certificate.key,
+            next_block: activation.next_block,
         });
         (self.resumed_at, self.member_heard_at) = (now, Some(now));
         self.transmitter
@@ -640,11 +647,11 @@ impl Shard {
             Signal::Ping(ping) => {
                 if self.epoch.is_active() {
                     self.member_heard_at = Some(now);
-                    // A ping under an earlier epoch may have crossed the announcement of a renewal.
-                    if Some(ping.epoch) >= self.epoch.epoch() {
+                    // A ping under an earlier generation may have crossed the announcement of a renewal.
+                    if Some(ping.generation) >= self.epoch.generation() {
                         self.followers.release_lease(session.follower_lease.take());
                     }
-                    if Some(ping.epoch) == self.epoch.epoch() {
+                    if Some(ping.generation) == self.epoch.generation() {
                         let interval = compute_ping_interval(team.members().len());
                         session.follower_lease = Some(self.followers.acquire_lease(now, interval));
                     }

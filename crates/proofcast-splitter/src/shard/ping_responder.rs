@@ -146,6 +146,7 @@ impl PingResponder {
             ping_id: ping.id,
             cookie: cookie.unwrap_or_default(),
             received_at: now,
+            generation: epoch.generation(),
             next_block: epoch.next_block(),
             max_burst_delay_ms: reply.max_burst_delay.as_millis() as u16,
             ping_interval_ms: reply.ping_interval.as_millis() as u16,

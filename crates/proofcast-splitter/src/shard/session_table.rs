@@ -44,7 +44,7 @@ impl SessionTable {
         self.sessions.remove(&id)
     }
 
-    /// Opens a stream with each member that has none. Streams outlast an epoch whose numbers ran out.
+    /// Opens a stream with each member that has none. Streams outlast a renewal of the generation.
     pub fn open_streams(&mut self, stream_id: ControlStreamId) {
         for session in self
             .sessions

@@ -99,7 +99,7 @@ fn successor_sends_again_what_was_sealed_while_udp_was_blocked() {
     network.run_for(5_000);
     let first_position =
         (network.datagrams.iter()).find_map(|datagram| match datagram.notices.first()? {
-            Notice::Takeover(start) => Some(start.first_position),
+            Notice::EpochStart(start) => Some(start.description.unverified_value().first_position),
             _ => None,
         });
     assert!(
@@ -144,7 +144,7 @@ fn splitter_that_never_heard_its_successor_continues_the_timeline() {
     network.run_for(2_500);
     let mut lineages = Vec::from_iter(network.datagrams.iter().filter_map(|datagram| {
         match datagram.notices.first()? {
-            Notice::Takeover(start) => Some((datagram.source, start.certificate.lineage)),
+            Notice::EpochStart(start) => Some((datagram.source, start.certificate.lineage)),
             _ => None,
         }
     }));

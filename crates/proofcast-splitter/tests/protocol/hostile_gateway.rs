@@ -52,16 +52,9 @@ impl Tab {
         self.has_followed_epoch()
     }
 
-    fn accepts_takeover(&mut self, session_key: &[u8; 32], start: EpochStart) -> bool {
-        let mut stream =
-            ControlStream::new(ControlStreamId([9; 6]), ControlKey::to_viewer(session_key));
-        let notice = encode_message(&Notice::Takeover(start.into()));
-        stream.push_message(
-            Time::ZERO,
-            &notice,
-            Urgency::Urgent(ControlStream::DEFAULT_TIMEOUT),
-        );
-        let message = Message::Signal(Signal::Segment(stream.poll_segment(Time::ZERO).unwrap()));
+    fn accepts_takeover(&mut self, session_key: &[u8; 32], epoch: &VerifiedEpoch) -> bool {
+        let message =
+            create_takeover_segment(session_key, &create_key(STOLEN_SEED), epoch, Time::ZERO);
         let mut bytes = Vec::new();
         Link::to_viewer(session_key).seal(Origin::Splitter, &message, &mut bytes);
         (self.viewer).handle_datagram(Time::ZERO, get_splitter_address(0), &bytes);
@@ -170,7 +163,10 @@ fn expired_key_can_neither_welcome_a_tab_nor_take_it_over() {
         assert_eq!(accepts_forged_welcome(&network, &welcome), expected);
         assert!(tab.accepts_replies(&replies));
         assert_eq!(
-            tab.accepts_takeover(&welcome.session_key, welcome.epoch),
+            tab.accepts_takeover(
+                &welcome.session_key,
+                &welcome.epoch.certificate.verify(network.stream).unwrap()
+            ),
             expected
         );
     }
@@ -251,8 +247,23 @@ fn forge_welcome(network: &Network, replies: &[SplitterMessage], expiry_s: u64) 
     let splitter =
         Certificate::issue_with_expiry(&root, Role::Splitter, subject, NonZeroU64::new(expiry_s));
     let (epoch, lineage) = (Epoch(genuine.epoch.0 + 1), genuine.lineage);
-    welcome.epoch.certificate =
-        EpochCertificate::issue(network.stream, &key, splitter, epoch, lineage, subject);
+    let stream = network.stream;
+    welcome.generation = GenerationCertificate::issue(
+        stream,
+        &key,
+        splitter.clone(),
+        Generation(epoch.0),
+        Generation(lineage.0),
+    );
+    let certificate = EpochCertificate::issue(stream, &key, splitter, epoch, lineage, subject);
+    welcome.epoch = EpochStart::sign(
+        Time::ZERO,
+        &certificate.verify(stream).unwrap(),
+        &key,
+        BlockId::new(epoch, 0),
+        0,
+    );
+    welcome.startup_header = Signed::sign(Default::default(), stream, &key);
     *welcome
 }
 

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use proofcast_proto::wire::{
-    Datagram, Join, Link, Message, Notice, Origin, Purpose, Signal, SplitterMessage, ViewerMessage,
-    decode_message, encode_message,
+    Datagram, EpochStart, Join, Link, Message, Notice, Origin, Purpose, Signal, SplitterMessage,
+    Takeover, ViewerMessage, decode_message, encode_message,
 };
 use proofcast_proto::*;
 use proofcast_splitter::{
@@ -684,4 +684,39 @@ pub fn get_splitter_address(index: usize) -> SocketAddr {
 
 pub fn get_node_index(address: SocketAddr) -> usize {
     address.port().saturating_sub(1).into()
+}
+
+/// Returns the first segment of a new control stream, on which the holder of `key` takes a viewer over
+/// into `epoch`, and into the generation of the same number. `key` is the epoch key too.
+pub fn create_takeover_segment(
+    session_key: &[u8; 32],
+    key: &SecretKey,
+    epoch: &VerifiedEpoch,
+    now: Time,
+) -> Message {
+    let (splitter, series) = (
+        epoch.certificate().splitter.clone(),
+        Generation(epoch.certificate().lineage.0),
+    );
+    let takeover = Takeover {
+        certificate: GenerationCertificate::issue(
+            epoch.stream(),
+            key,
+            splitter,
+            Generation(epoch.number().0),
+            series,
+        ),
+        address: get_splitter_address(0),
+        resume_window_ms: u16::MAX,
+    };
+    let start = EpochStart::sign(now, epoch, key, BlockId::new(epoch.number(), 0), 0);
+    let mut stream =
+        ControlStream::new(ControlStreamId([9; 6]), ControlKey::to_viewer(session_key));
+    for notice in [
+        Notice::Takeover(takeover.into()),
+        Notice::EpochStart(start.into()),
+    ] {
+        stream.push_message(now, &encode_message(&notice), Urgency::Routine);
+    }
+    Message::Signal(Signal::Segment(stream.poll_segment(now).unwrap()))
 }

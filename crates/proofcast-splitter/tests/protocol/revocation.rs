@@ -2,16 +2,16 @@
 
 use std::num::NonZeroU64;
 
-use proofcast_proto::wire::{EpochStart, Message, Notice, Signal, encode_message};
+use proofcast_proto::wire::{Message, Signal};
 use proofcast_proto::{
-    BlockId, Certificate, ControlStream, ControlStreamId, DatagramOutcome, Epoch, EpochCertificate,
-    Revocation, Role, SecretKey, Urgency, VerifiedEpoch,
+    Certificate, DatagramOutcome, Epoch, EpochCertificate, Revocation, Role, SecretKey,
+    VerifiedEpoch,
 };
 use proofcast_splitter::{Command, DurableRecord, SplitterRole, StoreEvent};
 use proofcast_viewer::ViewerEvent;
 use proofcast_viewer::lab::ViewerHooks;
 
-use crate::network::{Network, TEAM_SIZE, create_identity, get_splitter_address};
+use crate::network::{Network, TEAM_SIZE, create_identity, create_takeover_segment};
 use crate::streams::create_proof;
 
 const ROOT: u8 = 1;
@@ -69,20 +69,11 @@ fn viewer_returns_from_the_highest_epoch_of_a_revoked_key_and_never_follows_it_a
         |datagram| matches!(datagram.message, Message::Signal(Signal::Superseded(_)));
     let honest_epoch = get_epoch(&network, 0).number();
     let certificate = create_stolen_epoch(&network, None).certificate().clone();
-    let notice = Notice::Takeover(Box::new(EpochStart {
-        first_block: BlockId::new(certificate.epoch, 0),
-        certificate: certificate.clone(),
-        address: get_splitter_address(0),
-        first_position: 0,
-        sent_at: network.now,
-        resume_window_ms: u16::MAX,
-    }));
-    let mut stream = ControlStream::new(
-        ControlStreamId([0; 6]),
-        proofcast_proto::ControlKey::to_viewer(&network.viewers[0].session_key),
+    let (session_key, epoch) = (
+        network.viewers[0].session_key,
+        certificate.verify(network.stream).unwrap(),
     );
-    stream.push_message(network.now, &encode_message(&notice), Urgency::Routine);
-    let takeover = Message::Signal(Signal::Segment(stream.poll_segment(network.now).unwrap()));
+    let takeover = create_takeover_segment(&session_key, &create_key(STOLEN), &epoch, network.now);
     assert_eq!(
         network.send_as_splitter(0, &takeover),
         DatagramOutcome::Accepted

@@ -94,7 +94,7 @@ fn viewer_that_began_to_play_during_its_second_join_continues_at_the_first_block
         {
             pipeline.handle_content(view, Arrival::from_splitter(view.now, content));
         }
-        let first_block = create_epoch_start(2).first_block;
+        let first_block = create_boundary(2).first_block;
         let start_block = BlockId(first_block.0 + 6);
         pipeline.handle_update(
             view,

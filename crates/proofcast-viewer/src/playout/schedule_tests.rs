@@ -143,7 +143,7 @@ fn takeover_inside_a_frame_that_exceeds_a_block_loses_nothing() {
         let Fixture { epochs, .. } = &mut schedule.fixture;
         let now = get_time(schedule.step * STEP_MS);
         if epoch == 2 {
-            epochs.push_epoch(now, create_epoch(2), (&create_epoch_start(2)).into(), now);
+            epochs.push_epoch(now, create_epoch(2), create_boundary(2), now);
         }
         let header = BlockHeader {
             block: BlockId::new(Epoch(epoch), 0),
@@ -182,14 +182,14 @@ impl Schedule {
             >> self.random.random_range(0..8_u32))
             * PACKET_SIZE as i64;
         let position = (self.playout.position).unwrap_or(100_000 * PACKET_SIZE as u64);
-        let start = create_epoch_start(epoch);
+        let start = create_boundary(epoch);
         if epoch == 1 || self.random.random_bool(0.5) {
             self.fixture.blocks.clear();
             self.fixture.epochs.clear_epochs();
             let offset = self.random.random_bool(0.5).then_some(0);
             self.playout.start_at(now, start.first_block, offset);
         }
-        (self.fixture.epochs).push_epoch(now, create_epoch(epoch), (&start).into(), now);
+        (self.fixture.epochs).push_epoch(now, create_epoch(epoch), start, now);
         position.saturating_add_signed(error)
     }
 

@@ -63,9 +63,9 @@ fn bytes_that_a_successor_seals_again_are_not_repeated() {
     fixture.store_block(&create_block(0, 0), DATA_MASK);
     play_media(&mut playout, &fixture, 100);
     let overlap_size = CHUNK_SIZE + proofcast_proto::PACKET_SIZE;
-    let mut start = create_epoch_start(2);
+    let mut start = create_boundary(2);
     start.first_position = (BLOCK_SIZE - overlap_size) as u64;
-    (fixture.epochs).push_epoch(get_time(500), create_epoch(2), (&start).into(), Time::ZERO);
+    (fixture.epochs).push_epoch(get_time(500), create_epoch(2), start, Time::ZERO);
     let mut block = create_block(1, 500);
     (block.header.block, block.header.position) = (start.first_block, start.first_position);
     fixture.store_block(&seal_block(block.header, block.media.to_vec()), DATA_MASK);
@@ -93,8 +93,8 @@ fn play_successor(
     let (mut playout, mut fixture) = (create_playout(), Fixture::new(0));
     (0..3).for_each(|sequence| fixture.store_block(&create_block(sequence, 0), DATA_MASK));
     play_media(&mut playout, &fixture, 100);
-    let start = create_epoch_start(2);
-    (fixture.epochs).push_epoch(get_time(500), create_epoch(2), (&start).into(), Time::ZERO);
+    let start = create_boundary(2);
+    (fixture.epochs).push_epoch(get_time(500), create_epoch(2), start, Time::ZERO);
     let mut played = Vec::new();
     for (index, sequence) in sequences.enumerate() {
         let mut block = create_block(sequence, 500);
@@ -157,7 +157,7 @@ fn new_viewer_of_a_stream_without_timestamps_skips_what_preceded_its_join() {
         (fixture.epochs).push_epoch(
             get_time(3_500),
             create_epoch(2),
-            (&create_epoch_start(2)).into(),
+            create_boundary(2),
             Time::ZERO,
         );
         let mut played = Vec::new();
@@ -188,11 +188,11 @@ fn small_first_block_of_a_lagging_lineage_without_timestamps_is_not_repeated() {
             fixture.store_block(&create_untimed_block(sequence, time_ms), DATA_MASK);
             played.extend(play_media(&mut playout, &fixture, time_ms).0);
         }
-        let (start, now) = (create_epoch_start(2), get_time(7_000));
+        let (start, now) = (create_boundary(2), get_time(7_000));
         fixture.blocks.clear();
         fixture.epochs.clear_epochs();
         playout.start_at(now, start.first_block, None);
-        (fixture.epochs).push_epoch(now, create_epoch(2), (&start).into(), now);
+        (fixture.epochs).push_epoch(now, create_epoch(2), start, now);
         let (first, rest) =
             stream[first_index * PACKET_SIZE..].split_at(packet_count * PACKET_SIZE);
         let mut position = 0;

@@ -145,7 +145,7 @@ impl RelayService {
         }
         let block = content.number().block();
         let manifest = blocks.get_block(block).and_then(Block::manifest);
-        let Some(epoch) = (view.epochs.get_trusted_epoch(block.epoch()))
+        let Some(epoch) = (view.epochs.get_turn_epoch(block.epoch()))
             .filter(|epoch| content.is_sealed(epoch, signature.as_ref(), manifest))
         else {
             return DatagramOutcome::Ignored;

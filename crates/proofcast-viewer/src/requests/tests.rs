@@ -302,7 +302,7 @@ fn unanswered_fetches_of_a_failed_splitter_do_not_delay_those_of_its_successor()
         .flat_map(|age_ms| harness.poll_all_requests(age_ms))
         .count();
     assert_eq!(fetch_count, 6);
-    let block = create_epoch_start(2).first_block;
+    let block = create_boundary(2).first_block;
     (harness.fixture.blocks).expect_block(block, get_time(SEALED_AT_MS + 1_400), millis(170));
     let expected = OutgoingRequest::Fetch(BlockFetch::for_whole_block(block));
     assert!(harness.poll_all_requests(1_500).contains(&expected));

@@ -1,6 +1,6 @@
 //! The viewer's end of the control stream, which moves to each new active splitter.
 
-use proofcast_proto::wire::{EpochStart, MemberMessage, Notice, decode_message, encode_message};
+use proofcast_proto::wire::{MemberMessage, Notice, Takeover, decode_message, encode_message};
 use proofcast_proto::{
     Acknowledgement, ControlKey, ControlStream, ControlStreamId, Segment, Time, Urgency,
 };
@@ -85,7 +85,7 @@ impl ControlChannel {
         &mut self,
         now: Time,
         segment: Segment,
-        accepts_takeover: impl FnOnce(&EpochStart) -> bool,
+        accepts_takeover: impl FnOnce(&Takeover) -> bool,
     ) -> Option<Vec<Notice>> {
         let id = segment.acknowledgement.stream_id;
         if let Some(stream) = self.stream.as_mut().filter(|stream| stream.id() == id) {
@@ -93,10 +93,12 @@ impl ControlChannel {
         }
         let mut stream = ControlStream::new(id, self.key?);
         let notices = receive_notices(now, &mut stream, segment);
-        matches!(notices.first()?, Notice::Takeover(start) if accepts_takeover(start)).then(|| {
-            (self.stream, self.roster_state_due_at) = (Some(stream), Some(now));
-            notices
-        })
+        matches!(notices.first()?, Notice::Takeover(takeover) if accepts_takeover(takeover)).then(
+            || {
+                (self.stream, self.roster_state_due_at) = (Some(stream), Some(now));
+                notices
+            },
+        )
     }
 
     pub fn poll_segment(&mut self, now: Time) -> Option<Segment> {

@@ -1,4 +1,4 @@
-//! Decides which epoch the viewer follows, from welcomes, takeovers and live documents.
+//! Decides which epoch the viewer follows, from welcomes, epoch starts and live documents.
 
 use std::time::Duration;
 
@@ -6,14 +6,14 @@ use proofcast_media::StartupHeader;
 use proofcast_proto::cache::VerifiedLiveDocument;
 use proofcast_proto::wire::{EpochStart, Signal, SignedStreamHistory, Welcome};
 use proofcast_proto::{
-    BlockId, DeliveryParameters, Epoch, EpochCertificate, MatchNumber, PublicKey, Revocation, Time,
-    VerifiedEpoch, millis,
+    BlockId, DeliveryParameters, Epoch, EpochCertificate, MatchNumber, PublicKey, Revocation,
+    StreamName, Time, VerifiedEpoch, millis,
 };
 
 use super::events::SessionEvent;
 use super::paths::PongResult;
 use crate::api::{ViewerConfig, ViewerEvent};
-use crate::epoch_table::{EpochBoundary, EpochTable};
+use crate::epoch_table::{EpochBoundary, EpochTable, VerifiedStart};
 use crate::messages::StreamUpdate;
 
 /// A current live document is at most this old at a welcome: the poll interval, and its time in a cache.
@@ -22,6 +22,8 @@ const MAX_DOCUMENT_AGE: Duration = millis(3_500);
 pub(super) struct EpochFollower {
     epochs: EpochTable,
     delivery: DeliveryParameters,
+    /// As the last catalog names it. `None` before the first welcome.
+    rendition: Option<StreamName>,
     /// Set from the first live document until the first welcome.
     cached: Option<CachedState>,
     /// As a splitter has reported it. A live document of this or an earlier match is a replay.
@@ -42,7 +44,7 @@ struct CachedState {
 
 /// The epoch of a welcome that may be followed.
 pub(super) struct AcceptedEpoch {
-    verified: VerifiedEpoch,
+    start: VerifiedStart,
     /// The current epoch, if the welcome continues its lineage.
     predecessor: Option<Epoch>,
 }
@@ -51,6 +53,7 @@ impl EpochFollower {
     pub fn new(config: &ViewerConfig) -> Self {
         Self {
             cached: None,
+            rendition: None,
             last_ended_match: None,
             late_document_time: None,
             epochs: EpochTable::new(config.stream),
@@ -60,6 +63,10 @@ impl EpochFollower {
 
     pub fn epochs(&self) -> &EpochTable {
         &self.epochs
+    }
+
+    pub fn rendition(&self) -> Option<StreamName> {
+        self.rendition
     }
 
     pub fn delivery(&self) -> DeliveryParameters {
@@ -91,13 +98,10 @@ impl EpochFollower {
                 })
             })
             .map(VerifiedEpoch::number);
-        let verified = self.epochs.verify_certificate(offered)?;
-        (predecessor <= Some(offered.epoch) && welcome.delivery.validate().is_ok()).then_some(
-            AcceptedEpoch {
-                verified,
-                predecessor,
-            },
-        )
+        let start = self.epochs.verify_start(&welcome.epoch)?;
+        welcome.startup_header.verify(&start.epoch)?;
+        (predecessor <= Some(offered.epoch) && welcome.delivery.validate().is_ok())
+            .then_some(AcceptedEpoch { start, predecessor })
     }
 
     pub fn follow_welcome(
@@ -107,14 +111,23 @@ impl EpochFollower {
         accepted: AcceptedEpoch,
     ) -> Vec<SessionEvent> {
         let AcceptedEpoch {
-            verified,
+            start:
+                VerifiedStart {
+                    epoch: verified,
+                    boundary,
+                    rendition,
+                },
             predecessor,
         } = accepted;
+        let first_block = boundary.first_block;
         let (start, mut events) = (
             &welcome.epoch,
-            Vec::from_iter(create_header_event(&welcome.startup_header)),
+            // `check_welcome` has verified the header.
+            Vec::from_iter(create_header_event(
+                welcome.startup_header.unverified_value(),
+            )),
         );
-        self.delivery = welcome.delivery;
+        (self.delivery, self.rendition) = (welcome.delivery, Some(rendition));
         let position_offset = match self.cached.take() {
             Some(cached) if !cached.has_key_of(welcome) => None,
             // The viewer may have played its first bytes since it sent the join.
@@ -127,11 +140,11 @@ impl EpochFollower {
             events.push(self.begin_lineage(welcome.start_block, position_offset));
         }
         if predecessor != Some(verified.number()) {
-            events.push(self.begin_epoch(now, verified, start.into(), start.sent_at));
+            events.push(self.begin_epoch(now, verified, boundary, start.sent_at));
             let sealed_at = now - (start.sent_at - welcome.start_block_sealed_at);
             if predecessor.is_some() && position_offset.is_none() {
                 events.push(SessionEvent::Stream(StreamUpdate::StartBlockSelected {
-                    first_block: start.first_block,
+                    first_block,
                     start_block: welcome.start_block,
                     sealed_at,
                 }));
@@ -154,13 +167,25 @@ impl EpochFollower {
         }))
     }
 
-    /// Returns `None` unless `start` is genuine, and of a later epoch of the current lineage.
-    pub fn follow_takeover(&mut self, now: Time, start: &EpochStart) -> Option<[SessionEvent; 2]> {
-        let verified = self.epochs.verify_successor(start)?;
-        Some([
-            self.begin_epoch(now, verified, start.into(), start.sent_at),
-            expect_block(start.first_block, now),
-        ])
+    /// Returns nothing unless `start` is genuine, and of a later epoch of the current lineage.
+    pub fn follow_epoch(&mut self, now: Time, start: &EpochStart) -> Vec<SessionEvent> {
+        let is_successor = self.epochs.is_successor(&start.certificate);
+        let Some(verified) = is_successor
+            .then(|| self.epochs.verify_start(start))
+            .flatten()
+        else {
+            return Vec::new();
+        };
+        let first_block = verified.boundary.first_block;
+        self.rendition = Some(verified.rendition);
+        vec![
+            self.begin_epoch(now, verified.epoch, verified.boundary, start.sent_at),
+            expect_block(first_block, now),
+        ]
+    }
+
+    pub fn announce_epoch(&mut self, certificate: &EpochCertificate) {
+        self.epochs.announce_epoch(certificate);
     }
 
     /// A document of another lineage counts only with `accepts_any_lineage`, and while its match lasts.
@@ -347,8 +372,8 @@ impl EpochFollower {
 impl AcceptedEpoch {
     /// Returns the notice for the splitter of the current epoch, if this one supersedes it.
     pub fn create_superseded_notice(&self) -> Option<Signal> {
-        (self.predecessor? < self.verified.number())
-            .then(|| Signal::Superseded(Box::new(self.verified.certificate().clone())))
+        (self.predecessor? < self.start.epoch.number())
+            .then(|| Signal::Superseded(Box::new(self.start.epoch.certificate().clone())))
     }
 
     pub fn continues_stream(&self) -> bool {

@@ -4,6 +4,7 @@ mod connector;
 mod control_channel;
 mod epoch_follower;
 mod events;
+mod generation_follower;
 mod media_connections;
 mod mtu_probe;
 mod path_delay;
@@ -22,11 +23,12 @@ use rand::rngs::StdRng;
 use proofcast_proto::cache::VerifiedLiveDocument;
 use proofcast_proto::wire::{
     Datagram, EpochStart, Join, MatchTimes, Message, Notice, Pong, Refusal, ReportHalf, Resume,
-    Signal, SplitterMessage, ViewerMessage, Welcome, decode_message, encode_message,
+    Signal, SplitterMessage, Takeover, ViewerMessage, Welcome, decode_message, encode_message,
 };
 use proofcast_proto::{
-    Certificate, ConnectionId, DatagramOutcome, DeliveryParameters, Epoch, EpochCertificate,
-    PROTOCOL_VERSION, Revocation, Segment, StreamId, Time, VerifiedManifest, millis,
+    Certificate, ConnectionId, DatagramOutcome, DeliveryParameters, Epoch, GenerationCertificate,
+    MatchEnd, PROTOCOL_VERSION, Revocation, Segment, Signed, StreamId, StreamName, Time,
+    VerifiedManifest, millis,
 };
 
 use crate::api::{PeerTransport, ServiceState, ViewerConfig, ViewerEvent, ViewerState};
@@ -40,6 +42,7 @@ use connector::Connector;
 use control_channel::ControlChannel;
 use epoch_follower::EpochFollower;
 pub(crate) use events::{ResumeState, SessionEvent};
+use generation_follower::{GenerationFollower, Succession};
 use media_connections::MediaConnections;
 pub(crate) use paths::{PingReport, SplitterPaths};
 use played_match::PlayedMatch;
@@ -75,6 +78,9 @@ pub(crate) struct SplitterSession {
     service: ServiceState,
     /// `None` before the first admission and after the session has stopped.
     paths: Option<SplitterPaths>,
+    generations: GenerationFollower,
+    /// The splitter that a takeover has replaced, until the epoch start that follows it.
+    predecessor_address: Option<SocketAddr>,
     follower: EpochFollower,
     played_match: PlayedMatch,
     channel: ControlChannel,
@@ -111,6 +117,8 @@ impl SplitterSession {
             media_connections: MediaConnections::default(),
             service: ServiceState::default(),
             paths: None,
+            generations: GenerationFollower::default(),
+            predecessor_address: None,
             follower: EpochFollower::new(config),
             played_match: PlayedMatch::default(),
             channel: ControlChannel::default(),
@@ -128,6 +136,10 @@ impl SplitterSession {
 
     pub fn epochs(&self) -> &EpochTable {
         self.follower.epochs()
+    }
+
+    pub fn rendition(&self) -> Option<StreamName> {
+        self.follower.rendition()
     }
 
     pub fn delivery(&self) -> DeliveryParameters {
@@ -345,18 +357,6 @@ impl SplitterSession {
     fn is_ahead_of_session(&self) -> bool {
         let epoch = self.epochs().current().map(|epoch| epoch.number());
         (self.paths()).is_some_and(|paths| Some(paths.epoch()) != epoch)
-    }
-
-    /// Returns the epoch of the own group that the viewer follows, if its takeover has not arrived yet.
-    fn get_awaited_epoch(&self) -> Option<EpochCertificate> {
-        let is_awaited = self.is_ahead_of_session() && self.follower.get_cached_match().is_none();
-        Some(
-            self.epochs()
-                .current()
-                .filter(|_| is_awaited)?
-                .certificate()
-                .clone(),
-        )
     }
 
     /// Notes a live document. After an outage of its own, a member first gives its group time to answer.
@@ -639,6 +639,16 @@ impl SplitterSession {
                 self.connector.abandon_join(now, connection, &[]);
                 self.notify_driver(ViewerEvent::Refused(refusal));
             }
+            SplitterMessage::MatchEnd(certified) => {
+                if let Some(epoch) = self.epochs().verify_certificate(&certified.certificate)
+                    && let Some(end) = certified.end.verify(&epoch)
+                {
+                    self.played_match.record_signed_end(end.number);
+                }
+            }
+            SplitterMessage::Refusal(Refusal::MatchEnded) if !self.played_match.is_end_signed() => {
+                self.connector.abandon_join(now, connection, &[])
+            }
             SplitterMessage::Refusal(refusal) => {
                 self.connector.abandon_join(now, connection, &[]);
                 if refusal != Refusal::NotActive {
@@ -729,6 +739,26 @@ impl SplitterSession {
         (self.paths()).is_some_and(|paths| self.played_match.follows(paths.match_number()))
     }
 
+    /// Returns whether the end that the session's splitter has announced is signed, and is that of the played match.
+    fn is_own_match_end(&self) -> bool {
+        self.played_match.is_end_signed()
+            && !self.played_match.is_earlier_end()
+            && !self.is_session_misnumbered()
+    }
+
+    fn handle_match_end(&mut self, now: Time, end: &Signed<MatchEnd>, times: MatchTimes) {
+        let epoch = (self.paths()).and_then(|paths| self.epochs().get_trusted_epoch(paths.epoch()));
+        let Some(&MatchEnd { number, position }) = epoch.and_then(|epoch| end.verify(epoch)) else {
+            return;
+        };
+        self.played_match.record_end_times(times);
+        self.handle_match_times(now, times);
+        self.played_match.record_signed_end(number);
+        if !self.played_match.follows(number) && self.is_own_match_end() {
+            self.end_match(position);
+        }
+    }
+
     fn end_match(&mut self, position: Option<u64>) {
         self.played_match.mark_ended();
         self.update_stream(StreamUpdate::MatchEnd { position });
@@ -773,8 +803,7 @@ impl SplitterSession {
         self.reconnect_control(now);
         let has_replaced_itself =
             refusal == Some(Refusal::Replaced) && self.connector.may_replace_itself(now);
-        let is_other_match = refusal == Some(Refusal::MatchEnded)
-            && (self.is_session_misnumbered() || self.played_match.is_earlier_end());
+        let is_other_match = refusal == Some(Refusal::MatchEnded) && !self.is_own_match_end();
         if let Some(refusal) = refusal.filter(|_| !has_replaced_itself && !is_other_match) {
             self.handle_refusal(now, refusal);
         }
@@ -799,8 +828,15 @@ impl SplitterSession {
         let Some(accepted) = self.follower.check_welcome(welcome) else {
             return self.reject_welcome(now, connection, welcome);
         };
-        if self.played_match.precedes(welcome.match_number) {
-            self.end_playback();
+        let is_served = match self.classify_generation(&welcome.generation) {
+            Succession::Invalid => false,
+            // A later epoch shows that the splitter has outlasted its successor.
+            Succession::Earlier => accepted.create_superseded_notice().is_some(),
+            Succession::Same | Succession::Later | Succession::Unrelated => true,
+        };
+        // The next join names the played match, so its answer has the signed end.
+        if !is_served || self.played_match.precedes(welcome.match_number) {
+            return self.decline_admission(now, connection, welcome);
         }
         // A group that has missed the end would supply the next match.
         if self.is_cache_check_finished
@@ -834,6 +870,7 @@ impl SplitterSession {
             self.media_connections.record_welcome(now);
         }
         paths.handle_welcome(now, address, welcome);
+        self.generations.follow_generation(&welcome.generation);
         self.ticket_renewal.handle_admission();
         if !self.is_cache_check_finished && !accepted.continues_stream() {
             self.reject_cached_stream(now);
@@ -892,10 +929,13 @@ impl SplitterSession {
         peer_count: usize,
         random: &mut StdRng,
     ) -> DatagramOutcome {
-        let awaited = self.get_awaited_epoch();
-        let is_successor = |start: &EpochStart| {
-            awaited.as_ref() == Some(&start.certificate)
-                || self.follower.epochs().verify_successor(start).is_some()
+        let epochs = self.follower.epochs();
+        let is_successor = |takeover: &Takeover| {
+            (self.generations).classify_generation(
+                &takeover.certificate,
+                epochs.revocations(),
+                epochs.unix_time_s(),
+            ) == Succession::Later
         };
         let Some(notices) = self.channel.handle_segment(now, segment, is_successor) else {
             return DatagramOutcome::Ignored;
@@ -916,9 +956,9 @@ impl SplitterSession {
     ) {
         let Some(paths) = &mut self.paths else { return };
         match notice {
-            Notice::Takeover(start) => {
-                self.handle_takeover(now, source, &start, peer_count, random)
-            }
+            Notice::Takeover(takeover) => self.handle_takeover(now, source, &takeover, random),
+            Notice::EpochStart(start) => self.handle_epoch_start(now, &start, peer_count, random),
+            Notice::NextEpoch(certificate) => self.follower.announce_epoch(&certificate),
             Notice::Route(route) => paths.set_route(route),
             Notice::Expel(peer_ids) => self.push_event(SessionEvent::Expelled(peer_ids)),
             Notice::Roster(update) => self.push_event(SessionEvent::Roster(update)),
@@ -937,13 +977,7 @@ impl SplitterSession {
                     false => self.connector.start_search(now, addresses, false),
                 }
             }
-            Notice::MatchEnd { position, times } => {
-                self.played_match.record_end_times(times);
-                self.handle_match_times(now, times);
-                if !self.played_match.is_earlier_end() && !self.is_session_misnumbered() {
-                    self.end_match(Some(position));
-                }
-            }
+            Notice::MatchEnd { end, times } => self.handle_match_end(now, &end, times),
             Notice::Revocation(revocation) => _ = self.handle_revocation(now, revocation, random),
             Notice::StreamHistory(history) => {
                 self.push_events(self.follower.verify_history(&history))
@@ -955,43 +989,65 @@ impl SplitterSession {
         }
     }
 
-    /// Follows a splitter of the own group to its later epoch.
+    fn classify_generation(&self, offered: &GenerationCertificate) -> Succession {
+        let epochs = self.epochs();
+        (self.generations).classify_generation(offered, epochs.revocations(), epochs.unix_time_s())
+    }
+
+    /// Moves the session to the splitter of a later generation. The epoch and playback are not affected.
     fn handle_takeover(
         &mut self,
         now: Time,
         source: Option<SocketAddr>,
-        start: &EpochStart,
-        peer_count: usize,
+        takeover: &Takeover,
         random: &mut StdRng,
     ) {
-        let is_awaited = self.get_awaited_epoch().as_ref() == Some(&start.certificate);
-        let Some(paths) = &mut self.paths else { return };
-        let events = Vec::from_iter(
-            self.follower
-                .follow_takeover(now, start)
-                .into_iter()
-                .flatten(),
-        );
-        if events.is_empty() && !is_awaited {
+        let succession = self.classify_generation(&takeover.certificate);
+        let (Succession::Later, Some(paths)) = (succession, &mut self.paths) else {
             return;
-        }
+        };
         let previous_address = paths.active_address();
         let address = match source {
             None => previous_address,
             Some(source) if paths.contains_address(source) => source,
-            Some(_) => start.address,
+            Some(_) => takeover.address,
         };
-        paths.select_active(now, address, start.certificate.epoch);
-        let delay = millis(random.random_range(0..=start.resume_window_ms).into());
+        paths.select_active(now, address, takeover.certificate.generation);
+        self.generations.follow_generation(&takeover.certificate);
+        let delay = millis(random.random_range(0..=takeover.resume_window_ms).into());
         self.channel.delay_roster_state(now + delay);
         self.push_event(SessionEvent::SplitterChanged);
         if address != previous_address {
             self.connector.close_all();
-            // Behind a partition, the previous splitter keeps its tunneled members until it is told.
-            if random.random_range(0..=peer_count) < SUPERSEDED_NOTICES_PER_TEAM {
-                let notice = Signal::Superseded(Box::new(start.certificate.clone()));
-                self.send_signal(Recipient::SplitterAt(previous_address), notice);
-            }
+            self.predecessor_address = Some(previous_address);
+        }
+    }
+
+    /// Follows the stream into a later epoch. The session and its splitter are not affected.
+    fn handle_epoch_start(
+        &mut self,
+        now: Time,
+        start: &EpochStart,
+        peer_count: usize,
+        random: &mut StdRng,
+    ) {
+        let predecessor_address = self.predecessor_address.take();
+        let events = self.follower.follow_epoch(now, start);
+        let current = self.follower.epochs().current();
+        let Some(paths) = &mut self.paths else { return };
+        if current.is_none_or(|epoch| *epoch.certificate() != start.certificate) {
+            // A cache has led the viewer elsewhere, or the epoch is invalid. A welcome decides.
+            return self.reconnect_control(now);
+        }
+        let is_new = paths.epoch() != start.certificate.epoch;
+        paths.set_epoch(start.certificate.epoch);
+        // Behind a partition, the previous splitter keeps its tunneled members until it is told.
+        if let Some(address) = predecessor_address
+            && is_new
+            && random.random_range(0..=peer_count) < SUPERSEDED_NOTICES_PER_TEAM
+        {
+            let notice = Signal::Superseded(Box::new(start.certificate.clone()));
+            self.send_signal(Recipient::SplitterAt(address), notice);
         }
         self.push_events(events);
     }
@@ -1006,9 +1062,9 @@ impl SplitterSession {
         if !self.insert_revocation(revocation) {
             return DatagramOutcome::Ignored;
         }
-        if (self.follower.epochs().current())
-            .is_some_and(|epoch| epoch.certificate().splitter.subject == revocation.subject)
-        {
+        let sealer_key =
+            (self.epochs().current()).map(|epoch| epoch.certificate().splitter.subject);
+        if [sealer_key, self.generations.get_splitter_key()].contains(&Some(revocation.subject)) {
             let delay = millis(random.random_range(REVOCATION_RECONNECT_DELAY_MS));
             self.channel.close_stream();
             self.connector.close_all();
@@ -1052,7 +1108,9 @@ impl SplitterSession {
             self.update_stream(StreamUpdate::PlaybackReportAcknowledged { sequence });
         }
         if let Some(block) = pong.next_block {
-            if result.is_from_active && !self.is_ahead_of_session() {
+            let epoch = self.epochs().current().map(|epoch| epoch.number());
+            if result.is_from_active && !self.is_ahead_of_session() && epoch == Some(block.epoch())
+            {
                 let (has_started, unsealed_at) = (pong.has_stream_started, result.ping_sent_at);
                 self.update_stream(StreamUpdate::StreamState { has_started });
                 let event = (self.follower).handle_pong(now, &result, pong.received_at, block);

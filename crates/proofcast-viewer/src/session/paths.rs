@@ -10,8 +10,8 @@ use proofcast_proto::wire::{
     PlaybackReport, Pong, RECEIPT_INTERVAL, Resume, Signal, Welcome,
 };
 use proofcast_proto::{
-    Acknowledgement, ControlStreamId, DatagramOutcome, Epoch, MatchNumber, SessionId, StreamId,
-    Time, TimerTable, millis,
+    Acknowledgement, ControlStreamId, DatagramOutcome, Epoch, Generation, MatchNumber, SessionId,
+    StreamId, Time, TimerTable, millis,
 };
 
 use super::events::ResumeState;
@@ -179,7 +179,8 @@ impl SplitterPaths {
     }
 
     pub fn handle_welcome(&mut self, now: Time, address: SocketAddr, welcome: &Welcome) {
-        self.select_active(now, address, welcome.epoch.certificate.epoch);
+        self.select_active(now, address, welcome.generation.generation);
+        self.set_epoch(welcome.epoch.certificate.epoch);
         self.replace_standbys(now, &welcome.standbys);
         if !self.is_tunneled() {
             self.timers
@@ -203,7 +204,7 @@ impl SplitterPaths {
         }
     }
 
-    pub fn select_active(&mut self, now: Time, address: SocketAddr, epoch: Epoch) {
+    pub fn select_active(&mut self, now: Time, address: SocketAddr, generation: Generation) {
         let index = self.add_path(now, address);
         if index != 0 {
             // The predecessor may be down during a rebinding, and must not report it on its return.
@@ -212,7 +213,7 @@ impl SplitterPaths {
             self.delays = PathDelayEstimator::default();
         }
         self.paths[0].next_ping_at = now;
-        self.report.epoch = epoch;
+        self.report.generation = generation;
         self.last_received_at = now;
         self.pong_awaited_since = None;
     }
@@ -233,7 +234,11 @@ impl SplitterPaths {
         self.id
     }
 
-    /// The epoch of the last welcome or takeover.
+    pub fn set_epoch(&mut self, epoch: Epoch) {
+        self.report.epoch = epoch;
+    }
+
+    /// The epoch of the last welcome or epoch start.
     pub fn epoch(&self) -> Epoch {
         self.report.epoch
     }
@@ -482,10 +487,7 @@ impl SplitterPaths {
         if index == 0 {
             self.round_trip = (self.round_trip.into_iter().chain([now - ping.sent_at])).min();
         }
-        let is_from_active = index == 0
-            && pong
-                .next_block
-                .is_some_and(|block| block.epoch() == self.report.epoch);
+        let is_from_active = index == 0 && pong.generation == Some(self.report.generation);
         let mut result = PongResult {
             address: ping.address,
             is_from_active,

@@ -10,6 +10,8 @@ pub(super) struct PlayedMatch {
     /// A wall time of a splitter at which `number` was not set yet.
     unassigned_at_unix_ms: Option<u64>,
     has_ended: bool,
+    /// The latest match whose end a sealer has signed.
+    signed_end: Option<MatchNumber>,
     /// Whether `number` is a correction, and no new session or live document has shown that match to run.
     may_be_unstarted: bool,
     /// The match after the one to which the latest `MatchEnd` notice refers, if a notice has named it.
@@ -57,6 +59,15 @@ impl PlayedMatch {
     pub fn is_earlier_end(&self) -> bool {
         self.may_be_unstarted
             && (self.announced_next_match).is_some_and(|number| Some(number) <= self.number)
+    }
+
+    pub fn record_signed_end(&mut self, number: MatchNumber) {
+        self.signed_end = self.signed_end.max(Some(number));
+    }
+
+    /// Returns whether a sealer has signed that the played match has ended. A splitter's word is not enough.
+    pub fn is_end_signed(&self) -> bool {
+        self.number.is_some() && self.number <= self.signed_end
     }
 
     pub fn mark_ended(&mut self) {

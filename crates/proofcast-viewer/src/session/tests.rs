@@ -1,7 +1,8 @@
 use proofcast_proto::cache::LiveDocument;
 use proofcast_proto::wire::Ping;
 use proofcast_proto::{
-    BlockId, ControlKey, ControlStream, ControlStreamId, MatchNumber, Route, SessionId, Urgency,
+    BlockId, ControlKey, ControlStream, ControlStreamId, EpochCertificate, Generation, MatchNumber,
+    Route, SessionId, Urgency,
 };
 
 use super::*;
@@ -76,12 +77,13 @@ fn create_welcome(epoch: u32) -> SplitterMessage {
         session: SessionId(1),
         session_key: [1; 32],
         route: Route(0),
+        generation: create_takeover(epoch).certificate,
         epoch: create_epoch_start(epoch),
         standbys: Vec::new(),
         delivery: DeliveryParameters::default(),
         start_block: BlockId::new(Epoch(epoch), 0),
         start_block_sealed_at: Time::ZERO,
-        startup_header: Default::default(),
+        startup_header: Signed::sign(Default::default(), get_stream(), &create_key(EPOCH_KEY)),
         position_offset: None,
         next_block: BlockId::new(Epoch(epoch), 1),
     }))
@@ -115,6 +117,7 @@ fn create_pong(ping: Ping, cookie_byte: u8) -> Signal {
         ping_id: ping.id,
         cookie: [cookie_byte; 8],
         received_at: Time::ZERO,
+        generation: Some(Generation(1)),
         next_block: Some(get_block_id(1)),
         max_burst_delay_ms: 500,
         ping_interval_ms: 800,
@@ -152,22 +155,34 @@ fn only_a_permanent_refusal_stops_the_session() {
 }
 
 #[test]
-fn takeover_needs_a_certified_later_epoch_and_is_never_undone() {
+fn takeover_needs_a_certified_later_generation_and_is_never_undone() {
     let mut session = create_admitted_session();
-    let mut uncertified = create_epoch_start(2);
-    uncertified.certificate.epoch = Epoch(3);
-    let starts = [
+    let mut uncertified = create_takeover(2);
+    uncertified.certificate.generation = Generation(3);
+    let takeovers = [
         uncertified,
-        create_epoch_start(2),
-        create_epoch_start(2),
-        create_epoch_start(1),
+        create_takeover(2),
+        create_takeover(2),
+        create_takeover(1),
     ];
     let mut random = create_random(1);
-    let results = starts.map(|start| {
+    let results = takeovers.map(|takeover| {
         let mut stream = create_stream(ControlStreamId(random.random()));
-        send_notice(&mut session, 0, &mut stream, Notice::Takeover(start.into()))
-            == DatagramOutcome::Accepted
+        let outcome = send_notice(
+            &mut session,
+            0,
+            &mut stream,
+            Notice::Takeover(takeover.into()),
+        );
+        send_notice(
+            &mut session,
+            0,
+            &mut stream,
+            Notice::EpochStart(create_epoch_start(2).into()),
+        );
+        outcome == DatagramOutcome::Accepted
     });
+    drain_events(&mut session);
     assert_eq!(results, [false, true, false, false]);
     assert_eq!(session.paths().unwrap().active_address(), get_address(902));
     session.reconnect_control(Time::ZERO);
@@ -417,13 +432,13 @@ fn member_with_a_silent_splitter_follows_its_cache_and_then_the_takeover() {
     poll_pings(&mut session, 1_300);
     assert!(session.is_searching() && session.needs_live_document(get_time(1_300)));
 
-    let takeover = Notice::Takeover(create_epoch_start(2).into());
-    send_notice(
-        &mut session,
-        1_400,
-        &mut create_stream(ControlStreamId([2; 6])),
-        takeover,
-    );
+    let mut stream = create_stream(ControlStreamId([2; 6]));
+    for notice in [
+        Notice::Takeover(create_takeover(2).into()),
+        Notice::EpochStart(create_epoch_start(2).into()),
+    ] {
+        send_notice(&mut session, 1_400, &mut stream, notice);
+    }
     assert_eq!(session.paths().unwrap().active_address(), get_address(902));
     assert!(!session.is_searching() && !session.needs_live_document(get_time(1_400)));
     assert_eq!(session.follower.get_cached_match(), None);

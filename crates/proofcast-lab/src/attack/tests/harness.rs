@@ -92,26 +92,32 @@ impl Harness {
             [0; 32],
         );
 
-        let first_block = BlockId::new(Epoch(1), 0);
+        let (key, first_block) = (create_key(SPLITTER), BlockId::new(Epoch(1), 0));
         let welcome = Welcome {
             match_number: Default::default(),
             session: SessionId(0),
             session_key: [0; 32],
             route: Route(0),
-            epoch: EpochStart {
-                certificate: certificate.clone(),
-                address: get_address(SPLITTER),
+            generation: GenerationCertificate::issue(
+                stream,
+                &key,
+                certificate.splitter.clone(),
+                Generation(1),
+                Generation(1),
+            ),
+            epoch: EpochStart::sign(
+                now,
+                &certificate.verify(stream).unwrap(),
+                &key,
                 first_block,
-                first_position: 0,
-                sent_at: now,
-                resume_window_ms: 0,
-            },
+                0,
+            ),
             standbys: Vec::new(),
             delivery: proofcast_proto::DeliveryParameters::default(),
             start_block: first_block,
             position_offset: None,
             start_block_sealed_at: now,
-            startup_header: Default::default(),
+            startup_header: Signed::sign(Default::default(), stream, &key),
             next_block: first_block,
         };
         let entries = (VIEWER..=COLLUDER).map(|index| {

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofcast_proto::wire::{
-    BlockSignal, Datagram, EpochStart, Link, MIN_PING_INTERVAL, MemberMessage, Message, Notice,
-    Origin, Ping, PlaybackReport, Pong, RECEIPT_INTERVAL, Refusal, Resume, Signal, Welcome,
+    BlockSignal, Datagram, Link, MIN_PING_INTERVAL, MemberMessage, Message, Notice, Origin, Ping,
+    PlaybackReport, Pong, RECEIPT_INTERVAL, Refusal, Resume, Signal, Takeover, Welcome,
     decode_message, encode_message,
 };
 use proofcast_proto::{
@@ -140,6 +140,7 @@ impl LoadMember {
             self.measurements
                 .record_epoch_change(now, welcome.epoch.certificate.epoch);
         }
+        self.ping.generation = welcome.generation.generation;
         (self.route, self.ping.epoch) = (welcome.route, welcome.epoch.certificate.epoch);
         (self.pong_awaited_since, self.is_path_complete) = (None, false);
     }
@@ -335,8 +336,10 @@ impl LoadMember {
         );
         if self.stream.as_ref().is_none_or(|stream| stream.id() != id) {
             match notices.first() {
-                Some(Notice::Takeover(start)) if start.certificate.epoch > self.ping.epoch => {
-                    self.follow_takeover(now, source, start)
+                Some(Notice::Takeover(takeover))
+                    if takeover.certificate.generation > self.ping.generation =>
+                {
+                    self.follow_takeover(now, source, takeover)
                 }
                 _ => return,
             }
@@ -344,6 +347,10 @@ impl LoadMember {
         }
         for notice in notices {
             match notice {
+                Notice::EpochStart(start) if start.certificate.epoch > self.ping.epoch => {
+                    self.ping.epoch = start.certificate.epoch;
+                    self.measurements.record_epoch_change(now, self.ping.epoch);
+                }
                 Notice::Route(route) => self.route = route,
                 Notice::Roster(update) => self.roster.apply_update(update),
                 _ => {}
@@ -351,13 +358,12 @@ impl LoadMember {
         }
     }
 
-    fn follow_takeover(&mut self, now: Time, source: SocketAddr, start: &EpochStart) {
+    fn follow_takeover(&mut self, now: Time, source: SocketAddr, takeover: &Takeover) {
         let index = self.paths.iter().position(|path| path.address == source);
         self.paths.swap(0, index.unwrap_or(0));
         (self.paths[0].next_ping_at, self.pong_awaited_since) = (now, None);
-        self.ping.epoch = start.certificate.epoch;
-        self.measurements.record_epoch_change(now, self.ping.epoch);
-        let delay = millis(rand::random_range(0..=start.resume_window_ms).into());
+        self.ping.generation = takeover.certificate.generation;
+        let delay = millis(rand::random_range(0..=takeover.resume_window_ms).into());
         self.timers.set_deadline(Timer::RosterState, now + delay);
     }
 }

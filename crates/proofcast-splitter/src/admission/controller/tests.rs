@@ -64,6 +64,7 @@ fn run_in_group<T>(service: Service, action: impl FnOnce(JoinConditions, &Member
         unix_time_s: 0,
         service,
         match_state: MatchState::default(),
+        signed_match_end: None,
         late_report_match: None,
         has_vacancy: true,
         shard_lags: &ShardLags::default(),

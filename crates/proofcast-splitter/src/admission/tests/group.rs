@@ -17,7 +17,7 @@ use crate::admission::{Admission, AdmissionInput, JoinOutcome, MemberTable, Serv
 use crate::config::{Limits, SplitterConfig};
 use crate::durable::RecordInput;
 use crate::event::{Ban, ConnectionEvent, SplitterEvent};
-use crate::match_tracker::SealProgress;
+
 use crate::outbox::Outbox;
 use crate::server_message::{MessageId, ServerMessage};
 use crate::test_support::create_config;
@@ -264,12 +264,9 @@ impl Group {
         {
             self.send_welcome(outcome);
         }
-        let progress = SealProgress {
-            active_since,
-            next_position: 0,
-        };
+
         self.admission
-            .maintain_teams(now, active_since, progress, &mut self.outbox);
+            .maintain_teams(now, active_since, &mut self.outbox);
         self.admission.take_updates();
         while self.outbox.poll_shard_input().is_some() {}
         while let Some(event) = self.outbox.poll_event() {
@@ -334,33 +331,34 @@ pub fn get_carrier_address(address_index: usize) -> IpAddr {
 
 fn create_welcome(config: &SplitterConfig) -> Welcome {
     let (key, epoch) = (&config.key, Epoch(1));
-    let block = BlockId::new(epoch, 0);
+    let (stream, block) = (config.stream, BlockId::new(epoch, 0));
+    let certificate = EpochCertificate::issue(
+        stream,
+        key,
+        config.certificate.clone(),
+        epoch,
+        epoch,
+        key.public_key(),
+    );
     Welcome {
         match_number: Default::default(),
         session: SessionId(0),
         session_key: [0; 32],
         route: Default::default(),
-        epoch: EpochStart {
-            certificate: EpochCertificate::issue(
-                config.stream,
-                key,
-                config.certificate.clone(),
-                epoch,
-                epoch,
-                key.public_key(),
-            ),
-            address: config.servers[0][0],
-            first_block: block,
-            first_position: 0,
-            sent_at: Time::ZERO,
-            resume_window_ms: 0,
-        },
+        generation: crate::cluster::certify_generation(config, &certificate),
+        epoch: EpochStart::sign(
+            Time::ZERO,
+            &certificate.verify(stream).unwrap(),
+            key,
+            block,
+            0,
+        ),
         standbys: Vec::new(),
         delivery: Default::default(),
         start_block: block,
         position_offset: None,
         start_block_sealed_at: Time::ZERO,
-        startup_header: Default::default(),
+        startup_header: proofcast_proto::Signed::sign(Default::default(), stream, key),
         next_block: block,
     }
 }

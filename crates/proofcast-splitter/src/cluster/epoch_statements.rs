@@ -1,0 +1,141 @@
+//! What the sealer signs once for all viewers beside blocks, so that serving them takes no epoch key.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use proofcast_media::StartupHeader;
+use proofcast_proto::wire::EpochStart;
+use proofcast_proto::{CertifiedMatchEnd, MatchEnd, MatchNumber, Signed, Time};
+
+use super::ActiveEpoch;
+
+/// For one epoch, which every method takes as `active`.
+pub struct EpochStatements {
+    start: EpochStart,
+    header: Signed<StartupHeader>,
+    match_ends: MatchEndSchedule,
+}
+
+/// Selects the position at which each match stops.
+#[derive(Default)]
+struct MatchEndSchedule {
+    last_ended_match: Option<MatchNumber>,
+    /// The ends without a position, and when their media is sealed.
+    pending: VecDeque<(MatchNumber, Time)>,
+}
+
+impl EpochStatements {
+    pub fn new(active: &ActiveEpoch) -> Self {
+        let (epoch, key) = (active.epoch(), active.key());
+        Self {
+            start: EpochStart::sign(
+                active.started_at(),
+                epoch,
+                key,
+                active.first_block(),
+                active.first_position(),
+            ),
+            header: Signed::sign(StartupHeader::default(), epoch.stream(), key),
+            match_ends: MatchEndSchedule::default(),
+        }
+    }
+
+    pub fn create_start(&self, sent_at: Time) -> EpochStart {
+        EpochStart {
+            sent_at,
+            ..self.start.clone()
+        }
+    }
+
+    pub fn header(&self) -> &Signed<StartupHeader> {
+        &self.header
+    }
+
+    pub fn update_header(&mut self, active: &ActiveEpoch, header: StartupHeader) {
+        if *self.header.unverified_value() != header {
+            self.header = Signed::sign(header, active.epoch().stream(), active.key());
+        }
+    }
+
+    /// Returns each end twice: at once, and with its position after `play_deadline`.
+    pub fn poll_match_end(
+        &mut self,
+        now: Time,
+        active: &ActiveEpoch,
+        last_ended_match: Option<MatchNumber>,
+        play_deadline: Duration,
+    ) -> Option<CertifiedMatchEnd> {
+        let end = self.match_ends.poll_end(
+            now,
+            last_ended_match,
+            play_deadline,
+            active.next_position(),
+        )?;
+        Some(CertifiedMatchEnd {
+            certificate: self.start.certificate.clone(),
+            end: Signed::sign(end, active.epoch().stream(), active.key()),
+        })
+    }
+}
+
+impl MatchEndSchedule {
+    /// Each byte is sealed within `play_deadline` of its arrival. A new epoch starts over, because its
+    /// sealer may have a backlog.
+    fn poll_end(
+        &mut self,
+        now: Time,
+        last_ended_match: Option<MatchNumber>,
+        play_deadline: Duration,
+        next_position: u64,
+    ) -> Option<MatchEnd> {
+        if let Some(number) = last_ended_match.filter(|_| last_ended_match > self.last_ended_match)
+        {
+            self.last_ended_match = last_ended_match;
+            self.pending.push_back((number, now + play_deadline));
+            return Some(MatchEnd {
+                number,
+                position: None,
+            });
+        }
+        let (number, _) = self
+            .pending
+            .pop_front_if(|(_, sealed_at)| now >= *sealed_at)?;
+        Some(MatchEnd {
+            number,
+            position: Some(next_position),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proofcast_proto::millis;
+
+    use super::*;
+
+    #[test]
+    fn each_match_gets_one_position_once_its_media_is_sealed() {
+        let mut schedule = MatchEndSchedule::default();
+        for (time_ms, last_ended, expected) in [
+            (0, None, None),
+            (0, Some(1), Some((1, None))),
+            (1_000, Some(2), Some((2, None))),
+            (1_999, Some(2), None),
+            (2_000, Some(2), Some((1, Some(2_000)))),
+            (3_000, Some(2), Some((2, Some(3_000)))),
+            (9_000, Some(2), None),
+        ] {
+            let end = schedule.poll_end(
+                Time::ZERO + millis(time_ms),
+                last_ended.map(MatchNumber),
+                millis(2_000),
+                time_ms,
+            );
+            assert_eq!(
+                end.map(|end| (end.number.0, end.position)),
+                expected,
+                "at {time_ms} ms"
+            );
+        }
+    }
+}
