@@ -20,7 +20,7 @@ use crate::api::{
     ViewerProtocol, ViewerStatus,
 };
 use crate::cache_client::{CacheClient, CacheResponse};
-use crate::egress::{EgressScheduler, Transmit};
+use crate::egress::{EgressScheduler, MediaClass, Transmit};
 use crate::event_queue::EventQueue;
 use crate::messages::{Arrival, PathStatus, PingUrgency, Recipient, StreamUpdate};
 use crate::peers::{PeerChange, PeerTable};
@@ -143,6 +143,20 @@ impl Viewer {
     /// Replaces [`ViewerConfig::ticket`] for every later join.
     pub fn set_ticket(&mut self, ticket: String) {
         self.session.set_ticket(ticket);
+    }
+
+    /// Replaces [`ViewerConfig::max_upload_kbps`]. The next ping tells the splitter.
+    pub fn set_max_upload(&mut self, now: Time, max_upload_kbps: Option<u32>) {
+        if std::mem::replace(&mut self.config.max_upload_kbps, max_upload_kbps) != max_upload_kbps {
+            self.reset_uplink(now);
+        }
+    }
+
+    /// Discards what is known of the uplink, as after a move to another network.
+    pub fn reset_uplink(&mut self, now: Time) {
+        let limit_kbps = self.config.get_upload_limit_kbps();
+        self.egress = EgressScheduler::new(now, limit_kbps);
+        while limit_kbps == Some(0) && self.media.poll_media(now, MediaClass::Burst).is_some() {}
     }
 
     /// Tells the viewer that its datagrams reach the splitters from another address from now on.

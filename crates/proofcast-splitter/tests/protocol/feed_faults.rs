@@ -98,7 +98,7 @@ fn successor_sends_again_what_was_sealed_while_udp_was_blocked() {
     network.drops_connection_attempts = true;
     network.run_for(5_000);
     let first_position =
-        (network.datagrams.iter()).find_map(|datagram| match datagram.notices.first()? {
+        (network.datagrams.iter()).find_map(|datagram| match datagram.notices.get(1)? {
             Notice::EpochStart(start) => Some(start.description.unverified_value().first_position),
             _ => None,
         });
@@ -143,7 +143,7 @@ fn splitter_that_never_heard_its_successor_continues_the_timeline() {
     network.is_dropped = |datagram| datagram.source == get_splitter_address(1);
     network.run_for(2_500);
     let mut lineages = Vec::from_iter(network.datagrams.iter().filter_map(|datagram| {
-        match datagram.notices.first()? {
+        match datagram.notices.get(1)? {
             Notice::EpochStart(start) => Some((datagram.source, start.certificate.lineage)),
             _ => None,
         }
