@@ -22,6 +22,7 @@ packages=(
   python3-venv
   shellcheck
   srt-tools
+  tcpdump
 )
 command -v npm >/dev/null || packages+=(nodejs npm)
 if ! dpkg --status "${packages[@]}" >/dev/null 2>&1; then

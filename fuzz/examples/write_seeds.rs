@@ -109,7 +109,7 @@ fn write_cache_seeds(certificate: &EpochCertificate, manifest: &[u8]) -> io::Res
         "cache_body",
         [
             CachePath::Block(header.block).to_path(LINK.stream).into(),
-            BlockObject::encode(certificate, &block, None),
+            BlockObject::encode(certificate, &block),
             document.sign(LINK.stream, &key),
         ],
     )

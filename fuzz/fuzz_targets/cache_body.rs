@@ -4,9 +4,7 @@
 
 use proofcast_fuzz::LINK;
 use proofcast_proto::RevocationList;
-use proofcast_proto::cache::{
-    BlockFetch, BlockKeySchedule, BlockObject, CachePath, VerifiedLiveDocument,
-};
+use proofcast_proto::cache::{BlockFetch, BlockObject, CachePath, VerifiedLiveDocument};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let text = String::from_utf8_lossy(bytes);
@@ -20,13 +18,11 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let block = BlockObject::parse(&body)
         .map(|object| object.manifest().header().block)
         .unwrap_or_default();
-    let key = BlockKeySchedule::new(&[0; 32]).derive_key(LINK.stream.root_key(), block);
     for chunks in [None, Some(0..1), Some(1..3)] {
         let fetch = BlockFetch { block, chunks };
-        let _ = fetch.decode_response(LINK.stream, &body, None);
-        // Only a manifest decodes without a valid tag.
-        let contents = fetch.decode_response(LINK.stream, &body, Some(&key));
-        assert!(contents.unwrap_or_default().len() <= usize::from(fetch.chunks.is_none()));
+        for is_encrypted in [false, true] {
+            let _ = fetch.decode_response(LINK.stream, &body, is_encrypted);
+        }
     }
     // The seed has a genuine certificate, but another key's signature.
     assert!(VerifiedLiveDocument::verify(bytes, &RevocationList::new(LINK.stream), 0).is_err());

@@ -12,6 +12,7 @@
 //! frames them and authenticates both ends.
 
 mod backoff;
+mod block_key;
 pub mod cache;
 mod catalog;
 mod clock;
@@ -36,6 +37,7 @@ mod timer_table;
 pub mod wire;
 
 pub use backoff::Backoff;
+pub use block_key::{BlockKey, BlockKeySchedule};
 pub use catalog::{Catalog, Rendition};
 pub use clock::ClockOffset;
 pub use content_set::{ContentSet, STRIPE_SIZE};

@@ -6,8 +6,8 @@ use sha2::{Digest, Sha256};
 use crate::keys::Domain;
 use crate::wire::{Malformed, Message, Reader, Slice};
 use crate::{
-    BlockId, CHUNK_SIZE, ChunkNumber, MAX_BLOCK_CHUNKS, PACKET_SIZE, PublicKey, SecretKey,
-    Signature, StreamId, Time, VerifiedEpoch, erasure,
+    BlockId, BlockKey, CHUNK_SIZE, ChunkNumber, MAX_BLOCK_CHUNKS, PACKET_SIZE, PublicKey,
+    SecretKey, Signature, StreamId, Time, VerifiedEpoch, erasure,
 };
 
 /// A forger needs a second preimage, not a collision, so 128 bits of each digest suffice.
@@ -211,7 +211,7 @@ impl Manifest {
         &self.bytes
     }
 
-    /// Returns the size of the data chunk at `index`. Only the last one may be short.
+    /// Returns the size of the media in the data chunk at `index`. Only the last one may be short.
     pub fn get_data_size(&self, index: usize) -> usize {
         self.length
             .saturating_sub(index * CHUNK_SIZE)
@@ -252,6 +252,20 @@ impl VerifiedManifest {
                 .starts_with(&digest[..HASH_SIZE])
     }
 
+    /// Returns whether `media` is the media of the data chunk at `index`.
+    pub fn lists_media(
+        &self,
+        stream: StreamId,
+        block_key: Option<&BlockKey>,
+        index: usize,
+        media: Bytes,
+    ) -> bool {
+        let number = self.header.block.get_chunk_number(index);
+        let payload = create_payload(block_key, number, media);
+        let content = Content::new(stream, ContentKind::Chunk, number, payload);
+        self.lists_digest(number, &content.digest)
+    }
+
     /// Verifies `content`, or returns it if this manifest does not list it.
     pub fn verify_chunk(&self, content: Content) -> Result<VerifiedChunk, Content> {
         if self.lists_digest(content.number, &content.digest) {
@@ -286,11 +300,24 @@ impl SealedBlock {
         media: Bytes,
         parity_count: usize,
     ) -> Self {
+        Self::seal_with_key(stream, epoch_key, None, header, media, parity_count)
+    }
+
+    /// As [`Self::seal`]. With `block_key`, the parity, the manifest and the signatures are those of
+    /// the encrypted chunks, so nobody needs that key to verify, relay or repair them.
+    pub fn seal_with_key(
+        stream: StreamId,
+        epoch_key: &SecretKey,
+        block_key: Option<&BlockKey>,
+        header: BlockHeader,
+        media: Bytes,
+        parity_count: usize,
+    ) -> Self {
         assert!(
             media.len().is_multiple_of(PACKET_SIZE) && media.len() <= MAX_BLOCK_CHUNKS * CHUNK_SIZE,
             "media must be whole packets and fit one block"
         );
-        let chunks = create_chunks(stream, header.block, &media, parity_count);
+        let chunks = create_chunks(stream, block_key, header.block, &media, parity_count);
         let mut manifest = Vec::new();
         manifest.put_u64(header.block.0);
         manifest
@@ -316,9 +343,20 @@ impl SealedBlock {
     }
 
     /// Returns the block of another process's `manifest`, if `media` is its content.
-    pub fn rebuild(stream: StreamId, manifest: &VerifiedManifest, media: Bytes) -> Option<Self> {
+    pub fn rebuild(
+        stream: StreamId,
+        block_key: Option<&BlockKey>,
+        manifest: &VerifiedManifest,
+        media: Bytes,
+    ) -> Option<Self> {
         let parity_count = manifest.chunk_count() - manifest.data_count();
-        let chunks = create_chunks(stream, manifest.header.block, &media, parity_count);
+        let chunks = create_chunks(
+            stream,
+            block_key,
+            manifest.header.block,
+            &media,
+            parity_count,
+        );
         let is_listed = |chunk: &Content| manifest.lists_digest(chunk.number, &chunk.digest);
         (media.len() == manifest.length() && chunks.iter().all(is_listed)).then(|| Self {
             header: manifest.header,
@@ -331,6 +369,12 @@ impl SealedBlock {
 
     pub fn data_count(&self) -> usize {
         self.media.len().div_ceil(CHUNK_SIZE)
+    }
+
+    /// An empty block is never encrypted.
+    pub fn is_encrypted(&self) -> bool {
+        (self.chunks.first())
+            .is_some_and(|chunk| chunk.payload.len() > self.media.len().min(CHUNK_SIZE))
     }
 
     /// Returns the chunk at `index`, or the manifest for `None`.
@@ -365,14 +409,28 @@ impl SealedBlock {
     }
 }
 
+fn create_payload(block_key: Option<&BlockKey>, number: ChunkNumber, media: Bytes) -> Bytes {
+    match block_key {
+        Some(key) => key.encrypt_chunk(number, &media),
+        None => media,
+    }
+}
+
 /// Returns the data chunks of `media`, and then as many of `parity_count` parity chunks as fit.
 fn create_chunks(
     stream: StreamId,
+    block_key: Option<&BlockKey>,
     block: BlockId,
     media: &Bytes,
     parity_count: usize,
 ) -> Vec<Content> {
-    let data = Vec::from_iter(media.chunks(CHUNK_SIZE).map(|chunk| media.slice_ref(chunk)));
+    let data = Vec::from_iter(media.chunks(CHUNK_SIZE).enumerate().map(|(index, chunk)| {
+        create_payload(
+            block_key,
+            block.get_chunk_number(index),
+            media.slice_ref(chunk),
+        )
+    }));
     let parity = erasure::encode_parity(&data, parity_count.min(MAX_BLOCK_CHUNKS - data.len()));
     (data
         .into_iter()

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use proofcast_proto::cache::BlockKeySchedule;
+use proofcast_proto::BlockKeySchedule;
 use proofcast_proto::wire::{AccountSealKey, TicketError};
 use proofcast_proto::{AccountId, Certificate, OutOfRange, Role, SecretKey, StreamId, check_range};
 
@@ -162,7 +162,8 @@ impl SplitterConfig {
 
     /// Returns `None` for a stream without tickets, whose blocks are public.
     pub fn create_key_schedule(&self) -> Option<BlockKeySchedule> {
-        (self.ticket_verifier.as_ref()).map(|_| BlockKeySchedule::new(&self.placement_secret))
+        (self.ticket_verifier.as_ref())
+            .map(|_| BlockKeySchedule::new(&self.placement_secret, self.stream))
     }
 
     pub(crate) fn list_other_servers(&self) -> impl Iterator<Item = usize> + use<> {

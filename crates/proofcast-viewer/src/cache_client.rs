@@ -1,11 +1,11 @@
-//! Turns fetches into HTTP requests and responses into contents: paths, retry aliases, byte ranges and
-//! decryption. It also decides when to fetch the live document.
+//! Turns fetches into HTTP requests and responses into contents: paths, retry aliases and byte ranges.
+//! It also decides when to fetch the live document.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use proofcast_proto::cache::{BlockFetch, BlockKey, BlockKeyPair, BlockObject, CachePath};
+use proofcast_proto::cache::{BlockFetch, CachePath};
 use proofcast_proto::{BlockId, Content, Epoch, StreamId, Time, VerifiedManifest, millis};
 
 use crate::api::{FetchId, ViewerEvent};
@@ -22,26 +22,16 @@ const LINEAGE_TIMEOUT: Duration = millis(3_000);
 /// A request can wait for seconds at a paused origin, so a stalled viewer sends further ones meanwhile.
 const MAX_LIVE_REQUEST_COUNT: usize = 4;
 
-/// The previous, current and next period of the current epoch and of two predecessors.
-const MAX_KEY_COUNT: usize = 9;
-
 /// Exceeds the blocks of one play deadline at the highest stream rate.
 const MAX_TRACKED_BLOCK_COUNT: usize = 128;
 
 /// The aliases of a live document in one second; exceeds the polls of one viewer in that time.
 const LIVE_ALIAS_COUNT: u32 = 4;
 
-/// The first keys follow the welcome by about a round trip. A block waits this long for them.
-const FIRST_KEY_TIMEOUT: Duration = millis(500);
-
 pub(crate) struct CacheClient {
     stream: StreamId,
     requests: BTreeMap<FetchId, Request>,
     request_count: u64,
-    /// Newest first. Empty on a stream without tickets.
-    keys: VecDeque<BlockKey>,
-    /// Encrypted bodies that arrived before the first keys, each with its arrival time.
-    deferred_responses: VecDeque<(FetchId, Bytes, Time)>,
     blocks: BTreeMap<BlockId, BlockRecord>,
     /// Set after a failed request for the live document of the own lineage, and for that of any.
     live_retry_tokens: [Option<u32>; 2],
@@ -62,7 +52,10 @@ pub(crate) enum CacheResponse {
 }
 
 enum Request {
-    Block(BlockFetch),
+    Block {
+        fetch: BlockFetch,
+        is_encrypted: bool,
+    },
     LiveDocument(CachePath),
 }
 
@@ -79,27 +72,12 @@ impl CacheClient {
             stream,
             requests: BTreeMap::new(),
             request_count: 0,
-            keys: VecDeque::new(),
-            deferred_responses: VecDeque::new(),
             blocks: BTreeMap::new(),
             live_retry_tokens: [None; 2],
             last_live_request: None,
             is_evacuating: false,
             has_session: false,
             block_received_at: None,
-        }
-    }
-
-    pub fn has_keys(&self) -> bool {
-        !self.keys.is_empty()
-    }
-
-    pub fn insert_keys(&mut self, keys: BlockKeyPair) {
-        for key in keys {
-            if !self.keys.contains(&key) {
-                self.keys.truncate(MAX_KEY_COUNT - 1);
-                self.keys.push_front(key);
-            }
         }
     }
 
@@ -116,18 +94,21 @@ impl CacheClient {
         self.record_mut(block).failure_count += 1;
     }
 
-    pub fn create_block_request(&mut self, fetch: BlockFetch) -> ViewerEvent {
+    pub fn create_block_request(&mut self, fetch: BlockFetch, is_encrypted: bool) -> ViewerEvent {
         // Under the same path, the cache would queue a repetition behind the fetch that has stalled.
-        if (self.requests.values())
-            .any(|request| matches!(request, Request::Block(other) if *other == fetch))
-        {
+        if (self.requests.values()).any(
+            |request| matches!(request, Request::Block { fetch: other, .. } if *other == fetch),
+        ) {
             self.record_failure(fetch.block);
         }
         let retry_token = self.select_retry_token(fetch.block);
         ViewerEvent::Fetch {
             path: CachePath::Block(fetch.block).to_retry_path(self.stream, retry_token),
-            range: fetch.get_byte_range(self.find_key(fetch.block)),
-            request: self.insert_request(Request::Block(fetch)),
+            range: fetch.get_byte_range(is_encrypted),
+            request: self.insert_request(Request::Block {
+                fetch,
+                is_encrypted,
+            }),
         }
     }
 
@@ -154,7 +135,7 @@ impl CacheClient {
         let outstanding =
             Vec::from_iter(self.requests.values().filter_map(|request| match request {
                 Request::LiveDocument(path) => Some(*path),
-                Request::Block(_) => None,
+                Request::Block { .. } => None,
             }));
         let path = lineage
             .filter(|_| !needs_other_lineage || outstanding.contains(&CachePath::Live))
@@ -175,28 +156,6 @@ impl CacheClient {
         })
     }
 
-    /// Keeps `body` if it is encrypted and no key has arrived yet. Returns whether it did.
-    pub fn defer_response(&mut self, now: Time, request: FetchId, body: &Bytes) -> bool {
-        let is_deferred = self.keys.is_empty()
-            && BlockObject::parse(body).is_ok_and(|object| object.is_encrypted());
-        (self.deferred_responses).extend(is_deferred.then(|| (request, body.clone(), now)));
-        is_deferred
-    }
-
-    /// Returns a deferred response once keys have arrived, or after [`FIRST_KEY_TIMEOUT`].
-    pub fn poll_deferred_response(&mut self, now: Time) -> Option<CacheResponse> {
-        loop {
-            let (request, body, _) =
-                self.deferred_responses
-                    .pop_front_if(|(_, _, received_at)| {
-                        !self.keys.is_empty() || now - *received_at >= FIRST_KEY_TIMEOUT
-                    })?;
-            if let Some(response) = self.handle_response(request, Some(body), 0) {
-                return Some(response);
-            }
-        }
-    }
-
     /// Returns `None` if `request` is not outstanding, or was a failed one for the live document.
     pub fn handle_response(
         &mut self,
@@ -205,10 +164,12 @@ impl CacheClient {
         unix_time_s: u64,
     ) -> Option<CacheResponse> {
         match self.requests.remove(&request)? {
-            Request::Block(fetch) => {
-                let key = self.find_key(fetch.block);
-                let contents =
-                    body.and_then(|body| fetch.decode_response(self.stream, &body, key).ok());
+            Request::Block {
+                fetch,
+                is_encrypted,
+            } => {
+                let contents = body
+                    .and_then(|body| fetch.decode_response(self.stream, &body, is_encrypted).ok());
                 if contents.is_none() {
                     self.record_failure(fetch.block);
                 }
@@ -252,10 +213,6 @@ impl CacheClient {
         (failure_count > 0).then(|| bits.unwrap_or(0).wrapping_add(failure_count))
     }
 
-    fn find_key(&self, block: BlockId) -> Option<&BlockKey> {
-        self.keys.iter().find(|key| key.covers_block(block))
-    }
-
     fn record_mut(&mut self, block: BlockId) -> &mut BlockRecord {
         if self.blocks.len() > MAX_TRACKED_BLOCK_COUNT {
             self.blocks.pop_first();
@@ -274,7 +231,7 @@ impl CacheClient {
 #[cfg(test)]
 mod tests {
     use proofcast_proto::PublicKey;
-    use proofcast_proto::cache::BlockKeySchedule;
+    use proofcast_proto::cache::BlockObject;
 
     use super::*;
     use crate::test_support::*;
@@ -283,7 +240,7 @@ mod tests {
         client: &mut CacheClient,
         fetch: &BlockFetch,
     ) -> (FetchId, String, Option<std::ops::Range<usize>>) {
-        match client.create_block_request(fetch.clone()) {
+        match client.create_block_request(fetch.clone(), true) {
             ViewerEvent::Fetch {
                 request,
                 path,
@@ -295,11 +252,9 @@ mod tests {
 
     #[test]
     fn range_of_an_encrypted_block_yields_its_chunks() {
-        let (block, certificate) = (create_block(300, 0), create_epoch_start(1).certificate);
-        let keys = BlockKeySchedule::new(&[1; 32]).derive_pair(certificate.key, get_block_id(0));
-        let body = BlockObject::encode(&certificate, &block, Some(&keys[1]));
+        let block = encrypt_block(&create_block(300, 0));
+        let body = BlockObject::encode(&create_epoch_start(1).certificate, &block);
         let mut client = CacheClient::new(get_stream());
-        client.insert_keys(keys);
         let fetch = BlockFetch {
             block: block.header.block,
             chunks: Some(3..5),
@@ -312,35 +267,6 @@ mod tests {
                 Some(block.chunks[3..5].to_vec())
             ))
         );
-    }
-
-    #[test]
-    fn encrypted_block_waits_for_the_first_keys_until_the_timeout() {
-        let (block, certificate) = (create_block(300, 0), create_epoch_start(1).certificate);
-        let keys = BlockKeySchedule::new(&[1; 32]).derive_pair(certificate.key, get_block_id(0));
-        for has_keys in [true, false] {
-            let mut client = CacheClient::new(get_stream());
-            let (request, ..) = send_request(
-                &mut client,
-                &BlockFetch::for_whole_block(block.header.block),
-            );
-            for key in [None, Some(&keys[1])] {
-                let body = BlockObject::encode(&certificate, &block, key);
-                assert_eq!(
-                    client.defer_response(Time::ZERO, request, &body),
-                    key.is_some()
-                );
-            }
-            assert_eq!(client.poll_deferred_response(Time::ZERO), None);
-            if has_keys {
-                client.insert_keys(keys);
-            }
-            let now = Time::ZERO + FIRST_KEY_TIMEOUT * u32::from(!has_keys);
-            assert!(matches!(
-                client.poll_deferred_response(now),
-                Some(CacheResponse::Block(_, contents)) if contents.is_some() == has_keys
-            ));
-        }
     }
 
     #[test]

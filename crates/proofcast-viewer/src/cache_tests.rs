@@ -28,7 +28,7 @@ struct Run {
 
 fn encode_block(sequence: u32) -> Bytes {
     let block = create_block(sequence, u64::from(sequence) * BLOCK_INTERVAL_MS);
-    BlockObject::encode(create_epoch(1).certificate(), &block, None)
+    BlockObject::encode(create_epoch(1).certificate(), &block)
 }
 
 fn encode_live_document(time_ms: u64) -> Bytes {

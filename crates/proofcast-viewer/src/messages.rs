@@ -100,6 +100,8 @@ pub(crate) enum StreamUpdate {
         block: BlockId,
         unsealed_at: Time,
     },
+    /// Keys of a ticketed stream.
+    BlockKeys(Vec<proofcast_proto::BlockKey>),
     /// What the stream of `epoch` had before the join.
     StreamHistory {
         epoch: proofcast_proto::Epoch,

@@ -9,9 +9,10 @@ use proofcast_proto::wire::{
     EdgeQuotas, EpochStart, Hello, Message, Purpose, RosterEntry, RosterUpdate, Takeover,
 };
 use proofcast_proto::{
-    BlockHeader, BlockId, CHUNK_SIZE, Certificate, Content, ContentKind, DeliveryParameters, Epoch,
-    EpochCertificate, Generation, GenerationCertificate, RelayStatement, Role, SealedBlock,
-    SecretKey, Slot, StreamId, Time, VerifiedEpoch, VerifiedManifest, iterate_mask, millis,
+    BlockHeader, BlockId, BlockKey, BlockKeySchedule, CHUNK_SIZE, Certificate, Content,
+    ContentKind, DeliveryParameters, Epoch, EpochCertificate, Generation, GenerationCertificate,
+    RelayStatement, Role, SealedBlock, SecretKey, Slot, StreamId, Time, VerifiedEpoch,
+    VerifiedManifest, iterate_mask, millis,
 };
 
 use crate::api::ViewerConfig;
@@ -217,6 +218,27 @@ pub fn create_block(sequence: u32, sealed_at_ms: u64) -> SealedBlock {
 pub fn seal_block(header: BlockHeader, media: Vec<u8>) -> SealedBlock {
     let key = create_key(EPOCH_KEY);
     SealedBlock::seal(get_stream(), &key, header, media.into(), PARITY_COUNT)
+}
+
+pub fn derive_block_key(secret: u8, block: BlockId) -> BlockKey {
+    BlockKeySchedule::new(&[secret; 32], get_stream())
+        .derive_key(create_key(EPOCH_KEY).public_key(), block)
+}
+
+/// Seals the media of `block` again, under the key of secret 1.
+pub fn encrypt_block(block: &SealedBlock) -> SealedBlock {
+    let (key, block_key) = (
+        create_key(EPOCH_KEY),
+        derive_block_key(1, block.header.block),
+    );
+    SealedBlock::seal_with_key(
+        get_stream(),
+        &key,
+        Some(&block_key),
+        block.header,
+        block.media.clone(),
+        PARITY_COUNT,
+    )
 }
 
 pub fn create_forged_chunk(sequence: u32, index: usize) -> Content {

@@ -400,7 +400,7 @@ impl Viewer {
         // Only a splitter has the keys of a later epoch's encrypted blocks.
         if let Some(cache) = &mut self.cache
             && self.session.needs_live_document(now)
-            && (paths.is_none() || !cache.has_keys())
+            && (paths.is_none() || !self.media.blocks().has_keys())
         {
             let lineage = self
                 .session
@@ -499,7 +499,6 @@ impl Viewer {
             uplink_kbps: self.egress.uplink().capacity_kbps(),
             mesh_role: self.peers.get_mesh_role(now),
             nat: self.peers.get_nat_behavior(),
-            needs_block_keys: self.cache.is_some(),
             playback_report: self.media.poll_playback_report(is_ping_due, sources),
         })
     }
@@ -543,11 +542,9 @@ impl Viewer {
                     }
                 }
                 PipelineEvent::FetchRequested(fetch) => {
-                    self.events.extend(
-                        self.cache
-                            .as_mut()
-                            .map(|cache| cache.create_block_request(fetch)),
-                    );
+                    self.events.extend(self.cache.as_mut().map(|cache| {
+                        cache.create_block_request(fetch, self.media.blocks().has_keys())
+                    }));
                 }
                 PipelineEvent::FetchRejected(block) => {
                     (self.cache.iter_mut()).for_each(|cache| cache.record_failure(block))
@@ -561,16 +558,6 @@ impl Viewer {
     fn route_session_events(&mut self, now: Time) {
         while let Some(event) = self.session.poll_event() {
             self.route_session_event(now, event);
-        }
-    }
-
-    fn handle_deferred_fetches(&mut self, now: Time) {
-        while let Some(CacheResponse::Block(fetch, contents)) =
-            (self.cache.as_mut()).and_then(|cache| cache.poll_deferred_response(now))
-        {
-            self.run_pipeline(now, |media, view, _| {
-                media.handle_fetched_block(view, fetch, contents)
-            });
         }
     }
 
@@ -626,10 +613,6 @@ impl Viewer {
                 self.timers.stop_timer(Timer::Leave);
                 self.media = MediaPipeline::new(now, &self.config);
                 self.cache.iter_mut().for_each(CacheClient::discard_blocks);
-            }
-            SessionEvent::BlockKeys(keys) => {
-                (self.cache.iter_mut()).for_each(|cache| cache.insert_keys(keys));
-                self.handle_deferred_fetches(now);
             }
             SessionEvent::DownlinkSample(delay) => self.media.record_queue_delay(now, delay),
             SessionEvent::SplitterChanged => self.reporter.schedule_resubmission(now),
@@ -693,11 +676,6 @@ impl ViewerProtocol for Viewer {
 
     fn handle_fetch(&mut self, now: Time, request: FetchId, body: Option<Bytes>, unix_time_s: u64) {
         self.counters.cache_byte_count += body.as_ref().map_or(0, Bytes::len) as u64;
-        if let (Some(cache), Some(body)) = (&mut self.cache, &body)
-            && cache.defer_response(now, request, body)
-        {
-            return;
-        }
         let response = (self.cache.as_mut())
             .and_then(|cache| cache.handle_response(request, body, unix_time_s));
         match response.filter(|_| !self.is_stopped()) {
@@ -732,7 +710,6 @@ impl ViewerProtocol for Viewer {
                 TICK_INTERVAL
             };
             self.timers.set_deadline(Timer::Tick, now + interval);
-            self.handle_deferred_fetches(now);
             self.run_tick(now);
             if self.timers.is_expired(Timer::Leave, now) && !self.events.is_holding_media() {
                 self.session.finish_match(now);

@@ -63,7 +63,7 @@ fn measure_turn(epoch: &VerifiedEpoch, key: &SecretKey, block: &SealedBlock) {
         SealedBlock::seal(stream, key, block.header, block.media.clone(), PARITY_COUNT)
     });
     measure_operation("per block: parity and hashes alone", 1, || {
-        SealedBlock::rebuild(stream, &manifest, block.media.clone())
+        SealedBlock::rebuild(stream, None, &manifest, block.media.clone())
     });
     for (label, manifest) in [("without", None), ("with", Some(&manifest))] {
         measure_operation(&format!("per turn: verify {label} the manifest"), 1, || {

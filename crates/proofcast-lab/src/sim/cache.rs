@@ -68,7 +68,7 @@ impl Cache {
         let (path, body) = match publication {
             Publication::Block { certificate, block } => (
                 CachePath::Block(block.header.block),
-                BlockObject::encode(&certificate, &block, None),
+                BlockObject::encode(&certificate, &block),
             ),
             Publication::LiveDocument { lineage, body, .. } => {
                 (CachePath::LiveOfLineage(lineage), body)

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use proofcast_proto::cache::{BlockKeySchedule, BlockObject, CachePath};
+use proofcast_proto::cache::{BlockObject, CachePath};
 use proofcast_proto::{BlockId, Epoch};
 use proofcast_splitter::Publication;
 
@@ -20,8 +20,7 @@ const LOOKAHEAD_BLOCK_COUNT: u64 = 4;
 
 #[derive(Default)]
 pub(super) struct Catalog {
-    /// `None` for a stream without tickets.
-    key_schedule: Option<BlockKeySchedule>,
+    has_tickets: bool,
     /// Each body with the time of its publication.
     blocks: BTreeMap<BlockId, (Bytes, Instant)>,
     live_edge: Option<LiveEdge>,
@@ -44,9 +43,9 @@ struct LiveEdge {
 }
 
 impl Catalog {
-    pub(super) fn new(key_schedule: Option<BlockKeySchedule>) -> Self {
+    pub(super) fn new(has_tickets: bool) -> Self {
         Self {
-            key_schedule,
+            has_tickets,
             ..Self::default()
         }
     }
@@ -56,9 +55,7 @@ impl Catalog {
             Publication::Block { certificate, block } => {
                 self.blocks
                     .retain(|_, (_, published_at)| now - *published_at < BLOCK_RETENTION);
-                let key = (self.key_schedule)
-                    .map(|schedule| schedule.derive_key(certificate.key, block.header.block));
-                let body = BlockObject::encode(&certificate, &block, key.as_ref());
+                let body = BlockObject::encode(&certificate, &block);
                 self.blocks.insert(block.header.block, (body, now));
             }
             Publication::LiveDocument {
@@ -102,7 +99,7 @@ impl Catalog {
                 Lookup::Pending
             }
             // Only members have the keys, and they need no live document.
-            _ if self.key_schedule.is_some() => Lookup::Missing,
+            _ if self.has_tickets => Lookup::Missing,
             (CachePath::Live, _) if edge.serves_any_lineage => Lookup::Found(edge.body.clone()),
             (CachePath::LiveOfLineage(lineage), _) if lineage == edge.lineage => {
                 Lookup::Found(edge.body.clone())

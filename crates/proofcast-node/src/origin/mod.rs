@@ -52,7 +52,7 @@ impl Origin {
         };
         let service = Arc::new(OriginService::new(
             config.stream,
-            config.create_key_schedule(),
+            config.ticket_verifier.is_some(),
         ));
         let counters = service.counters().clone();
         let (updates, receiver) = mpsc::unbounded_channel();

@@ -9,7 +9,7 @@ use axum::http::{Method, StatusCode};
 use axum::response::Response;
 use bytes::Bytes;
 use proofcast_proto::StreamId;
-use proofcast_proto::cache::{BlockKeySchedule, CachePath};
+use proofcast_proto::cache::CachePath;
 use tokio::sync::{Semaphore, watch};
 
 use super::catalog::{Catalog, Lookup};
@@ -29,10 +29,10 @@ pub(super) struct OriginService {
 }
 
 impl OriginService {
-    pub(super) fn new(stream: StreamId, key_schedule: Option<BlockKeySchedule>) -> Self {
+    pub(super) fn new(stream: StreamId, has_tickets: bool) -> Self {
         Self {
             stream,
-            catalog: watch::Sender::new(Catalog::new(key_schedule)),
+            catalog: watch::Sender::new(Catalog::new(has_tickets)),
             waiter_permits: Semaphore::new(MAX_WAITER_COUNT),
             counters: Arc::default(),
         }

@@ -14,7 +14,7 @@ const STREAM: StreamId = StreamId::from_root_key(PublicKey([1; 32]));
 const EPOCH: Epoch = Epoch(7);
 
 fn create_service() -> OriginService {
-    let service = OriginService::new(STREAM, None);
+    let service = OriginService::new(STREAM, false);
     publish_block(&service, 0);
     service
 }

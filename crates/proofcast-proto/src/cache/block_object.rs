@@ -5,14 +5,19 @@ use std::ops::Range;
 
 use bytes::{BufMut, Bytes};
 
-use super::{BlockKey, BodyError};
+use super::BodyError;
 use crate::wire::{Malformed, Reader, decode_message, encode_message};
 use crate::{
-    BlockId, CHUNK_SIZE, Content, ContentKind, EpochCertificate, Manifest, SealedBlock, StreamId,
+    BlockId, BlockKey, CHUNK_SIZE, Content, ContentKind, EpochCertificate, Manifest, SealedBlock,
+    StreamId,
 };
 
-/// The last byte is the format version.
-const MAGIC: [u8; 8] = *b"PCBLOCK\x02";
+/// The format version follows it.
+const MAGIC: [u8; 7] = *b"PCBLOCK";
+const PLAIN_VERSION: u8 = 2;
+
+/// The same layout, with an AEAD tag in each record.
+const ENCRYPTED_VERSION: u8 = 3;
 
 /// Fits the certificate of a stream with the longest name, and a manifest of 64 chunks.
 const HEADER_SIZE: usize = 1_440;
@@ -22,6 +27,7 @@ const HEADER_SIZE: usize = 1_440;
 pub struct BlockObject {
     certificate: EpochCertificate,
     manifest: Manifest,
+    is_encrypted: bool,
     records: Bytes,
 }
 
@@ -34,25 +40,22 @@ pub struct BlockFetch {
 }
 
 impl BlockObject {
-    /// Returns the body of `block`, whose epoch `certificate` certifies. `key` encrypts each record.
-    pub fn encode(
-        certificate: &EpochCertificate,
-        block: &SealedBlock,
-        key: Option<&BlockKey>,
-    ) -> Bytes {
+    /// Returns the body of `block`, whose epoch `certificate` certifies.
+    pub fn encode(certificate: &EpochCertificate, block: &SealedBlock) -> Bytes {
         let mut body = MAGIC.to_vec();
+        body.push(match block.is_encrypted() {
+            true => ENCRYPTED_VERSION,
+            false => PLAIN_VERSION,
+        });
         for field in [&encode_message(certificate), &block.manifest] {
             body.put_u16(field.len() as u16);
             body.put_slice(field);
         }
         assert!(body.len() <= HEADER_SIZE, "the fields fit HEADER_SIZE");
         body.resize(HEADER_SIZE, 0);
-        body.reserve_exact(block.data_count() * get_record_size(key));
+        body.reserve_exact(block.data_count() * get_record_size(block.is_encrypted()));
         for chunk in &block.chunks[..block.data_count()] {
-            match key {
-                Some(key) => body.extend(key.encrypt_chunk(chunk.number(), chunk.payload())),
-                None => body.put_slice(chunk.payload()),
-            }
+            body.put_slice(chunk.payload());
         }
         body.into()
     }
@@ -61,10 +64,17 @@ impl BlockObject {
         let (header, records) = (body.split_at_checked(HEADER_SIZE))
             .ok_or(Malformed("the body is shorter than the header of a block"))?;
         Reader::read_all(header, |reader| {
-            if reader.read_array()? != MAGIC {
-                return Err(Malformed("the body is not a block of format version 2"));
-            }
+            let is_encrypted = match (reader.read_array()?, reader.read_u8()?) {
+                (MAGIC, PLAIN_VERSION) => false,
+                (MAGIC, ENCRYPTED_VERSION) => true,
+                _ => {
+                    return Err(Malformed(
+                        "the body is not a block of format version 2 or 3",
+                    ));
+                }
+            };
             let object = Self {
+                is_encrypted,
                 certificate: decode_message(read_field(reader)?)?,
                 manifest: Manifest::parse(Bytes::copy_from_slice(read_field(reader)?))?,
                 records: body.slice_ref(records),
@@ -81,12 +91,6 @@ impl BlockObject {
     pub fn manifest(&self) -> &Manifest {
         &self.manifest
     }
-
-    /// Returns whether the records have the length that encryption gives them.
-    pub fn is_encrypted(&self) -> bool {
-        self.records.len()
-            == self.manifest.length() + self.manifest.data_count() * BlockKey::TAG_SIZE
-    }
 }
 
 impl BlockFetch {
@@ -99,27 +103,31 @@ impl BlockFetch {
 
     /// Returns the bytes to request, or `None` for the whole body. The last record may be short, so
     /// the range may end after the body.
-    pub fn get_byte_range(&self, key: Option<&BlockKey>) -> Option<Range<usize>> {
-        let get_offset = |index| HEADER_SIZE + index * get_record_size(key);
+    pub fn get_byte_range(&self, is_encrypted: bool) -> Option<Range<usize>> {
+        let get_offset = |index| HEADER_SIZE + index * get_record_size(is_encrypted);
         (self.chunks.as_ref()).map(|chunks| get_offset(chunks.start)..get_offset(chunks.end))
     }
 
     /// Returns the requested contents, unverified, the manifest first. `body` is the requested byte
-    /// range, or the whole object from a server that ignores `Range`.
+    /// range, or the whole object from a server that ignores `Range`. Only a range needs `is_encrypted`.
     pub fn decode_response(
         &self,
         stream: StreamId,
         body: &Bytes,
-        key: Option<&BlockKey>,
+        is_encrypted: bool,
     ) -> Result<Vec<Content>, BodyError> {
-        let (record_size, mut contents) = (get_record_size(key), Vec::new());
+        let (mut record_size, mut contents) = (get_record_size(is_encrypted), Vec::new());
         let (records, available) = match &self.chunks {
             // A record starts with an MPEG-TS sync byte, or is ciphertext.
             Some(chunks) if !body.starts_with(&MAGIC) => (body.clone(), chunks.clone()),
             _ => {
                 let BlockObject {
-                    manifest, records, ..
+                    manifest,
+                    records,
+                    is_encrypted,
+                    ..
                 } = BlockObject::parse(body)?;
+                record_size = get_record_size(is_encrypted);
                 let tag_byte_count = manifest.data_count() * (record_size - CHUNK_SIZE);
                 if manifest.header().block != self.block {
                     return Err(BodyError::WrongBlock);
@@ -140,20 +148,15 @@ impl BlockFetch {
         let indexed_records = available.zip(records.chunks(record_size));
         for (index, record) in indexed_records.filter(|(index, _)| requested.contains(index)) {
             let number = self.block.get_chunk_number(index);
-            let payload = match key {
-                Some(key) => {
-                    (key.decrypt_chunk(number, record)).ok_or(BodyError::InvalidCiphertext)?
-                }
-                None => records.slice_ref(record),
-            };
+            let payload = records.slice_ref(record);
             contents.push(Content::new(stream, ContentKind::Chunk, number, payload));
         }
         Ok(contents)
     }
 }
 
-fn get_record_size(key: Option<&BlockKey>) -> usize {
-    CHUNK_SIZE + key.map_or(0, |_| BlockKey::TAG_SIZE)
+fn get_record_size(is_encrypted: bool) -> usize {
+    CHUNK_SIZE + usize::from(is_encrypted) * BlockKey::TAG_SIZE
 }
 
 fn read_field<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], Malformed> {

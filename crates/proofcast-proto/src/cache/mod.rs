@@ -1,6 +1,5 @@
 //! What an origin publishes and an untrusted HTTP cache carries. docs/protocol.md gives the layouts.
 
-mod block_key;
 mod block_object;
 mod cdn_url;
 mod live_document;
@@ -8,7 +7,6 @@ mod path;
 #[cfg(test)]
 mod tests;
 
-pub use block_key::{BlockKey, BlockKeyPair, BlockKeySchedule};
 pub use block_object::{BlockFetch, BlockObject};
 pub use cdn_url::{CdnUrl, InvalidCdnUrl};
 pub use live_document::{LiveDocument, VerifiedLiveDocument};
@@ -31,8 +29,6 @@ pub enum BodyError {
     WrongBlock,
     #[error("the length of the body does not match the requested chunks")]
     WrongLength,
-    #[error("a record does not decrypt under the block's key")]
-    InvalidCiphertext,
     #[error("the splitter certificate has expired")]
     ExpiredCertificate,
     #[error("the live document is {age_s} s old by the local clock")]

@@ -31,7 +31,7 @@ fn create_epoch(expires_at_unix_s: u64) -> VerifiedEpoch {
     .unwrap()
 }
 
-fn seal_block(epoch: &VerifiedEpoch, media_size: usize) -> SealedBlock {
+fn seal_block(epoch: &VerifiedEpoch, media_size: usize, is_encrypted: bool) -> SealedBlock {
     let header = BlockHeader {
         block: BlockId::new(EPOCH, 5),
         position: 0,
@@ -40,12 +40,10 @@ fn seal_block(epoch: &VerifiedEpoch, media_size: usize) -> SealedBlock {
         age_ms: 0,
     };
     let media = vec![0x47; media_size].into();
-    SealedBlock::seal(epoch.stream(), &create_key(3), header, media, 2)
-}
-
-fn derive_key(epoch_key_seed: u8, sequence: u32) -> BlockKey {
-    let epoch_key = create_key(epoch_key_seed).public_key();
-    BlockKeySchedule::new(&[9; 32]).derive_key(epoch_key, BlockId::new(EPOCH, sequence))
+    let key = BlockKeySchedule::new(&[9; 32], epoch.stream())
+        .derive_key(epoch.certificate().key, header.block);
+    let key = is_encrypted.then_some(&key);
+    SealedBlock::seal_with_key(epoch.stream(), &create_key(3), key, header, media, 2)
 }
 
 fn sign_document(epoch: &VerifiedEpoch) -> Bytes {
@@ -116,26 +114,31 @@ fn every_range_decodes_from_a_partial_and_from_a_whole_body() {
         2 * CHUNK_SIZE + PACKET_SIZE,
         MAX_BLOCK_CHUNKS * CHUNK_SIZE,
     ] {
-        let (block, stream) = (seal_block(&epoch, media_size), epoch.stream());
-        for key in [None, Some(&derive_key(3, 5))] {
+        for is_encrypted in [false, true] {
+            let (block, stream) = (seal_block(&epoch, media_size, is_encrypted), epoch.stream());
             let (body, count) = (
-                BlockObject::encode(&certificate, &block, key),
+                BlockObject::encode(&certificate, &block),
                 block.data_count(),
             );
+            let has_plaintext = body.windows(8).any(|window| window == [0x47; 8]);
+            assert_eq!(has_plaintext, media_size > 0 && !is_encrypted);
+            assert_eq!(body[7], 2 + u8::from(is_encrypted && media_size > 0));
             assert!(body.len() <= MAX_BODY_SIZE);
             assert_eq!(
                 BlockObject::parse(&body).unwrap().certificate(),
                 &certificate
             );
             let mut fetch = BlockFetch::for_whole_block(block.header.block);
-            let contents = fetch.decode_response(stream, &body, key).unwrap();
+            let contents = fetch.decode_response(stream, &body, false).unwrap();
             assert_eq!(contents[0], block.create_manifest_content(stream, 0));
             assert_eq!(contents[1..], block.chunks[..count]);
             for chunks in (0..count).flat_map(|index| [index..index + 1, index..count]) {
                 fetch.chunks = Some(chunks.clone());
-                let range = fetch.get_byte_range(key).unwrap();
+                let range = fetch.get_byte_range(is_encrypted).unwrap();
                 for response in [&body.slice(range.start..range.end.min(body.len())), &body] {
-                    let contents = fetch.decode_response(stream, response, key).unwrap();
+                    let contents = fetch
+                        .decode_response(stream, response, is_encrypted)
+                        .unwrap();
                     assert_eq!(contents, block.chunks[chunks.clone()]);
                 }
             }
@@ -148,37 +151,14 @@ fn stale_and_truncated_blocks_are_rejected() {
     let epoch = create_epoch(0);
     let body = BlockObject::encode(
         epoch.certificate(),
-        &seal_block(&epoch, 2 * CHUNK_SIZE),
-        None,
+        &seal_block(&epoch, 2 * CHUNK_SIZE, false),
     );
     let get_error = |length, sequence| {
         let fetch = BlockFetch::for_whole_block(BlockId::new(EPOCH, sequence));
-        (fetch.decode_response(epoch.stream(), &body.slice(..length), None)).err()
+        (fetch.decode_response(epoch.stream(), &body.slice(..length), false)).err()
     };
     assert_eq!(get_error(body.len(), 6), Some(BodyError::WrongBlock));
     assert!((0..body.len()).all(|length| get_error(length, 5).is_some()));
-}
-
-#[test]
-fn encrypted_block_opens_only_under_the_key_of_its_period_and_epoch_key() {
-    let epoch = create_epoch(0);
-    let block = seal_block(&epoch, 2 * CHUNK_SIZE);
-    let body = BlockObject::encode(epoch.certificate(), &block, Some(&derive_key(3, 5)));
-    assert!(!body.windows(8).any(|window| window == [0x47; 8]));
-    let fetch = BlockFetch::for_whole_block(block.header.block);
-    let get_error = |body: &Bytes, key| {
-        fetch
-            .decode_response(epoch.stream(), body, Some(&key))
-            .err()
-    };
-    assert_eq!(get_error(&body, derive_key(3, 255)), None);
-    for (body, key) in [
-        (&body, derive_key(3, 256)),
-        (&body, derive_key(4, 5)),
-        (&flip_last_bit(&body), derive_key(3, 5)),
-    ] {
-        assert_eq!(get_error(body, key), Some(BodyError::InvalidCiphertext));
-    }
 }
 
 #[test]

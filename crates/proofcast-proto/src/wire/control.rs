@@ -9,11 +9,11 @@ use proofcast_media::StartupHeader;
 use serde::{Deserialize, Serialize};
 
 use super::{AccountSeal, JoinNonce, PlaybackReport, Refusal, WaitingPass, WelcomeSignature};
-use crate::cache::BlockKeyPair;
 use crate::{
-    BlockId, Catalog, Certificate, CertifiedMatchEnd, ControlStreamId, DeliveryParameters, Epoch,
-    EpochCertificate, EpochDescription, Fingerprint, GenerationCertificate, MatchEnd, MatchNumber,
-    PeerId, Revocation, SecretKey, SessionId, Signed, Slot, Time, VerifiedEpoch,
+    BlockId, BlockKey, Catalog, Certificate, CertifiedMatchEnd, ControlStreamId,
+    DeliveryParameters, Epoch, EpochCertificate, EpochDescription, Fingerprint,
+    GenerationCertificate, MatchEnd, MatchNumber, PeerId, Revocation, SecretKey, SessionId, Signed,
+    Slot, Time, VerifiedEpoch,
 };
 
 /// Fits a join with a ticket and the playback reports of an outage.
@@ -114,7 +114,7 @@ pub enum Notice {
     },
     Revocation(Revocation),
     /// On a ticketed stream, for a member whose pings ask for them.
-    BlockKeys(BlockKeyPair),
+    BlockKeys(Vec<BlockKey>),
     /// The source has changed since shortly before the sender became active.
     StreamHistory(super::SignedStreamHistory),
     /// What the neighbor in this slot sent as [`MemberMessage::Signalling`].
@@ -239,6 +239,8 @@ pub struct EpochStart {
     pub description: Signed<EpochDescription>,
     /// On the clock of the epoch's seal times.
     pub sent_at: Time,
+    /// The keys of a ticketed stream's recent and next blocks. [`Notice::BlockKeys`] has the later ones.
+    pub block_keys: Vec<BlockKey>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -298,6 +300,7 @@ impl EpochStart {
             certificate: epoch.certificate().clone(),
             description: Signed::sign(description, epoch.stream(), key),
             sent_at,
+            block_keys: Vec::new(),
         }
     }
 }

@@ -4,7 +4,9 @@ use crate::Route;
 use bytes::{BufMut, Bytes};
 
 use super::{Malformed, Reader, Signal, decode_message};
-use crate::{CHUNK_SIZE, ChunkNumber, Content, ContentKind, SessionId, Signature, Slot, StreamId};
+use crate::{
+    BlockKey, CHUNK_SIZE, ChunkNumber, Content, ContentKind, SessionId, Signature, Slot, StreamId,
+};
 
 pub(super) const TAG_SIZE: usize = 12;
 
@@ -13,11 +15,11 @@ const RELAY_OVERHEAD: usize = 1 + 2 + 64 + 8 + TAG_SIZE;
 
 pub const IP_AND_UDP_HEADER_SIZE: usize = 28;
 
-/// A full chunk, relayed or in a turn. With IPv6 and UDP headers it is 1,451 bytes, which fits PPPoE.
-pub const MAX_DATAGRAM_SIZE: usize = CHUNK_SIZE + RELAY_OVERHEAD;
+/// A full encrypted chunk, relayed or in a turn. With IPv6 and UDP headers it is 1,467 bytes, which fits PPPoE.
+pub const MAX_DATAGRAM_SIZE: usize = CHUNK_SIZE + BlockKey::TAG_SIZE + RELAY_OVERHEAD;
 
-/// What one relayed chunk costs on an IPv4 link.
-pub const CHUNK_WIRE_SIZE: usize = MAX_DATAGRAM_SIZE + IP_AND_UDP_HEADER_SIZE;
+/// What one relayed chunk costs on an IPv4 link. An encrypted one costs 1% more.
+pub const CHUNK_WIRE_SIZE: usize = CHUNK_SIZE + RELAY_OVERHEAD + IP_AND_UDP_HEADER_SIZE;
 
 /// A parsed datagram whose MAC has not been checked. [`super::Link::open`] checks it.
 #[derive(Debug)]

@@ -167,8 +167,6 @@ pub struct Ping {
     pub needs_small_datagrams: bool,
     pub mesh_role: MeshRole,
     pub nat: NatBehavior,
-    /// Set if the viewer's link names a cache.
-    pub needs_block_keys: bool,
     pub is_padded: bool,
     pub needs_padded_reply: bool,
     pub playback_report: Option<PlaybackReport>,

@@ -7,16 +7,21 @@ use crate::delivery_config::DeliveryConfig;
 use crate::ingest::{BlockSealer, Timeline, convert_to_index};
 
 use proofcast_proto::{
-    Accusation, BlockId, CHUNK_SIZE, Epoch, EpochCertificate, Proof, SealedBlock, SecretKey, Time,
-    VerifiedEpoch, millis,
+    Accusation, BlockId, BlockKey, BlockKeySchedule, CHUNK_SIZE, Epoch, EpochCertificate, Proof,
+    SealedBlock, SecretKey, Time, VerifiedEpoch, millis,
 };
 
 /// A viewer ignores turns of an epoch whose announcement has not reached it.
 const ANNOUNCEMENT_LEAD: Duration = millis(30);
 
+/// A new member may start this many blocks before the live edge.
+const KEY_BACKLOG_BLOCK_COUNT: u32 = 192;
+
 pub struct ActiveEpoch {
     epoch: VerifiedEpoch,
     key: SecretKey,
+    /// `None` for a stream without tickets.
+    key_schedule: Option<BlockKeySchedule>,
     first_block: BlockId,
     first_position: u64,
     next_block: BlockId,
@@ -51,6 +56,7 @@ impl ActiveEpoch {
             epoch: (certificate.verify(config.stream))
                 .expect("the splitter certificate was validated at start"),
             key,
+            key_schedule: config.create_key_schedule(),
             first_block,
             first_position,
             next_block: first_block,
@@ -100,6 +106,14 @@ impl ActiveEpoch {
         self.started_at
     }
 
+    /// Returns the block keys that a member gets with this epoch's certificate.
+    pub fn derive_member_keys(&self) -> Vec<BlockKey> {
+        self.key_schedule.map_or_else(Vec::new, |schedule| {
+            let epoch_key = self.epoch.certificate().key;
+            schedule.derive_member_keys(epoch_key, self.next_block, KEY_BACKLOG_BLOCK_COUNT)
+        })
+    }
+
     /// Returns an unverified proof, if this epoch has not issued the number of `accusation`.
     pub fn attest_unissued(&self, accusation: Accusation) -> Option<Proof> {
         accusation.attest_unissued(&self.epoch, &self.key, self.next_block)
@@ -129,9 +143,12 @@ impl ActiveEpoch {
             .cut_block(now, self.next_block, timeline, delivery);
         self.next_block = self.next_block.get_next();
         let parity_count = count_parity(cut.media.len().div_ceil(CHUNK_SIZE));
-        let block = SealedBlock::seal(
+        let block_key = (self.key_schedule)
+            .map(|schedule| schedule.derive_key(self.epoch.certificate().key, cut.header.block));
+        let block = SealedBlock::seal_with_key(
             self.epoch.stream(),
             &self.key,
+            block_key.as_ref(),
             cut.header,
             cut.media.into(),
             parity_count,

@@ -40,9 +40,10 @@ impl EpochStatements {
         }
     }
 
-    pub fn create_start(&self, sent_at: Time) -> EpochStart {
+    pub fn create_start(&self, sent_at: Time, active: &ActiveEpoch) -> EpochStart {
         EpochStart {
             sent_at,
+            block_keys: active.derive_member_keys(),
             ..self.start.clone()
         }
     }

@@ -10,7 +10,7 @@ use crate::block_archive::INCOMPLETE_BLOCK_DELIVERY_TIME;
 use crate::ingest::{BlockSealer, KnownBlock, RETENTION, convert_to_index, convert_to_position};
 use crate::server_message::ActiveState;
 use proofcast_proto::{
-    BlockId, ClockOffset, Manifest, Time, VerifiedEpoch, VerifiedManifest, millis,
+    BlockId, BlockKeySchedule, ClockOffset, Manifest, Time, VerifiedEpoch, VerifiedManifest, millis,
 };
 
 /// One and a half of the longest block interval.
@@ -18,6 +18,7 @@ const MAX_BLOCK_SPAN: Duration = millis(300);
 
 #[derive(Default)]
 pub struct LeaderProgress {
+    key_schedule: Option<BlockKeySchedule>,
     clock: ClockOffset,
     blocks: BTreeMap<BlockId, KnownBlock>,
     /// From the last heartbeat, with the local time at which that was sent.
@@ -26,6 +27,13 @@ pub struct LeaderProgress {
 }
 
 impl LeaderProgress {
+    pub fn new(key_schedule: Option<BlockKeySchedule>) -> Self {
+        Self {
+            key_schedule,
+            ..Self::default()
+        }
+    }
+
     /// `media_idle` is the time from the leader's last media to the sending of the heartbeat, which
     /// can precede `now` by seconds after a partition.
     pub fn apply_heartbeat(
@@ -68,6 +76,8 @@ impl LeaderProgress {
             header.block,
             KnownBlock {
                 manifest,
+                block_key: (self.key_schedule)
+                    .map(|schedule| schedule.derive_key(epoch.certificate().key, header.block)),
                 sealed_at,
             },
         );

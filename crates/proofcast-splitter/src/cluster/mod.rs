@@ -623,6 +623,7 @@ impl Cluster {
             now,
             leader_epoch,
             self.role.is_active(),
+            self.config.create_key_schedule(),
         )));
         outbox.send_to_shard(ShardInput::BecomeStandby { epoch, beacons });
         outbox.push_event(SplitterEvent::RoleChanged {

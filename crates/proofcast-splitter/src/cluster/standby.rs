@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 
-use proofcast_proto::{SessionId, Time, VerifiedEpoch, millis};
+use proofcast_proto::{BlockKeySchedule, SessionId, Time, VerifiedEpoch, millis};
 
 use super::LocalState;
 use super::failure_detector::{FailureDetector, SILENCE_TIMEOUT};
@@ -62,11 +62,16 @@ pub struct Standby {
 }
 
 impl Standby {
-    pub fn new(now: Time, epoch: VerifiedEpoch, has_stepped_down: bool) -> Self {
+    pub fn new(
+        now: Time,
+        epoch: VerifiedEpoch,
+        has_stepped_down: bool,
+        key_schedule: Option<BlockKeySchedule>,
+    ) -> Self {
         Self {
             epoch,
             detector: FailureDetector::new(now),
-            progress: LeaderProgress::default(),
+            progress: LeaderProgress::new(key_schedule),
             lag: LeaderLag::default(),
             replica: Replica::default(),
             has_had_snapshot: false,

@@ -836,7 +836,8 @@ impl Coordinator {
             &mut self.outbox,
         );
         let active = (self.cluster.role().as_active()).expect("the process has just become active");
-        let start = (self.statements.insert(EpochStatements::new(active))).create_start(now);
+        let start =
+            (self.statements.insert(EpochStatements::new(active))).create_start(now, active);
         self.timers.set_deadline(Timer::Heartbeat, now);
         if keeps_generation {
             return self

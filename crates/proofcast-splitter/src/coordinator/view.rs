@@ -144,7 +144,7 @@ impl CoordinatorView<'_> {
             session_key: record.session_key,
             route: Route::from_team_index(team_index),
             generation: self.generation?.clone(),
-            epoch: self.statements?.create_start(now),
+            epoch: self.statements?.create_start(now, active),
             standbys: addresses.list_standbys(join.connection.transport_address),
             delivery: self.config.delivery.parameters(),
             start_block,

@@ -9,8 +9,7 @@ use super::feed_buffer::FeedBuffer;
 use super::timeline::Timeline;
 use super::timeline::convert_to_index;
 use proofcast_proto::{
-    CHUNK_SIZE, Content, ContentKind, PACKET_SIZE, SealedBlock, StreamId, Time, VerifiedManifest,
-    millis,
+    BlockKey, CHUNK_SIZE, PACKET_SIZE, SealedBlock, StreamId, Time, VerifiedManifest, millis,
 };
 
 /// Covers the error of a clock offset that was measured through viewers.
@@ -25,6 +24,8 @@ const MAX_SEARCHED_BLOCK_COUNT: usize = 8;
 /// A block that another process sealed.
 pub struct KnownBlock {
     pub manifest: VerifiedManifest,
+    /// `None` for a stream without tickets.
+    pub block_key: Option<BlockKey>,
     /// In local time.
     pub sealed_at: Time,
 }
@@ -53,7 +54,12 @@ impl KnownBlock {
     /// Returns the block with its chunks, if `timeline` holds its media.
     pub fn rebuild_block(&self, stream: StreamId, timeline: &Timeline) -> Option<SealedBlock> {
         let media = (timeline.packets()).copy_payloads(self.start_index()..self.end_index());
-        SealedBlock::rebuild(stream, &self.manifest, media.into())
+        SealedBlock::rebuild(
+            stream,
+            self.block_key.as_ref(),
+            &self.manifest,
+            media.into(),
+        )
     }
 
     pub fn start_index(&self) -> u64 {
@@ -84,9 +90,12 @@ impl KnownBlock {
         let packet_count = self.end_index() - self.start_index();
         let bytes = Bytes::from(packets.copy_payloads(first_index..last_index + packet_count));
         let is_listed = |(index, chunk)| {
-            let number = self.manifest.header().block.get_chunk_number(index);
-            let content = Content::new(stream, ContentKind::Chunk, number, bytes.slice_ref(chunk));
-            self.manifest.lists_digest(number, content.digest())
+            (self.manifest).lists_media(
+                stream,
+                self.block_key.as_ref(),
+                index,
+                bytes.slice_ref(chunk),
+            )
         };
         let mut matches = (first_index..)
             .zip(

@@ -1,9 +1,10 @@
 //! A shard's copy of what the coordinator has decided: the role, the epoch and the revocations.
 
 use crate::cluster::{Beacon, BeaconReceiver};
-use proofcast_proto::cache::{BlockKeyPair, BlockKeySchedule};
 use proofcast_proto::wire::EpochStart;
-use proofcast_proto::{BlockId, Epoch, Generation, PublicKey, Revocation, SealedBlock};
+use proofcast_proto::{
+    BlockId, BlockKey, BlockKeySchedule, Epoch, Generation, PublicKey, Revocation, SealedBlock,
+};
 
 #[derive(Default)]
 pub struct EpochState {
@@ -60,12 +61,8 @@ impl EpochState {
         }
     }
 
-    /// Returns the keys from `backlog_count` blocks before the live edge, if this process is active.
-    pub fn derive_block_keys(
-        &self,
-        schedule: BlockKeySchedule,
-        backlog_count: u32,
-    ) -> Option<BlockKeyPair> {
+    /// Returns the keys of the current period and the next, if this process is active.
+    pub fn derive_block_keys(&self, schedule: BlockKeySchedule) -> Option<Vec<BlockKey>> {
         let ShardRole::Active {
             epoch_key,
             next_block,
@@ -74,11 +71,7 @@ impl EpochState {
         else {
             return None;
         };
-        let block = BlockId::new(
-            next_block.epoch(),
-            next_block.sequence().saturating_sub(backlog_count),
-        );
-        Some(schedule.derive_pair(*epoch_key, block))
+        Some(schedule.derive_member_keys(*epoch_key, *next_block, 0))
     }
 
     pub fn has_stream_started(&self) -> bool {

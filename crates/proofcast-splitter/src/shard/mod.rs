@@ -464,7 +464,6 @@ impl Shard {
                 };
                 // The stream of a takeover is retransmitted at once.
                 session.handle_acknowledgement(now, None);
-                self.pings.send_block_keys(now, &self.epoch, session);
                 team.reset_roster(slot);
                 if !is_resumed {
                     self.members.sessions.push_roster(now, id, team, None);

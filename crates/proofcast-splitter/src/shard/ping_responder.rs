@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use proofcast_proto::cache::BlockKey;
-use proofcast_proto::cache::BlockKeySchedule;
+use proofcast_proto::BlockKey;
+use proofcast_proto::BlockKeySchedule;
 use proofcast_proto::wire::Notice;
 use proofcast_proto::wire::{Message, Ping, Pong, Resume, Signal, compute_cookie};
 use proofcast_proto::{ControlStream, Urgency};
@@ -15,9 +15,6 @@ use super::playback_ledger::{PlaybackLedger, ReportOutcome};
 use super::session::Session;
 use crate::config::SplitterConfig;
 use crate::team::Team;
-
-/// A new member gets the keys of this many sealed blocks, which reach back to its start point.
-const KEY_BACKLOG_BLOCK_COUNT: u32 = 192;
 
 /// With a longer backlog, a member gets no replies beyond its budget.
 const MAX_IDLE_BACKLOG: Duration = millis(20);
@@ -53,24 +50,14 @@ impl PingResponder {
         &mut self.playback_ledger
     }
 
-    /// On a ticketed stream, sends the member the block keys that it lacks.
-    pub fn send_block_keys(&self, now: Time, epoch: &EpochState, session: &mut Session) {
+    /// On a ticketed stream, sends the member the next period's block key once a period has begun.
+    fn send_block_keys(&self, now: Time, epoch: &EpochState, session: &mut Session) {
         if let Some((schedule, next_block)) = self.key_schedule.zip(epoch.next_block())
-            && let Some(is_first) =
-                session.update_block_key_period(next_block.0 / BlockKey::PERIOD_BLOCK_COUNT)
+            && session.update_block_key_period(next_block.sequence() / BlockKey::PERIOD_BLOCK_COUNT)
+            && let Some(keys) = epoch.derive_block_keys(schedule)
         {
-            let backlog_counts = is_first
-                .then_some(KEY_BACKLOG_BLOCK_COUNT)
-                .into_iter()
-                .chain([0]);
-            for keys in backlog_counts.filter_map(|count| epoch.derive_block_keys(schedule, count))
-            {
-                session.push_notice(
-                    now,
-                    &Notice::BlockKeys(keys),
-                    Urgency::Urgent(ControlStream::DEFAULT_TIMEOUT),
-                );
-            }
+            let urgency = Urgency::Urgent(ControlStream::DEFAULT_TIMEOUT);
+            session.push_notice(now, &Notice::BlockKeys(keys), urgency);
         }
     }
 
@@ -134,9 +121,7 @@ impl PingResponder {
                     outcome != ReportOutcome::RateLimited
                 });
                 session.handle_acknowledgement(now, ping.acknowledgement);
-                if ping.needs_block_keys {
-                    self.send_block_keys(now, epoch, session);
-                }
+                self.send_block_keys(now, epoch, session);
             }
         }
         let Some(reply) = team.create_ping_reply(location.slot) else {

@@ -61,8 +61,8 @@ pub struct Session {
     /// The address that this process has proven. Behind a symmetric NAT it differs from the roster's.
     own_path: Option<SocketAddr>,
     connection: Option<ConnectionId>,
-    /// The period of the block keys that were last sent on `stream`.
-    block_key_period: Option<u64>,
+    /// The period of the block keys that were last sent on `stream`. Those of period 0 come with the epoch.
+    block_key_period: u32,
     unanswered_probe_count: u32,
     /// Awaits its other half.
     report_half: Option<Box<ReportHalf>>,
@@ -92,7 +92,7 @@ impl Session {
             certificate_usage: Usage::default(),
             own_path: None,
             connection: None,
-            block_key_period: None,
+            block_key_period: 0,
             control_key: ControlKey::to_viewer(&record.session_key),
             unanswered_probe_count: 0,
             report_half: None,
@@ -146,7 +146,7 @@ impl Session {
     /// Replaces the control stream, or removes it if `id` is `None`.
     pub fn reset_stream(&mut self, id: Option<ControlStreamId>) {
         self.stream = id.map(|id| ControlStream::new(id, self.control_key));
-        (self.is_stream_used, self.block_key_period) = (false, None);
+        (self.is_stream_used, self.block_key_period) = (false, 0);
     }
 
     /// Returns the stream that a member that joins with `claimed_id` has to open, if any. A takeover's
@@ -166,10 +166,9 @@ impl Session {
             .filter(|id| Some(*id) != claimed_id)
     }
 
-    /// Returns `None` if the member has the block keys of `period`, or else whether it has had none.
-    pub fn update_block_key_period(&mut self, period: u64) -> Option<bool> {
-        let previous = self.block_key_period.replace(period);
-        (previous != Some(period)).then_some(previous.is_none())
+    /// Returns whether the member has yet to be sent the block keys of `period`.
+    pub fn update_block_key_period(&mut self, period: u32) -> bool {
+        std::mem::replace(&mut self.block_key_period, period) != period
     }
 
     /// Returns whether the member may send one more message.

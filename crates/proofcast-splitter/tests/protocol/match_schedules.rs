@@ -190,7 +190,7 @@ impl Broadcast {
             SplitterEvent::Publish(Publication::Block { certificate, block }) => {
                 self.blocks.insert(
                     block.header.block,
-                    BlockObject::encode(&certificate, &block, None),
+                    BlockObject::encode(&certificate, &block),
                 );
             }
             SplitterEvent::Publish(publication @ Publication::LiveDocument { lineage, .. }) => {

@@ -1,14 +1,18 @@
 //! The blocks of the last seconds: their manifests and verified chunks.
 
-use std::collections::BTreeMap;
+mod key_ring;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use proofcast_proto::wire::Receipt;
 use proofcast_proto::{
-    BlockId, ChunkNumber, Content, ContentKind, ContentSet, DeliveryParameters, STRIPE_SIZE,
-    StreamId, Time, VerifiedChunk, VerifiedManifest, create_mask, erasure, millis,
+    BlockId, BlockKey, ChunkNumber, Content, ContentKind, ContentSet, DeliveryParameters,
+    STRIPE_SIZE, StreamId, Time, VerifiedChunk, VerifiedManifest, create_mask, erasure, millis,
 };
+
+use self::key_ring::KeyRing;
 
 /// The most blocks that a gap can add. Older ones are past their deadline at any supported bitrate.
 const MAX_GAP_LENGTH: u64 = 128;
@@ -25,6 +29,7 @@ const MAX_RECEIPT_COUNT: usize = 48;
 /// The newest block of an epoch is always one that is expected but not yet known to exist.
 pub(crate) struct BlockBuffer {
     stream: StreamId,
+    keys: KeyRing,
     blocks: BTreeMap<BlockId, Block>,
     /// Blocks that have enough chunks to be decoded.
     undecoded_blocks: Vec<BlockId>,
@@ -40,6 +45,8 @@ pub(crate) struct Block {
     sealed_at: Time,
     manifest: Option<VerifiedManifest>,
     chunks: Vec<Option<VerifiedChunk>>,
+    /// The packets of each data chunk. `None` until the chunk, and its key if it is encrypted, are here.
+    media: Vec<Option<Bytes>>,
     present_mask: u64,
     burst_chunk_mask: u64,
     burst_manifest_mask: u64,
@@ -49,6 +56,7 @@ impl BlockBuffer {
     pub fn new(stream: StreamId) -> Self {
         Self {
             stream,
+            keys: KeyRing::default(),
             blocks: BTreeMap::new(),
             undecoded_blocks: Vec::new(),
             content_count: 0,
@@ -63,8 +71,23 @@ impl BlockBuffer {
     pub fn clear(&mut self) {
         *self = Self {
             content_count: self.content_count,
+            keys: std::mem::take(&mut self.keys),
             ..Self::new(self.stream)
         };
+    }
+
+    pub fn has_keys(&self) -> bool {
+        !self.keys.is_empty()
+    }
+
+    /// Also decrypts the chunks that have waited for `key`.
+    pub fn insert_key(&mut self, key: BlockKey) {
+        if !self.keys.insert_key(key) {
+            return;
+        }
+        for (_, block) in (self.blocks.iter_mut()).filter(|(id, _)| key.covers_block(**id)) {
+            (0..block.media.len()).for_each(|index| block.open_chunk(index, &self.keys));
+        }
     }
 
     /// Records that every block before `next` exists, and that `next` is sealed at about `sealed_at`.
@@ -104,6 +127,7 @@ impl BlockBuffer {
     pub fn set_manifest(&mut self, manifest: VerifiedManifest, sealed_at: Time) {
         if let Some(block) = self.blocks.get_mut(&manifest.header().block) {
             block.chunks = vec![None; manifest.chunk_count()];
+            block.media = vec![None; manifest.data_count()];
             self.content_count += manifest.data_count() as u64 + 1;
             block.manifest = Some(manifest);
             block.sealed_at = sealed_at;
@@ -116,7 +140,7 @@ impl BlockBuffer {
         let Some(block) = self.blocks.get_mut(&id) else {
             return false;
         };
-        let is_new = block.insert_chunk(chunk);
+        let is_new = block.insert_chunk(chunk, &self.keys);
         if is_new && block.is_complete() {
             self.undecoded_blocks.push(id);
         }
@@ -129,7 +153,7 @@ impl BlockBuffer {
         let block = self.blocks.get_mut(&id);
         Some((
             id,
-            block.map_or(0, |block| block.decode_chunks(self.stream)),
+            block.map_or(0, |block| block.decode_chunks(self.stream, &self.keys)),
         ))
     }
 
@@ -315,6 +339,11 @@ impl Block {
         self.chunks.get(index)?.as_ref()
     }
 
+    /// Returns the packets of the data chunk at `index`.
+    pub fn get_media(&self, index: usize) -> Option<&Bytes> {
+        self.media.get(index)?.as_ref()
+    }
+
     /// Returns how many more chunks decoding needs, or `None` without a manifest.
     pub fn get_deficit(&self) -> Option<usize> {
         Some(
@@ -330,19 +359,30 @@ impl Block {
     }
 
     /// Returns whether the chunk is new.
-    fn insert_chunk(&mut self, chunk: VerifiedChunk) -> bool {
+    fn insert_chunk(&mut self, chunk: VerifiedChunk, keys: &KeyRing) -> bool {
         let index = chunk.content().number().index();
         let is_new = self.present_mask & 1 << index == 0;
         if is_new {
             self.present_mask |= 1 << index;
             self.chunks[index] = Some(chunk);
+            self.open_chunk(index, keys);
         }
         is_new
     }
 
+    fn open_chunk(&mut self, index: usize, keys: &KeyRing) {
+        if let (Some(manifest), Some(chunk), Some(media @ None)) = (
+            &self.manifest,
+            &self.chunks[index],
+            self.media.get_mut(index),
+        ) {
+            *media = keys.open_chunk(chunk, manifest.get_data_size(index));
+        }
+    }
+
     /// Rebuilds the missing data chunks if parity suffices, and returns the set of their indices.
     /// Each is checked against the manifest like a received chunk.
-    fn decode_chunks(&mut self, stream: StreamId) -> u64 {
+    fn decode_chunks(&mut self, stream: StreamId, keys: &KeyRing) -> u64 {
         let is_decodable = |manifest: &&VerifiedManifest| {
             self.is_complete() && create_mask(manifest.data_count()) & !self.present_mask != 0
         };
@@ -352,11 +392,14 @@ impl Block {
         let shards: Vec<_> = (0..self.chunks.len())
             .map(|index| Some(&self.get_chunk(index)?.content().payload()[..]))
             .collect();
-        let recovered =
-            erasure::recover_data(&shards, manifest.data_count(), manifest.get_data_size(0));
+        // Parity is as long as the first data chunk, which shows whether the chunks have tags.
+        let parity = shards[manifest.data_count()..].iter().flatten().next();
+        let shard_size = parity.map_or(0, |shard| shard.len());
+        let tag_size = shard_size.saturating_sub(manifest.get_data_size(0));
+        let recovered = erasure::recover_data(&shards, manifest.data_count(), shard_size);
         let previous_mask = self.present_mask;
         for (index, mut payload) in recovered.into_iter().flatten() {
-            payload.truncate(manifest.get_data_size(index));
+            payload.truncate(manifest.get_data_size(index) + tag_size);
             let content = Content::new(
                 stream,
                 ContentKind::Chunk,
@@ -364,7 +407,7 @@ impl Block {
                 payload.into(),
             );
             if let Ok(chunk) = manifest.verify_chunk(content) {
-                self.insert_chunk(chunk);
+                self.insert_chunk(chunk, keys);
             }
         }
         self.present_mask & !previous_mask

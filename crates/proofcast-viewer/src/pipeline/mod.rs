@@ -230,6 +230,10 @@ impl MediaPipeline {
                     (history.file_opened_at).and_then(|time| view.epochs.convert_time(epoch, time));
                 (self.playout).set_history(epoch, history.source, file_opened_at)
             }
+            StreamUpdate::BlockKeys(keys) => {
+                keys.into_iter().for_each(|key| self.blocks.insert_key(key));
+                self.advance_playout(view);
+            }
             StreamUpdate::BlockExpected { block, sealed_at } => {
                 self.expect_block(view, block, sealed_at)
             }

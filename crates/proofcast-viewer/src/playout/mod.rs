@@ -12,7 +12,7 @@ use bytes::Bytes;
 use proofcast_proto::wire::{LANDMARK_INTERVAL, PlayedPosition};
 use proofcast_proto::{
     BlockHeader, BlockId, CHUNK_SIZE, ChunkNumber, Epoch, Fingerprint, SourceHistory, SourceOrder,
-    Time, VerifiedChunk, millis,
+    Time, millis,
 };
 
 use crate::block_buffer::{Block, BlockBuffer};
@@ -521,11 +521,11 @@ impl Playout {
         while self.index < manifest.data_count() {
             let start = (header.position).saturating_add((self.index * CHUNK_SIZE) as u64);
             let positions = start..start.saturating_add(manifest.get_data_size(self.index) as u64);
-            match block.get_chunk(self.index) {
+            match block.get_media(self.index) {
                 _ if !self.is_playable(&positions) => {}
-                Some(chunk) => {
+                Some(media) => {
                     let follows_gap = self.count_gaps(header, start, output);
-                    (output.chunks).push(self.play_chunk(block, chunk, positions, follows_gap));
+                    (output.chunks).push(self.play_chunk(block, media, positions, follows_gap));
                 }
                 None if is_overdue => {}
                 None => return false,
@@ -561,15 +561,15 @@ impl Playout {
     fn play_chunk(
         &mut self,
         block: &Block,
-        chunk: &VerifiedChunk,
+        media: &Bytes,
         positions: Range<u64>,
         follows_gap: bool,
     ) -> PlayedChunk {
-        let (content, sealed_at) = (chunk.content(), block.sealed_at());
+        let (number, sealed_at) = (self.block.get_chunk_number(self.index), block.sealed_at());
         let start = positions.start.max(self.position.unwrap_or(0));
-        let bytes = (content.payload()).slice((start - positions.start) as usize..);
+        let bytes = media.slice((start - positions.start) as usize..);
         self.landmarks.record_packets(block, start, &bytes);
-        let epoch = content.number().epoch();
+        let epoch = number.epoch();
         if std::mem::replace(&mut self.played_epoch, epoch) != epoch {
             let has_new_source = self.epoch_entry.epoch == epoch && self.epoch_entry.has_new_source;
             let end_position = (!has_new_source).then_some(self.played_end_position);
@@ -581,7 +581,7 @@ impl Playout {
         self.played_end_position = positions.end;
         (self.position, self.played_sealed_at) = (Some(positions.end), Some(sealed_at));
         PlayedChunk {
-            number: content.number(),
+            number,
             bytes,
             media_times: block.get_produced_at()..sealed_at,
             follows_gap,
@@ -615,12 +615,12 @@ fn list_chunks(blocks: &BlockBuffer, last_block: BlockId) -> impl Iterator<Item 
         .flat_map(|(_, block)| list_block_chunks(block))
 }
 
-/// Yields the verified data chunks of `block`, with their positions.
+/// Yields the media of the verified data chunks of `block`, with their positions.
 fn list_block_chunks(block: &Block) -> impl Iterator<Item = (u64, &[u8])> {
     block.manifest().into_iter().flat_map(move |manifest| {
         (0..manifest.data_count()).filter_map(move |index| {
             let position = manifest.header().position + (index * CHUNK_SIZE) as u64;
-            Some((position, &block.get_chunk(index)?.content().payload()[..]))
+            Some((position, &block.get_media(index)?[..]))
         })
     })
 }

@@ -73,6 +73,40 @@ fn bytes_that_a_successor_seals_again_are_not_repeated() {
 }
 
 #[test]
+fn encrypted_chunks_are_rebuilt_without_a_key_and_play_only_under_the_right_one() {
+    // The last chunk is short. In the second case it is the only one, and so sets the size of the parity.
+    for media_size in [
+        BLOCK_SIZE - proofcast_proto::PACKET_SIZE,
+        proofcast_proto::PACKET_SIZE,
+    ] {
+        let (mut playout, mut fixture, block) =
+            (create_playout(), Fixture::new(0), create_block(0, 0));
+        let block = encrypt_block(&seal_block(
+            block.header,
+            block.media[..media_size].to_vec(),
+        ));
+        let lost_mask = 1 | 1 << (block.data_count() - 1);
+        fixture.store_block(
+            &block,
+            proofcast_proto::create_mask(block.chunks.len()) & !lost_mask,
+        );
+        assert_eq!(
+            fixture.blocks.decode_next_block(),
+            Some((block.header.block, lost_mask))
+        );
+        for (secret, expected) in [(None, &[][..]), (Some(2), &[]), (Some(1), &block.media)] {
+            if let Some(secret) = secret {
+                (fixture.blocks).insert_key(derive_block_key(secret, block.header.block));
+            }
+            assert!(
+                play_media(&mut playout, &fixture, 100).0 == expected,
+                "secret {secret:?}"
+            );
+        }
+    }
+}
+
+#[test]
 fn output_stops_at_the_first_announced_end_position() {
     let (mut playout, mut fixture) = (create_playout(), Fixture::new(0));
     fixture.store_block(&create_block(0, 0), DATA_MASK);

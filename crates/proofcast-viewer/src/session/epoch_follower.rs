@@ -155,6 +155,7 @@ impl EpochFollower {
                 now + self.delivery.block_interval() / 2,
             ));
         }
+        events.extend(create_key_event(start));
         events
     }
 
@@ -178,10 +179,12 @@ impl EpochFollower {
         };
         let first_block = verified.boundary.first_block;
         self.rendition = Some(verified.rendition);
-        vec![
+        let mut events = vec![
             self.begin_epoch(now, verified.epoch, verified.boundary, start.sent_at),
             expect_block(first_block, now),
-        ]
+        ];
+        events.extend(create_key_event(start));
+        events
     }
 
     pub fn announce_epoch(&mut self, certificate: &EpochCertificate) {
@@ -397,6 +400,11 @@ impl CachedState {
 
 fn expect_block(block: BlockId, sealed_at: Time) -> SessionEvent {
     SessionEvent::Stream(StreamUpdate::BlockExpected { block, sealed_at })
+}
+
+fn create_key_event(start: &EpochStart) -> Option<SessionEvent> {
+    (!start.block_keys.is_empty())
+        .then(|| SessionEvent::Stream(StreamUpdate::BlockKeys(start.block_keys.clone())))
 }
 
 fn create_header_event(header: &StartupHeader) -> Option<SessionEvent> {

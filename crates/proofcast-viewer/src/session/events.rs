@@ -6,7 +6,6 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use proofcast_proto::PeerId;
-use proofcast_proto::cache::BlockKeyPair;
 use proofcast_proto::wire::{PlaybackReport, PlayedPosition, RosterUpdate};
 
 use crate::api::ViewerEvent;
@@ -32,7 +31,6 @@ pub(crate) enum SessionEvent {
     CacheCheckFinished,
     /// What the viewer has taken from its cache before its admission must not be played.
     CachedStreamRejected,
-    BlockKeys(BlockKeyPair),
 
     /// Another splitter of the group has become active.
     SplitterChanged,

@@ -982,7 +982,9 @@ impl SplitterSession {
             Notice::StreamHistory(history) => {
                 self.push_events(self.follower.verify_history(&history))
             }
-            Notice::BlockKeys(keys) => self.push_event(SessionEvent::BlockKeys(keys)),
+            Notice::BlockKeys(keys) => {
+                self.push_event(SessionEvent::Stream(StreamUpdate::BlockKeys(keys)))
+            }
             Notice::Signalling(slot, payload) => {
                 self.push_event(SessionEvent::Signalling(slot, payload))
             }

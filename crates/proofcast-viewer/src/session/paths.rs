@@ -101,7 +101,6 @@ pub(crate) struct PingReport {
     pub uplink_kbps: Option<u32>,
     pub mesh_role: MeshRole,
     pub nat: NatBehavior,
-    pub needs_block_keys: bool,
     pub playback_report: Option<PlaybackReport>,
 }
 
@@ -424,7 +423,6 @@ impl SplitterPaths {
         if self.has_symmetric_nat() {
             self.report.nat = NatBehavior::Symmetric;
         }
-        self.report.needs_block_keys = report.needs_block_keys;
         self.report.playback_report = report.playback_report;
         self.advance_pings(now);
         self.detect_silence(now);

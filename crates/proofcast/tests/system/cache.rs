@@ -7,8 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use nix::sys::signal::Signal;
 use proofcast_local::{LocalSplitter, LocalViewer, Process, allocate_address, wait_until};
+use proofcast_media::DEMO_CLIP;
 use proofcast_proto::cache::{BlockFetch, BlockObject, CachePath};
-use proofcast_proto::{BlockId, StreamLink};
+use proofcast_proto::{BlockId, BlockKey, StreamLink};
 use proofcast_viewer::ViewerStatus;
 
 use crate::admission::{TICKET_SECRET, format_ticket_argument};
@@ -191,8 +192,18 @@ fn ticketed_stream_is_ciphertext_in_nginx_and_only_members_play_it() -> Result<(
     })?;
     let mut link: StreamLink = std::fs::read_to_string(harness.get_path("stream.link"))?.parse()?;
     let body = body.into();
-    let fetch = BlockFetch::for_whole_block(BlockObject::parse(&body)?.manifest().header().block);
-    assert!(fetch.decode_response(link.stream, &body, None).is_err());
+    let manifest = BlockObject::parse(&body)?.manifest().clone();
+    let fetch = BlockFetch::for_whole_block(manifest.header().block);
+    let chunks = &fetch.decode_response(link.stream, &body, false)?[1..];
+    assert_eq!(
+        chunks[0].payload().len(),
+        manifest.get_data_size(0) + BlockKey::TAG_SIZE
+    );
+    assert!(!(chunks.iter()).any(|chunk| {
+        DEMO_CLIP
+            .windows(64)
+            .any(|bytes| chunk.payload().starts_with(bytes))
+    }));
     assert_eq!(nginx.send_request(CachePath::Live, &[])?.status(), 404);
     let outsider = harness.start_cache_only_viewer()?;
 

@@ -133,7 +133,7 @@ impl Nginx {
             .certificate()
             .verify(self.stream)?;
         let mut contents =
-            BlockFetch::for_whole_block(block).decode_response(self.stream, &body, None)?;
+            BlockFetch::for_whole_block(block).decode_response(self.stream, &body, false)?;
         let manifest =
             VerifiedManifest::verify(&epoch, block, contents.remove(0).payload().clone())
                 .context("the manifest is invalid")?;
