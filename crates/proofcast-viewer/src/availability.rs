@@ -28,6 +28,8 @@ pub(crate) struct BlockAvailability {
     arriving: (ContentSet, Time),
     has_unannounced_stripe: bool,
     neighbors: BTreeMap<Slot, NeighborState>,
+    /// Includes every content that would be news to a neighbor that needs an announcement.
+    awaited: ContentSet,
 }
 
 #[derive(Default)]
@@ -73,6 +75,7 @@ impl AvailabilityTable {
         if signal.needs_announcement && signal.requested.is_empty() {
             neighbor.announced = ContentSet::EMPTY;
         }
+        block.awaited |= neighbor.get_awaited();
     }
 
     /// Records that the neighbor in `slot` has been sent or told of `contents`.
@@ -118,6 +121,13 @@ impl AvailabilityTable {
             }
             let held = (blocks.get_held(id) | block.get_arriving(now)) & buffered.list_contents();
             let is_broadcast = std::mem::take(&mut block.has_unannounced_stripe);
+            // Most ticks have no news for most blocks. With more neighbors, the rotation below needs a draw.
+            if !is_broadcast
+                && (held & block.awaited).is_empty()
+                && block.neighbors.len() <= max_count
+            {
+                continue;
+            }
             let mut slots = match is_broadcast {
                 true => Vec::from_iter(view.peers.list_reachable_neighbors().filter(|slot| {
                     view.peers
@@ -152,6 +162,10 @@ impl AvailabilityTable {
                     .take(max_count)
                     .map(|slot| (Recipient::Peer(slot), signal.clone())),
             );
+            block.awaited = (block.neighbors.values())
+                .fold(ContentSet::EMPTY, |awaited, neighbor| {
+                    awaited | neighbor.get_awaited()
+                });
         }
         signals
     }
@@ -162,7 +176,17 @@ impl AvailabilityTable {
             arriving: (ContentSet::EMPTY, Time::MIN),
             has_unannounced_stripe: false,
             neighbors: BTreeMap::new(),
+            awaited: ContentSet::EMPTY,
         })
+    }
+}
+
+impl NeighborState {
+    fn get_awaited(&self) -> ContentSet {
+        match self.needs_announcement {
+            true => ContentSet::ALL - self.announced - self.held,
+            false => ContentSet::EMPTY,
+        }
     }
 }
 
