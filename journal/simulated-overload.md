@@ -36,17 +36,17 @@ The forger now starts with the trigger, and the control leaves out both. That al
 
 ## The product of commit 8d62bb2
 
-Seeds 1 to 240: 151 fail. Seeds 1 to 48 all pass without their triggers. A seed takes about 6 CPU-seconds in the dev profile.
+Seeds 1 to 240: 149 fail. Seeds 1 to 48 all pass without their triggers. A seed takes about 6 CPU-seconds in the dev profile.
 
 | Trigger | Meshes that fail, of 20 | Bounded teams that fail, of 20 |
 |---|---|---|
 | Slow viewers | 10 | 3 |
 | Outage between peers | 20 | 11 |
 | Wave of joins | 18 | 9 |
-| Lost group | 17 | 12 |
+| Lost group | 16 | 11 |
 | Cache outage | 19 | 20 |
 | Takeover | 8 | 4 |
 
-Of those 151, 115 exceed twice the steady traffic, 94 have errors 5 s after the trigger's end, 85 have errors at viewers that the trigger did not touch,
+The causes were counted before the forger of a lost group was moved 1 s ahead of the loss, when 151 failed: 115 exceed twice the steady traffic, 94 have errors 5 s after the trigger's end, 85 have errors at viewers that the trigger did not touch,
 8 have an expulsion of over 5 s, and 2 a takeover of over 3 s. None plays an invalid chunk, expels wrongly or reuses a number.
 In a collapse the hosts take over from each other again and again, because their heartbeats wait in the same queue: six times in seed 6.

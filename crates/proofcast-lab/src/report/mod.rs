@@ -175,10 +175,12 @@ impl Report {
         }
     }
 
-    /// Notes a scenario field that the run ignored.
+    /// Notes a scenario field that the run ignored. Even a failed run is then partial, because its
+    /// criteria were set for another one.
     pub fn mark_unsupported(&mut self, field: impl Into<String>) {
         let field = field.into();
         self.mark_partial(format!("`{field}` was ignored"));
+        self.verdict = Verdict::Partial;
         self.unsupported.push(field);
     }
 

@@ -69,7 +69,7 @@ impl Display for CriterionResult {
         let notes = notes.into_iter().flatten().collect::<Vec<_>>().join(", ");
         write!(
             output,
-            "{status:<5}{:<29}{value:>10}  {}",
+            "{status:<5}{:<30}{value:>10}  {}",
             criterion.metric.get_name(),
             notes.escape_debug()
         )

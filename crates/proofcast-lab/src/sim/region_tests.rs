@@ -149,7 +149,7 @@ fn ladder_is_reported_as_unsupported() {
     let report = run_plan(&[
         "stream.rendition_ratios=[0.5, 1.0]",
         "link_classes.2.max_rendition_index=0",
-        "criteria.required=[{ metric = 'played_bitrate_ratio', min = 0.75 }]",
+        "criteria.required=[{ metric = 'played_bitrate_ratio', min = 0.75 }, { metric = 'offload_ratio', min = 1 }]",
     ]);
     assert_eq!(report.verdict, Verdict::Partial);
     assert_eq!(
