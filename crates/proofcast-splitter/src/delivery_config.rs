@@ -5,6 +5,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::experiments::Experiments;
 
+/// The most parity that a team sends, as a share of a block's data. Each listed chunk adds 16 bytes to
+/// every copy of the manifest.
+pub const MAX_PARITY_RATIO: f64 = 0.25;
+
 /// The `[delivery]` table of a splitter's config file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -51,6 +55,19 @@ impl DeliveryConfig {
             block_interval_ms: self.block_interval_ms,
             manifest_copy_count: self.manifest_copy_count,
         }
+    }
+
+    /// Returns the parity chunks that a manifest lists. Each team sends a prefix of them. A small
+    /// block has two, of which one can probe an unproven relay.
+    pub fn count_listed_parity_chunks(&self, data_count: usize) -> usize {
+        let count = (data_count as f64 * MAX_PARITY_RATIO).ceil() as usize;
+        count.max(self.count_fixed_parity_chunks(data_count).unwrap_or(2))
+    }
+
+    /// See [`Experiments::fixed_parity_count`].
+    pub(crate) fn count_fixed_parity_chunks(&self, data_count: usize) -> Option<usize> {
+        let count = self.experiments.fixed_parity_count? as usize;
+        Some((data_count * count).div_ceil(self.block_chunk_count as usize))
     }
 
     /// Selects rejected designs in place of the product's.

@@ -21,7 +21,7 @@ use proofcast_proto::{
 use crate::load_budget::SpareLoad;
 use crate::record::{Location, MemberRecord, MemberState};
 use crate::shard::SourceTotals;
-use crate::team::{ParityDemand, TeamSummary};
+use crate::team::TeamSummary;
 
 /// From the coordinator to a shard. A team index counts the teams of all shards.
 pub enum ShardInput {
@@ -65,11 +65,10 @@ pub enum ShardInput {
         peer_id: PeerId,
         resume: Box<Resume>,
     },
-    /// A block is due. The shard answers with [`ShardOutput::BlockPlanned`].
-    PlanBlock {
+    DispatchBlock {
+        block: Arc<SealedBlock>,
         stream_kbps: f64,
     },
-    DispatchBlock(Arc<SealedBlock>),
     /// A predecessor's block, for repair.
     ArchiveBlock {
         block: Arc<SealedBlock>,
@@ -135,8 +134,6 @@ pub enum ShardOutput {
     },
     /// A viewer's unverified evidence of a later epoch.
     Superseded(Box<EpochCertificate>, RivalEvidence),
-    /// One entry per team of the shard.
-    BlockPlanned(Vec<ParityDemand>),
     /// Sent on every tick.
     Status(Box<ShardStatus>),
 }

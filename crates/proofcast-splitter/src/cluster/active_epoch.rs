@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use crate::config::SplitterConfig;
 use crate::delivery_config::DeliveryConfig;
-use crate::ingest::{BlockSealer, Timeline, convert_to_index};
-
+use crate::ingest::{BlockSealer, Timeline, TimelineEnd, convert_to_index};
 use proofcast_proto::{
     Accusation, BlockId, BlockKey, BlockKeySchedule, CHUNK_SIZE, Epoch, EpochCertificate, Proof,
     SealedBlock, SecretKey, Time, VerifiedEpoch, millis,
@@ -124,25 +123,24 @@ impl ActiveEpoch {
         self.next_block.sequence() == BlockId::MAX_SEQUENCE
     }
 
-    /// Returns when the next block is due if the timeline ends at `end_index`.
-    pub fn get_seal_time(&self, end_index: u64, delivery: &DeliveryConfig) -> Option<Time> {
-        (!self.is_exhausted()).then(|| self.sealer.get_seal_time(end_index, delivery))
+    /// Returns when the next block is due.
+    pub fn get_seal_time(&self, end: TimelineEnd, delivery: &DeliveryConfig) -> Option<Time> {
+        (!self.is_exhausted()).then(|| self.sealer.get_seal_time(end, delivery))
     }
 
     /// Seals the next block, and returns it with the count of bytes that were dropped before it.
-    /// `count_parity` maps its data chunk count to its parity chunk count.
     pub fn seal_block(
         &mut self,
         now: Time,
         timeline: &Timeline,
         delivery: &DeliveryConfig,
-        count_parity: impl FnOnce(usize) -> usize,
     ) -> (SealedBlock, u64) {
         let cut = self
             .sealer
             .cut_block(now, self.next_block, timeline, delivery);
         self.next_block = self.next_block.get_next();
-        let parity_count = count_parity(cut.media.len().div_ceil(CHUNK_SIZE));
+        let parity_count =
+            delivery.count_listed_parity_chunks(cut.media.len().div_ceil(CHUNK_SIZE));
         let block_key = (self.key_schedule)
             .map(|schedule| schedule.derive_key(self.epoch.certificate().key, cut.header.block));
         let block = SealedBlock::seal_with_key(

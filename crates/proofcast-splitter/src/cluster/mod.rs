@@ -633,16 +633,11 @@ impl Cluster {
     }
 
     /// See [`ActiveEpoch::seal_block`]. Returns `None` unless this process is active and has a block number.
-    pub fn seal_block(
-        &mut self,
-        now: Time,
-        timeline: &Timeline,
-        count_parity: impl FnOnce(usize) -> usize,
-    ) -> Option<(SealedBlock, u64)> {
+    pub fn seal_block(&mut self, now: Time, timeline: &Timeline) -> Option<(SealedBlock, u64)> {
         match &mut self.role {
             Role::Active { epoch, replicator } if !epoch.is_exhausted() => {
                 let (block, dropped_byte_count) =
-                    epoch.seal_block(now, timeline, &self.config.delivery, count_parity);
+                    epoch.seal_block(now, timeline, &self.config.delivery);
                 replicator.send_update(|| Update::Manifest(block.manifest.clone()));
                 if !block.media.is_empty() {
                     self.media_sealed_at = Some(now);

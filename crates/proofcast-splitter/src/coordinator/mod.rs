@@ -39,7 +39,6 @@ use crate::message::{Activation, MemberInput, ShardInput, ShardOutput, ShardStat
 use crate::outbox::Outbox;
 use crate::server_message::{EdgeReport, Heartbeat, MediaMessage, ServerMessage, Update};
 use crate::status::SplitterStatus;
-use crate::team::ParityDemand;
 use crate::tick::{TICK_INTERVAL, was_paused};
 
 const HEARTBEAT_INTERVAL: Duration = millis(40);
@@ -333,10 +332,6 @@ impl Coordinator {
                     self.become_standby(now, epoch);
                 }
             }
-            ShardOutput::BlockPlanned(demands) => {
-                self.shards.handle_demands(shard_index, demands);
-                self.seal_block(now);
-            }
             ShardOutput::Status(status) => self.shards.handle_status(now, shard_index, *status),
         }
     }
@@ -367,28 +362,18 @@ impl Coordinator {
             }
             self.update_servers(now);
         }
-        self.seal_block(now);
         if self.is_block_due(now) {
             self.source.extend_timeline(now);
             // The timeline may have stopped at a loss, before the end of a full block.
             if self.is_block_due(now) {
-                self.route_inputs();
-                self.shards
-                    .start_planning(now, self.router.used_shard_count());
-                let stream_kbps = self.source.ingest().timeline().rate_kbps();
-                self.outbox
-                    .send_to_shard(ShardInput::PlanBlock { stream_kbps });
+                self.seal_block(now);
             }
         }
     }
 
     /// The other timers are checked on the tick, so they cost no wakeup.
     pub fn poll_timeout(&self) -> Time {
-        let deadlines = [
-            self.timers.get_deadline(Timer::Tick),
-            self.get_seal_time(),
-            self.shards.plan_deadline(),
-        ];
+        let deadlines = [self.timers.get_deadline(Timer::Tick), self.get_seal_time()];
         (deadlines.into_iter().flatten().min()).expect("the tick timer never stops")
     }
 
@@ -522,32 +507,17 @@ impl Coordinator {
     }
 
     fn get_seal_time(&self) -> Option<Time> {
-        let active = self
-            .cluster
-            .role()
-            .as_active()
-            .filter(|_| self.shards.plan_deadline().is_none())?;
-        active.get_seal_time(
-            self.source.ingest().estimate_end_index(),
-            &self.config.delivery,
-        )
+        let active = self.cluster.role().as_active()?;
+        active.get_seal_time(self.source.ingest().estimate_end(), &self.config.delivery)
     }
 
     fn is_block_due(&self, now: Time) -> bool {
         self.get_seal_time().is_some_and(|due_at| now >= due_at)
     }
 
-    /// Seals the due block once the shards have planned it.
     fn seal_block(&mut self, now: Time) {
-        let Some(demands) = self.shards.poll_demands(now) else {
-            return;
-        };
-        let count_parity =
-            |count| ParityDemand::count_shared_chunks(&demands, &self.config.delivery, count);
         let timeline = self.source.ingest().timeline();
-        let Some((block, dropped_byte_count)) =
-            self.cluster.seal_block(now, timeline, count_parity)
-        else {
+        let Some((block, dropped_byte_count)) = self.cluster.seal_block(now, timeline) else {
             return;
         };
         self.statistics
@@ -575,7 +545,9 @@ impl Coordinator {
             self.outbox.charge_uplink(block.media.len());
         }
         self.outbox.push_publications(publications);
-        self.outbox.send_to_shard(ShardInput::DispatchBlock(block));
+        let stream_kbps = self.source.ingest().timeline().rate_kbps();
+        self.outbox
+            .send_to_shard(ShardInput::DispatchBlock { block, stream_kbps });
         self.cluster
             .send_updates(self.source.ingest().timeline(), &mut self.outbox);
     }

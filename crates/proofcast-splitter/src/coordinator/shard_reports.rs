@@ -1,25 +1,18 @@
-//! What the shards have last reported: their statuses, and the parity that their teams need.
+//! The shards' last statuses.
 
 use std::time::Duration;
 
-use proofcast_proto::{Time, millis};
+use proofcast_proto::Time;
 
 use crate::message::ShardStatus;
-use crate::team::ParityDemand;
-
-/// A block waits this long for the shards' plans. A slower shard's previous demands count, so it delays no other.
-const PLAN_TIMEOUT: Duration = millis(3);
 
 pub struct ShardReports {
-    /// By shard index, like the next two.
+    /// By shard index, like the next.
     statuses: Vec<ShardStatus>,
     status_received_at: Vec<Time>,
-    demands: Vec<Vec<ParityDemand>>,
     /// Of all shards, as of the last tick.
     merged_status: ShardStatus,
     lags: Vec<Duration>,
-    /// While a block is due: the count of plans that it waits for, and until when.
-    planning: Option<(usize, Time)>,
 }
 
 impl ShardReports {
@@ -27,10 +20,8 @@ impl ShardReports {
         Self {
             statuses: vec![ShardStatus::default(); shard_count],
             status_received_at: vec![now; shard_count],
-            demands: vec![Vec::new(); shard_count],
             merged_status: ShardStatus::default(),
             lags: Vec::new(),
-            planning: None,
         }
     }
 
@@ -41,10 +32,6 @@ impl ShardReports {
     /// At the last tick, the time for which each shard with teams had not reported.
     pub fn lags(&self) -> &[Duration] {
         &self.lags
-    }
-
-    pub fn plan_deadline(&self) -> Option<Time> {
-        self.planning.map(|(_, deadline)| deadline)
     }
 
     pub fn handle_status(&mut self, now: Time, shard_index: usize, status: ShardStatus) {
@@ -62,26 +49,7 @@ impl ShardReports {
                 *received_at = now;
             }
         }
-        self.demands[used_count..].iter_mut().for_each(Vec::clear);
         let times = &self.status_received_at[..used_count];
         self.lags = times.iter().map(|time| now - *time).collect();
-    }
-
-    pub fn start_planning(&mut self, now: Time, used_count: usize) {
-        self.planning = Some((used_count, now + PLAN_TIMEOUT));
-    }
-
-    pub fn handle_demands(&mut self, shard_index: usize, demands: Vec<ParityDemand>) {
-        self.demands[shard_index] = demands;
-        if let Some((pending_count, _)) = &mut self.planning {
-            *pending_count = pending_count.saturating_sub(1);
-        }
-    }
-
-    /// Returns the demands of all teams once, when the due block is to be sealed.
-    pub fn poll_demands(&mut self, now: Time) -> Option<Vec<ParityDemand>> {
-        (self.planning)
-            .take_if(|(pending_count, deadline)| *pending_count == 0 || now >= *deadline)?;
-        Some(self.demands.concat())
     }
 }

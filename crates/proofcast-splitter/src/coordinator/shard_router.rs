@@ -122,13 +122,13 @@ impl ShardRouter {
             ShardInput::MatchStarted => {
                 self.broadcast_input(self.shard_count, || ShardInput::MatchStarted)
             }
-            ShardInput::PlanBlock { stream_kbps } => {
-                self.broadcast_input(used_count, || ShardInput::PlanBlock { stream_kbps })
-            }
             // A shard without teams needs the blocks too, for the start points of its first members.
-            ShardInput::DispatchBlock(block) => self.broadcast_input(self.shard_count, || {
-                ShardInput::DispatchBlock(block.clone())
-            }),
+            ShardInput::DispatchBlock { block, stream_kbps } => {
+                self.broadcast_input(self.shard_count, || ShardInput::DispatchBlock {
+                    block: block.clone(),
+                    stream_kbps,
+                })
+            }
             ShardInput::ArchiveBlock { block, sealed_at } => {
                 self.broadcast_input(self.shard_count, || ShardInput::ArchiveBlock {
                     block: block.clone(),

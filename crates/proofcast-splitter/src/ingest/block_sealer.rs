@@ -1,8 +1,9 @@
 //! Cuts the timeline into blocks, and paces them.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use super::packet_log::PacketLog;
+use super::packet_log::{LoggedPacket, PacketLog};
 use super::timeline::{Timeline, convert_to_index, convert_to_position};
 use crate::config::MAX_STREAM_KBPS;
 use crate::delivery_config::DeliveryConfig;
@@ -32,6 +33,10 @@ const RATE_WINDOW_COUNT: u32 = 3;
 /// sooner after its predecessor may grow beyond `block_chunk_count`, up to the default of that.
 const MIN_BLOCK_INTERVAL: Duration = millis(25);
 
+/// A start point begins a block only this long after the last one that did. So a feed that flags
+/// every frame gets at most three more blocks a second, and a keyframe interval of 0.4 s is kept.
+const MIN_START_POINT_INTERVAL: Duration = millis(333);
+
 pub struct BlockSealer {
     /// The first packet of the next block. It is past the timeline's end while a lagging feed catches up.
     next_index: u64,
@@ -46,6 +51,16 @@ pub struct BlockSealer {
     /// The packets that the seal rate allows in `MIN_BLOCK_INTERVAL`.
     paced_packet_count: u64,
     remainder: Remainder,
+    /// The earliest time of a start point that begins a block.
+    next_start_point_at: Time,
+}
+
+/// How the timeline would probably end if it were extended now.
+#[derive(Clone, Copy)]
+pub struct TimelineEnd {
+    pub index: u64,
+    /// The index and the time of its last start point.
+    pub start_point: Option<(u64, Time)>,
 }
 
 /// What follows the last block in the timeline.
@@ -74,6 +89,7 @@ impl BlockSealer {
             earliest_seal_at,
             paced_packet_count: 0,
             remainder: Remainder::LivePackets,
+            next_start_point_at: Time::MIN,
         }
     }
 
@@ -93,11 +109,17 @@ impl BlockSealer {
         convert_to_position(self.next_index)
     }
 
-    /// Returns when the next block is due if the timeline ends at `end_index`. A block is sealed at
-    /// every interval even if it is empty, so silence always means failure.
-    pub fn get_seal_time(&self, end_index: u64, delivery: &DeliveryConfig) -> Time {
+    /// Returns when the next block is due. One is sealed at every interval even if it is empty, so
+    /// silence always means failure.
+    pub fn get_seal_time(&self, end: TimelineEnd, delivery: &DeliveryConfig) -> Time {
+        let end_index = end.index;
+        let precedes_start_point = (end.start_point).is_some_and(|(index, time)| {
+            index > self.next_index && time >= self.next_start_point_at
+        });
         let is_full = match self.remainder {
-            Remainder::LivePackets => end_index >= self.next_index + count_block_packets(delivery),
+            Remainder::LivePackets => {
+                precedes_start_point || end_index >= self.next_index + count_block_packets(delivery)
+            }
             Remainder::Backlog => true,
             Remainder::MissingPayload => end_index > self.inherited_end_index,
         };
@@ -151,9 +173,15 @@ impl BlockSealer {
         let cut_index =
             packets.find_index(first_time + millis(delivery.block_interval_ms.into()) * 3 / 2);
         let end = cut_index.min(start + self.count_max_block_packets(delivery));
+        let end = self.find_start_point(packets, start..end).unwrap_or(end);
         let media = packets.copy_payloads(start..end);
         let packet_count = media.len() / PACKET_SIZE;
         self.next_index = start + packet_count as u64;
+        if (packets.get_packet(start))
+            .is_some_and(|first| packet_count > 0 && self.starts_block(first))
+        {
+            self.next_start_point_at = first_time + MIN_START_POINT_INTERVAL;
+        }
         self.remainder = if self.next_index < end {
             Remainder::MissingPayload
         } else if cut_index < packets.end_index() {
@@ -184,6 +212,21 @@ impl BlockSealer {
             media,
             dropped_byte_count: convert_to_position(dropped_count),
         }
+    }
+
+    /// Returns the start point that ends a block of `indices` early.
+    fn find_start_point(&self, packets: &PacketLog, indices: Range<u64>) -> Option<u64> {
+        // No block spans `MIN_START_POINT_INTERVAL`.
+        if self.starts_block(packets.get_packet(indices.start)?) {
+            return None;
+        }
+        (packets.iterate_from(indices.start))
+            .take_while(|(index, _)| *index < indices.end)
+            .find_map(|(index, packet)| self.starts_block(packet).then_some(index))
+    }
+
+    fn starts_block(&self, packet: &LoggedPacket) -> bool {
+        packet.summary.is_start_point && packet.time >= self.next_start_point_at
     }
 }
 

@@ -27,7 +27,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use proofcast_media::split_packets;
 
-pub use self::block_sealer::BlockSealer;
+pub use self::block_sealer::{BlockSealer, TimelineEnd};
 pub use self::block_search::KnownBlock;
 use self::block_search::find_block;
 use self::feed_buffer::FeedBuffer;
@@ -432,10 +432,18 @@ impl Ingest {
         (next.map(|packet| now - packet.time)).or(is_behind.then_some(Duration::ZERO))
     }
 
-    /// Returns where the timeline would probably end if it were extended now.
-    pub fn estimate_end_index(&self) -> u64 {
+    pub fn estimate_end(&self) -> TimelineEnd {
+        let (timeline, feed) = (self.timeline.packets(), self.own_feed());
         let pending_count = self.count_own_pending().filter(|_| !self.is_waiting());
-        self.timeline.packets().end_index() + pending_count.unwrap_or(0)
+        let pending_start_point = (pending_count.and(feed.packets().get_last_start_point()))
+            .and_then(|(index, time)| {
+                let offset = index.checked_sub(feed.lock().feed_index())?;
+                Some((timeline.end_index() + offset, time))
+            });
+        TimelineEnd {
+            index: timeline.end_index() + pending_count.unwrap_or(0),
+            start_point: pending_start_point.or(timeline.get_last_start_point()),
+        }
     }
 
     /// Returns the position of the latest start point, unless the next block has a later one.

@@ -154,6 +154,12 @@ impl PacketLog {
         self.last_start_point_index
     }
 
+    /// Returns the index and the time of the last start point that has not expired.
+    pub fn get_last_start_point(&self) -> Option<(u64, Time)> {
+        let index = self.last_start_point_index?;
+        Some((index, self.get_packet(index)?.time))
+    }
+
     /// Returns the index of the last [`Boundary::SourceChange`] that has not expired.
     pub fn find_last_source_change(&self) -> Option<u64> {
         (self.last_source_change_index).filter(|index| *index >= self.start_index)

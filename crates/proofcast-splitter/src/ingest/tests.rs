@@ -121,6 +121,34 @@ fn loss_in_a_rare_pid_makes_every_boundary_since_its_last_packet_suspect() {
 }
 
 #[test]
+fn each_keyframe_starts_a_block_unless_every_frame_is_flagged() {
+    let delivery = crate::DeliveryConfig::default();
+    // In packets, which arrive every 10 ms.
+    for (start_point_interval, expected_start_count) in [(200, 5), (47, 21), (2, 30)] {
+        let mut ingest = Ingest::new();
+        let mut sealer = BlockSealer::new(0, ingest.timeline(), Time::ZERO);
+        let mut first_indices = Vec::new();
+        for index in 0..1_000 {
+            let now = Time::ZERO + PACKET_INTERVAL * index as u32;
+            let packet = Bytes::from(create_packet(0x100, index, index).to_vec());
+            ingest.handle_media(now, &packet, index % start_point_interval == 0);
+            if now >= sealer.get_seal_time(ingest.estimate_end(), &delivery) {
+                ingest.extend_timeline(now);
+                let block = sealer.cut_block(now, Default::default(), ingest.timeline(), &delivery);
+                first_indices.push(convert_to_index(block.header.position));
+            }
+        }
+        let starts = (first_indices.iter()).filter(|index| *index % start_point_interval == 0);
+        assert!(starts.count() >= expected_start_count, "{first_indices:?}");
+        // 59 blocks without any start point, and at most three more a second.
+        assert!(
+            first_indices.len() <= 59 + expected_start_count,
+            "{first_indices:?}"
+        );
+    }
+}
+
+#[test]
 fn only_a_silence_longer_than_the_frame_interval_is_suspect() {
     let mut ingest = Ingest::new();
     for (index, frame_index) in (0..).zip((0..50).filter(|frame_index| *frame_index != 40)) {

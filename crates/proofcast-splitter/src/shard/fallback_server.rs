@@ -120,9 +120,9 @@ impl FallbackServer {
             load_budget,
         } = context;
         let (session, block) = (requester.session, blocks.get_block(request.block));
-        // A viewer that guesses the size of a block would get its parity, for which a connection has no use.
+        // A viewer that guesses the size of a block would get its parity, which it has not asked for.
         let held = block.map_or(ContentSet::EMPTY, |block| {
-            match requester.has_udp || request.held.has_manifest() {
+            match request.held.has_manifest() {
                 true => ContentSet::from_block(block.chunks.len()),
                 false => ContentSet::from_block(block.data_count()),
             }

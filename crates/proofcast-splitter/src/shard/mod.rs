@@ -213,29 +213,8 @@ impl Shard {
                 self.pings.count_late_reports(now, peer_id, &resume);
                 self.report_status();
             }
-            ShardInput::PlanBlock { stream_kbps } => {
-                let team_count = self.members.teams.team_count() as f64;
-                let uplink_kbps = f64::from(self.transmitter.egress.rate_kbps()) / team_count;
-                let load = TeamLoad {
-                    stream_kbps,
-                    uplink_kbps,
-                    reserved_kbps: (self.fallback).get_reserved_kbps(now, &self.transmitter.egress)
-                        / team_count,
-                    turn_backlog: self.transmitter.egress.get_backlog(Class::Turn),
-                    control_backlog: self.transmitter.egress.get_backlog(Class::Reply),
-                    backlog: self.transmitter.egress.get_backlog(Class::Fallback),
-                    spare_load: self.get_spare_load().scale_rates(1.0 / team_count),
-                };
-                self.load = load;
-                let demands = self
-                    .members
-                    .teams
-                    .iter_mut()
-                    .map(|team| team.plan_block(now, load));
-                self.outputs
-                    .push_back(ShardOutput::BlockPlanned(demands.collect()));
-            }
-            ShardInput::DispatchBlock(block) => {
+            ShardInput::DispatchBlock { block, stream_kbps } => {
+                self.plan_block(now, stream_kbps);
                 self.epoch.record_block(&block);
                 self.blocks.insert_block(block.clone(), now);
                 let direct_chunk_count = self.direct_chunk_count;
@@ -307,6 +286,23 @@ impl Shard {
         }
         self.update_link(now);
         self.report_status();
+    }
+
+    fn plan_block(&mut self, now: Time, stream_kbps: f64) {
+        let team_count = self.members.teams.team_count().max(1) as f64;
+        let egress = &self.transmitter.egress;
+        self.load = TeamLoad {
+            stream_kbps,
+            uplink_kbps: f64::from(egress.rate_kbps()) / team_count,
+            reserved_kbps: self.fallback.get_reserved_kbps(now, egress) / team_count,
+            turn_backlog: egress.get_backlog(Class::Turn),
+            control_backlog: egress.get_backlog(Class::Reply),
+            backlog: egress.get_backlog(Class::Fallback),
+            spare_load: self.get_spare_load().scale_rates(1.0 / team_count),
+        };
+        for team in self.members.teams.iter_mut() {
+            team.plan_block(now, self.load);
+        }
     }
 
     /// `pushed_count` contents of `block` went to members of direct teams.

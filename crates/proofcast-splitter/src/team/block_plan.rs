@@ -7,7 +7,7 @@ use proofcast_proto::wire::{CHUNK_WIRE_SIZE, DeliveryMode};
 use proofcast_proto::{Slot, millis};
 
 use super::stripe_plan::{RELAYS_PER_STRIPE, plan_stripes};
-use crate::delivery_config::DeliveryConfig;
+use crate::delivery_config::{DeliveryConfig, MAX_PARITY_RATIO};
 use crate::experiments::Schedule;
 use crate::load_budget::SpareLoad;
 use crate::record::RelayState;
@@ -71,7 +71,6 @@ const BASE_PARITY_RATIO: f64 = 0.03;
 
 /// The share of unproven members' turns that is assumed to fail.
 const UNPROVEN_LOSS_RATIO: f64 = 0.25;
-const MAX_PARITY_RATIO: f64 = 0.3;
 
 /// One more chunk of a block carries probes for every this many members that wait for one.
 const PROBE_BACKLOG_PER_CHUNK: usize = 24;
@@ -157,13 +156,6 @@ pub struct BlockPlan {
 
     pub longest_burst: Duration,
     pub median_round_trip: Duration,
-}
-
-/// The parity chunks that a team needs in the next block.
-#[derive(Clone, Copy)]
-pub struct ParityDemand {
-    pub parity_ratio: f64,
-    pub probe_chunk_count: usize,
 }
 
 struct Candidate<'a> {
@@ -369,36 +361,14 @@ impl RelayProfile {
 }
 
 impl BlockPlan {
-    pub fn get_parity_demand(&self) -> ParityDemand {
-        let probe_chunk_count = self.probe_slots.len().div_ceil(PROBE_BACKLOG_PER_CHUNK);
-        ParityDemand {
-            parity_ratio: self.parity_ratio,
-            probe_chunk_count: probe_chunk_count.min(MAX_PROBE_CHUNK_COUNT),
-        }
-    }
-}
-
-impl ParityDemand {
-    /// All teams share one block, with the parity chunks of the team that needs most.
-    pub fn count_shared_chunks(
-        demands: &[Self],
-        delivery: &DeliveryConfig,
-        data_count: usize,
-    ) -> usize {
-        let count_chunks = |demand: &Self| {
-            demand.count_parity_chunks(delivery, data_count) + demand.probe_chunk_count
-        };
-        demands.iter().map(count_chunks).max().unwrap_or(0)
+    /// Returns how many of the block's parity chunks the team needs, without those for probes.
+    pub fn count_parity_chunks(&self, config: &DeliveryConfig, data_count: usize) -> usize {
+        (config.count_fixed_parity_chunks(data_count))
+            .unwrap_or((data_count as f64 * self.parity_ratio).ceil() as usize)
     }
 
-    /// Leaves out the chunks for probes.
-    pub fn count_parity_chunks(self, config: &DeliveryConfig, data_count: usize) -> usize {
-        match config.experiments.fixed_parity_count {
-            Some(count) => {
-                (data_count * count as usize).div_ceil(config.block_chunk_count as usize)
-            }
-            None => (data_count as f64 * self.parity_ratio).ceil() as usize,
-        }
+    pub fn count_probe_chunks(&self) -> usize {
+        (self.probe_slots.len().div_ceil(PROBE_BACKLOG_PER_CHUNK)).min(MAX_PROBE_CHUNK_COUNT)
     }
 }
 

@@ -29,7 +29,7 @@ use proofcast_proto::{SealedBlock, SessionId, Slot, Time, TimerTable, Urgency, m
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-pub use self::block_plan::{ParityDemand, TeamLoad};
+pub use self::block_plan::TeamLoad;
 use self::deficit_monitor::DeficitMonitor;
 use self::delivery_tracker::Evaluation;
 use self::failure_log::{FailureLog, Reversal};
@@ -387,7 +387,7 @@ impl Team {
     }
 
     /// Plans the block that [`Self::dispatch_block`] is passed next.
-    pub fn plan_block(&mut self, now: Time, load: TeamLoad) -> ParityDemand {
+    pub fn plan_block(&mut self, now: Time, load: TeamLoad) {
         self.counts = MemberCounts::default();
         for member in self.members.values() {
             self.counts.silent += usize::from(member.liveness().is_silent(now));
@@ -402,7 +402,6 @@ impl Team {
         self.schedule_turns(now, |turns, context, random| {
             turns.update_plan(context, random)
         });
-        self.turns.plan().get_parity_demand()
     }
 
     pub fn dispatch_block(&mut self, now: Time, block: &SealedBlock) {

@@ -10,6 +10,7 @@ use super::block_plan::{
     find_median_miss_rate,
 };
 use super::neighbor_graph::MIN_SUPPLIER_KBPS;
+use crate::delivery_config::MAX_PARITY_RATIO;
 use crate::record::RelayState;
 
 /// With 20% attackers, one relay would lose a fifth of the stripes, and two lose 4%. Three
@@ -19,9 +20,6 @@ pub const RELAYS_PER_STRIPE: usize = 2;
 /// Attackers explain no more demotions than this share of a team. The others come from a partition, whose
 /// smaller side needs its relays, so only the members with the highest miss rates lose their turns.
 const MAX_DEMOTED_RATIO: f64 = 0.25;
-
-/// Two stripes of a full block. Members request only what they need, so it adds no download.
-const PARITY_RATIO: f64 = 0.25;
 
 /// Bursts bring a member at most one in this many stripes, so it gets little that it does not need.
 /// In a small team, a relay therefore bursts to only one slice of its neighbors.
@@ -102,7 +100,8 @@ pub fn plan_stripes(input: PlanInput) -> BlockPlan {
                 .iter()
                 .map(|relay| (relay.slot, relay.compute_claim_factor(median_miss_rate))),
         ),
-        parity_ratio: PARITY_RATIO,
+        // Members request only what they need, so it adds no download.
+        parity_ratio: MAX_PARITY_RATIO,
         longest_burst: relays
             .iter()
             .map(|relay| get_burst_duration(relay))

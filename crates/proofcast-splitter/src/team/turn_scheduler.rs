@@ -118,15 +118,20 @@ impl TurnScheduler {
         if self.load.turn_backlog > delivery.parameters().play_deadline() / 4 {
             return;
         }
-        let (demand, data_count) = (plan.get_parity_demand(), block.data_count());
+        let (probe_chunk_count, data_count) = (plan.count_probe_chunks(), block.data_count());
         // Turns that exceed the uplink give up half of their parity first.
-        let parity_count = demand.count_parity_chunks(delivery, data_count)
+        let parity_count = plan.count_parity_chunks(delivery, data_count)
             / if self.is_backlogged(context.config) {
                 2
             } else {
                 1
             };
-        let sent_count = (data_count + parity_count).min(block.chunks.len());
+        // A probe carries one of the listed chunks that the team does not send.
+        let max_count = block.chunks.len()
+            - probe_chunk_count
+                .min(block.chunks.len() - data_count)
+                .min(1);
+        let sent_count = (data_count + parity_count).min(max_count);
         let mut contents = ContentSet::from_block(sent_count);
         if delivery.experiments.omits_manifests && sent_count > 0 {
             contents -= ContentSet::MANIFEST;
@@ -168,10 +173,7 @@ impl TurnScheduler {
             return self.assign_stripes(context, block, contents, &[]);
         }
         self.assign_bursts(context, block, contents, slices.clone());
-        for content in block.chunks[sent_count..]
-            .iter()
-            .take(demand.probe_chunk_count)
-        {
+        for content in block.chunks[sent_count..].iter().take(probe_chunk_count) {
             for slice in slices.clone() {
                 if let Some(slot) = self.planner.take_probe() {
                     self.send_turn(context, slot, std::slice::from_ref(content), slice);

@@ -125,7 +125,7 @@ fn team_with_spare_uplink_only_probes_unproven_members_and_omits_demoted_ones() 
     let plan = create_plan(&create_members(&groups), 0.0);
     assert!(plan.relays.len() == 100 && plan.relays.iter().all(|(slot, _)| slot.0 < 100));
     assert_eq!(plan.probe_slots, Vec::from_iter((100..130).map(Slot)));
-    assert_eq!(plan.get_parity_demand().probe_chunk_count, 2);
+    assert_eq!(plan.count_probe_chunks(), 2);
     assert_eq!((plan.mode, plan.shortfall_ratio), (DeliveryMode::Mesh, 0.0));
 }
 
@@ -149,7 +149,7 @@ fn demoted_fifth_of_a_team_gets_no_stripes() {
 fn parity_follows_the_loss_only_as_far_as_the_uplinks_allow() {
     let members = create_members(&[(100, 20_000, Proven)]);
     let ratios = [0.0, 0.1, 0.9].map(|loss_ratio| create_plan(&members, loss_ratio).parity_ratio);
-    assert_eq!(ratios, [0.03, 0.13, 0.3]);
+    assert_eq!(ratios, [0.03, 0.13, 0.25]);
 
     // Half of the 3,750 kb/s that each member needs.
     let plan = create_plan(&create_members(&[(100, 1_875, Proven)]), 0.9);
