@@ -42,9 +42,15 @@ if [ ! -d "$(rustc --print target-libdir --target "$target")" ] && ! rustup targ
   fi
   export PATH=$directory/toolchain/bin:$PATH CARGO_TARGET_DIR=$directory
 fi
-cargo build --locked --package proofcast-web --features "$features" --profile web --target "$target"
+# Chromium 94 rejects reference types.
+cargo build --locked --package proofcast-web --features "$features" --profile web --target "$target" \
+  --config "target.$target.rustflags = ['-Ctarget-feature=-reference-types']"
+# wasm-bindgen uses externref if the module lists reference types among its features.
+# The precompiled standard library lists them whatever the compiler's flags, although it uses none.
+module=$CARGO_TARGET_DIR/$target/web/proofcast_web
+LC_ALL=C perl -0777 -pe 's/\+(\x0freference-types)/-$1/' "$module.wasm" >"$module.compatible.wasm"
 "$bindgen/bin/wasm-bindgen" --target web --remove-name-section --remove-producers-section \
-  --out-dir web/generated --out-name client "$CARGO_TARGET_DIR/$target/web/proofcast_web.wasm"
+  --out-dir web/generated --out-name client "$module.compatible.wasm"
 
 cd web
 [ node_modules -nt package-lock.json ] || npm ci --no-audit --no-fund

@@ -33,3 +33,10 @@ if ! dpkg --status "${packages[@]}" >/dev/null 2>&1; then
 fi
 
 command -v cargo-nextest >/dev/null || cargo install --locked cargo-nextest@0.9.143
+
+# It has the V8 of Chromium 94.
+node16_directory=${CARGO_TARGET_DIR:-$(dirname "$0")/../target}/node16
+if [ ! -x "$node16_directory/bin/node" ] && command -v micromamba >/dev/null; then
+  micromamba create --yes --quiet --prefix "$(realpath --canonicalize-missing "$node16_directory")" \
+    --override-channels --channel conda-forge nodejs=16
+fi

@@ -5,20 +5,17 @@ import { copyFile, cp, readFile, rm, writeFile } from "node:fs/promises";
 import { build } from "esbuild";
 
 const PAGE_DIRECTORY = "../crates/proofcast-node/assets/player";
-const VENDOR_DIRECTORY = "../crates/proofcast-node/vendor/mpegts.js";
 const outputDirectory = process.argv[2];
 
 function bundleEntry(entry, fileName, options = {}) {
   return build({
     entryPoints: [`src/${entry}.ts`],
     outfile: `${outputDirectory}/${fileName}`,
-    inject: entry === "worker" ? [] : ["src/mpegts-global.js"],
-    // The vendored file is CommonJS, although the package.json above it says otherwise.
-    alias: { "mpegts.js": "./generated/mpegts.cjs" },
     bundle: true,
     minify: true,
     format: "esm",
-    target: "es2022",
+    // Televisions of 2023.
+    target: "chrome94",
     ...options,
   });
 }
@@ -29,7 +26,6 @@ async function convertFile(sourcePath, fileName, convertText) {
 
 await rm(outputDirectory, { recursive: true, force: true });
 await cp("package", outputDirectory, { recursive: true });
-await copyFile(`${VENDOR_DIRECTORY}/mpegts.js`, "generated/mpegts.cjs");
 const [, version] = /^version = "(.*)"/m.exec(await readFile("../Cargo.toml", "utf8"));
 await Promise.all([
   bundleEntry("index", "proofcast.mjs"),
@@ -44,9 +40,8 @@ await Promise.all([
   bundleEntry("page", "main.js"),
   copyFile("generated/client_bg.wasm", `${outputDirectory}/proofcast.wasm`),
   copyFile(`${PAGE_DIRECTORY}/player.css`, `${outputDirectory}/player.css`),
-  copyFile(`${VENDOR_DIRECTORY}/mpegts.js.LICENSE.txt`, `${outputDirectory}/mpegts.js.LICENSE.txt`),
   copyFile("../LICENSE", `${outputDirectory}/LICENSE`),
   copyFile("../docs/browser.md", `${outputDirectory}/README.md`),
-  convertFile(`${PAGE_DIRECTORY}/index.html`, "index.html", (text) => text.replace(/.*mpegts\.js.*\n/, "")),
+  copyFile(`${PAGE_DIRECTORY}/index.html`, `${outputDirectory}/index.html`),
   convertFile("package/package.json", "package.json", (text) => JSON.stringify({ ...JSON.parse(text), version }, null, 2)),
 ]);

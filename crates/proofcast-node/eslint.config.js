@@ -2,10 +2,9 @@ import js from "@eslint/js";
 import globals from "globals";
 
 export default [
-  { ignores: ["vendor/"] },
   js.configs.recommended,
   {
-    languageOptions: { globals: { ...globals.browser, mpegts: "readonly" } },
+    languageOptions: { globals: globals.browser },
     rules: { eqeqeq: "error", "no-var": "error", "prefer-const": "error" },
   },
 ];

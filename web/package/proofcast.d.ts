@@ -7,8 +7,33 @@ export interface AttachOptions {
   ticket?: string;
   /** Caps the upload, in kilobits per second. With 0 the viewer only receives from its neighbors. */
   maxUploadKbps?: number;
-  /** With `false` the viewer uploads nothing and shows its address to no other viewer. The default is `true`. */
+  /** With `false` the viewer uploads nothing and shows its address to no other viewer. The default is `true`, except on a metered connection. */
   usePeers?: boolean;
+  /** With `false` the player starts paused. The default is `true`. */
+  autoplay?: boolean;
+  audio?: AudioPreference;
+}
+
+/** The nearest track plays. The default is the first that is not an audio description. */
+export interface AudioPreference {
+  /** A BCP 47 or ISO 639-2 tag, such as "de", "de-CH" or "ger". */
+  language?: string | null;
+  /** Whether to prefer an audio description. */
+  isDescription?: boolean;
+}
+
+export interface AudioTrack {
+  /** The shortest ISO 639 code, such as "de". */
+  language: string | null;
+  isDescription: boolean;
+  isSelected: boolean;
+}
+
+export interface Cue {
+  /** The element's `currentTime` at which the cue takes effect. */
+  time: number;
+  /** The SCTE-35 `splice_info_section`, with a correct CRC. */
+  section: Uint8Array;
 }
 
 /** The fields of `/api/status` in `proofcast watch`. These are the most useful ones. */
@@ -38,6 +63,8 @@ export interface Playback {
   delaySeconds: number;
   codecs: string[];
   unsupportedCodecs: string[];
+  /** Those that the browser can play. */
+  audioTracks: AudioTrack[];
 }
 
 export interface PlayerEvents {
@@ -45,12 +72,17 @@ export interface PlayerEvents {
   status: CustomEvent<ViewerStatus>;
   /** Several times a second. */
   playback: CustomEvent<Playback>;
+  /** When an SCTE-35 cue arrives, which is usually seconds before its time. A cue can arrive more than once. */
+  cue: CustomEvent<Cue>;
 }
 
 export interface Player extends EventTarget {
   /** Whether the viewer relays. It is `false` where the browser lacks WebRTC. */
   readonly usesPeers: boolean;
   readonly status: ViewerStatus;
+  /** Whether the viewer has paused. Unlike the element's `paused`, it is not set during a reconnection. */
+  readonly isPaused: boolean;
+  selectAudio(preference: AudioPreference): void;
   /** Replaces the ticket for every later join, and joins again if the last ticket was refused. */
   setTicket(ticket: string): void;
   returnToLive(): void;

@@ -1,9 +1,11 @@
 // The package's interface, which package/proofcast.d.ts declares and documents.
 
 import { LivePlayer } from "../../crates/proofcast-node/assets/player/player.js";
-import type { AttachOptions, Playback, Player, ViewerStatus } from "../package/proofcast.js";
+import { normalizeLanguage } from "../../crates/proofcast-node/assets/player/tracks.js";
+import type { AttachOptions, AudioPreference, Cue, Playback, Player, ViewerStatus } from "../package/proofcast.js";
 import { exposeChannel } from "./channel.js";
 import type { PageMessage, WorkerMessage } from "./messages.js";
+import { isMetered } from "./metering.js";
 import { PeerConnection, supportsPeers } from "./peer-connection.js";
 import { releaseWorker, startWorker } from "./worker-pool.js";
 
@@ -16,11 +18,13 @@ let attachCount = 0;
 const owners = new WeakMap<HTMLVideoElement, { attachIndex: number; player: Player }>();
 
 export async function attach(video: HTMLVideoElement, options: AttachOptions): Promise<Player> {
-  const { link, ticket, maxUploadKbps, usePeers = true } = options;
+  const { link, ticket, maxUploadKbps, usePeers = !isMetered(), autoplay = true, audio = {} } = options;
   if (!(video instanceof HTMLVideoElement)) throw new TypeError("video must be a video element");
   if (typeof link !== "string") throw new TypeError("link must be a string");
   checkTicket(ticket ?? "");
   if (typeof usePeers !== "boolean") throw new TypeError("usePeers must be true or false");
+  if (typeof autoplay !== "boolean") throw new TypeError("autoplay must be true or false");
+  checkAudioPreference(audio);
   if (maxUploadKbps !== undefined && !(typeof maxUploadKbps === "number" && maxUploadKbps >= 0 && maxUploadKbps <= MAX_UPLOAD_KBPS)) {
     throw new RangeError(`maxUploadKbps is ${maxUploadKbps}, expected 0 to ${MAX_UPLOAD_KBPS}`);
   }
@@ -35,7 +39,8 @@ export async function attach(video: HTMLVideoElement, options: AttachOptions): P
   } else {
     owner?.player.destroy();
     owners.set(video, { attachIndex, player });
-    player.startPlayback();
+    player.selectAudio(audio);
+    player.startPlayback(autoplay);
   }
   return player;
 }
@@ -44,6 +49,17 @@ function checkTicket(ticket: unknown): void {
   if (typeof ticket !== "string") throw new TypeError("ticket must be a string");
   const { size } = new Blob([ticket]);
   if (size > MAX_TICKET_SIZE) throw new RangeError(`the ticket has ${size} bytes, expected at most ${MAX_TICKET_SIZE}`);
+}
+
+function checkAudioPreference(audio: AudioPreference): void {
+  if (typeof audio !== "object" || audio === null) throw new TypeError("audio must be an object");
+  const { language, isDescription = false } = audio;
+  if (typeof isDescription !== "boolean") throw new TypeError("audio.isDescription must be true or false");
+  try {
+    normalizeLanguage(language);
+  } catch (cause) {
+    throw new RangeError(`audio.language is ${language}, expected a language tag such as "en"`, { cause });
+  }
 }
 
 class BrowserPlayer extends EventTarget implements Player {
@@ -70,8 +86,21 @@ class BrowserPlayer extends EventTarget implements Player {
     window.addEventListener("pageshow", () => this.#postToWorker({ kind: "rejoin" }), { signal });
   }
 
-  startPlayback(): void {
-    this.#player.startPlayback((detail: Playback) => this.dispatchEvent(new CustomEvent("playback", { detail })));
+  get isPaused(): boolean {
+    return this.#player.isPaused;
+  }
+
+  startPlayback(autoplay: boolean): void {
+    this.#player.isPaused = !autoplay;
+    this.#player.startPlayback(
+      (detail: Playback) => this.dispatchEvent(new CustomEvent("playback", { detail })),
+      (detail: Cue) => this.dispatchEvent(new CustomEvent("cue", { detail })),
+    );
+  }
+
+  selectAudio(audio: AudioPreference): void {
+    checkAudioPreference(audio);
+    this.#player.selectAudio({ language: audio.language, isDescription: audio.isDescription });
   }
 
   setTicket(ticket: string): void {
@@ -112,8 +141,8 @@ class BrowserPlayer extends EventTarget implements Player {
     switch (message.kind) {
       case "status":
         return this.#handleStatus(message.status);
-      case "packets":
-        if (message.outputId === this.#outputId) this.#output?.enqueue(message.packets);
+      case "records":
+        if (message.outputId === this.#outputId) this.#output?.enqueue(message.records);
         return;
       case "open-channel":
         return this.#openChannel(message.channelId, message.isOfferer, message.stunServers);

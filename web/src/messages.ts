@@ -8,7 +8,7 @@ export type PageMessage =
   | { kind: "ticket"; ticket: string }
   | { kind: "channel"; channelId: number; channel: RTCDataChannel | MessagePort }
   | { kind: "signalling"; channelId: number; text: string }
-  /** Replaces the output. With `null` the worker sends no packets. */
+  /** Replaces the output. With `null` the worker sends no records. */
   | { kind: "output"; outputId: number | null; skipsBuffer?: boolean }
   | { kind: "leave" }
   /** After "leave", starts a viewer with the previous options. */
@@ -19,7 +19,7 @@ export type WorkerMessage =
   | { kind: "started"; status: ViewerStatus }
   | { kind: "failure"; message: string }
   | { kind: "status"; status: ViewerStatus }
-  | { kind: "packets"; outputId: number | null; packets: Uint8Array }
+  | { kind: "records"; outputId: number; records: Uint8Array }
   | { kind: "open-channel"; channelId: number; isOfferer: boolean; stunServers: string[] }
   | { kind: "close-channel"; channelId: number }
   | { kind: "signalling"; channelId: number; text: string };

@@ -1,9 +1,12 @@
 // The player page of `proofcast watch`, on a viewer that runs in the tab.
 
+import { AudioMenu } from "../../crates/proofcast-node/assets/player/audio-menu.js";
 import { Overlay } from "../../crates/proofcast-node/assets/player/overlay.js";
 import { StatusPanel } from "../../crates/proofcast-node/assets/player/status.js";
-import type { Playback, Player, ViewerStatus } from "../package/proofcast.js";
+import { createTimeoutSignal } from "../../crates/proofcast-node/assets/player/timeout.js";
+import type { AudioPreference, Playback, Player, ViewerStatus } from "../package/proofcast.js";
 import { attach } from "./index.js";
+import { isMetered, watchMetering } from "./metering.js";
 import { loadSharingSetting, saveSharingSetting, watchSharingSetting } from "./sharing-setting.js";
 
 const RETRY_DELAY_MS = 2000;
@@ -14,10 +17,13 @@ const video = document.querySelector("video") as HTMLVideoElement;
 const checkbox = document.getElementById("use-peers") as HTMLInputElement;
 const overlay = new Overlay(video, { returnToLive: () => player?.returnToLive() }, "Try another browser.");
 const statusPanel = new StatusPanel({ direct: GATEWAY_LABEL, tls: GATEWAY_LABEL });
+const audioMenu = new AudioMenu((preference: AudioPreference) => player?.selectAudio((audio = preference)));
+let audio: AudioPreference = {};
+let autoplay = true;
 let player: Player | undefined;
 let link: string | undefined;
 /** The viewer's choice. The checkbox is also off in a browser that cannot share. */
-let usePeers = loadSharingSetting();
+let usePeers = loadSharingSetting() && !isMetered();
 let isStarting = false;
 
 /** A fragment reaches no server's log. */
@@ -27,7 +33,7 @@ function readTicket(): string | undefined {
 let ticket = readTicket();
 
 async function fetchLink(): Promise<string> {
-  const response = await fetch("stream.link", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }).catch(() => null);
+  const response = await fetch("stream.link", { signal: createTimeoutSignal(REQUEST_TIMEOUT_MS) }).catch(() => null);
   if (!response?.ok) throw new Error(`cannot load stream.link${response ? ` (HTTP status ${response.status})` : ""}`);
   return response.text();
 }
@@ -40,12 +46,14 @@ function showStatus(status: ViewerStatus): void {
 function showPlayback(playback: Playback): void {
   overlay.showPlayback(playback);
   statusPanel.showPlayback(playback);
+  audioMenu.showPlayback(playback);
 }
 
 async function startPlayer(): Promise<void> {
+  if (player) autoplay = !player.isPaused;
   player?.destroy();
   player = undefined;
-  const options = { link: link ?? (await fetchLink()), ticket, usePeers };
+  const options = { link: link ?? (await fetchLink()), ticket, usePeers, autoplay, audio };
   player = await attach(video, options);
   link = options.link;
   if (options.usePeers !== usePeers || options.ticket !== ticket) return startPlayer();
@@ -66,7 +74,7 @@ async function restartPlayer(): Promise<void> {
     } catch (error) {
       overlay.problem = (error as Error).message;
       statusPanel.showOffline();
-      showPlayback({ condition: "waiting", delaySeconds: 0, codecs: [], unsupportedCodecs: [] });
+      showPlayback({ condition: "waiting", delaySeconds: 0, codecs: [], unsupportedCodecs: [], audioTracks: [] });
       await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
     }
   }
@@ -83,6 +91,7 @@ checkbox.addEventListener("change", () => {
   setSharing(checkbox.checked);
 });
 watchSharingSetting(setSharing);
+watchMetering(() => setSharing(false));
 window.addEventListener("hashchange", () => {
   ticket = readTicket() ?? ticket;
   try {

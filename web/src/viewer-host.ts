@@ -1,7 +1,8 @@
 // Runs one wasm viewer in the worker, and does its I/O. The methods that it calls are declared in
 // crates/proofcast-web/src/host.rs, and must not call it back.
 
-import { Client } from "../generated/client.js";
+import { createTimeoutSignal } from "../../crates/proofcast-node/assets/player/timeout.js";
+import { Client, Remuxer } from "../generated/client.js";
 import type { AttachOptions, ViewerStatus } from "../package/proofcast.js";
 import { type Channel, connectChannel } from "./channel.js";
 import { GatewaySocket } from "./gateway-socket.js";
@@ -18,7 +19,7 @@ export class ViewerHost {
   #stunServers: string[];
   /** `null` until the page has sent the channel. */
   #channels = new Map<number, Channel | null>();
-  #outputId: number | null = null;
+  #output: { id: number; remuxer: Remuxer } | null = null;
   #timer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(options: AttachOptions, postMessage: (message: WorkerMessage, transfer?: Transferable[]) => void) {
@@ -34,13 +35,16 @@ export class ViewerHost {
     return JSON.parse(this.client.getStatus()) as ViewerStatus;
   }
 
-  setOutput(outputId: number | null): void {
-    this.#outputId = outputId;
-    this.client.resetOutput(outputId !== null);
+  /** Sends records from the latest start point on, or with `skipsBuffer` from the next. With `null` it sends none. */
+  setOutput(id: number | null, skipsBuffer = false): void {
+    this.#output?.remuxer.free();
+    this.#output = id === null ? null : { id, remuxer: new Remuxer() };
+    this.client.resetOutput(id !== null, skipsBuffer);
   }
 
   /** Tells the splitter, and closes every connection. No message to the page follows. */
   leaveBroadcast(): void {
+    this.setOutput(null);
     this.client.leave();
     this.#advanceProtocol();
   }
@@ -81,7 +85,7 @@ export class ViewerHost {
   startFetch(requestId: bigint, url: string, range: string | undefined): void {
     const fetchBody = async () => {
       const headers: HeadersInit = range ? { range } : {};
-      const signal = AbortSignal.timeout(FETCH_TIMEOUT_MS);
+      const signal = createTimeoutSignal(FETCH_TIMEOUT_MS);
       // A browser makes concurrent requests for one cacheable URL wait for each other.
       const response = await fetch(url, { headers, signal, credentials: "omit", redirect: "error", cache: "no-store" });
       return response.ok ? await readBody(response, Client.getMaxBodySize()) : undefined;
@@ -91,9 +95,11 @@ export class ViewerHost {
       .then((body) => this.client.handleFetch(requestId, body));
   }
 
-  playPackets(bytes: Uint8Array): void {
-    const packets = bytes.slice();
-    this.#postMessage({ kind: "packets", outputId: this.#outputId, packets }, [packets.buffer]);
+  playPackets(packets: Uint8Array, followsGap: boolean): void {
+    if (!this.#output) return;
+    // `packets` is a view of the wasm memory, which the call may grow.
+    const records = this.#output.remuxer.push(packets.slice(), followsGap);
+    if (records.length > 0) this.#postMessage({ kind: "records", outputId: this.#output.id, records }, [records.buffer]);
   }
 
   #advanceProtocol(): void {

@@ -78,9 +78,7 @@ function handleMessage(message: PageMessage): void {
       return host?.client.sendSignalling(message.channelId, message.text);
     case "output":
       outputId = message.outputId;
-      host?.setOutput(outputId);
-      if (message.skipsBuffer) host?.client.skipToNextStart();
-      return;
+      return host?.setOutput(outputId, message.skipsBuffer);
     case "leave":
       clearInterval(timer);
       endedMatch = undefined;

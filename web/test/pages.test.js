@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { createHmac } from "node:crypto";
 import { once } from "node:events";
-import { readFileSync, writeFileSync } from "node:fs";
+import { cpSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, afterEach, before, beforeEach, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -21,7 +21,7 @@ function createTicket(lifetimeSeconds = 3600) {
   return `${content}.${createHmac("sha256", SECRET).update(content).digest("base64url")}`;
 }
 
-describe("eight tabs on the demo's page", () => {
+describe("eight tabs on the page of an installed demo", () => {
   const [workspace, pages] = [new Broadcast(), []];
   let browser, demo;
 
@@ -30,7 +30,10 @@ describe("eight tabs on the demo's page", () => {
 
   before(async () => {
     const options = ["--viewers", "1", "--attackers", "0", "--duration", "10m", "--input", createClip(workspace.directory, 300)];
-    demo = workspace.spawnProgram(PROGRAM, ["demo", ...options], ["ignore", "pipe", "inherit"]);
+    // As `cargo install` does.
+    const installedProgram = join(workspace.directory, "bin/proofcast");
+    cpSync(PROGRAM, installedProgram);
+    demo = workspace.spawnProgram(installedProgram, ["demo", ...options], ["ignore", "pipe", "inherit"]);
     let [output, url] = [""];
     demo.stdout.on("data", (text) => (output += text));
     await waitUntil("the demo prints its page", () => (url = /In a browser: +(http\S+)/.exec(output)?.[1]));
@@ -166,6 +169,21 @@ describe("a stream with tickets", () => {
     await page.evaluate((ticket) => (location.hash = `ticket=${ticket}`), createTicket());
     await waitForText(page, "#state", /watching/);
     assert.equal(await page.isChecked("#use-peers"), false);
+  });
+
+  test("starts with sharing off on a metered connection, and turns it off when the connection becomes metered", async () => {
+    await page.context().addInitScript(() => Object.defineProperty(navigator, "connection", { value: Object.assign(new EventTarget(), { type: "cellular" }) }));
+    await openPlayingPage();
+    assert.equal(await page.isChecked("#use-peers"), false);
+    await page.check("#use-peers");
+    for (const type of ["wifi", "cellular"]) {
+      assert.equal(await page.isChecked("#use-peers"), true);
+      await page.evaluate((type) => Object.assign(navigator.connection, { type }).dispatchEvent(new Event("change")), type);
+    }
+    await page.waitForFunction(() => !document.getElementById("use-peers").checked);
+    const enableDataSaver = () => Object.defineProperty(navigator, "connection", { value: { saveData: true } });
+    const tab = await openTab(browser, broadcast, { ticket: createTicket() }, "web", enableDataSaver);
+    assert.equal(await tab.evaluate(() => window.player.usesPeers), false);
   });
 
   test("retries the page's files, and says which one is missing", async () => {

@@ -4,36 +4,40 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { test } from "node:test";
 
-import { PACKET_SIZE, getPid, isUnitStart } from "../../crates/proofcast-node/assets/player/packet.js";
+import { RecordReader, getSample, replaceSample } from "../../crates/proofcast-node/assets/player/records.js";
 import { RecoveryPointRewriter } from "../../crates/proofcast-node/assets/player/recovery.js";
+import { isKeyframeStart, remuxPieces, splitBytes } from "./packets.js";
 
-const VIDEO_PID = 0x100;
 // Exceeds a refresh period.
 const MAX_INEXACT_FRAME_COUNT = 30;
 
 const runFfmpeg = (parameters, input) => execFileSync("ffmpeg", `-v error ${parameters}`.split(" "), { input, stdio: "pipe" });
 
-function decodeFrames(packets) {
-  // Unlike mpegts.js, ffmpeg checks the continuity counter.
-  let counter = 0;
-  for (const packet of packets.filter((packet) => getPid(packet) === VIDEO_PID)) {
-    if (packet[3] & 0x10) counter++;
-    packet[3] = (packet[3] & 0xf0) | (counter & 0x0f);
-  }
-  const output = runFfmpeg("-xerror -err_detect explode -threads 1 -f mpegts -i - -fps_mode passthrough -f framecrc -", Buffer.concat(packets));
+function decodeFrames(file) {
+  const output = runFfmpeg("-xerror -err_detect explode -threads 1 -i - -fps_mode passthrough -f framecrc -", file);
   return Array.from(output.toString().matchAll(/^0,.*?(0x\w+)/gm), ([, checksum]) => checksum);
 }
 
 function encodePackets(parameters) {
   const clip = runFfmpeg(`-f lavfi -i testsrc2=size=160x96:rate=25,fade=in:0:100 -t 5 -c:v libx264 -threads 1 -g 25 -x264-params ${parameters} -f mpegts -`);
-  return Array.from({ length: clip.length / PACKET_SIZE }, (_, index) => clip.subarray(index * PACKET_SIZE, (index + 1) * PACKET_SIZE));
+  return splitBytes(clip);
+}
+
+/** Returns an MP4 file of `packets`, in which `rewriteFrame` has replaced each sample. */
+function convertPackets(packets, rewriteFrame) {
+  // A frame is complete when the next begins, so the first packet of another follows the last.
+  const nextPacket = Buffer.from(packets.find(isKeyframeStart));
+  nextPacket[5] |= 0x80;
+  const records = new RecordReader().readRecords(remuxPieces([Buffer.concat([...packets, nextPacket])])[0]);
+  const { payload } = records.find(({ kind }) => kind === "format");
+  const frames = records.filter(({ kind }) => kind === "frame");
+  const fragments = frames.map(({ payload, isKeyframe }) => replaceSample(payload, rewriteFrame(getSample(payload), isKeyframe)));
+  return Buffer.concat([payload.subarray(payload.indexOf(" ") + 1), ...fragments]);
 }
 
 function rewritePackets(packets) {
   const rewriter = new RecoveryPointRewriter();
-  // The repeated first frame ends the last one.
-  const input = [...packets, packets.find((packet) => getPid(packet) === VIDEO_PID)].map((packet) => Uint8Array.from(packet));
-  return input.flatMap((packet) => (getPid(packet) === VIDEO_PID ? rewriter.handlePacket(packet) : [packet]));
+  return convertPackets(packets, (sample, isKeyframe) => rewriter.rewriteFrame(sample, isKeyframe));
 }
 
 for (const parameters of [
@@ -47,8 +51,8 @@ for (const parameters of [
 ]) {
   test(`H.264 with ${parameters} decodes to the original frames from a recovery point`, () => {
     const packets = encodePackets(parameters);
-    const expectedFrames = decodeFrames(packets);
-    const keyframes = packets.filter((packet) => getPid(packet) === VIDEO_PID && isUnitStart(packet) && packet[3] & 0x20 && packet[5] & 0x40);
+    const expectedFrames = decodeFrames(Buffer.concat(packets));
+    const keyframes = packets.filter(isKeyframeStart);
     assert.ok(keyframes.length > 2);
     for (const keyframe of keyframes.slice(1, 3)) {
       const tables = packets.slice(0, packets.indexOf(keyframes[0]));
@@ -61,6 +65,6 @@ for (const parameters of [
 }
 
 test("H.264 that starts with an IDR frame is unchanged", () => {
-  const packets = encodePackets("open-gop=1").filter((packet) => getPid(packet) === VIDEO_PID);
-  assert.ok(Buffer.concat(rewritePackets(packets).slice(0, -1)).equals(Buffer.concat(packets)));
+  const packets = encodePackets("open-gop=1");
+  assert.ok(rewritePackets(packets).equals(convertPackets(packets, (sample) => sample)));
 });

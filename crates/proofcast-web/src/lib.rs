@@ -8,6 +8,7 @@ mod host;
 #[cfg(feature = "hostile")]
 mod hostile;
 mod join_outcome;
+mod remuxer;
 
 use std::net::SocketAddr;
 
@@ -254,16 +255,13 @@ impl Client {
         );
     }
 
-    /// Plays from the latest start point on, or stops playing.
+    /// Plays from the latest start point on, or with `skips_buffer` from the next, or stops playing.
     #[wasm_bindgen(js_name = resetOutput)]
-    pub fn reset_output(&mut self, is_open: bool) {
-        self.output = is_open.then(|| self.media.create_gate());
-    }
-
-    /// Skips the buffered packets, and continues at the next start point.
-    #[wasm_bindgen(js_name = skipToNextStart)]
-    pub fn skip_to_next_start(&mut self) {
-        self.output = Some(self.media.create_next_start_gate());
+    pub fn reset_output(&mut self, is_open: bool, skips_buffer: bool) {
+        self.output = is_open.then(|| match skips_buffer {
+            true => self.media.create_next_start_gate(),
+            false => self.media.create_gate(),
+        });
     }
 
     pub fn leave(&mut self) {
@@ -297,10 +295,10 @@ impl Client {
             self.selector.record_transmit(now);
             self.host.send_to_gateway(&message);
         }
-        if let Some(packets) =
-            (self.output.as_mut()).and_then(|gate| self.media.read(gate, usize::MAX))
+        while let Some((packets, follows_gap)) =
+            (self.output.as_mut()).and_then(|gate| self.media.read_run(gate, usize::MAX))
         {
-            self.host.play_packets(&packets);
+            self.host.play_packets(&packets, follows_gap);
         }
         Some((self.viewer.poll_timeout()? - self.now()).as_secs_f64() * 1e3)
     }
@@ -403,7 +401,14 @@ impl Client {
                         .handle_signalling(id, &String::from_utf8_lossy(&payload));
                 }
             }
-            ViewerEvent::Play { bytes, .. } => self.media.push(bytes, Instant::now()),
+            ViewerEvent::Play {
+                bytes, follows_gap, ..
+            } => {
+                if follows_gap {
+                    self.media.mark_gap();
+                }
+                self.media.push(bytes, Instant::now());
+            }
             ViewerEvent::StartupHeader(header) => self.media.apply_startup_header(&header),
             ViewerEvent::KeyRevoked(key) => self.gateway.revoke_key(key),
             _ => {}

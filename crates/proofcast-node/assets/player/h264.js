@@ -1,8 +1,11 @@
 // Reads and edits the syntax elements of H.264 NAL units (ITU-T H.264, section 7.3).
 
+import { concatBytes, createView } from "./records.js";
+
 export const NAL_TYPES = { slice: 1, idrSlice: 5, sei: 6, sps: 7, pps: 8 };
 export const SLICE_TYPES = { p: 0, b: 1, i: 2 };
 export const UNMARK_SHORT_TERM_OPERATION = 1;
+const LENGTH_SIZE = 4;
 const RECOVERY_POINT_PAYLOAD_TYPE = 6;
 const PROFILES_WITHOUT_CHROMA_FORMAT = [66, 77, 88];
 // By memory_management_control_operation.
@@ -39,35 +42,34 @@ class BitReader {
   }
 }
 
-/** Returns the NAL units of an Annex B byte stream, without emulation prevention bytes and trailing zeros. */
-export function splitUnits(bytes) {
-  const [output, starts] = [new Uint8Array(bytes.length), []];
-  let [size, zeroCount] = [0, 0];
-  for (const byte of bytes) {
-    if (zeroCount >= 2 && byte === 1) starts.push(size);
-    else if (zeroCount < 2 || byte !== 3) output[size++] = byte;
-    zeroCount = byte === 0 ? zeroCount + 1 : 0;
+/** Returns the NAL units of an MP4 sample, in which each follows its length. */
+export function splitUnits(sample) {
+  const [units, view] = [[], createView(sample)];
+  for (let offset = 0; offset < sample.length; offset += LENGTH_SIZE + units.at(-1).length) {
+    units.push(sample.subarray(offset + LENGTH_SIZE, offset + LENGTH_SIZE + view.getUint32(offset)));
   }
-  return starts.map((start, index) => {
-    const unit = output.subarray(start, starts[index + 1] ?? size);
-    return unit.subarray(0, unit.findLastIndex((byte) => byte !== 0) + 1);
-  });
+  return units;
 }
 
-/** The inverse of `splitUnits`. */
 export function joinUnits(units) {
-  const output = new Uint8Array(units.reduce((sum, unit) => sum + 4 + 2 * unit.length, 0));
-  let size = 0;
-  for (const unit of units) {
-    output[size + 3] = 1;
-    size += 4;
-    let zeroCount = 0;
-    for (const byte of unit) {
-      if (zeroCount === 2 && byte <= 3) [output[size++], zeroCount] = [3, 0];
-      output[size++] = byte;
-      zeroCount = byte === 0 ? zeroCount + 1 : 0;
-    }
+  return concatBytes(units.flatMap((unit) => [[24, 16, 8, 0].map((shift) => unit.length >> shift), unit]));
+}
+
+/** Returns a copy of `unit` without emulation prevention bytes. */
+export function unescapeUnit(unit) {
+  return unit.filter((byte, index) => byte !== 3 || unit[index - 1] !== 0 || unit[index - 2] !== 0);
+}
+
+export function escapeUnit(unit) {
+  const output = new Uint8Array(2 * unit.length);
+  let [size, zeroCount] = [0, 0];
+  for (const byte of unit) {
+    if (zeroCount === 2 && byte <= 3) [output[size++], zeroCount] = [3, 0];
+    output[size++] = byte;
+    zeroCount = byte === 0 ? zeroCount + 1 : 0;
   }
+  // A unit that ends in a cabac_zero_word gets a final 3.
+  if (zeroCount === 2) output[size++] = 3;
   return output.subarray(0, size);
 }
 

@@ -1,8 +1,9 @@
 // The messages and buttons on top of the video.
 
 import { setText } from "./dom.js";
+import { MediaSourceClass } from "./tracks.js";
 
-// The player buffers up to 2 s, and starts up to one keyframe interval behind.
+// Exceeds the buffer for the worst path, and the lead of video over audio.
 const LIVE_THRESHOLD_SECONDS = 4;
 const NOTICES = { waiting: "Waiting for the stream…", reconnecting: "Reconnecting…" };
 
@@ -11,7 +12,6 @@ export class Overlay {
   problem = null;
   #video;
   #codecAdvice;
-  #isBrowserSupported = mpegts.isSupported();
   #element = document.getElementById("overlay");
   #liveButton = document.getElementById("go-live");
 
@@ -41,7 +41,7 @@ export class Overlay {
   }
 
   #createNotice({ condition, codecs, unsupportedCodecs }) {
-    if (!this.#isBrowserSupported) return `This browser cannot play this stream. ${this.#codecAdvice}`;
+    if (!MediaSourceClass) return `This browser cannot play this stream. ${this.#codecAdvice}`;
     if (condition === "ended") return "The match has ended.";
     if (this.problem && (condition in NOTICES || condition === "unplayable")) return `Nothing is playing: ${this.problem}.`;
     const isOutage = condition in NOTICES && unsupportedCodecs.length < codecs.length;

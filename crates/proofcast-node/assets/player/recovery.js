@@ -5,6 +5,7 @@ import {
   NAL_TYPES,
   SLICE_TYPES,
   UNMARK_SHORT_TERM_OPERATION,
+  escapeUnit,
   getUnitType,
   hasRecoveryPoint,
   joinUnits,
@@ -13,64 +14,38 @@ import {
   parseSps,
   replaceOperations,
   splitUnits,
+  unescapeUnit,
   writeFrameNumber,
 } from "./h264.js";
-import { getPayload, getPid, hasAdaptationField, isUnitStart } from "./packet.js";
-import { PES_LENGTH_END, createPackets } from "./silence.js";
-import { PTS_OFFSET, findTimestampFields, readTimestamp, subtractTimes } from "./timeline.js";
 
 // An SEI message with a recovery_frame_cnt of 0.
 const RECOVERY_POINT_UNIT = Uint8Array.of(NAL_TYPES.sei, 6, 1, 0x84, 0x80);
-const RANDOM_ACCESS_FLAG = 0x40;
-const PCR_FLAG = 0x10;
-// About 12 MB. The rest of a larger frame is dropped.
-const MAX_FRAME_PACKET_COUNT = 2 ** 16;
 // Twice the most references that a decoder holds.
 const MAX_PLACEHOLDER_COUNT = 32;
 
-const hasFlag = (packet, flag) => hasAdaptationField(packet) && packet[4] > 0 && (packet[5] & flag) !== 0;
+export const isIdrFrame = (sample) => splitUnits(sample).some((unit) => getUnitType(unit) === NAL_TYPES.idrSlice);
 
-/** From the first IDR frame on, it passes every packet unchanged. */
+/** From the first IDR frame on, it passes every frame unchanged. The leading frames of an open GOP must already be removed. */
 export class RecoveryPointRewriter {
+  hasStarted = false;
   #hasIdrFrame = false;
-  /** The packets of the current frame. */
-  #packets = [];
   #spsById = new Map();
   #ppsById = new Map();
   #references = null;
-  /** The PTS of the first frame, until no frame can precede it any more. */
-  #startTime = null;
 
-  /** Takes each packet of the video track, and returns the packets that replace it. */
-  handlePacket(packet) {
-    const output = isUnitStart(packet) && this.#packets.length > 0 ? this.#rewriteFrame(this.#packets.splice(0)) : [];
-    if (this.#hasIdrFrame) output.push(packet);
-    else if ((isUnitStart(packet) || this.#packets.length > 0) && this.#packets.length < MAX_FRAME_PACKET_COUNT) this.#packets.push(packet);
-    return output;
-  }
-
-  #rewriteFrame(packets) {
-    const pes = joinPayloads(packets);
-    const header = pes.subarray(0, PTS_OFFSET + pes[8]);
-    const units = splitUnits(pes.subarray(header.length));
-    this.#hasIdrFrame = units.some((unit) => getUnitType(unit) === NAL_TYPES.idrSlice);
-    if (this.#hasIdrFrame || pes.length <= PTS_OFFSET) return packets;
-
-    // In an open GOP, the frames that are displayed before the first one are predicted from the previous GOP.
-    const [time, decodeTime = time] = findTimestampFields(pes).map(readTimestamp);
-    if (this.#references === null) this.#startTime = time ?? null;
-    else if (this.#startTime !== null && subtractTimes(decodeTime, this.#startTime) >= 0) this.#startTime = null;
-    if (this.#startTime !== null && subtractTimes(time, this.#startTime) < 0) return [];
-
-    const isKeyframe = this.#references === null || hasFlag(packets[0], RANDOM_ACCESS_FLAG) || units.some(hasRecoveryPoint);
+  /** Takes each MP4 sample of the video track, and returns it or its replacement. */
+  rewriteFrame(sample, isKeyframe) {
+    this.hasStarted = true;
+    if ((this.#hasIdrFrame ||= isIdrFrame(sample))) return sample;
     try {
+      const units = splitUnits(sample).map(unescapeUnit);
       const output = units.filter((unit) => !hasRecoveryPoint(unit)).map((unit) => this.#rewriteUnit(unit));
       const sliceIndex = output.findIndex((unit) => getUnitType(unit) === NAL_TYPES.slice);
       if (isKeyframe && sliceIndex >= 0) output.splice(sliceIndex, 0, RECOVERY_POINT_UNIT);
-      return replacePayload(packets, header, joinUnits(output), isKeyframe);
+      return joinUnits(output.map(escapeUnit));
     } catch (error) {
       // The decoder judges a frame that cannot be parsed.
-      if (error instanceof RangeError) return packets;
+      if (error instanceof RangeError) return sample;
       throw error;
     }
   }
@@ -137,30 +112,4 @@ class ReferenceTracker {
     if (hasOverflow) validOperations.push([UNMARK_SHORT_TERM_OPERATION, this.#number - oldestNumber - 1]);
     return hasOverflow || validOperations.length < operations.length ? replaceOperations(unit, slice, validOperations) : unit;
   }
-}
-
-function joinPayloads(packets) {
-  const payloads = packets.filter((packet) => packet[3] & 0x10).map(getPayload);
-  const pes = new Uint8Array(payloads.reduce((sum, payload) => sum + payload.length, 0));
-  let offset = 0;
-  for (const payload of payloads) {
-    pes.set(payload, offset);
-    offset += payload.length;
-  }
-  return pes;
-}
-
-/** Returns the packets of a PES packet with `header` and `payload`, after the PCRs of `packets`. */
-function replacePayload(packets, header, payload, isKeyframe) {
-  const pid = getPid(packets[0]);
-  const length = header.length + payload.length - PES_LENGTH_END;
-  // With a length, mpegts.js does not wait for the next frame.
-  header.set(length < 2 ** 16 ? [length >> 8, length] : [0, 0], PES_LENGTH_END - 2);
-  const [headerPackets, payloadPackets] = [createPackets(pid, header), createPackets(pid, payload)];
-  if (isKeyframe && hasAdaptationField(headerPackets[0])) headerPackets[0][5] = RANDOM_ACCESS_FLAG;
-  const pcrPackets = packets.filter((packet) => hasFlag(packet, PCR_FLAG));
-  // They keep only their adaptation field.
-  for (const packet of pcrPackets) packet[3] &= ~0x10;
-  for (const packet of [...pcrPackets, ...payloadPackets.slice(0, 1)]) packet[1] &= ~0x40;
-  return [...pcrPackets, ...headerPackets, ...payloadPackets];
 }

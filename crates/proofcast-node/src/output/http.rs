@@ -13,9 +13,10 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use proofcast_viewer::ViewerStatus;
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::hls::create_hls_service;
+use super::page::{create_file_router, create_record_response};
 use super::{MediaHub, MediaReader, WebOrigin};
 use crate::http_server::serve_http_until;
 
@@ -67,9 +68,10 @@ where
         permits: Arc::new(Semaphore::new(MAX_PLAYER_COUNT)),
     });
     let (hls_router, hls_packaging) = create_hls_service(hub, allowed_origins);
-    let router = super::page::create_file_router()
+    let router = create_file_router()
         .merge(hls_router)
-        .route("/stream.ts", get(serve_stream).with_state(players))
+        .route("/stream.ts", get(serve_stream).with_state(players.clone()))
+        .route("/player.records", get(serve_records).with_state(players))
         .route(
             "/api/status",
             get(move || std::future::ready(Json(get_status()))),
@@ -95,25 +97,37 @@ struct Players {
     permits: Arc<Semaphore>,
 }
 
-/// A live stream has no length and no byte offsets, so `Range` is ignored (RFC 9110, section 14.2).
-async fn serve_stream(State(players): State<Arc<Players>>, RawQuery(query): RawQuery) -> Response {
-    let Ok(permit) = Arc::clone(&players.permits).try_acquire_owned() else {
-        let message = format!("the limit of {MAX_PLAYER_COUNT} players is reached\n");
-        return (StatusCode::SERVICE_UNAVAILABLE, message).into_response();
-    };
-    let mut reader = players.reader.resubscribe();
-    // The player page asks for this when it reconnects, so that its picture does not move backward.
-    if query.as_deref() == Some("start=next") {
-        reader.skip_to_next_start();
+impl Players {
+    /// Returns a reader, which counts toward the limit until its permit is dropped.
+    fn add_player(&self) -> Result<(MediaReader, OwnedSemaphorePermit), (StatusCode, String)> {
+        let permit = Arc::clone(&self.permits).try_acquire_owned().map_err(|_| {
+            let message = format!("the limit of {MAX_PLAYER_COUNT} players is reached\n");
+            (StatusCode::SERVICE_UNAVAILABLE, message)
+        })?;
+        Ok((self.reader.resubscribe(), permit))
     }
-    let stream = futures_util::stream::unfold((reader, permit), |(mut reader, permit)| async {
-        Some((Ok::<_, Infallible>(reader.read().await?), (reader, permit)))
-    });
-    let headers = [
-        (header::CONTENT_TYPE, "video/mp2t"),
-        (header::ACCEPT_RANGES, "none"),
-    ];
-    (headers, Body::from_stream(stream)).into_response()
+}
+
+/// A live stream has no length and no byte offsets, so `Range` is ignored (RFC 9110, section 14.2).
+async fn serve_stream(State(players): State<Arc<Players>>) -> impl IntoResponse {
+    players.add_player().map(|player| {
+        let stream = futures_util::stream::unfold(player, |(mut reader, permit)| async {
+            Some((Ok::<_, Infallible>(reader.read().await?), (reader, permit)))
+        });
+        let headers = [
+            (header::CONTENT_TYPE, "video/mp2t"),
+            (header::ACCEPT_RANGES, "none"),
+        ];
+        (headers, Body::from_stream(stream))
+    })
+}
+
+async fn serve_records(
+    State(players): State<Arc<Players>>,
+    RawQuery(query): RawQuery,
+) -> impl IntoResponse {
+    (players.add_player())
+        .map(|(reader, permit)| create_record_response(reader, permit, query.as_deref()))
 }
 
 async fn add_common_headers(mut response: Response) -> Response {

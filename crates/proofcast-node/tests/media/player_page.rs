@@ -88,23 +88,27 @@ async fn page_plays_shows_the_status_and_reconnects() {
     }
     browser.save_screenshot("player.png", 1280, 720).await;
 
+    server.abort();
+    for (id, expected) in [
+        ("state", "offline"),
+        (
+            "notice",
+            "Nothing is playing: the viewer has stopped. This page continues when you start it again.",
+        ),
+        ("downloaded_byte_count", "–"),
+    ] {
+        wait_for_text(&mut browser, id, expected).await;
+    }
     browser
         .evaluate_expression(&format!(
             "{VIDEO}.onemptied = () => window.hasRestarted = true"
         ))
         .await;
-    server.abort();
-    browser.wait_until("window.hasRestarted").await;
-    for (id, expected) in [
-        ("state", "offline"),
-        ("notice", "Reconnecting…"),
-        ("downloaded_byte_count", "–"),
-    ] {
-        wait_for_text(&mut browser, id, expected).await;
-    }
     spawn_server();
     browser
-        .wait_until(&format!("{VIDEO}.currentTime > 1 && !{VIDEO}.paused"))
+        .wait_until(&format!(
+            "window.hasRestarted && {VIDEO}.currentTime > 1 && !{VIDEO}.paused"
+        ))
         .await;
 }
 

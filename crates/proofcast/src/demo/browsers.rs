@@ -1,6 +1,6 @@
 //! The demo's stream for browsers: two more splitters on the same feed, and a gateway with the page.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -17,17 +17,9 @@ impl BrowserDemo {
     /// Prints the page's URL. Without a built package it prints how to build one, and returns `None`.
     pub fn start(feed: Arc<Feed>) -> Result<Option<Self>> {
         let program = std::env::current_exe()?;
-        // The package is in Cargo's target directory, or beside the program in a release archive.
-        let mut directories = program
-            .ancestors()
-            .skip(1)
-            .take(2)
-            .map(|directory| directory.join("web"));
-        let Some(directory) =
-            directories.find(|directory| directory.join("proofcast.wasm").exists())
-        else {
+        let Some(directory) = find_package(&program) else {
             println!(
-                "  In a browser:      run scripts/build-web.sh first, to add a page that relays by itself"
+                "  In a browser:      run scripts/build-web.sh in Proofcast's source first, to add a page that relays by itself"
             );
             return Ok(None);
         };
@@ -59,6 +51,24 @@ impl BrowserDemo {
     pub fn kill_active_splitter(&mut self) {
         self.broadcast.splitters[0].process = None;
     }
+}
+
+/// The package is beside `program` in a release archive, or one level up in Cargo's target directory. For an installed program it is in
+/// the prefix's `share/proofcast`, or in the source from which `cargo install` built it, or in the working directory's.
+fn find_package(program: &Path) -> Option<PathBuf> {
+    let (program_directory, prefix) = (program.parent()?, program.parent()?.join(".."));
+    let source_directory = Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."));
+    [
+        program_directory.join("web"),
+        prefix.join("web"),
+        prefix.join("share/proofcast/web"),
+        source_directory
+            .join(option_env!("CARGO_TARGET_DIR").unwrap_or("target"))
+            .join("web"),
+        "target/web".into(),
+    ]
+    .into_iter()
+    .find(|directory| directory.join("proofcast.wasm").exists())
 }
 
 /// Copies only the page's files, because Cargo's `web` profile also writes to `source_directory`.

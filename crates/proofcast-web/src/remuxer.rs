@@ -1,0 +1,24 @@
+//! Converts the viewer's output for the page's player.
+
+use proofcast_remux::PlayerRemuxer;
+use wasm_bindgen::prelude::*;
+
+#[wasm_bindgen]
+#[derive(Default)]
+pub struct Remuxer(PlayerRemuxer);
+
+#[wasm_bindgen]
+impl Remuxer {
+    #[wasm_bindgen(constructor)]
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Consumes whole `packets`, and returns whole records.
+    pub fn push(&mut self, packets: &[u8], follows_gap: bool) -> Vec<u8> {
+        if follows_gap {
+            self.0.mark_gap();
+        }
+        self.0.push(packets)
+    }
+}

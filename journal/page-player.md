@@ -1,0 +1,60 @@
+# The page's player
+
+## Problem
+
+mpegts.js kept 1 to 2 s of buffer, was 74 kB of a 440 kB download, and read the transport stream by itself. Six modules rewrote packets to
+steer it. Still, a cue, a long PMT, an audio description and a change of the channel count each broke the page. After a skipped chunk it passed the damaged
+frame to the decoder, and the restarted player began at a keyframe that it had shown: 40 frames back in the test, and up to 12 s in the field.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Keep mpegts.js, and restart at the next keyframe | The first fix (commit aa6712f). No rewinds, but each loss blanked the picture, and the delay stayed at 2.1 s at 80 ms and 1% loss. |
+| hls.js on segments from memory | 1.5 s behind in an earlier trial, and a larger download. |
+| WebCodecs | 0.1 to 0.25 s less than MSE in an earlier trial without audio. It loses the element's controls, and needs its own synchronization. |
+| A demuxer in JavaScript | The smallest download, but HLS needs the same logic in Rust. |
+| `proofcast-remux`, with one MSE fragment per frame | Chosen. A tab runs it in the worker, and `proofcast watch` in its own process, so `cargo build` still needs no wasm. |
+
+## Design
+
+- The remuxer sends every track, and the page selects. Selection is one function of the track list. When its result changes, a new session starts.
+- The timeline has no holes. The keyframe after a loss begins where the last intact frame ends, and lost AAC or MPEG audio becomes silence. So the
+  sound plays on, the picture holds, and nothing seeks. Opus and AC-3 leave a hole, which the player crosses by a seek.
+- A new session keeps the old picture until it has media beyond that picture's source time. That, and not the choice of keyframe, prevents rewinds after a reconnection
+  or a new `attach`. Only after a decode error does the player ask for the next keyframe.
+- The rewriting of recovery points stays in JavaScript: only Chromium needs it, and HLS must not alter frames. A decoder cannot start at a later recovery point
+  of such a stream, so the player starts a new session where it would seek.
+- The playhead follows the least lag of 5 s, plus the peak jitter with a half-life of 10 s, plus 200 ms. Jitter is a rise over the least lag, because the lag falls by a GOP at the start.
+  The first version took each peak in full. One stall of 2 s at a tab's start then kept it over 1.2 s behind for 22 s, so a peak now at most doubles the estimate.
+
+AV1 is no longer played. It had never been tested, and Debian's FFmpeg cannot put it into MPEG-TS.
+
+## Download, with gzip
+
+| Step | Scripts | wasm | Total |
+|---|---|---|---|
+| 8d62bb2 | 78 kB | 362 kB | 440 kB |
+| The new player | 15 kB | 391 kB | 406 kB |
+| `opt-level = "z"`, with the cryptography and the erasure code still at 3 | 15 kB | 370 kB | 385 kB |
+
+`wasm-opt` made the compressed module 2 kB larger at each of `-O2`, `-Os` and `-Oz`. Of the rest, the instances of `BTreeMap` take 43 kB, and constant data 50 kB.
+
+## Chromium 94
+
+Its V8 rejects `externref`. Stripping the `target_features` section did not help, because wasm-bindgen then finds its own intrinsics. Clearing only the feature's flag
+left imports unresolved. The build does both halves: it compiles without reference types, and clears the flag that the standard library brings.
+
+## Tests replaced
+
+| Before | Now |
+|---|---|
+| `silence.test.js`: MP2 that starts late is preceded by silence | Raw MPEG audio gets its time from `timestampOffset`. `gap_leaves_no_hole_and_keeps_the_tracks_synchronized` checks the silence, and "keeps MP2 audio synchronized across gaps" remains. |
+| "crosses the hole that a change of resolution ... leaves": two buffered ranges | The same clips must leave one range. The loss in Opus covers the seek across a hole. |
+| "plays the audio again when its format becomes decodable": three sessions | Two, since the format is known before the decoder fails. It now checks the tone. |
+| `page_plays_shows_the_status_and_reconnects`: the element is emptied when the server stops | It is emptied when the server returns, and keeps its picture until then. |
+
+## Results
+
+The first version failed the rewind test: an element shows the frame at time 0 before it seeks, which flashed the old keyframe. A resumed session
+therefore starts at 2 s. The second went back by one frame, because the picture can lead `currentTime`.
