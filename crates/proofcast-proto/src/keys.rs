@@ -1,5 +1,8 @@
 //! Ed25519 keys and the certificate chain: root, splitter, epoch.
 
+#[cfg(feature = "lab")]
+pub mod shared_results;
+
 use std::fmt;
 use std::num::NonZeroU64;
 use std::str::FromStr;
@@ -8,6 +11,8 @@ use data_encoding::{HEXLOWER, HEXLOWER_PERMISSIVE};
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
+#[cfg(feature = "lab")]
+use self::shared_results::share_result;
 use crate::wire::{Malformed, Reader};
 use crate::{Epoch, StreamId, StreamName};
 
@@ -134,11 +139,12 @@ impl SecretKey {
 
     /// Computes X25519 with the Montgomery forms of both keys. Returns `None` for a weak `peer`.
     pub(crate) fn compute_shared_secret(&self, peer: &PublicKey) -> Option<[u8; 32]> {
-        let point = peer
-            .decompress()?
-            .to_edwards()
-            .mul_clamped(self.0.to_scalar_bytes());
-        Some(point.to_montgomery().to_bytes())
+        // Both ends get the same secret, so their order is not part of the inputs.
+        let own = self.public_key();
+        share_result(&[&own.0.min(peer.0), &own.0.max(peer.0)], || {
+            let point = (peer.decompress()?.to_edwards()).mul_clamped(self.0.to_scalar_bytes());
+            Some(point.to_montgomery().to_bytes())
+        })
     }
 }
 
@@ -152,10 +158,16 @@ impl PublicKey {
     }
 
     pub(crate) fn verify(&self, statement: &[u8], signature: &Signature) -> Result<(), KeyError> {
-        let signature = ed25519_dalek::Signature::from_components(signature.0[0], signature.0[1]);
-        self.decompress()
-            .and_then(|key| key.verify_strict(statement, &signature).ok())
-            .ok_or(KeyError::InvalidSignature)
+        share_result(&[&self.0, signature.as_bytes(), statement], || {
+            let signature =
+                ed25519_dalek::Signature::from_components(signature.0[0], signature.0[1]);
+            self.decompress()?
+                .verify_strict(statement, &signature)
+                .ok()?;
+            Some([0; 32])
+        })
+        .map(drop)
+        .ok_or(KeyError::InvalidSignature)
     }
 
     fn decompress(&self) -> Option<VerifyingKey> {
@@ -398,4 +410,9 @@ impl Domain {
             .for_each(|field| statement.extend_from_slice(field));
         statement
     }
+}
+
+#[cfg(not(feature = "lab"))]
+fn share_result<T>(_inputs: &[&[u8]], compute_result: impl FnOnce() -> T) -> T {
+    compute_result()
 }

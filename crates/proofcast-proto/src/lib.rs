@@ -51,6 +51,8 @@ pub use id::{
     AccountId, BlockId, ChunkNumber, ConnectionId, Epoch, Generation, MatchNumber, Route,
     SessionId, Slot, create_mask, iterate_mask,
 };
+#[cfg(feature = "lab")]
+pub use keys::shared_results::{SharedResults, SharedResultsGuard};
 pub use keys::{
     Certificate, EpochCertificate, KeyError, PeerId, PublicKey, Role, SecretKey, Signature,
     VerifiedEpoch,

@@ -54,6 +54,7 @@ pub fn check_history(plan: &Plan, source: &Source, mut records: Vec<Record>, mod
         scenario: scenario.name.clone(),
         seed: scenario.seed,
         mode,
+        shares_signature_checks: false,
         verdict: if has_failure {
             Verdict::Fail
         } else {

@@ -24,6 +24,8 @@ pub struct Report {
     pub scenario: String,
     pub seed: u64,
     pub mode: Mode,
+    /// Whether nodes shared the results of identical signature checks and key agreements.
+    pub shares_signature_checks: bool,
     pub verdict: Verdict,
     /// A metric without samples is absent.
     pub metrics: BTreeMap<Metric, f64>,

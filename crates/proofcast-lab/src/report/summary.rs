@@ -18,6 +18,12 @@ impl Display for Report {
             )?;
         }
         self.diagnostics.fmt(output)?;
+        if self.shares_signature_checks {
+            writeln!(
+                output,
+                "\nNodes shared the results of identical signature checks and key agreements."
+            )?;
+        }
         writeln!(output, "\nCriteria")?;
         self.criteria
             .iter()

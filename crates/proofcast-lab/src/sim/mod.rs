@@ -63,7 +63,10 @@ pub fn run_scenario(
 ) -> Report {
     let source = Source::new(&plan.scenario, plan.end_at);
     let records = simulate_plan(plan, &source, max_thread_count, None, report_progress);
-    check_history(plan, &source, records, Mode::Sim)
+    Report {
+        shares_signature_checks: true,
+        ..check_history(plan, &source, records, Mode::Sim)
+    }
 }
 
 /// Returns the history of `plan`, ordered by time and node. With a `heap_probe`, it includes the

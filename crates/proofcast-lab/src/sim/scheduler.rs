@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Condvar, Mutex};
 use std::time::{Duration, Instant};
 
-use proofcast_proto::Time;
+use proofcast_proto::{SharedResults, Time};
 
 use super::network::{Outbox, Packet};
 use super::peer::Peer;
@@ -31,6 +31,7 @@ pub(super) struct Scheduler<'a> {
     /// The mailbox of the shared links, which partition 0 runs.
     routed_packets: Mutex<Vec<RoutedPacket>>,
     barrier: SpinBarrier,
+    shared_results: SharedResults,
 }
 
 /// Aligned so that two partitions share no cache line.
@@ -61,6 +62,7 @@ impl<'a> Scheduler<'a> {
             partitions: (0..thread_count).map(|_| Partition::default()).collect(),
             routed_packets: Mutex::default(),
             barrier: SpinBarrier::default(),
+            shared_results: SharedResults::default(),
         }
     }
 
@@ -89,6 +91,7 @@ impl<'a> Scheduler<'a> {
         mut servers: Option<&mut Servers<'a>>,
         report_progress: &mut dyn FnMut(Time),
     ) -> Outbox {
+        let _guard = self.shared_results.attach_thread();
         let (end_at, partition_count) = (self.context.plan.end_at, self.partitions.len());
         let mut outbox = Outbox::new(partition_count, self.context.heap_probe.is_some());
         let (mut arrivals, mut due_peers) = (Vec::new(), Vec::new());
