@@ -34,7 +34,8 @@ mod test_support;
 mod tick;
 
 pub use crate::admission::{
-    HandshakeRequest, PrefixBudget, compute_team_index, decode_group_status, get_address_prefix,
+    HandshakeDecision, HandshakeRequest, PrefixBudget, compute_team_index, decode_group_status,
+    get_address_prefix,
 };
 pub use crate::command_log::{CommandEffect, CommandLog, DatedCommand};
 pub use crate::config::{ConfigError, Limits, MAX_STREAM_KBPS, SplitterConfig, TicketVerifier};

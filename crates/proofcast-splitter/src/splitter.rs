@@ -1,13 +1,12 @@
 //! A whole splitter on one thread, for simulations and tests.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use proofcast_proto::{ConnectionId, DatagramOutcome, Route, Time};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::admission::HandshakeRequest;
+use crate::admission::{HandshakeDecision, HandshakeRequest};
 use crate::config::{ConfigError, SplitterConfig};
 use crate::coordinator::Coordinator;
 use crate::event::{Command, ConnectionEvent, FeedEvent, ServerEvent, SplitterEvent, StoreEvent};
@@ -51,11 +50,7 @@ impl Splitter {
     }
 
     /// See [`Coordinator::request_handshake`].
-    pub fn request_handshake(
-        &mut self,
-        now: Time,
-        request: HandshakeRequest,
-    ) -> Result<(), Duration> {
+    pub fn request_handshake(&mut self, now: Time, request: HandshakeRequest) -> HandshakeDecision {
         self.coordinator.request_handshake(now, request)
     }
 

@@ -247,7 +247,7 @@ impl<'a> SplitterProcess<'a> {
                     self.joins_served_at = self.joins_served_at.max(local_now) + JOIN_SERVICE_TIME;
                     endpoint.cpu.charge_work(Work::Handshake);
                 }
-                endpoint.tcp.answer_hello(now, key, result);
+                endpoint.tcp.answer_hello(now, key, result.map(drop));
             }
             (TcpEvent::Opened(Some(peer_id)), _) => {
                 let id = ConnectionId(self.connection_keys.len() as u64);

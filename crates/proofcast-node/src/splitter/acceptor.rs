@@ -10,7 +10,7 @@ use proofcast_proto::wire::{
     Introduction, MAX_VIEWER_MESSAGE_SIZE, Refusal, SplitterMessage, decode_message, encode_message,
 };
 use proofcast_proto::{ConnectionId, StreamId};
-use proofcast_splitter::{HandshakeRequest, PrefixBudget};
+use proofcast_splitter::{HandshakeDecision, HandshakeRequest, PrefixBudget};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::runtime::Handle;
 use tokio::task::{AbortHandle, JoinSet};
@@ -99,17 +99,18 @@ impl<N: Network> Acceptor<N> {
         contains_address(&self.gateway_networks, address.ip())
     }
 
-    /// Returns how long the decision has waited for this runtime, or else the time to retry after.
+    /// Returns the decision, and how long it has waited for this runtime.
     async fn request_handshake(
         &self,
         address: SocketAddr,
         claim: ClientClaim,
-    ) -> Result<Duration, Duration> {
+    ) -> (HandshakeDecision, Duration) {
+        let refusal = (Err(HANDSHAKE_TIMEOUT), Duration::ZERO);
         let ClientClaim::Viewer(session) = claim else {
             let mut budget =
                 (self.server_link_budget.lock()).unwrap_or_else(PoisonError::into_inner);
             let result = budget.take_token(self.clock.now(), address.ip());
-            return result.map(|()| Duration::ZERO).or(Err(HANDSHAKE_TIMEOUT));
+            return result.map_or(refusal, |()| (Ok(None), Duration::ZERO));
         };
         let request = HandshakeRequest {
             address: (!self.is_gateway(address)).then_some(address.ip()),
@@ -117,8 +118,9 @@ impl<N: Network> Acceptor<N> {
             queue_delay: Duration::ZERO,
         };
         let reply = self.updates.request_handshake(request).await;
-        let (result, decided_at) = reply.ok_or(HANDSHAKE_TIMEOUT)?;
-        result.map(|()| decided_at.elapsed())
+        reply.map_or(refusal, |(decision, decided_at)| {
+            (decision, decided_at.elapsed())
+        })
     }
 
     async fn open_connection(
@@ -128,8 +130,9 @@ impl<N: Network> Acceptor<N> {
         id: ConnectionId,
     ) -> io::Result<()> {
         let pending = self.tls.read_hello(stream).await?;
-        let runtime_delay = match self.request_handshake(address, pending.claim()).await {
-            Ok(runtime_delay) => runtime_delay,
+        let (decision, runtime_delay) = self.request_handshake(address, pending.claim()).await;
+        let expected_peer_id = match decision {
+            Ok(peer_id) => peer_id,
             Err(retry_after) => return pending.refuse(retry_after).await,
         };
         let (stream, identity) = self.tls.complete_handshake(pending).await?;
@@ -164,6 +167,9 @@ impl<N: Network> Acceptor<N> {
                 return Ok(());
             }
         };
+        if expected_peer_id.is_some_and(|expected| expected != peer_id) {
+            return Err(ErrorKind::PermissionDenied.into());
+        }
         let (sender, connection) = Connection::new(MAX_CONTROL_QUEUE_SIZE);
         let updates = self.updates.clone();
         let opened = Update::ViewerOpened {

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use proofcast_splitter::HandshakeRequest;
+use proofcast_splitter::{HandshakeDecision, HandshakeRequest};
 use tokio::sync::{mpsc, oneshot};
 
 use super::Update;
@@ -33,7 +33,7 @@ pub struct ViewerSender {
 }
 
 /// The coordinator's decision on a handshake, and when it was made.
-pub type HandshakeReply = (Result<(), Duration>, Instant);
+pub type HandshakeReply = (HandshakeDecision, Instant);
 
 impl ViewerQueue {
     pub fn new() -> (ViewerSender, Self) {

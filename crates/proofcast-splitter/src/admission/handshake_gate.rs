@@ -3,14 +3,15 @@
 //! Members precede newcomers, and the address prefixes that connect most are refused first.
 //! journal/handshake-gate.md has the measurements.
 
+use std::collections::HashMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
 use proofcast_proto::rate_limit::TokenBucket;
-use proofcast_proto::{SessionId, Time, millis};
+use proofcast_proto::{PeerId, SessionId, Time, millis};
 
 use super::prefix_budget::PrefixBudget;
-use crate::record::SessionMap;
+use crate::load_budget::{Cost, LoadState, SpareLoad};
 
 /// Newcomers are admitted at the rate at which the splitter's threads lag by this much.
 const TARGET_DELAY: Duration = millis(50);
@@ -27,12 +28,21 @@ const DOUBLING_TIME: Duration = millis(250);
 /// The time constant of the measured rate of grants.
 const RATE_SMOOTHING: Duration = millis(500);
 
-/// A lag that joins do not cause must not stop them. In handshakes a second.
-const MIN_RATE: f64 = 10.0;
+/// A lag, or a queue on the link, that joins do not cause must not stop them. In handshakes a second.
+const MIN_CPU_RATE: f64 = 10.0;
+const MIN_LINK_RATE: f64 = 2.0;
 
-/// The newcomers' bucket holds this much of their rate, and at least [`MIN_BURST`] handshakes.
-const BURST_DURATION: Duration = millis(250);
-const MIN_BURST: f64 = 32.0;
+/// The part of the spare packets for joins. Rosters get the rest.
+const PACKET_SHARE: f64 = 0.5;
+
+/// For this long after an empty splitter's first join, its members have only begun to play. So joins
+/// need not wait for the load budget to grow, unless a queue forms.
+const KICKOFF_DURATION: Duration = millis(3_000);
+
+/// The newcomers' bucket holds this much of their rate, and at least what the least CPU or link takes at once.
+const BURST_DURATION: Duration = millis(400);
+const MIN_CPU_BURST: f64 = 32.0;
+const MIN_LINK_BURST: f64 = 6.0;
 
 /// Handshakes bypass the egress scheduler, so each class gets at most this share of the uplink.
 const UPLINK_SHARE: f64 = 0.25;
@@ -40,19 +50,18 @@ const UPLINK_SHARE: f64 = 0.25;
 /// The bytes that a splitter sends for one connection: the handshakes and its answer to the join.
 const CONNECTION_SIZE: f64 = 2_000.0;
 
-/// One session has priority for a join and all its media connections twice over, and then for one
+/// One identity has priority for a join and all its media connections twice over, and then for one
 /// connection every 5 s. So a member cannot flood with its priority.
-const SESSION_BURST: f64 = 16.0;
-const SESSION_RATE: f64 = 0.2;
+const PRIORITY_BURST: f64 = 16.0;
+const PRIORITY_RATE: f64 = 0.2;
 
-/// Refused newcomers return at this rate for each member, and at [`MIN_RETURN_RATE`] at least. Their
-/// refusals then add about a quarter to the members' packets.
-const RETURN_RATE_PER_MEMBER: f64 = 0.25;
-const MIN_RETURN_RATE: f64 = 40.0;
-
-/// Beyond this rate their refusals cost noticeable CPU, so they return at most at twice the recent peak of grants.
-const CHEAP_RETURN_RATE: f64 = 1_000.0;
+/// Refused newcomers are told to return at this multiple of the rate of grants that has recently been
+/// possible. A refusal costs a quarter of a join's packets, and a tenth of its CPU.
+const RETURN_FACTOR: f64 = 2.0;
 const PEAK_MEMORY: Duration = millis(10_000);
+
+/// Any splitter's CPU is presumed to allow this many grants a second.
+const PRESUMED_RATE: f64 = 500.0;
 
 /// A prefix with this many recent attempts counts half in the retry time of the others.
 const LIGHT_ATTEMPT_COUNT: f64 = 16.0;
@@ -71,21 +80,25 @@ pub struct HandshakeRequest {
     pub queue_delay: Duration,
 }
 
+/// A grant may name the identity that the handshake must prove, or else a member's priority would
+/// admit others. A refusal has the time after which the client is to connect again.
+pub type HandshakeDecision = Result<Option<PeerId>, Duration>;
+
 /// The state of the splitter at one tick.
 #[derive(Clone, Copy)]
 pub struct JoinLoad {
     pub member_count: usize,
+    pub has_vacancy: bool,
     /// How far the typical shard is behind.
     pub shard_lag: Duration,
-    /// The joins a second that the members' traffic leaves room for.
-    pub spare_rate: f64,
+    pub spare_load: SpareLoad,
 }
 
 pub struct HandshakeGate {
     /// What [`UPLINK_SHARE`] allows, in handshakes a second like the other rates.
     max_rate: f64,
     member_budget: PrefixBudget,
-    session_budgets: SessionMap<TokenBucket>,
+    priority_budgets: HashMap<PeerId, TokenBucket>,
     newcomer_budget: PrefixBudget,
     /// What the splitter's threads are estimated to carry.
     cpu_rate: f64,
@@ -93,10 +106,14 @@ pub struct HandshakeGate {
     rate: f64,
     granted_rate: f64,
     peak_granted_rate: f64,
+    /// What the load budget allowed when the link last had no queue.
+    normal_link_rate: f64,
     delay: Duration,
     /// The longest queue delay since the last tick.
     delay_sample: Duration,
     overloaded_at: Time,
+    /// When there last was no member.
+    empty_at: Time,
     /// The refused newcomers that have yet to return, and the rate at which they are told to.
     waiting_count: f64,
     return_rate: f64,
@@ -109,45 +126,48 @@ impl HandshakeGate {
         Self {
             max_rate,
             member_budget: PrefixBudget::new(max_rate, max_rate),
-            session_budgets: SessionMap::default(),
+            priority_budgets: HashMap::new(),
             newcomer_budget: PrefixBudget::new(max_rate, max_rate),
             cpu_rate: max_rate,
             rate: max_rate,
             granted_rate: 0.0,
             peak_granted_rate: 0.0,
+            normal_link_rate: max_rate,
             delay: Duration::ZERO,
             delay_sample: Duration::ZERO,
             overloaded_at: Time::MIN,
+            empty_at: now,
             waiting_count: 0.0,
             return_rate: max_rate,
             updated_at: now,
         }
     }
 
-    /// `request.session` must be `None` unless it is a member's. The error is the time to retry after.
+    /// `owner` is the identity that holds `request.session`, or has just lost it.
     pub fn request_handshake(
         &mut self,
         now: Time,
         request: HandshakeRequest,
-    ) -> Result<(), Duration> {
+        owner: Option<PeerId>,
+    ) -> HandshakeDecision {
         self.record_queue_delay(request.queue_delay);
         // Loopback and gateways each count as one prefix.
         let address = request.address.unwrap_or([0; 4].into());
-        let has_priority = request.session.is_some_and(|session| {
-            (self.session_budgets.entry(session))
-                .or_insert(TokenBucket::new(SESSION_RATE, SESSION_BURST))
+        let has_priority = owner.is_some_and(|owner| {
+            (self.priority_budgets.entry(owner))
+                .or_insert(TokenBucket::new(PRIORITY_RATE, PRIORITY_BURST))
                 .try_take(now, 1.0)
         });
         if has_priority && self.delay > MAX_MEMBER_DELAY {
             return Err(self.delay);
         }
         if has_priority && self.member_budget.take_token(now, address).is_ok() {
-            return Ok(());
+            return Ok(owner);
         }
         match self.newcomer_budget.take_token(now, address) {
             Ok(()) => {
                 self.granted_rate += 1.0 / RATE_SMOOTHING.as_secs_f64();
-                Ok(())
+                Ok(None)
             }
             Err(_) if has_priority => Err(MAX_MEMBER_DELAY),
             Err(attempt_count) => {
@@ -178,30 +198,44 @@ impl HandshakeGate {
             self.cpu_rate = self.cpu_rate.min(self.granted_rate);
         }
         let growth = (headroom * elapsed.div_duration_f64(DOUBLING_TIME)).exp2();
-        self.cpu_rate = (self.cpu_rate * growth).max(MIN_RATE).min(self.max_rate);
-        self.rate = self.cpu_rate.min(load.spare_rate.max(MIN_RATE));
-        if headroom < 0.0 || load.spare_rate < MIN_RATE {
-            self.overloaded_at = now;
+        self.cpu_rate = (self.cpu_rate * growth)
+            .max(MIN_CPU_RATE)
+            .min(self.max_rate);
+        if load.member_count == 0 {
+            self.empty_at = now;
         }
+        let spare_load = SpareLoad {
+            packets_per_second: load.spare_load.packets_per_second * PACKET_SHARE,
+            ..load.spare_load
+        };
+        let link_rate = match spare_load.state {
+            LoadState::Normal if now - self.empty_at < KICKOFF_DURATION => f64::INFINITY,
+            _ => spare_load.compute_rate(Cost::JOIN).max(MIN_LINK_RATE),
+        };
+        self.rate = self.cpu_rate.min(link_rate);
+        let burst_seconds = BURST_DURATION.as_secs_f64();
         let capacity = match self.rate < self.max_rate {
-            true => (self.rate * BURST_DURATION.as_secs_f64()).max(MIN_BURST),
+            true => ((self.cpu_rate * burst_seconds).max(MIN_CPU_BURST))
+                .min((link_rate * burst_seconds).max(MIN_LINK_BURST)),
             false => self.max_rate,
         };
         self.newcomer_budget.set_rate(now, self.rate, capacity);
-        self.return_rate = (load.member_count as f64 * RETURN_RATE_PER_MEMBER)
-            .clamp(
-                MIN_RETURN_RATE,
-                CHEAP_RETURN_RATE.max(self.peak_granted_rate * 2.0),
-            )
-            .min(self.max_rate)
-            .max(self.rate);
+
+        if headroom < 0.0 || spare_load.state == LoadState::Congested || !load.has_vacancy {
+            self.overloaded_at = now;
+        }
+        if spare_load.state == LoadState::Normal {
+            self.normal_link_rate = link_rate;
+        }
+        let possible_rate = (self.normal_link_rate.min(PRESUMED_RATE)).max(self.peak_granted_rate);
+        self.return_rate = (possible_rate * RETURN_FACTOR).min(self.max_rate);
         self.waiting_count =
             (self.waiting_count - self.return_rate * elapsed.as_secs_f64()).max(0.0);
     }
 
-    /// Drops the sessions' budgets that have refilled.
+    /// Drops the members' budgets that have refilled.
     pub fn prune_budgets(&mut self, now: Time) {
-        self.session_budgets
+        self.priority_budgets
             .retain(|_, budget| !budget.is_full(now));
     }
 

@@ -7,7 +7,7 @@ use proofcast_proto::wire::{
     Join, JoinDigest, MAX_FAILED_ADDRESS_COUNT, PlayedPosition, Refusal, Resume, SplitterMessage,
     ViewerMessage, decode_message,
 };
-use proofcast_proto::{PROTOCOL_VERSION, SessionId, Time};
+use proofcast_proto::{PROTOCOL_VERSION, PeerId, SessionId, Time};
 
 use super::connection_table::Connection;
 use super::controller::{
@@ -15,16 +15,19 @@ use super::controller::{
 };
 use super::deferred_joins::{DeferredJoins, select_checked_teams};
 use super::directory::FailureCounts;
-use super::handshake_gate::{HandshakeGate, HandshakeRequest, JoinLoad};
+use super::handshake_gate::{HandshakeDecision, HandshakeGate, HandshakeRequest, JoinLoad};
 use super::member_table::MemberTable;
 use super::membership::Membership;
 use crate::config::SplitterConfig;
 use crate::event::SplitterEvent;
+use crate::expiring_map::ExpiringMap;
 use crate::message::ShardInput;
 use crate::outbox::Outbox;
+use crate::record::MemberRecord;
 
 pub struct JoinProcessor {
     gate: HandshakeGate,
+    lost_sessions: ExpiringMap<SessionId, PeerId>,
     controller: AdmissionController,
     deferred_joins: DeferredJoins,
     admission_count: u64,
@@ -54,6 +57,7 @@ impl JoinProcessor {
     pub fn new(now: Time, config: &SplitterConfig) -> Self {
         Self {
             gate: HandshakeGate::new(now, config.limits.uplink_kbps),
+            lost_sessions: ExpiringMap::default(),
             controller: AdmissionController::new(config),
             deferred_joins: DeferredJoins::default(),
             admission_count: 0,
@@ -77,12 +81,21 @@ impl JoinProcessor {
     pub fn request_handshake(
         &mut self,
         now: Time,
-        mut request: HandshakeRequest,
+        request: HandshakeRequest,
         members: &MemberTable,
-    ) -> Result<(), Duration> {
-        (request.session).take_if(|session| members.get_location(*session).is_none());
-        (self.gate.request_handshake(now, request))
+    ) -> HandshakeDecision {
+        let owner = request.session.and_then(|session| {
+            (members.get_record(session).map(|record| record.peer_id))
+                .or_else(|| self.lost_sessions.remove(&session))
+        });
+        (self.gate.request_handshake(now, request, owner))
             .inspect_err(|_| self.count_refusal(Refusal::Overloaded))
+    }
+
+    /// A member that has timed out, as in an outage of its network, has priority for one more connection.
+    pub fn record_lost_member(&mut self, now: Time, record: &MemberRecord) {
+        self.lost_sessions
+            .insert(now, record.session, record.peer_id);
     }
 
     pub fn record_queue_delay(&mut self, queue_delay: Duration) {

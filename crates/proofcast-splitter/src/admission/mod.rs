@@ -45,8 +45,8 @@ use self::controller::JoinConditions;
 pub use self::controller::{Joiner, Service};
 use self::directory::Directory;
 pub use self::directory::{OwnRecord, decode_group_status};
-pub use self::handshake_gate::HandshakeRequest;
 use self::handshake_gate::JoinLoad;
+pub use self::handshake_gate::{HandshakeDecision, HandshakeRequest};
 use self::join_processor::JoinProcessor;
 pub use self::join_processor::{AcceptedJoin, JoinOutcome};
 pub use self::member_table::MemberTable;
@@ -62,6 +62,7 @@ use crate::config::SplitterConfig;
 use crate::durable::{RecordInput, RecordOutput, RecordSet, TrustPolicy, hash_name};
 use crate::event::{ConnectionEvent, DurableRecord, SplitterEvent};
 use crate::group_addresses::GroupAddresses;
+use crate::load_budget::SpareLoad;
 use crate::match_tracker::{MatchState, MatchTracker};
 use crate::message::{MemberInput, Report, ShardInput};
 use crate::outbox::Outbox;
@@ -131,7 +132,7 @@ pub enum AdmissionInput {
     MemberResumed(SessionId),
     Report(SessionId, Report),
     AbsentCounts(Vec<usize>),
-    ShardLags(ShardLags),
+    ShardLoad(ShardLags, SpareLoad),
     /// The time in milliseconds since this process last sealed media, if it ever has.
     StreamIdleTime(Option<u64>),
     /// The media of a block that this process has sealed.
@@ -337,6 +338,9 @@ impl Admission {
                 membership.handle_state_changed(session, state)
             }
             AdmissionInput::MemberLost(session) => {
+                if let Some(record) = membership.members().get_record(session) {
+                    self.joins.record_lost_member(now, record);
+                }
                 membership.remove_member(now, session, None, outbox)
             }
             AdmissionInput::MemberResumed(session) => {
@@ -350,11 +354,12 @@ impl Admission {
                 }
             }
             AdmissionInput::AbsentCounts(counts) => membership.set_absent_counts(counts),
-            AdmissionInput::ShardLags(lags) => {
+            AdmissionInput::ShardLoad(lags, spare_load) => {
                 let load = JoinLoad {
                     member_count: membership.members().member_count(),
+                    has_vacancy: membership.placement().has_vacancy(membership.members()),
                     shard_lag: lags.get_typical_lag(),
-                    spare_rate: f64::INFINITY,
+                    spare_load,
                 };
                 self.joins.update_load(now, load);
                 membership.set_shard_lags(lags.clone());
@@ -387,12 +392,7 @@ impl Admission {
         }
     }
 
-    /// The error is the time after which the client is to connect again.
-    pub fn request_handshake(
-        &mut self,
-        now: Time,
-        request: HandshakeRequest,
-    ) -> Result<(), Duration> {
+    pub fn request_handshake(&mut self, now: Time, request: HandshakeRequest) -> HandshakeDecision {
         (self.joins).request_handshake(now, request, self.membership.members())
     }
 

@@ -192,13 +192,12 @@ impl Coordinator {
         }
     }
 
-    /// Decides whether a client whose ClientHello has arrived gets a handshake. The error is the time
-    /// after which it is to connect again.
+    /// Decides whether a client whose ClientHello has arrived gets a handshake.
     pub fn request_handshake(
         &mut self,
         now: Time,
         request: HandshakeRequest,
-    ) -> Result<(), Duration> {
+    ) -> crate::HandshakeDecision {
         self.admission.request_handshake(now, request)
     }
 
@@ -475,7 +474,10 @@ impl Coordinator {
     fn maintain_audience(&mut self, now: Time) {
         self.sign_match_ends(now);
         for input in [
-            AdmissionInput::ShardLags(ShardLags(self.shards.lags().to_vec())),
+            AdmissionInput::ShardLoad(
+                ShardLags(self.shards.lags().to_vec()),
+                self.shards.status().spare_load,
+            ),
             AdmissionInput::StreamIdleTime(self.statistics.stream_meter().get_idle_ms(now)),
         ] {
             self.update_admission(now, input);

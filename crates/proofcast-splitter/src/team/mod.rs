@@ -10,6 +10,8 @@ mod dispatch;
 mod failure_log;
 mod liveness;
 mod member;
+mod mesh_budget;
+mod mesh_queue;
 mod neighbor_graph;
 mod output;
 mod relay_planner;
@@ -174,6 +176,7 @@ impl Team {
     pub fn insert_member(&mut self, now: Time, slot: Slot, member: Member) {
         self.graph
             .set_profile(now, slot, member.create_node_profile(now));
+        self.roster.insert_member(now, slot, member.is_bounded());
         self.roster
             .set_entry(slot, member.create_roster_entry(), &self.graph);
         self.members.insert(slot, member);
@@ -233,8 +236,12 @@ impl Team {
     /// Takes what a member says of itself. `address` is proven, or `None` for the control connection.
     pub fn handle_ping(&mut self, now: Time, slot: Slot, address: Option<SocketAddr>, ping: &Ping) {
         let reporter_count = REPORTERS_PER_SLICE * self.turns.plan().copy_count.max(2) as f64;
-        let sample_probability = (reporter_count / self.members.len() as f64).min(1.0);
-        if let Some(member) = self.members.get_mut(slot) {
+        let queue = self.roster.queue();
+        let sample_probability =
+            (reporter_count / (self.members.len() - queue.waiting_count()) as f64).min(1.0);
+        // A newcomer would blame the relays that do not know it yet.
+        if let Some(member) = (self.members.get_mut(slot)).filter(|_| !queue.is_newcomer(now, slot))
+        {
             member.update_sample(now, sample_probability, &mut self.random);
         }
 
@@ -266,7 +273,11 @@ impl Team {
     /// The member is held to the ping interval in the reply from now on.
     pub fn create_ping_reply(&mut self, slot: Slot) -> Option<PingReply> {
         let ping_interval = compute_ping_interval(self.members.len());
-        let mode = self.turns.plan().mode;
+        // A member that waits for the mesh requests the stream as soon as its neighbors have it.
+        let mode = match self.roster.queue().is_waiting(slot) {
+            true => DeliveryMode::Stripes,
+            false => self.turns.plan().mode,
+        };
         let member = self.members.get_mut(slot)?;
         member.set_ping_interval(ping_interval);
         Some(PingReply {
@@ -402,6 +413,7 @@ impl Team {
         self.schedule_turns(now, |turns, context, random| {
             turns.update_plan(context, random)
         });
+        (self.roster).admit_newcomers(now, self.turns.plan().mode == DeliveryMode::Mesh);
     }
 
     pub fn dispatch_block(&mut self, now: Time, block: &SealedBlock) {

@@ -6,25 +6,20 @@
 
 use std::collections::BTreeSet;
 
-use proofcast_proto::rate_limit::TokenBucket;
 use proofcast_proto::wire::{
     AccountSeal, MAX_NEIGHBOR_COUNT, RosterEntry, RosterState, RosterUpdate,
 };
 use proofcast_proto::{ControlStream, Slot, Time, Urgency};
 
-use super::block_plan::{MAX_IDLE_BACKLOG, MIN_MESH_RATIO, TeamLoad};
+use super::block_plan::{MIN_MESH_RATIO, TeamLoad};
+use super::mesh_budget::MeshBudget;
+use super::mesh_queue::MeshQueue;
 use super::neighbor_graph::{EdgeChange, NeighborGraph};
 use crate::slot_map::SlotMap;
 
 /// With IPv6 addresses, this many entries take just over half of [`ControlStream::MAX_MESSAGE_SIZE`],
 /// and their account seals most of the rest.
 const MAX_ENTRIES_PER_DELTA: usize = 120;
-
-/// The entries of the mesh take at most this part of the uplink that the team's turns leave.
-const MESH_UPLINK_RATIO: f64 = 0.7;
-
-/// Their part while other traffic waits for the uplink.
-const BUSY_MESH_UPLINK_RATIO: f64 = 0.05;
 
 /// A team whose mesh takes longer to send with all its spare uplink has none. Joins and expulsions
 /// cost a datagram to every member of a mesh, and that uplink could not keep up with them either.
@@ -33,18 +28,19 @@ const MAX_MESH_SECONDS: f64 = 10.0;
 /// The wire size of an entry with an IPv4 address.
 const ENTRY_SIZE: f64 = 57.0;
 
-/// Two snapshots of a full team.
-const MIN_BURST_ENTRY_COUNT: f64 = 1_000.0;
+/// Newcomers enter a running mesh until its typical member lacks this part of what a relay may lack.
+/// The member whose visit is next lacks twice as much.
+const MAX_TYPICAL_LAG_RATIO: f64 = 0.4;
 
 /// Exceeds the slots of the largest team with its absent members, and bounds the answer to a false claim.
 const MAX_SLOT_COUNT: usize = 1_300;
 
 pub struct RosterLog {
-    /// In entries.
-    mesh_budget: TokenBucket,
+    mesh_budget: MeshBudget,
     /// Whether the members without a peer limit are to see each other.
     has_mesh: bool,
     entries: SlotMap<RosterEntry>,
+    queue: MeshQueue,
     /// The version at which each slot of the mesh last changed, in ascending order.
     mesh_changes: Vec<(u64, Slot)>,
     mesh_version: u64,
@@ -69,10 +65,10 @@ struct Cursor {
 impl Default for RosterLog {
     fn default() -> Self {
         Self {
-            // Nothing competes for the uplink before the first block.
-            mesh_budget: TokenBucket::new(MIN_BURST_ENTRY_COUNT * 20.0, MIN_BURST_ENTRY_COUNT),
+            mesh_budget: MeshBudget::default(),
             has_mesh: true,
             entries: SlotMap::default(),
+            queue: MeshQueue::default(),
             mesh_changes: Vec::new(),
             mesh_version: 0,
             expulsion_version: 0,
@@ -91,15 +87,7 @@ impl RosterLog {
             .any(|entry| entry.account_seal.is_some());
         let entry_size = ENTRY_SIZE + (usize::from(has_seals) * AccountSeal::WIRE_SIZE) as f64;
         let entry_rate = load.compute_spare_kbps() * 125.0 / entry_size;
-        let is_busy = load.backlog > MAX_IDLE_BACKLOG;
-        let ratio = if is_busy {
-            BUSY_MESH_UPLINK_RATIO
-        } else {
-            MESH_UPLINK_RATIO
-        };
-        let rate = entry_rate * ratio;
-        self.mesh_budget
-            .set_rate(now, rate, (rate / 10.0).max(MIN_BURST_ENTRY_COUNT));
+        self.mesh_budget.set_load(now, load, entry_size);
         let mesh_size = self
             .entries
             .values()
@@ -111,13 +99,47 @@ impl RosterLog {
             && mesh_size.powi(2) * margin <= entry_rate * MAX_MESH_SECONDS;
     }
 
+    /// Lets waiting members into the mesh as fast as its members learn of them, or all unless `is_mesh_running`.
+    pub fn admit_newcomers(&mut self, now: Time, is_mesh_running: bool) {
+        let allowance = is_mesh_running.then(|| {
+            let cursors =
+                (self.cursors.values()).filter(|cursor| cursor.sent_mesh_version.is_some());
+            let mut lags = Vec::from_iter(
+                cursors.map(|cursor| cursor.select_unsent(&self.mesh_changes).len()),
+            );
+            let mesh_size = lags.len();
+            // Otherwise entries are waiting for the budget.
+            if mesh_size == 0 || self.mesh_budget.is_in_demand(now) {
+                return 0;
+            }
+            // A relay must also reach most of the mesh that it knows of.
+            let window = (compute_max_lag(mesh_size) as f64 * MAX_TYPICAL_LAG_RATIO) as usize;
+            (window.min(mesh_size / 4).max(1))
+                .saturating_sub(*lags.select_nth_unstable(mesh_size / 2).1)
+        });
+        for slot in self.queue.release_members(now, allowance) {
+            if self.entries.get(slot).is_some() {
+                self.record_mesh_change(slot);
+            }
+            self.urgent_slots.insert(slot);
+        }
+    }
+
+    pub fn queue(&self) -> &MeshQueue {
+        &self.queue
+    }
+
+    /// Call it before the first [`Self::set_entry`] of a member.
+    pub fn insert_member(&mut self, now: Time, slot: Slot, is_bounded: bool) {
+        self.queue.insert_member(now, slot, is_bounded);
+    }
+
     /// Returns whether the member in `slot` lacks too much of the mesh to relay to it.
     pub fn is_lagging(&self, slot: Slot) -> bool {
         let is_lagging = |cursor: &Cursor| {
             let unsent_count =
                 cursor.deferred_slots.len() + cursor.select_unsent(&self.mesh_changes).len();
-            cursor.sent_mesh_version.is_none()
-                || unsent_count > MAX_NEIGHBOR_COUNT.max(self.entries.len() / 5)
+            cursor.sent_mesh_version.is_none() || unsent_count > compute_max_lag(self.entries.len())
         };
         !self.has_mesh || self.cursors.get(slot).is_some_and(is_lagging)
     }
@@ -148,10 +170,10 @@ impl RosterLog {
         if previous == entry {
             return;
         }
-        if previous.iter().chain(&entry).any(|entry| !entry.is_bounded) {
-            self.mesh_version += 1;
-            self.mesh_changes.retain(|(_, changed)| *changed != slot);
-            self.mesh_changes.push((self.mesh_version, slot));
+        if previous.iter().chain(&entry).any(|entry| !entry.is_bounded)
+            && !self.queue.is_waiting(slot)
+        {
+            self.record_mesh_change(slot);
         }
         for neighbor in graph.list_neighbors(slot) {
             self.record_neighbor_change(neighbor, slot, true);
@@ -172,6 +194,7 @@ impl RosterLog {
     pub fn remove_member(&mut self, slot: Slot, is_expelled: bool, graph: &NeighborGraph) {
         self.cursors.remove(slot);
         self.set_entry(slot, None, graph);
+        self.queue.remove_member(slot);
         if is_expelled {
             self.expulsion_version = self.mesh_version;
         }
@@ -180,6 +203,8 @@ impl RosterLog {
     /// Stops the deltas to every member until its next snapshot.
     pub fn clear_cursors(&mut self) {
         self.cursors = SlotMap::default();
+        self.admit_newcomers(Time::MIN, false);
+        self.urgent_slots.clear();
     }
 
     /// Returns the roster of the member with the slot and nonce `own_entry`, or only its differences
@@ -192,9 +217,10 @@ impl RosterLog {
         resume: Option<&RosterState>,
         graph: &NeighborGraph,
     ) -> RosterUpdate {
+        let sees_mesh = self.has_mesh && !is_bounded && !self.queue.is_waiting(own_entry.0);
         let cursor = Cursor {
             is_bounded,
-            sent_mesh_version: (self.has_mesh && !is_bounded).then_some(self.mesh_version),
+            sent_mesh_version: sees_mesh.then_some(self.mesh_version),
             changed_neighbors: Vec::new(),
             deferred_slots: Vec::new(),
             is_urgent: false,
@@ -221,10 +247,9 @@ impl RosterLog {
                 .then_some((slot, entry))
         });
         let mut entries = Vec::from_iter(entries);
-        if self.has_mesh
-            && !is_bounded
+        if sees_mesh
             && (entries.len() > MAX_ENTRIES_PER_DELTA
-                || !self.mesh_budget.try_take(now, entries.len() as f64))
+                || !self.mesh_budget.try_take(now, entries.len()))
         {
             let deferred_slots = &mut self.cursors[own_entry.0].deferred_slots;
             entries.retain_mut(|(slot, entry)| {
@@ -271,8 +296,9 @@ impl RosterLog {
         graph: &NeighborGraph,
     ) -> Option<(RosterUpdate, Urgency)> {
         let cursor = self.cursors.get_mut(slot)?;
-        if !cursor.is_bounded && cursor.sent_mesh_version.is_some() != self.has_mesh {
-            cursor.sent_mesh_version = self.has_mesh.then_some(self.mesh_version);
+        let sees_mesh = self.has_mesh && !cursor.is_bounded && !self.queue.is_waiting(slot);
+        if cursor.sent_mesh_version.is_some() != sees_mesh {
+            cursor.sent_mesh_version = sees_mesh.then_some(self.mesh_version);
             // The member gets no more expulsions once it has been sent the removals.
             cursor.is_urgent = true;
             cursor.deferred_slots = Vec::from_iter(self.mesh_changes.iter().map(|(_, slot)| *slot));
@@ -285,10 +311,7 @@ impl RosterLog {
         let changes = cursor.select_unsent(&self.mesh_changes);
         let mesh_count = (cursor.deferred_slots.len() + changes.len())
             .min(MAX_ENTRIES_PER_DELTA - neighbor_count);
-        // A removal takes three bytes, and a datagram's headers as much as two entries.
-        if mesh_count > 0
-            && (!self.has_mesh || self.mesh_budget.try_take(now, mesh_count as f64 + 2.0))
-        {
+        if mesh_count > 0 && (!self.has_mesh || self.mesh_budget.try_take(now, mesh_count)) {
             is_urgent |= cursor.sent_mesh_version < Some(self.expulsion_version);
             for (version, changed) in changes.iter().take(mesh_count) {
                 cursor.sent_mesh_version = Some(*version);
@@ -335,13 +358,19 @@ impl RosterLog {
         let (entry, quotas) = (self.entries.get(other)?, graph.get_quotas(slot, other));
         let cursor = self.cursors.get(slot)?;
         let is_bounded = entry.is_bounded || cursor.is_bounded;
-        ((!is_bounded && cursor.sent_mesh_version.is_some()) || quotas.is_some()).then_some(
-            RosterEntry {
-                is_bounded,
-                quotas,
-                ..*entry
-            },
-        )
+        let is_in_mesh =
+            !is_bounded && cursor.sent_mesh_version.is_some() && !self.queue.is_waiting(other);
+        (is_in_mesh || quotas.is_some()).then_some(RosterEntry {
+            is_bounded,
+            quotas,
+            ..*entry
+        })
+    }
+
+    fn record_mesh_change(&mut self, slot: Slot) {
+        self.mesh_version += 1;
+        self.mesh_changes.retain(|(_, changed)| *changed != slot);
+        self.mesh_changes.push((self.mesh_version, slot));
     }
 
     fn record_neighbor_change(&mut self, slot: Slot, neighbor: Slot, is_urgent: bool) {
@@ -360,6 +389,11 @@ impl Cursor {
         let sent_version = self.sent_mesh_version.unwrap_or(u64::MAX);
         &mesh_changes[mesh_changes.partition_point(|(version, _)| *version <= sent_version)..]
     }
+}
+
+/// Returns how many of `entry_count` entries a relay may lack.
+fn compute_max_lag(entry_count: usize) -> usize {
+    MAX_NEIGHBOR_COUNT.max(entry_count / 5)
 }
 
 #[cfg(test)]
@@ -410,7 +444,7 @@ mod tests {
             let now = Time::ZERO + millis(2_000) * round;
             // Every second snapshot finds the budget spent.
             if round % 20 == 10 {
-                assert!(log.mesh_budget.try_take(now, MIN_BURST_ENTRY_COUNT));
+                while log.mesh_budget.try_take(now, 1) {}
             }
             if round % 10 == 0 {
                 let revisions = replica

@@ -320,3 +320,84 @@ fn member_that_claims_a_long_round_trip_gets_no_stripes_and_cannot_postpone_its_
     let due_at = team.members[Slot(0)].schedule_burst(START, 1, millis(400));
     assert!(due_at < START + millis(600));
 }
+
+/// Runs the visits, the deltas and the plan of the block interval that ends at `now`.
+fn run_block_interval(team: &mut Team, now: Time, rosters: &mut [BTreeSet<Slot>]) {
+    let visits = (0..17 * crate::tick::VISITS_PER_TEAM_AND_TICK)
+        .filter_map(|_| Some(team.visit_next_slot(now, now)?.0));
+    let mut slots = Vec::from_iter(visits);
+    slots.extend(std::iter::from_fn(|| Some(team.poll_urgent_member()?.0)));
+    for slot in slots {
+        send_ping(team, now, slot.0, true);
+        while let Some((delta, _)) = team.poll_roster_delta(now, slot) {
+            apply_roster(&mut rosters[usize::from(slot.0)], delta);
+        }
+    }
+    let uplink_kbps = 25_000.0;
+    team.plan_block(
+        now,
+        TeamLoad {
+            uplink_kbps,
+            ..LOAD
+        },
+    );
+}
+
+fn apply_roster(roster: &mut BTreeSet<Slot>, update: RosterUpdate) {
+    for (slot, entry) in update.entries {
+        _ = match entry {
+            Some(_) => roster.insert(slot),
+            None => roster.remove(&slot),
+        };
+    }
+}
+
+#[test]
+fn wave_of_joins_enters_a_running_mesh_without_ending_it() {
+    let (mut team, mut rosters) = (create_team(60), vec![BTreeSet::new(); 300]);
+    let mut max_waiting_count = 0;
+    for block_index in 0..120 {
+        let now = START + millis(170) * block_index;
+        let numbers = match block_index {
+            0 => 0..60,
+            10 => 60..300,
+            _ => 0..0,
+        };
+        for number in numbers {
+            if number >= 60 {
+                let member = Member::new(now, &MemberRecord::create_numbered(number), 500);
+                team.insert_member(now, Slot(number), member);
+            }
+            let snapshot = team.create_roster(now, Slot(number), None).unwrap();
+            apply_roster(&mut rosters[usize::from(number)], snapshot);
+        }
+        run_block_interval(&mut team, now, &mut rosters);
+        if block_index >= 9 {
+            assert_eq!(
+                team.turns.plan().mode,
+                DeliveryMode::Mesh,
+                "block {block_index}"
+            );
+        }
+        let queue = team.roster().queue();
+        max_waiting_count = max_waiting_count.max(queue.waiting_count());
+        if let Some(slot) = (0..300).map(Slot).rfind(|slot| queue.is_waiting(*slot)) {
+            let reply = team.create_ping_reply(slot).unwrap();
+            assert_eq!(
+                (reply.mode, reply.is_sampled),
+                (DeliveryMode::Stripes, false)
+            );
+            assert!(
+                rosters
+                    .iter()
+                    .filter(|roster| roster.contains(&slot))
+                    .count()
+                    <= 32
+            );
+        }
+    }
+    assert!(max_waiting_count > 200, "{max_waiting_count}");
+    for (slot, roster) in (0..).map(Slot).zip(&rosters) {
+        assert_eq!(roster.iter().filter(|other| **other != slot).count(), 299);
+    }
+}

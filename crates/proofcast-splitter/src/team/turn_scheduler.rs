@@ -97,7 +97,7 @@ impl TurnScheduler {
                 context.roster.is_lagging(slot),
             )
         }));
-        let plan = plan_block(PlanInput {
+        let input = PlanInput {
             members: &profiles,
             config: &context.config.delivery,
             stream_kbps: self.load.stream_kbps,
@@ -108,7 +108,21 @@ impl TurnScheduler {
                 && self.load.spare_load.state == LoadState::Normal,
 
             previous_mode: previous.mode,
-        });
+        };
+        // A running mesh leaves out the newcomers that cannot serve it yet, so that they cannot end it.
+        let settled = Vec::from_iter(profiles.iter().copied().filter(|profile| {
+            (profile.is_in_mesh && !profile.is_in_grace_period)
+                || !(context.roster.queue()).is_newcomer(context.now, profile.slot)
+        }));
+        let plan = (previous.mode == DeliveryMode::Mesh && settled.len() < profiles.len())
+            .then(|| {
+                plan_block(PlanInput {
+                    members: &settled,
+                    ..input
+                })
+            })
+            .filter(|plan| plan.mode == DeliveryMode::Mesh)
+            .unwrap_or_else(|| plan_block(input));
         self.planner.set_plan(plan, random);
     }
 

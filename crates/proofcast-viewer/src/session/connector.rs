@@ -35,7 +35,7 @@ const RENEWAL_TIMEOUT: Duration = millis(1_100);
 const MIN_RETRY_DELAY: Duration = millis(300);
 const MAX_RETRY_DELAY: Duration = millis(5_000);
 
-/// An address that has refused a handshake, or left a join unanswered, is skipped for this long.
+/// An address that has refused a handshake, or left an attempt unanswered, is skipped for at least this long.
 const ADDRESS_BACKOFF: Backoff = Backoff::new(millis(100), millis(2_000));
 
 /// A refusal is not authenticated, so it closes one address for at most this long, plus the jitter.
@@ -101,6 +101,9 @@ struct Search {
     failure_times: BTreeMap<SocketAddr, Time>,
     /// Of the addresses that are overloaded, or redirect to one that is.
     backoffs: BTreeMap<SocketAddr, Backoff>,
+    /// Those whose attempts have stalled since the last timeout.
+    silent_addresses: Vec<SocketAddr>,
+    has_met_overload: bool,
     /// Whether the search ends if the current connection turns out to work.
     is_optional: bool,
     /// Whether the search only tries other splitters of the own group, and ends if none admits the viewer.
@@ -293,6 +296,7 @@ impl Connector {
     pub fn skip_retry_delay(&mut self) {
         if let Some(search) = &mut self.search {
             (search.next_attempt_at, search.retry_delay) = (search.start_at, MIN_RETRY_DELAY);
+            search.backoffs.clear();
         }
     }
 
@@ -322,29 +326,18 @@ impl Connector {
         let Some(search) = &mut self.search else {
             return;
         };
-        for attempt in &search.attempts {
-            if !attempt.is_joining || now - attempt.started_at < JOIN_TIMEOUT {
-                continue;
-            }
-            // The splitter may have renewed its epoch, so a trial has no time to wait for its next round.
-            if search.is_trial {
-                search.next_attempt_at = now;
-            } else {
-                let backoff = search.backoffs.entry(attempt.address);
-                (backoff.or_insert(ADDRESS_BACKOFF)).record_failure(now, random);
-            }
+        let is_expired = |attempt: &mut Connection| match attempt.is_joining {
+            true => now - attempt.started_at >= JOIN_TIMEOUT,
+            false => now - attempt.started_at >= ATTEMPT_TIMEOUT,
+        };
+        let expired = Vec::from_iter(search.attempts.extract_if(.., is_expired));
+        // The splitter may have renewed its epoch, so a trial has no time to wait for its next round.
+        if search.is_trial && expired.iter().any(|attempt| attempt.is_joining) {
+            search.next_attempt_at = now;
         }
-        close_connections(
-            search.attempts.extract_if(.., |attempt| {
-                now - attempt.started_at
-                    >= if attempt.is_joining {
-                        JOIN_TIMEOUT
-                    } else {
-                        ATTEMPT_TIMEOUT
-                    }
-            }),
-            &mut self.events,
-        );
+        (search.silent_addresses).extend(expired.iter().map(|attempt| attempt.address));
+        close_connections(expired, &mut self.events);
+        search.apply_silences(now, random);
 
         // After that no takeover is under way, and the ordinary intervals spare the splitters.
         search.is_urgent &= now - search.start_at < JOIN_TIMEOUT;
@@ -430,6 +423,9 @@ impl Connector {
             if !attempt.is_joining && self.link_addresses.contains(&attempt.address) {
                 self.failed_addresses.insert(attempt.address);
             }
+            if !attempt.is_joining && now - attempt.started_at >= JOIN_TIMEOUT {
+                search.silent_addresses.push(attempt.address);
+            }
             // An urgent search has already ended its round, so this would skip the retry delay.
             if attempt.is_joining || !search.is_urgent {
                 search.next_attempt_at = now;
@@ -453,6 +449,7 @@ impl Connector {
         let Some(search) = &mut self.search else {
             return;
         };
+        search.has_met_overload = true;
         let backoff = search.backoffs.entry(address).or_insert(ADDRESS_BACKOFF);
         let delay = backoff.record_refusal(now, retry_after.min(MAX_REFUSAL_DELAY), random);
         // The other addresses usually redirect here. They are tried after every second refusal, and
@@ -500,6 +497,7 @@ impl Connector {
         if let Some(search) = &mut self.search {
             search.queue.clear();
             search.refused_round_count += 1;
+            search.has_met_overload |= matches!(refusal, Refusal::AtCapacity | Refusal::Overloaded);
             // A refusal is an answer, so every group gets another chance. In a surge that would only add joins.
             if refusal != Refusal::Overloaded {
                 search.failure_times.clear();
@@ -537,6 +535,16 @@ impl Search {
             .collect();
         round.rotate_left(self.refused_round_count % round.len().max(1));
         round
+    }
+
+    /// Backs off from the silent addresses, since TCP's retransmissions alone can keep an overloaded link
+    /// full. Without a sign of overload, the cause may be an outage, whose end must show at once.
+    fn apply_silences(&mut self, now: Time, random: &mut StdRng) {
+        let min_delay = ((now - self.start_at) / 2).min(MAX_RETRY_DELAY);
+        for address in (self.silent_addresses.drain(..)).filter(|_| self.has_met_overload) {
+            let backoff = self.backoffs.entry(address).or_insert(ADDRESS_BACKOFF);
+            backoff.record_refusal(now, min_delay, random);
+        }
     }
 
     /// Appends `addresses` to the current round, which continues by `deadline`.

@@ -5,8 +5,9 @@ use crate::tick::TICK_INTERVAL;
 
 const IDLE_LOAD: JoinLoad = JoinLoad {
     member_count: 0,
+    has_vacancy: true,
     shard_lag: Duration::ZERO,
-    spare_rate: f64::INFINITY,
+    spare_load: SpareLoad::UNLIMITED,
 };
 
 /// Returns a request from the prefix with `prefix_number`.
@@ -18,6 +19,20 @@ fn create_request(prefix_number: u32, session: Option<SessionId>) -> HandshakeRe
     }
 }
 
+/// Every session is a member's.
+fn request_handshake(
+    gate: &mut HandshakeGate,
+    now: Time,
+    request: HandshakeRequest,
+) -> HandshakeDecision {
+    let owner = (request.session).map(|session| {
+        proofcast_proto::PublicKey(std::array::from_fn(|index| {
+            session.0.to_le_bytes()[index % 8]
+        }))
+    });
+    gate.request_handshake(now, request, owner)
+}
+
 fn list_ticks(seconds: std::ops::Range<u32>) -> impl Iterator<Item = Time> {
     (seconds.start * 100..seconds.end * 100).map(|tick| Time::ZERO + TICK_INTERVAL * tick)
 }
@@ -26,10 +41,18 @@ fn list_ticks(seconds: std::ops::Range<u32>) -> impl Iterator<Item = Time> {
 fn kickoff_into_an_idle_splitter_is_not_refused() {
     let mut gate = HandshakeGate::new(Time::ZERO, 10_000_000);
     for (tick, now) in (0..).zip(list_ticks(0..3)) {
-        gate.handle_tick(now, IDLE_LOAD);
+        let load = JoinLoad {
+            member_count: tick as usize * 100,
+            spare_load: SpareLoad {
+                packets_per_second: 1_000.0,
+                ..SpareLoad::UNLIMITED
+            },
+            ..IDLE_LOAD
+        };
+        gate.handle_tick(now, load);
         for index in 0..100 {
             let request = create_request(tick * 100 + index, None);
-            assert_eq!(gate.request_handshake(now, request), Ok(()));
+            assert_eq!(request_handshake(&mut gate, now, request), Ok(None));
         }
     }
 }
@@ -40,11 +63,13 @@ fn flood_stays_within_the_uplink_share_and_starves_no_other_prefix() {
     for (tick, now) in (0..).zip(list_ticks(0..10)) {
         gate.handle_tick(now, IDLE_LOAD);
         granted_count += (0..50)
-            .filter(|index| (gate.request_handshake(now, create_request(index % 3, None))).is_ok())
+            .filter(|index| {
+                (request_handshake(&mut gate, now, create_request(index % 3, None))).is_ok()
+            })
             .count();
         if tick % 5 == 0 {
             let request = create_request(100 + tick, None);
-            assert_eq!(gate.request_handshake(now, request), Ok(()));
+            assert_eq!(request_handshake(&mut gate, now, request), Ok(None));
         }
     }
     assert!((3_500..4_300).contains(&granted_count), "{granted_count}");
@@ -55,13 +80,18 @@ fn flood_stays_within_the_uplink_share_and_starves_no_other_prefix() {
 fn members_pass_a_wave_of_newcomers_but_cannot_flood_with_their_priority() {
     let mut gate = HandshakeGate::new(Time::ZERO, 10_000_000);
     let load = JoinLoad {
-        spare_rate: 0.0,
+        spare_load: SpareLoad {
+            state: LoadState::Congested,
+            packets_per_second: 100.0,
+            ..SpareLoad::UNLIMITED
+        },
         ..IDLE_LOAD
     };
     let (mut newcomer_count, mut flooder_count) = (0, 0);
     for (tick, now) in (0..).zip(list_ticks(0..5)) {
         gate.handle_tick(now, load);
-        let mut count_grants = |request| usize::from(gate.request_handshake(now, request).is_ok());
+        let mut count_grants =
+            |request| usize::from(request_handshake(&mut gate, now, request).is_ok());
         newcomer_count += count_grants(create_request(tick, None));
         flooder_count += count_grants(create_request(9_000, Some(SessionId(u64::MAX))));
         for index in 0..10 {
@@ -69,8 +99,8 @@ fn members_pass_a_wave_of_newcomers_but_cannot_flood_with_their_priority() {
             assert_eq!(count_grants(create_request(tick, Some(session))), 1);
         }
     }
-    assert!((40..100).contains(&newcomer_count), "{newcomer_count}");
-    assert!((16..40).contains(&flooder_count), "{flooder_count}");
+    assert!((10..20).contains(&newcomer_count), "{newcomer_count}");
+    assert!((16..25).contains(&flooder_count), "{flooder_count}");
 }
 
 /// Models threads that serve 2,000 handshakes a second, and newcomers that retry as they are told.
@@ -96,7 +126,7 @@ fn three_times_the_capacity_is_served_near_that_capacity_with_a_short_queue() {
                 queue_delay: idle_at - now,
                 ..create_request(number, None)
             };
-            if let Err(delay) = gate.request_handshake(now, request) {
+            if let Err(delay) = request_handshake(&mut gate, now, request) {
                 let jitter = 1.0 + f64::from(number % 100) / 200.0;
                 let retry_at = now + delay.max(millis(100)).mul_f64(jitter);
                 retries.entry(retry_at).or_default().push(number);

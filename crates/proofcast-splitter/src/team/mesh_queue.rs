@@ -1,0 +1,81 @@
+//! The newcomers of a team with a running mesh, on their way into that mesh.
+//!
+//! A mesh breaks down if it grows faster than its members learn of the growth. So a newcomer waits
+//! outside, where its neighbors supply it. journal/newcomers-and-the-mesh.md has the measurements.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use proofcast_proto::{Slot, Time, millis};
+
+use crate::slot_map::SlotMap;
+
+/// Within this time of its entry, a member has exchanged hellos with the mesh and measured its uplink.
+const ENTRY_DURATION: Duration = millis(3_000);
+
+#[derive(Default)]
+pub struct MeshQueue {
+    stages: SlotMap<Stage>,
+    /// Oldest first.
+    waiting_slots: VecDeque<Slot>,
+    /// How many more may enter before the next block, or `None` while no mesh is running.
+    allowance: Option<usize>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Waiting,
+    EnteredAt(Time),
+}
+
+impl MeshQueue {
+    pub fn waiting_count(&self) -> usize {
+        self.waiting_slots.len()
+    }
+
+    pub fn is_waiting(&self, slot: Slot) -> bool {
+        self.stages.get(slot) == Some(&Stage::Waiting)
+    }
+
+    /// Returns whether the member in `slot` waits, or may not be known to every relay yet.
+    pub fn is_newcomer(&self, now: Time, slot: Slot) -> bool {
+        self.stages.get(slot).is_some_and(|stage| match stage {
+            Stage::Waiting => true,
+            Stage::EnteredAt(time) => now - *time < ENTRY_DURATION,
+        })
+    }
+
+    /// A member with a peer limit never waits, because the mesh does not learn of it.
+    pub fn insert_member(&mut self, now: Time, slot: Slot, is_bounded: bool) {
+        let stage = match &mut self.allowance {
+            None => return,
+            Some(_) if is_bounded => Stage::EnteredAt(now),
+            Some(0) => {
+                self.waiting_slots.push_back(slot);
+                Stage::Waiting
+            }
+            Some(allowance) => {
+                *allowance -= 1;
+                Stage::EnteredAt(now)
+            }
+        };
+        self.stages.insert(slot, stage);
+    }
+
+    pub fn remove_member(&mut self, slot: Slot) {
+        if self.stages.remove(slot) == Some(Stage::Waiting) {
+            self.waiting_slots.retain(|waiting| *waiting != slot);
+        }
+    }
+
+    /// Lets up to `allowance` members enter from now until the next call, and returns those that have waited.
+    pub fn release_members(&mut self, now: Time, allowance: Option<usize>) -> Vec<Slot> {
+        let count = self.waiting_count().min(allowance.unwrap_or(usize::MAX));
+        self.allowance = allowance.map(|allowance| allowance - count);
+        let slots = Vec::from_iter(self.waiting_slots.drain(..count));
+        for slot in &slots {
+            self.stages[*slot] = Stage::EnteredAt(now);
+        }
+        slots
+    }
+}
