@@ -19,6 +19,7 @@ and the other teams get load viewers. At the end of the peak the splitter is kil
   --recovery SECONDS  from the end of the peak to the end (25)
   --max-peers N       the peer limit of the load viewers; 0 for none (0)
   --shards N          the splitters' shard_count; 0 for their default (0)
+  --cores N           cores of each splitter, which no other process uses; 0 to share all (0)
   --bans N            bans in the store before the splitters start (0)
   --tickets yes|no    whether the stream requires HS256 tickets (no)
   --load-processes N  processes that share the load viewers (1)
@@ -38,7 +39,7 @@ exit_with_error() {
 root=$(dirname "$0")/..
 declare -A options=(
     [output]='' [teams]=100 [team-size]=500 [join-rate]=2000 [peak]=30 [recovery]=25 [bans]=0
-    [load-processes]=1 [tickets]=no [kill]=peak [max-peers]=0 [shards]=0
+    [load-processes]=1 [tickets]=no [kill]=peak [max-peers]=0 [shards]=0 [cores]=0
     [threads]=$((($(nproc) + 2) / 3)) [port]=7100
     [scenario]=$root/scenarios/match_night.toml [program]=$root/target/release/proofcast
 )
@@ -56,8 +57,8 @@ while (($#)); do
     fi
     shift 2
 done
-for name in teams team-size join-rate peak recovery bans load-processes max-peers shards threads port; do
-    [[ ${options[$name]} =~ ^[1-9][0-9]{0,7}$ || $name=${options[$name]} =~ ^(bans|max-peers|shards)=0$ ]] ||
+for name in teams team-size join-rate peak recovery bans load-processes max-peers shards cores threads port; do
+    [[ ${options[$name]} =~ ^[1-9][0-9]{0,7}$ || $name=${options[$name]} =~ ^(bans|max-peers|shards|cores)=0$ ]] ||
         exit_with_error "--$name is ${options[$name]}, expected a positive integer" 2
 done
 output=${options[output]} program=${options[program]} team_count=${options[teams]}
@@ -70,6 +71,9 @@ team_size=${options[team-size]} join_rate=${options[join-rate]} first_port=${opt
 ((team_count >= 2 && team_size <= 500)) ||
     exit_with_error "expected --teams of at least 2 and --team-size of at most 500" 2
 [[ -x $program ]] || exit_with_error "$program does not exist; run cargo build --release"
+
+((options[cores] * 2 < $(nproc))) ||
+    exit_with_error "--cores is ${options[cores]}, expected less than half of $(nproc)" 2
 
 # The real team joins during the first half of the warmup.
 readonly WARMUP_SECONDS=16
@@ -93,9 +97,21 @@ stop_processes() {
     wait
 } 2>/dev/null
 
+# list_cores NAME
+list_cores() {
+    local count=${options[cores]}
+    case $1 in
+    splitter) echo "0-$((count - 1))" ;;
+    standby) echo "$count-$((count * 2 - 1))" ;;
+    *) echo "$((count * 2))-$(($(nproc) - 1))" ;;
+    esac
+}
+
 # start_process NAME ARGUMENT...
 start_process() {
-    "$program" "${@:2}" >"$output/$1.txt" 2>"$output/$1.log" &
+    local launcher=()
+    ((options[cores] == 0)) || launcher=(taskset --cpu-list "$(list_cores "$1")")
+    "${launcher[@]}" "$program" "${@:2}" >"$output/$1.txt" 2>"$output/$1.log" &
     process_ids[$1]=$!
 }
 
