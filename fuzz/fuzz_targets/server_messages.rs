@@ -10,7 +10,8 @@ use bytes::Bytes;
 use proofcast_fuzz::network::get_splitter_address;
 use proofcast_fuzz::split_records;
 use proofcast_proto::{Certificate, Epoch, PACKET_SIZE, Role, SecretKey, StreamId, Time};
-use proofcast_splitter::{FeedEvent, ServerEvent, Splitter, SplitterConfig, StoreEvent};
+use proofcast_server::{FeedEvent, Splitter};
+use proofcast_splitter::{ServerEvent, SplitterConfig, StoreEvent};
 
 /// Below the gap that a splitter takes for a pause of its own process.
 const STEP: Duration = Duration::from_millis(100);

@@ -1,7 +1,7 @@
 //! What the fuzz targets and the writer of their seeds share.
 
 pub mod media;
-#[path = "../../crates/proofcast-splitter/tests/protocol/network.rs"]
+#[path = "../../crates/proofcast-server/tests/protocol/network.rs"]
 pub mod network;
 
 use std::io::Write;

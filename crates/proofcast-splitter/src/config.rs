@@ -11,9 +11,6 @@ use proofcast_proto::{AccountId, Certificate, OutOfRange, Role, SecretKey, Strea
 
 use crate::delivery_config::DeliveryConfig;
 
-/// The highest supported stream rate.
-pub const MAX_STREAM_KBPS: u32 = 20_000;
-
 /// A million viewers in full teams.
 pub(crate) const MAX_TEAM_COUNT: u32 = 2_000;
 

@@ -1,13 +1,10 @@
 //! How blocks are formed and delivered.
 
+use proofcast_cluster::BlockConfig;
 use proofcast_proto::{DeliveryParameters, OutOfRange, check_range};
 use serde::{Deserialize, Serialize};
 
 use crate::experiments::Experiments;
-
-/// The most parity that a team sends, as a share of a block's data. Each listed chunk adds 16 bytes to
-/// every copy of the manifest.
-pub const MAX_PARITY_RATIO: f64 = 0.25;
 
 /// The `[delivery]` table of a splitter's config file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,7 +34,7 @@ impl Default for DeliveryConfig {
         let parameters = DeliveryParameters::default();
         Self {
             play_deadline_ms: parameters.play_deadline_ms,
-            block_chunk_count: 48,
+            block_chunk_count: BlockConfig::default().chunk_count,
             block_interval_ms: parameters.block_interval_ms,
             max_burst_size: 280,
             burst_budget_ms: 200,
@@ -57,17 +54,13 @@ impl DeliveryConfig {
         }
     }
 
-    /// Returns the parity chunks that a manifest lists. Each team sends a prefix of them. A small
-    /// block has two, of which one can probe an unproven relay.
-    pub fn count_listed_parity_chunks(&self, data_count: usize) -> usize {
-        let count = (data_count as f64 * MAX_PARITY_RATIO).ceil() as usize;
-        count.max(self.count_fixed_parity_chunks(data_count).unwrap_or(2))
-    }
-
-    /// See [`Experiments::fixed_parity_count`].
-    pub(crate) fn count_fixed_parity_chunks(&self, data_count: usize) -> Option<usize> {
-        let count = self.experiments.fixed_parity_count? as usize;
-        Some((data_count * count).div_ceil(self.block_chunk_count as usize))
+    /// The part that a sealer needs.
+    pub fn get_block_config(&self) -> BlockConfig {
+        BlockConfig {
+            parameters: self.parameters(),
+            chunk_count: self.block_chunk_count,
+            fixed_parity_count: self.experiments.fixed_parity_count,
+        }
     }
 
     /// Selects rejected designs in place of the product's.

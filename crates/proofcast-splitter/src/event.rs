@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use proofcast_media::StartupHeader;
 use proofcast_proto::wire::Refusal;
 use proofcast_proto::{
     AccountId, BlockId, ConnectionId, Epoch, EpochCertificate, PeerId, PublicKey, Revocation,
@@ -15,22 +14,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::command_log::DatedCommand;
 use crate::match_tracker::MatchState;
-
-/// From this process's own feed.
-#[derive(Clone, Debug)]
-pub enum FeedEvent<'a> {
-    /// `is_start_point` says that a player can start at the first of `packets`.
-    Media {
-        packets: Bytes,
-        is_start_point: bool,
-    },
-    /// The media that follows is a file that this process plays from its start, and so no lagging copy.
-    FileOpened,
-    /// The tables and parameter sets that each joining viewer is sent.
-    StartupHeader(&'a StartupHeader),
-    /// The splitter shuts down once viewers have had the time to play the last media.
-    Ended,
-}
 
 /// From a viewer's control connection.
 #[derive(Clone, Copy, Debug)]
@@ -95,7 +78,7 @@ pub enum StoreEvent {
 /// From the operator or the host.
 #[derive(Clone, Copy, Debug)]
 pub enum Command {
-    /// Offers the teams to a standby. The splitter serves until [`crate::Splitter::is_shutdown_complete`].
+    /// Offers the teams to a standby. The splitter serves until [`crate::Coordinator::is_shutdown_complete`].
     Shutdown,
     /// While draining, the group sends its viewers to the other groups that have vacancies.
     SetDraining(bool),

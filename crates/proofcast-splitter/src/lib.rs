@@ -16,17 +16,14 @@ mod experiments;
 mod expiring_map;
 mod fallback_budget;
 mod group_addresses;
-mod ingest;
 mod load_budget;
 mod match_tracker;
 mod message;
 mod outbox;
-mod rate_meter;
 mod record;
 mod server_message;
 mod shard;
 mod slot_map;
-mod splitter;
 mod status;
 mod team;
 #[cfg(test)]
@@ -38,12 +35,12 @@ pub use crate::admission::{
     get_address_prefix,
 };
 pub use crate::command_log::{CommandEffect, CommandLog, DatedCommand};
-pub use crate::config::{ConfigError, Limits, MAX_STREAM_KBPS, SplitterConfig, TicketVerifier};
+pub use crate::config::{ConfigError, Limits, SplitterConfig, TicketVerifier};
 pub use crate::delivery_config::DeliveryConfig;
 pub use crate::durable::BanSet;
 pub use crate::event::{
-    Ban, BanHolder, BanKey, Command, ConnectionEvent, DurableRecord, FeedEvent, HolderState,
-    Publication, ServerEvent, SplitterEvent, StoreEvent,
+    Ban, BanHolder, BanKey, Command, ConnectionEvent, DurableRecord, HolderState, Publication,
+    ServerEvent, SplitterEvent, StoreEvent,
 };
 #[cfg(feature = "lab")]
 pub use crate::experiments::{Experiments, Schedule};
@@ -57,6 +54,6 @@ pub use crate::status::{
 
 pub use crate::config::MAX_SHARD_COUNT;
 pub use crate::coordinator::Coordinator;
-pub use crate::message::{ShardInput, ShardOutput};
+pub use crate::message::{ShardInput, ShardOutput, ShardStatus};
 pub use crate::shard::Shard;
-pub use crate::splitter::Splitter;
+pub use proofcast_cluster::MAX_STREAM_KBPS;

@@ -13,10 +13,11 @@ use crate::admission::{AccountMessage, DebtRecord};
 use crate::command_log::DatedCommand;
 use crate::epoch_range::EpochRange;
 use crate::event::{Ban, DurableRecord};
-use crate::ingest::{FeedReport, LiveEdge, PacketBatch};
 use crate::match_tracker::MatchState;
 use crate::record::MemberRecord;
 use crate::status::ProcessState;
+use proofcast_cluster::LiveEdge;
+use proofcast_sealer::ingest::{FeedReport, PacketBatch};
 
 /// Fits the records of the largest team.
 pub const MAX_SERVER_MESSAGE_SIZE: usize = 1024 * 1024;

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use proofcast_proto::Time;
-use proofcast_splitter::{Command, FeedEvent, SplitterEvent, StoreEvent};
+use proofcast_server::FeedEvent;
+use proofcast_splitter::{Command, SplitterEvent, StoreEvent};
 use proofcast_store::MemoryStore;
 
 use super::endpoint::Endpoint;

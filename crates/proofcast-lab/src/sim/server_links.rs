@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use proofcast_proto::{PublicKey, Time};
-use proofcast_splitter::{ServerEvent, Splitter};
+use proofcast_server::Splitter;
+use proofcast_splitter::ServerEvent;
 
 use super::heap::Metered;
 use super::tcp::{ConnectionKey, TcpEvent, TcpStack};

@@ -5,9 +5,8 @@ use std::time::Duration;
 
 use proofcast_node::records::{create_archive_events, decode_record};
 use proofcast_proto::{ConnectionId, Epoch, PeerId, Time};
-use proofcast_splitter::{
-    Command, ConnectionEvent, HandshakeRequest, Splitter, SplitterEvent, StoreEvent,
-};
+use proofcast_server::Splitter;
+use proofcast_splitter::{Command, ConnectionEvent, HandshakeRequest, SplitterEvent, StoreEvent};
 
 use super::cache::Cache;
 use super::cpu::Work;

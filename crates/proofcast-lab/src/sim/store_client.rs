@@ -5,7 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use proofcast_node::records::{encode_ban, encode_record, list_driver_records, list_event_batches};
 use proofcast_proto::{PublicKey, Time};
-use proofcast_splitter::{DurableRecord, Splitter, SplitterEvent};
+use proofcast_server::Splitter;
+use proofcast_splitter::{DurableRecord, SplitterEvent};
 use proofcast_store::{
     ArchivedBan, BanRecord, MemoryStore, Record, Store, SyncOutput, Synchronizer, create_epoch_lead,
 };

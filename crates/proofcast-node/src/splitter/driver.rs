@@ -12,9 +12,10 @@ use std::time::{Duration, Instant, SystemTime};
 use futures_util::FutureExt;
 use proofcast_media::StartupHeader;
 use proofcast_proto::{ConnectionId, Time};
+use proofcast_server::FeedEvent;
 use proofcast_splitter::{
-    Command, ConfigError, ConnectionEvent, Coordinator, FeedEvent, ServerEvent, SplitterConfig,
-    SplitterEvent, SplitterStatus, StoreEvent,
+    Command, ConfigError, ConnectionEvent, Coordinator, ServerEvent, SplitterConfig, SplitterEvent,
+    SplitterStatus, StoreEvent,
 };
 use proofcast_store::{Spool, Store, create_epoch_lead};
 use tokio::runtime::Handle;

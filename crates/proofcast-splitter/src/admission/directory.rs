@@ -17,8 +17,8 @@ use super::monitor_balance::Coverage;
 use super::placement::compute_group_rank;
 use crate::config::SplitterConfig;
 use crate::group_addresses::AddressVersion;
-use crate::ingest::LiveEdge;
 use crate::status::{GroupStatus, Readiness, StaleGroup};
+use proofcast_cluster::LiveEdge;
 
 /// A group whose record has not changed for this long is down, or the store is.
 const GROUP_TIMEOUT: Duration = millis(3_500);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use proofcast_media::split_packets;
 use proofcast_proto::{ClockOffset, Fingerprint, Time};
 
-use crate::ingest::{LagMeter, LiveEdge, StepClock, StreamProgress};
+use proofcast_cluster::{LagMeter, LiveEdge, StepClock, StreamProgress};
 
 #[derive(Default)]
 pub struct GroupLags {

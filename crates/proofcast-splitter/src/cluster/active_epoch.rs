@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use crate::config::SplitterConfig;
 use crate::delivery_config::DeliveryConfig;
-use crate::ingest::{BlockSealer, Timeline, TimelineEnd, convert_to_index};
 use proofcast_proto::{
     Accusation, BlockId, BlockKey, BlockKeySchedule, CHUNK_SIZE, Epoch, EpochCertificate, Proof,
     SealedBlock, SecretKey, Time, VerifiedEpoch, millis,
 };
+use proofcast_sealer::ingest::{BlockSealer, Timeline, TimelineEnd, convert_to_index};
 
 /// A viewer ignores turns of an epoch whose announcement has not reached it.
 const ANNOUNCEMENT_LEAD: Duration = millis(30);
@@ -125,7 +125,7 @@ impl ActiveEpoch {
 
     /// Returns when the next block is due.
     pub fn get_seal_time(&self, end: TimelineEnd, delivery: &DeliveryConfig) -> Option<Time> {
-        (!self.is_exhausted()).then(|| self.sealer.get_seal_time(end, delivery))
+        (!self.is_exhausted()).then(|| self.sealer.get_seal_time(end, &delivery.get_block_config()))
     }
 
     /// Seals the next block, and returns it with the count of bytes that were dropped before it.
@@ -135,12 +135,13 @@ impl ActiveEpoch {
         timeline: &Timeline,
         delivery: &DeliveryConfig,
     ) -> (SealedBlock, u64) {
-        let cut = self
-            .sealer
-            .cut_block(now, self.next_block, timeline, delivery);
+        let cut =
+            self.sealer
+                .cut_block(now, self.next_block, timeline, &delivery.get_block_config());
         self.next_block = self.next_block.get_next();
-        let parity_count =
-            delivery.count_listed_parity_chunks(cut.media.len().div_ceil(CHUNK_SIZE));
+        let parity_count = delivery
+            .get_block_config()
+            .count_listed_parity_chunks(cut.media.len().div_ceil(CHUNK_SIZE));
         let block_key = (self.key_schedule)
             .map(|schedule| schedule.derive_key(self.epoch.certificate().key, cut.header.block));
         let block = SealedBlock::seal_with_key(

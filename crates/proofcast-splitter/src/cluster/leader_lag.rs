@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use proofcast_proto::{Time, millis};
 
-use crate::ingest::{FEED_TIMEOUT, Ingest, LagMeter, MAX_LAG, MAX_REPAIR_LAG};
 use crate::server_message::EdgeReport;
+use proofcast_cluster::LagMeter;
+use proofcast_sealer::ingest::{FEED_TIMEOUT, Ingest, MAX_LAG, MAX_REPAIR_LAG};
 
 /// An active splitter follows the best feed by itself. It cannot if it does not hear that feed's
 /// process, or if its own link or CPU is what is slow.

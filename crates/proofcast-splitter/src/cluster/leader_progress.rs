@@ -7,10 +7,12 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::block_archive::INCOMPLETE_BLOCK_DELIVERY_TIME;
-use crate::ingest::{BlockSealer, KnownBlock, RETENTION, convert_to_index, convert_to_position};
 use crate::server_message::ActiveState;
 use proofcast_proto::{
     BlockId, BlockKeySchedule, ClockOffset, Manifest, Time, VerifiedEpoch, VerifiedManifest, millis,
+};
+use proofcast_sealer::ingest::{
+    BlockSealer, KnownBlock, RETENTION, convert_to_index, convert_to_position,
 };
 
 /// One and a half of the longest block interval.

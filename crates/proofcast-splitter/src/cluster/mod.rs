@@ -52,7 +52,6 @@ use crate::admission::{Joiner, MemberTable, OwnRecord};
 use crate::config::SplitterConfig;
 use crate::event::SplitterEvent;
 use crate::group_addresses::GroupAddresses;
-use crate::ingest::{FEED_TIMEOUT, FeedState, Ingest, Timeline};
 use crate::message::{MemberInput, ShardInput};
 use crate::outbox::Outbox;
 use crate::server_message::{
@@ -60,6 +59,7 @@ use crate::server_message::{
     ServerMessage, TakeoverRank, TeamUpdate, Update,
 };
 use crate::status::Readiness;
+use proofcast_sealer::ingest::{FEED_TIMEOUT, FeedState, Ingest, Timeline};
 
 /// A starting process listens this long for an active one that it cannot rule out.
 const DISCOVERY_TIMEOUT: Duration = millis(1_500);

@@ -9,8 +9,8 @@ use std::time::Duration;
 use proofcast_proto::{SessionId, Time, millis};
 
 use crate::admission::Joiner;
-use crate::ingest::FEED_TIMEOUT;
 use crate::status::{GroupStatus, Readiness, SplitterRole};
+use proofcast_sealer::ingest::FEED_TIMEOUT;
 
 /// The group's record changes every second, and is read four times a second.
 const RECORD_TIMEOUT: Duration = millis(2_000);

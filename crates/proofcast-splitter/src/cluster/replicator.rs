@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::ingest::Timeline;
 use crate::server_message::{ServerMessage, TeamUpdate, Update};
 use proofcast_proto::{Epoch, Time, millis};
+use proofcast_sealer::ingest::Timeline;
 
 /// A snapshot may take this long to arrive before it is sent again.
 const SNAPSHOT_INTERVAL: Duration = millis(1_000);

@@ -14,8 +14,10 @@ use super::leader_lag::LeaderLag;
 use super::leader_progress::LeaderProgress;
 use super::reachability::{ReachabilityMonitor, STRANDED_TIMEOUT};
 use super::replicator::Replica;
-use crate::ingest::{FEED_TIMEOUT, FeedReport, FeedState, Ingest, Timeline, convert_to_position};
 use crate::server_message::{ActiveState, EdgeReport, Update};
+use proofcast_sealer::ingest::{
+    FEED_TIMEOUT, FeedReport, FeedState, Ingest, Timeline, convert_to_position,
+};
 
 /// Exceeds the time until a heartbeat confirms a first report.
 const REPORT_RESTART_INTERVAL: Duration = millis(250);

@@ -4,12 +4,12 @@ use proofcast_media::StartupHeader;
 use proofcast_proto::wire::{SignedStreamHistory, StreamHistory};
 use proofcast_proto::{BlockId, SealedBlock, StreamId, Time};
 
-use super::history_recorder::HistoryRecorder;
 use crate::cluster::{ActiveEpoch, ServerTable, Standby};
-use crate::ingest::{Ingest, PacketBatch};
 use crate::outbox::Outbox;
-use crate::rate_meter::RateMeter;
 use crate::server_message::{MediaMessage, ServerMessage};
+use proofcast_cluster::RateMeter;
+use proofcast_sealer::history_recorder::HistoryRecorder;
+use proofcast_sealer::ingest::{Ingest, PacketBatch};
 
 pub struct MediaSource {
     ingest: Ingest,

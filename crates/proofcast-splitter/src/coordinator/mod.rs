@@ -1,6 +1,5 @@
 //! The control plane of a splitter: connects ingest, the cluster and admission, and seals each block once.
 
-mod history_recorder;
 mod media_source;
 mod publisher;
 
@@ -33,7 +32,8 @@ use crate::block_archive::BlockArchive;
 use crate::cluster::{Cluster, EpochStatements, Standby, certify_generation, create_takeover};
 use crate::config::SplitterConfig;
 use crate::durable::RecordInput;
-use crate::event::{Command, ConnectionEvent, FeedEvent, ServerEvent, SplitterEvent, StoreEvent};
+use crate::event::{Command, ConnectionEvent, ServerEvent, SplitterEvent, StoreEvent};
+use proofcast_sealer::FeedEvent;
 
 use crate::message::{Activation, MemberInput, ShardInput, ShardOutput, ShardStatus};
 use crate::outbox::Outbox;
@@ -113,7 +113,8 @@ impl Coordinator {
         self.create_view(now).get_status()
     }
 
-    pub(crate) fn get_status_with(&self, now: Time, shard: &ShardStatus) -> SplitterStatus {
+    /// The same with the current figures of all shards.
+    pub fn get_status_with(&self, now: Time, shard: &ShardStatus) -> SplitterStatus {
         CoordinatorView {
             shard,
             ..self.create_view(now)

@@ -2,8 +2,8 @@
 
 use proofcast_proto::Time;
 
-use crate::rate_meter::RateMeter;
 use crate::status::SplitterCounters;
+use proofcast_cluster::RateMeter;
 
 #[derive(Default)]
 pub struct SealStatistics {

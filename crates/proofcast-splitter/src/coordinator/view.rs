@@ -11,14 +11,15 @@ use super::seal_statistics::SealStatistics;
 use crate::admission::{AcceptedJoin, Admission, Service};
 use crate::block_archive::{BlockArchive, StartRule};
 use crate::cluster::{Cluster, EpochStatements, LocalState};
-use crate::config::{MAX_STREAM_KBPS, SplitterConfig};
-use crate::ingest::Ingest;
+use crate::config::SplitterConfig;
 use crate::message::ShardStatus;
 use crate::server_message::{ActiveState, Heartbeat};
 use crate::status::{
     GroupStatus, ProcessState, ProcessStatus, Readiness, SplitterCounters, SplitterRole,
     SplitterStatus, TeamStatus,
 };
+use proofcast_cluster::MAX_STREAM_KBPS;
+use proofcast_sealer::ingest::Ingest;
 
 /// A feed at exactly [`MAX_STREAM_KBPS`] measures up to this much more, because it arrives in bursts.
 const FEED_RATE_TOLERANCE_KBPS: u32 = MAX_STREAM_KBPS / 20;

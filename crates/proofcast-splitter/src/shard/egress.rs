@@ -9,7 +9,7 @@ use proofcast_proto::wire::{CHUNK_WIRE_SIZE, IP_AND_UDP_HEADER_SIZE, Message, Si
 use proofcast_proto::{ConnectionId, SessionId, Time, millis};
 
 use super::link_estimator::LinkControl;
-use crate::rate_meter::RateMeter;
+use proofcast_cluster::RateMeter;
 
 /// The TLS, TCP and IP headers of one TCP segment, and its payload.
 const TCP_OVERHEAD: usize = 80;

@@ -403,7 +403,7 @@ impl Shard {
         self.outputs.pop_front()
     }
 
-    pub(crate) fn get_status(&self) -> ShardStatus {
+    pub fn get_status(&self) -> ShardStatus {
         let mut teams = Vec::from_iter(self.members.teams.iter().map(|team| team.get_summary()));
         for team_index in self.fallback.budget().list_fed_members() {
             if let Some(team) = teams

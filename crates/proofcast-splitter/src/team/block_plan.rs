@@ -7,10 +7,11 @@ use proofcast_proto::wire::{CHUNK_WIRE_SIZE, DeliveryMode};
 use proofcast_proto::{Slot, millis};
 
 use super::stripe_plan::{RELAYS_PER_STRIPE, plan_stripes};
-use crate::delivery_config::{DeliveryConfig, MAX_PARITY_RATIO};
+use crate::delivery_config::DeliveryConfig;
 use crate::experiments::Schedule;
 use crate::load_budget::SpareLoad;
 use crate::record::RelayState;
+use proofcast_cluster::MAX_PARITY_RATIO;
 
 /// In a smaller team one relay carries too much of a block for parity to cover its loss.
 const MIN_MESH_SIZE: usize = 8;
@@ -363,8 +364,10 @@ impl RelayProfile {
 impl BlockPlan {
     /// Returns how many of the block's parity chunks the team needs, without those for probes.
     pub fn count_parity_chunks(&self, config: &DeliveryConfig, data_count: usize) -> usize {
-        (config.count_fixed_parity_chunks(data_count))
-            .unwrap_or((data_count as f64 * self.parity_ratio).ceil() as usize)
+        (config
+            .get_block_config()
+            .count_fixed_parity_chunks(data_count))
+        .unwrap_or((data_count as f64 * self.parity_ratio).ceil() as usize)
     }
 
     pub fn count_probe_chunks(&self) -> usize {

@@ -10,8 +10,8 @@ use super::block_plan::{
     find_median_miss_rate,
 };
 use super::neighbor_graph::MIN_SUPPLIER_KBPS;
-use crate::delivery_config::MAX_PARITY_RATIO;
 use crate::record::RelayState;
+use proofcast_cluster::MAX_PARITY_RATIO;
 
 /// With 20% attackers, one relay would lose a fifth of the stripes, and two lose 4%. Three
 /// would leave too little of the splitter's uplink for a wave of joins.

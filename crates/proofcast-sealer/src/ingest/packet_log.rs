@@ -9,7 +9,7 @@ use bytes::Bytes;
 use proofcast_media::Packet;
 use serde::{Deserialize, Serialize};
 
-use super::progress::ProgressStep;
+use proofcast_cluster::ProgressStep;
 use proofcast_proto::{Fingerprint, PACKET_SIZE, Time, millis};
 
 /// Covers [`super::MAX_SKEW`], the detection of a failure, and the play deadline.

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::progress::LagMeter;
 use super::source_selector::{Feeds, Source};
 use super::{MAX_LAG, MAX_SKEW};
+use proofcast_cluster::LagMeter;
 use proofcast_proto::Time;
 
 /// Compares feeds that no lock relates: those of separate encoders, and copies that are far apart.

@@ -3,16 +3,14 @@
 use std::net::SocketAddr;
 
 use proofcast_proto::{ConnectionId, DatagramOutcome, Route, Time};
+use proofcast_sealer::FeedEvent;
+use proofcast_splitter::{
+    Command, ConfigError, ConnectionEvent, Coordinator, DurableRecord, HandshakeDecision,
+    HandshakeRequest, ServerEvent, Shard, ShardInput, ShardStatus, SplitterConfig, SplitterEvent,
+    SplitterStatus, StoreEvent,
+};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-
-use crate::admission::{HandshakeDecision, HandshakeRequest};
-use crate::config::{ConfigError, SplitterConfig};
-use crate::coordinator::Coordinator;
-use crate::event::{Command, ConnectionEvent, FeedEvent, ServerEvent, SplitterEvent, StoreEvent};
-use crate::message::ShardStatus;
-use crate::shard::Shard;
-use crate::status::SplitterStatus;
 
 /// Enough that every scenario with several teams moves members between shards.
 const DEFAULT_SHARD_COUNT: u32 = 2;
@@ -25,7 +23,7 @@ pub struct Splitter {
     shards: Vec<Shard>,
     /// The shard that gets no input and no timeout.
     stalled_index: Option<usize>,
-    stalled_inputs: Vec<crate::ShardInput>,
+    stalled_inputs: Vec<ShardInput>,
 }
 
 impl Splitter {
@@ -129,7 +127,7 @@ impl Splitter {
     }
 
     /// See [`Coordinator::create_exit_record`].
-    pub fn create_exit_record(&self, now: Time) -> Option<crate::DurableRecord> {
+    pub fn create_exit_record(&self, now: Time) -> Option<DurableRecord> {
         self.coordinator.create_exit_record(now)
     }
 

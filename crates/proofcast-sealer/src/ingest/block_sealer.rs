@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use super::packet_log::{LoggedPacket, PacketLog};
 use super::timeline::{Timeline, convert_to_index, convert_to_position};
-use crate::config::MAX_STREAM_KBPS;
-use crate::delivery_config::DeliveryConfig;
+use proofcast_cluster::{BlockConfig, MAX_STREAM_KBPS};
 use proofcast_proto::rate_limit::compute_send_duration;
 use proofcast_proto::{
     BlockHeader, BlockId, CHUNK_SIZE, MAX_BLOCK_CHUNKS, PACKET_SIZE, Time, millis,
@@ -111,25 +110,25 @@ impl BlockSealer {
 
     /// Returns when the next block is due. One is sealed at every interval even if it is empty, so
     /// silence always means failure.
-    pub fn get_seal_time(&self, end: TimelineEnd, delivery: &DeliveryConfig) -> Time {
+    pub fn get_seal_time(&self, end: TimelineEnd, config: &BlockConfig) -> Time {
         let end_index = end.index;
         let precedes_start_point = (end.start_point).is_some_and(|(index, time)| {
             index > self.next_index && time >= self.next_start_point_at
         });
         let is_full = match self.remainder {
             Remainder::LivePackets => {
-                precedes_start_point || end_index >= self.next_index + count_block_packets(delivery)
+                precedes_start_point || end_index >= self.next_index + count_block_packets(config)
             }
             Remainder::Backlog => true,
             Remainder::MissingPayload => end_index > self.inherited_end_index,
         };
         match self.sealed_at {
             Some(sealed_at) if !is_full => {
-                (sealed_at + millis(delivery.block_interval_ms.into())).max(self.earliest_seal_at)
+                (sealed_at + config.parameters.block_interval()).max(self.earliest_seal_at)
             }
             Some(sealed_at)
                 if self.remainder == Remainder::LivePackets
-                    && end_index < self.next_index + self.count_max_block_packets(delivery) =>
+                    && end_index < self.next_index + self.count_max_block_packets(config) =>
             {
                 (sealed_at + MIN_BLOCK_INTERVAL).max(self.earliest_seal_at)
             }
@@ -137,10 +136,10 @@ impl BlockSealer {
         }
     }
 
-    fn count_max_block_packets(&self, delivery: &DeliveryConfig) -> u64 {
+    fn count_max_block_packets(&self, config: &BlockConfig) -> u64 {
         (self.paced_packet_count)
-            .min(count_block_packets(&DeliveryConfig::default()))
-            .max(count_block_packets(delivery))
+            .min(count_block_packets(&BlockConfig::default()))
+            .max(count_block_packets(config))
     }
 
     pub fn cut_block(
@@ -148,14 +147,14 @@ impl BlockSealer {
         now: Time,
         block: BlockId,
         timeline: &Timeline,
-        delivery: &DeliveryConfig,
+        config: &BlockConfig,
     ) -> BlockMedia {
         let packets = timeline.packets();
         let is_awaited = self.has_awaited_payload && self.next_index < self.inherited_end_index;
         let timely_index = if is_awaited {
             packets.start_index()
         } else {
-            let play_deadline = millis(delivery.play_deadline_ms.into());
+            let play_deadline = config.parameters.play_deadline();
             let is_extended = (packets.get_packet(self.next_index))
                 .is_some_and(|packet| packet.time < self.extended_until);
             packets.find_index(now - play_deadline * (1 + u32::from(is_extended)))
@@ -170,9 +169,8 @@ impl BlockSealer {
         }
         let first_time = packets.get_packet(start).map_or(now, |packet| packet.time);
         // A block is skipped at the deadline of its first byte, so a backlog is cut into short ones.
-        let cut_index =
-            packets.find_index(first_time + millis(delivery.block_interval_ms.into()) * 3 / 2);
-        let end = cut_index.min(start + self.count_max_block_packets(delivery));
+        let cut_index = packets.find_index(first_time + config.parameters.block_interval() * 3 / 2);
+        let end = cut_index.min(start + self.count_max_block_packets(config));
         let end = self.find_start_point(packets, start..end).unwrap_or(end);
         let media = packets.copy_payloads(start..end);
         let packet_count = media.len() / PACKET_SIZE;
@@ -191,7 +189,7 @@ impl BlockSealer {
         };
         self.has_awaited_payload |= self.remainder == Remainder::MissingPayload;
         self.sealed_at = Some(now);
-        let rate_kbps = select_seal_rate(now, timeline, self.next_index, delivery);
+        let rate_kbps = select_seal_rate(now, timeline, self.next_index, config);
         self.earliest_seal_at = now + compute_send_duration(media.len(), rate_kbps);
         let paced_size = f64::from(rate_kbps) * 125.0 * MIN_BLOCK_INTERVAL.as_secs_f64();
         self.paced_packet_count =
@@ -230,19 +228,17 @@ impl BlockSealer {
     }
 }
 
-fn count_block_packets(delivery: &DeliveryConfig) -> u64 {
-    u64::from(delivery.block_chunk_count) * (CHUNK_SIZE / PACKET_SIZE) as u64
+fn count_block_packets(config: &BlockConfig) -> u64 {
+    u64::from(config.chunk_count) * (CHUNK_SIZE / PACKET_SIZE) as u64
 }
 
 /// Returns the rate in kb/s at which the packets from `next_index` on are sealed.
-fn select_seal_rate(
-    now: Time,
-    timeline: &Timeline,
-    next_index: u64,
-    delivery: &DeliveryConfig,
-) -> u32 {
+fn select_seal_rate(now: Time, timeline: &Timeline, next_index: u64, config: &BlockConfig) -> u32 {
     let stream_kbps = compute_sustained_rate_kbps(now, timeline.packets());
-    let max_age = millis(delivery.play_deadline_ms.into()).mul_f64(MAX_BACKLOG_DEADLINE_RATIO);
+    let max_age = config
+        .parameters
+        .play_deadline()
+        .mul_f64(MAX_BACKLOG_DEADLINE_RATIO);
     let required_kbps = (timeline.packets().iterate_from(next_index))
         .map(|(index, packet)| {
             compute_rate_kbps(index + 1 - next_index, packet.time + max_age - now)

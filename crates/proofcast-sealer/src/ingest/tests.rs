@@ -122,7 +122,7 @@ fn loss_in_a_rare_pid_makes_every_boundary_since_its_last_packet_suspect() {
 
 #[test]
 fn each_keyframe_starts_a_block_unless_every_frame_is_flagged() {
-    let delivery = crate::DeliveryConfig::default();
+    let delivery = proofcast_cluster::BlockConfig::default();
     // In packets, which arrive every 10 ms.
     for (start_point_interval, expected_start_count) in [(200, 5), (47, 21), (2, 30)] {
         let mut ingest = Ingest::new();

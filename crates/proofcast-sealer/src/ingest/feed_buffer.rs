@@ -7,10 +7,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::packet_log::{Boundary, LoggedPacket, PacketBatch, PacketLog};
-use super::progress::StreamProgress;
 use super::timeline::Timeline;
 use super::timeline_lock::{Skew, TimelineLock};
 use super::{ARRIVAL_JITTER, FEED_TIMEOUT, MAX_REPAIR_LAG, MAX_SKEW, REPORTER_TIMEOUT};
+use proofcast_cluster::StreamProgress;
 use proofcast_proto::{ClockOffset, Fingerprint, Time, millis};
 
 /// A first report starts this long before the lock's position, so that the recipient can lock too.

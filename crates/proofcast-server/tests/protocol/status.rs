@@ -4,9 +4,10 @@ use std::collections::HashSet;
 
 use proofcast_proto::wire::{Message, Signal};
 use proofcast_proto::*;
+use proofcast_server::{FeedEvent, Splitter};
 use proofcast_splitter::{
-    Command, DeliveryConfig, FeedEvent, Limits, Readiness, Splitter, SplitterConfig, SplitterEvent,
-    SplitterRole, SplitterStatus, StoreEvent,
+    Command, DeliveryConfig, Limits, Readiness, SplitterConfig, SplitterEvent, SplitterRole,
+    SplitterStatus, StoreEvent,
 };
 use proofcast_viewer::{ViewerEvent, ViewerProtocol, ViewerState};
 

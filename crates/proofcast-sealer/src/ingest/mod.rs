@@ -14,7 +14,6 @@ mod group_tests;
 mod loss_detector;
 mod packet_log;
 mod payload_fetcher;
-mod progress;
 mod source_selector;
 mod substitute;
 #[cfg(test)]
@@ -36,11 +35,11 @@ use self::loss_detector::LossDetector;
 use self::packet_log::{Boundary, LoggedPacket, PacketSummary};
 pub use self::packet_log::{PacketBatch, RETENTION};
 use self::payload_fetcher::{MAX_REQUEST_LENGTH, PayloadFetcher, PayloadRequest};
-pub use self::progress::{LagMeter, LiveEdge, StepClock, StreamProgress};
 pub use self::source_selector::MAX_REPAIR_LAG;
 use self::source_selector::{Continuity, Decision, Feeds, Selection, Source, SourceSelector};
 pub use self::timeline::{Timeline, convert_to_index, convert_to_position};
 pub use self::timeline_lock::Skew;
+use proofcast_cluster::{StepClock, StreamProgress};
 use proofcast_proto::{Fingerprint, StreamId, Time, millis};
 
 /// Feeds that are further apart count as separate encoders.
@@ -114,6 +113,12 @@ pub enum FeedState {
     Aligning,
     /// It is silent, or a copy that lags by more than viewers wait.
     Dead,
+}
+
+impl Default for Ingest {
+    fn default() -> Self {
+        Self::new()
+    }
 }
 
 impl Ingest {

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use proofcast_proto::wire::*;
 use proofcast_proto::*;
-use proofcast_splitter::{ConnectionEvent, Splitter, SplitterEvent, StoreEvent};
+use proofcast_server::Splitter;
+use proofcast_splitter::{ConnectionEvent, SplitterEvent, StoreEvent};
 use proofcast_viewer::lab::ViewerHooks;
 use proofcast_viewer::{ViewerEvent, ViewerProtocol};
 

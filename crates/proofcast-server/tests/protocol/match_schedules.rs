@@ -6,9 +6,10 @@ use bytes::Bytes;
 use proofcast_proto::cache::{BlockObject, CachePath, VerifiedLiveDocument};
 use proofcast_proto::wire::{Message, Signal};
 use proofcast_proto::*;
+use proofcast_server::FeedEvent;
 use proofcast_splitter::{
-    Command, CommandEffect, DatedCommand, DurableRecord, FeedEvent, MatchState, Publication,
-    SplitterConfig, SplitterEvent, SplitterStatus, StoreEvent, decode_group_status,
+    Command, CommandEffect, DatedCommand, DurableRecord, MatchState, Publication, SplitterConfig,
+    SplitterEvent, SplitterStatus, StoreEvent, decode_group_status,
 };
 use proofcast_viewer::{FetchId, Viewer, ViewerConfig, ViewerEvent, ViewerProtocol, ViewerState};
 use rand::rngs::StdRng;

@@ -4,9 +4,9 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use proofcast_proto::*;
+use proofcast_server::Splitter;
 use proofcast_splitter::{
-    Ban, BanKey, Command, DurableRecord, ServerEvent, Splitter, SplitterConfig, SplitterEvent,
-    StoreEvent,
+    Ban, BanKey, Command, DurableRecord, ServerEvent, SplitterConfig, SplitterEvent, StoreEvent,
 };
 use proofcast_viewer::ViewerProtocol;
 

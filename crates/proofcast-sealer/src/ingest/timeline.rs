@@ -5,7 +5,7 @@ use proofcast_media::{Packet, split_packets};
 
 use super::MAX_SKEW;
 use super::packet_log::{LoggedPacket, PacketLog};
-use super::progress::StreamProgress;
+use proofcast_cluster::StreamProgress;
 use proofcast_proto::wire::{Landmark, MAX_LANDMARK_COUNT};
 use proofcast_proto::{Fingerprint, PACKET_SIZE, Time};
 

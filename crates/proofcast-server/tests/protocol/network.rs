@@ -10,9 +10,9 @@ use proofcast_proto::wire::{
     Takeover, ViewerMessage, decode_message, encode_message,
 };
 use proofcast_proto::*;
+use proofcast_server::{FeedEvent, Splitter};
 use proofcast_splitter::{
-    ConnectionEvent, DeliveryConfig, FeedEvent, Limits, ServerEvent, Splitter, SplitterConfig,
-    SplitterEvent, StoreEvent,
+    ConnectionEvent, DeliveryConfig, Limits, ServerEvent, SplitterConfig, SplitterEvent, StoreEvent,
 };
 use proofcast_viewer::lab::{Recipient, ViewerHooks};
 use proofcast_viewer::{ControlEvent, Viewer, ViewerConfig, ViewerEvent, ViewerProtocol};
