@@ -15,6 +15,8 @@ mod event;
 mod experiments;
 mod expiring_map;
 mod fallback_budget;
+#[cfg(test)]
+mod generation_tests;
 mod group_addresses;
 mod load_budget;
 mod match_tracker;

@@ -7,6 +7,8 @@ use proofcast_proto::{Certificate, Role, SecretKey};
 use proofcast_splitter::SplitterRole::{self, Active, Standby};
 use proofcast_splitter::{Command, ServerEvent, SplitterEvent, StoreEvent};
 
+use proofcast_proto::wire::Notice;
+use crate::network::TEAM_SIZE;
 use crate::network::{Network, get_splitter_address};
 
 #[test]
@@ -118,4 +120,28 @@ fn run_with_directory(network: &mut Network, duration_ms: u64) {
 
 fn list_roles(network: &Network) -> [SplitterRole; 2] {
     (network.splitters.each_ref()).map(|splitter| splitter.get_status(network.now).role)
+}
+
+#[test]
+fn exhausted_block_numbers_begin_an_epoch_in_the_same_generation() {
+    
+
+    let mut network = Network::start_with(1, 1, proofcast_proto::BlockId::MAX_SEQUENCE - 25);
+    network.run_for(3_000);
+    let count_notices = |is_counted: fn(&Notice) -> bool| {
+        let notices = network
+            .datagrams
+            .iter()
+            .flat_map(|datagram| &datagram.notices);
+        notices.filter(|notice| is_counted(notice)).count()
+    };
+    assert!(count_notices(|notice| matches!(notice, Notice::EpochStart(_))) >= TEAM_SIZE);
+    assert_eq!(
+        count_notices(|notice| matches!(notice, Notice::Takeover(_))),
+        0
+    );
+    // The standby still outranks that generation.
+    network.active_index = 1;
+    network.run_for(3_000);
+    (0..TEAM_SIZE).for_each(|index| network.assert_playback(index));
 }

@@ -18,6 +18,7 @@ mod mutation;
 mod network;
 mod path_changes;
 mod real_encodes;
+mod renditions;
 mod revocation;
 mod robustness;
 mod shards;

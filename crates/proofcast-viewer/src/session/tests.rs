@@ -453,3 +453,198 @@ fn member_takes_another_lineage_from_its_cache_only_if_its_own_stays_silent() {
     assert_eq!(results, [false, false, true]);
     assert!(session.is_searching());
 }
+
+/// The splitter key of these tests is certified, and its holder has the session key.
+mod hostile_splitter {
+    use proofcast_proto::wire::{EpochStart, MatchTimes};
+    use proofcast_proto::{CertifiedMatchEnd, GenerationCertificate, MatchEnd};
+
+    use super::*;
+
+    fn sign_end(number: u32, signer: u8) -> Signed<MatchEnd> {
+        let end = MatchEnd {
+            number: MatchNumber(number),
+            position: Some(0),
+        };
+        Signed::sign(end, get_stream(), &create_key(signer))
+    }
+
+    fn has_match_ended(session: &SplitterSession) -> bool {
+        session.played_match.has_ended() || session.is_stopped()
+    }
+
+    fn send_altered_welcome(
+        session: &mut SplitterSession,
+        connection: ConnectionId,
+        alter_welcome: impl FnOnce(&mut Welcome),
+    ) -> bool {
+        let SplitterMessage::Welcome(mut welcome) = create_welcome(1) else {
+            unreachable!()
+        };
+        alter_welcome(&mut welcome);
+        send_control(session, connection, SplitterMessage::Welcome(welcome))
+            .contains(&SessionEvent::Admitted)
+    }
+
+    /// Returns a member of match 2, and the connection on which it joins again.
+    fn create_rejoining_session() -> (SplitterSession, ConnectionId) {
+        let (mut session, connection) = (create_joining_session(), ConnectionId(2));
+        assert!(send_altered_welcome(&mut session, CONNECTION, |welcome| {
+            welcome.match_number = MatchNumber(2)
+        }));
+        session.reconnect_control(Time::ZERO);
+        open_connection(&mut session, connection);
+        (session, connection)
+    }
+
+    #[test]
+    fn welcome_needs_the_sealers_signatures_and_a_catalog_with_its_epoch() {
+        let alterations: [fn(&mut Welcome); 5] = [
+            |welcome| {
+                welcome.startup_header =
+                    Signed::sign(Default::default(), get_stream(), &create_key(SPLITTER_KEY))
+            },
+            |welcome| {
+                welcome.epoch = EpochStart::sign(
+                    Time::ZERO,
+                    &create_epoch(1),
+                    &create_key(SPLITTER_KEY),
+                    get_block_id(0),
+                    0,
+                )
+            },
+            |welcome| {
+                let mut description = welcome.epoch.description.unverified_value().clone();
+                description.catalog.renditions.clear();
+                welcome.epoch.description =
+                    Signed::sign(description, get_stream(), &create_key(EPOCH_KEY));
+            },
+            |welcome| welcome.generation.generation = Generation(2),
+            |welcome| welcome.generation.splitter = create_splitter_certificate(VIEWER_KEY),
+        ];
+        for (index, alter_welcome) in alterations.into_iter().enumerate() {
+            assert!(
+                !send_altered_welcome(&mut create_joining_session(), CONNECTION, alter_welcome),
+                "{index}"
+            );
+        }
+    }
+
+    #[test]
+    fn epoch_starts_only_with_the_sealers_description() {
+        let mut session = create_admitted_session();
+        let mut stream = open_stream(&mut session);
+        for (signer, expected) in [(SPLITTER_KEY, Epoch(1)), (EPOCH_KEY, Epoch(2))] {
+            let start = EpochStart::sign(
+                Time::ZERO,
+                &create_epoch(2),
+                &create_key(signer),
+                BlockId::new(Epoch(2), 0),
+                0,
+            );
+            send_notice(
+                &mut session,
+                0,
+                &mut stream,
+                Notice::EpochStart(start.into()),
+            );
+            assert_eq!(session.epochs().current().unwrap().number(), expected);
+        }
+    }
+
+    #[test]
+    fn earlier_generation_gets_no_viewer_back_unless_its_successor_is_revoked() {
+        for is_revoked in [false, true] {
+            let (mut session, key) = (create_admitted_session(), create_key(1));
+            let certificate = GenerationCertificate::issue(
+                get_stream(),
+                &key,
+                create_splitter_certificate(1),
+                Generation(u32::MAX),
+                Generation(1),
+            );
+            let takeover = Notice::Takeover(Box::new(proofcast_proto::wire::Takeover {
+                certificate,
+                ..create_takeover(2)
+            }));
+            send_notice(
+                &mut session,
+                0,
+                &mut create_stream(ControlStreamId([2; 6])),
+                takeover,
+            );
+            session.reconnect_control(Time::ZERO);
+            if is_revoked {
+                session.insert_revocation(proofcast_proto::Revocation::issue(
+                    &create_key(ROOT_KEY),
+                    key.public_key(),
+                ));
+            }
+            open_connection(&mut session, ConnectionId(2));
+            assert_eq!(
+                send_altered_welcome(&mut session, ConnectionId(2), |_| {}),
+                is_revoked
+            );
+        }
+    }
+
+    #[test]
+    fn notice_ends_a_match_only_with_the_sealers_signature_for_that_match() {
+        for (number, signer, expected) in [
+            (2, SPLITTER_KEY, false),
+            (1, EPOCH_KEY, false),
+            (2, EPOCH_KEY, true),
+        ] {
+            let (mut session, _) = create_rejoining_session();
+            let mut stream = open_stream(&mut session);
+            let (end, times) = (sign_end(number, signer).into(), MatchTimes::default());
+            send_notice(
+                &mut session,
+                0,
+                &mut stream,
+                Notice::MatchEnd { end, times },
+            );
+            let removal = Signal::Removed {
+                stream_id: stream.id(),
+                refusal: Some(Refusal::MatchEnded),
+            };
+            send_signal(&mut session, 0, removal);
+            assert_eq!(
+                has_match_ended(&session),
+                expected,
+                "match {number}, signer {signer}"
+            );
+        }
+    }
+
+    #[test]
+    fn answer_to_a_join_ends_a_match_only_with_the_sealers_signature_for_that_match() {
+        for (number, signer, expected) in [
+            (2, SPLITTER_KEY, false),
+            (1, EPOCH_KEY, false),
+            (3, EPOCH_KEY, true),
+        ] {
+            let (mut session, connection) = create_rejoining_session();
+            let end = CertifiedMatchEnd {
+                certificate: create_epoch(5).certificate().clone(),
+                end: sign_end(number, signer),
+            };
+            send_control(
+                &mut session,
+                connection,
+                SplitterMessage::MatchEnd(end.into()),
+            );
+            send_control(&mut session, connection, Refusal::MatchEnded.into());
+            assert_eq!(
+                has_match_ended(&session),
+                expected,
+                "match {number}, signer {signer}"
+            );
+        }
+        let (mut session, connection) = create_rejoining_session();
+        assert!(!send_altered_welcome(&mut session, connection, |welcome| {
+            welcome.match_number = MatchNumber(3)
+        }));
+        assert!(!has_match_ended(&session));
+    }
+}
