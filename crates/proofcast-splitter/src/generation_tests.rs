@@ -272,8 +272,8 @@ impl Group {
                 &mut self.shards[self.active_index],
             );
             let stream_kbps = (BLOCK_SIZE * 8) as f64 / BLOCK_INTERVAL_MS as f64;
-            shard.handle_input(self.now, ShardInput::PlanBlock { stream_kbps });
-            shard.handle_input(self.now, ShardInput::DispatchBlock(block));
+
+            shard.handle_input(self.now, ShardInput::DispatchBlock { block, stream_kbps });
             (1..BLOCK_INTERVAL_MS / STEP_MS).for_each(|_| self.run_step());
         }
     }

@@ -7,9 +7,9 @@ use proofcast_proto::{Certificate, Role, SecretKey};
 use proofcast_splitter::SplitterRole::{self, Active, Standby};
 use proofcast_splitter::{Command, ServerEvent, SplitterEvent, StoreEvent};
 
-use proofcast_proto::wire::Notice;
 use crate::network::TEAM_SIZE;
 use crate::network::{Network, get_splitter_address};
+use proofcast_proto::wire::Notice;
 
 #[test]
 fn standby_replaces_an_active_splitter_whose_certificate_has_expired() {
@@ -124,8 +124,6 @@ fn list_roles(network: &Network) -> [SplitterRole; 2] {
 
 #[test]
 fn exhausted_block_numbers_begin_an_epoch_in_the_same_generation() {
-    
-
     let mut network = Network::start_with(1, 1, proofcast_proto::BlockId::MAX_SEQUENCE - 25);
     network.run_for(3_000);
     let count_notices = |is_counted: fn(&Notice) -> bool| {

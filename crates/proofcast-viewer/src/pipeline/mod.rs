@@ -291,8 +291,10 @@ impl MediaPipeline {
         }
         let (kind, block) = (content.kind(), content.number().block());
         let outcome = self.handle_content(view, Arrival::from_splitter(view.now, content));
-        // The turn shows that its block exists, so a lost manifest is requested sooner.
-        if kind == ContentKind::Chunk && !self.blocks.is_sealed(block) {
+        // The turn shows that its block exists, so a lost manifest is requested sooner. In an epoch
+        // that is only announced, that would hide the blocks before it from playout.
+        let has_started = view.epochs.get_epoch(block.epoch()).is_some();
+        if kind == ContentKind::Chunk && has_started && !self.blocks.is_sealed(block) {
             let sealed_at = view.now + view.delivery.block_interval();
             self.expect_block(view, block.get_next(), sealed_at);
         }

@@ -1,9 +1,7 @@
-use proofcast_proto::cache::LiveDocument;
-use proofcast_proto::wire::Ping;
-use proofcast_proto::{
-    BlockId, ControlKey, ControlStream, ControlStreamId, EpochCertificate, Generation, MatchNumber,
-    Route, SessionId, Urgency,
-};
+use proofcast_proto::cache::{LiveDocument, VerifiedLiveDocument};
+use proofcast_proto::wire::*;
+use proofcast_proto::*;
+use rand::Rng;
 
 use super::*;
 use crate::test_support::*;
@@ -456,8 +454,6 @@ fn member_takes_another_lineage_from_its_cache_only_if_its_own_stays_silent() {
 
 /// The splitter key of these tests is certified, and its holder has the session key.
 mod hostile_splitter {
-    use proofcast_proto::wire::{EpochStart, MatchTimes};
-    use proofcast_proto::{CertifiedMatchEnd, GenerationCertificate, MatchEnd};
 
     use super::*;
 
@@ -563,7 +559,7 @@ mod hostile_splitter {
                 Generation(u32::MAX),
                 Generation(1),
             );
-            let takeover = Notice::Takeover(Box::new(proofcast_proto::wire::Takeover {
+            let takeover = Notice::Takeover(Box::new(Takeover {
                 certificate,
                 ..create_takeover(2)
             }));
@@ -575,10 +571,8 @@ mod hostile_splitter {
             );
             session.reconnect_control(Time::ZERO);
             if is_revoked {
-                session.insert_revocation(proofcast_proto::Revocation::issue(
-                    &create_key(ROOT_KEY),
-                    key.public_key(),
-                ));
+                session
+                    .insert_revocation(Revocation::issue(&create_key(ROOT_KEY), key.public_key()));
             }
             open_connection(&mut session, ConnectionId(2));
             assert_eq!(

@@ -1,0 +1,159 @@
+//! Pings the splitters, takes their pongs and probes, and searches for another when they fall silent.
+
+use super::{PingReport, SessionEvent, SplitterPaths, SplitterSession};
+use crate::api::{ServiceState, ViewerEvent};
+use crate::egress::Train;
+use crate::messages::{PingUrgency, Recipient, StreamUpdate};
+use proofcast_proto::wire::{Pong, Refusal, Signal};
+use proofcast_proto::{DatagramOutcome, Epoch, Time, VerifiedManifest};
+use std::net::SocketAddr;
+
+impl SplitterSession {
+    /// Sends the pings that are due, and searches for another splitter if the active one is silent.
+    pub fn handle_tick(&mut self, now: Time, report: PingReport) {
+        let Some(paths) = &mut self.paths else { return };
+        paths.set_acknowledgement(self.channel.get_acknowledgement());
+        let pings = paths.poll_pings(now, report);
+        let active = Recipient::SplitterAt(paths.active_address());
+        if !paths.is_tunneled()
+            && self.connector.current_id().is_none()
+            && pings.iter().any(|(recipient, _)| *recipient == active)
+        {
+            self.channel.record_ping();
+        }
+        let is_healthy = paths.is_healthy(now);
+        let lacks_standby = paths.is_stalled_without_standby(now);
+        if is_healthy && !lacks_standby {
+            self.connector.cancel_optional_search(now);
+            if paths.is_tunneled() && self.uses_udp {
+                self.connector.handle_udp_blocked(now);
+            }
+        } else {
+            let addresses = paths.list_addresses().rev().collect();
+            self.connector.start_search(now, addresses, true);
+        }
+        self.connector
+            .widen_search(now, paths.manifest_received_at(), paths.list_addresses());
+        let has_connection = self.connector.current_id().is_some();
+        if lacks_standby || (paths.is_tunneled() && !(is_healthy && has_connection)) {
+            self.connector.mark_search_urgent();
+        }
+        for (recipient, ping) in pings {
+            self.send_signal(recipient, ping);
+        }
+    }
+
+    pub fn request_ping(&mut self, urgency: PingUrgency) {
+        if let Some(paths) = &mut self.paths {
+            paths.request_ping(urgency);
+        }
+    }
+
+    pub fn handle_address_change(&mut self) {
+        self.connector.skip_retry_delay();
+        self.paths
+            .iter_mut()
+            .for_each(SplitterPaths::ping_all_paths);
+    }
+
+    pub fn record_manifest(&mut self, now: Time, block_size: usize) {
+        if let Some(paths) = &mut self.paths {
+            paths.record_manifest(now, block_size);
+        }
+    }
+
+    /// Records an authenticated datagram of any sender that has arrived by UDP.
+    pub fn record_datagram(&mut self, now: Time, content_size: usize) {
+        if let Some(paths) = &mut self.paths {
+            paths.record_datagram(now, content_size);
+        }
+    }
+
+    pub fn record_tunneled_datagram(&mut self, now: Time) {
+        if let Some(paths) = &mut self.paths {
+            paths.record_tunneled_datagram(now);
+        }
+    }
+
+    /// Returns whether receipts are due, and if so restarts their timer.
+    pub fn poll_receipt_timer(&mut self, now: Time) -> bool {
+        (self.paths.as_mut()).is_some_and(|paths| paths.poll_receipt_timer(now))
+    }
+
+    pub fn create_train_ping(&mut self, now: Time, train: Train) -> Option<Signal> {
+        Some(self.paths.as_mut()?.create_train_ping(now, train))
+    }
+
+    pub(super) fn handle_pong(
+        &mut self,
+        now: Time,
+        is_tunneled: bool,
+        pong: &Pong,
+    ) -> DatagramOutcome {
+        let paths = self.paths.as_mut();
+        let Some(result) = paths.and_then(|paths| paths.handle_pong(now, is_tunneled, pong)) else {
+            return DatagramOutcome::Ignored;
+        };
+        if result.is_path_complete {
+            self.connector.close_current();
+        }
+        if result.has_route_grown {
+            self.push_event(SessionEvent::RouteGrown);
+        }
+        if let Some(sequence) = pong.acknowledged_report {
+            self.update_stream(StreamUpdate::PlaybackReportAcknowledged { sequence });
+        }
+        if let Some(block) = pong.next_block {
+            let epoch = self.epochs().current().map(|epoch| epoch.number());
+            if result.is_from_active && !self.is_ahead_of_session() && epoch == Some(block.epoch())
+            {
+                let (has_started, unsealed_at) = (pong.has_stream_started, result.ping_sent_at);
+                self.update_stream(StreamUpdate::StreamState { has_started });
+                let event = (self.follower).handle_pong(now, &result, pong.received_at, block);
+                self.push_events(event);
+                self.update_stream(StreamUpdate::BlockUnsealed { block, unsealed_at });
+            } else if let Some(notice) = self.follower.create_superseded_notice(block.epoch()) {
+                self.send_signal(Recipient::SplitterAt(result.address), notice);
+            }
+        }
+        self.push_events(result.downlink_delay.map(SessionEvent::DownlinkSample));
+        if result.is_from_active {
+            if is_tunneled && pong.is_fallback_refused && !self.service.is_fallback_refused {
+                self.notify_driver(ViewerEvent::Refused(Refusal::FallbackExhausted));
+            }
+            if pong.is_fallback_refused {
+                self.media_connections.record_refusal(now);
+            }
+            self.service = ServiceState {
+                has_stream_started: pong.has_stream_started,
+                is_fallback_refused: pong.is_fallback_refused,
+            };
+        }
+        if result.has_address_changed {
+            self.push_event(SessionEvent::AddressChanged);
+        } else if let Some(sample) = result.uplink_sample {
+            self.push_event(SessionEvent::UplinkSample(sample));
+        }
+        DatagramOutcome::Accepted
+    }
+
+    pub(super) fn handle_liveness_probe(
+        &mut self,
+        source: Option<SocketAddr>,
+        probed_epoch: Epoch,
+        probe_sent_at: Time,
+        newest_manifest: Option<&VerifiedManifest>,
+    ) -> DatagramOutcome {
+        let address = match (source, &self.paths) {
+            (Some(source), Some(paths)) if paths.contains_address(source) => source,
+            _ => return DatagramOutcome::Ignored,
+        };
+        let notice = self.follower.create_superseded_notice(probed_epoch);
+        let reply = notice.unwrap_or_else(|| Signal::LivenessReply {
+            probe_sent_at,
+            manifest: newest_manifest.map(|manifest| manifest.as_bytes().clone()),
+        });
+        self.send_signal(Recipient::SplitterAt(address), reply);
+        DatagramOutcome::Accepted
+    }
+}

@@ -1,0 +1,155 @@
+//! Judges a welcome, and begins or resumes the session that it offers.
+
+use super::control_channel::ControlChannel;
+use super::epoch_follower::AcceptedEpoch;
+use super::generation_follower::Succession;
+use super::welcome_verifier::WelcomeVerifier;
+use super::{SessionEvent, SplitterPaths, SplitterSession};
+use crate::api::ViewerEvent;
+use crate::messages::Recipient;
+use proofcast_proto::wire::WelcomeError;
+use proofcast_proto::wire::{Message, Signal, Welcome};
+use proofcast_proto::{ConnectionId, Time};
+
+enum WelcomeVerdict {
+    Follow(Box<AcceptedEpoch>),
+    /// A gateway has altered it, or its splitter's key is not in force.
+    Unauthentic(WelcomeError),
+    /// A certificate, a signature of the sealer or a parameter is invalid.
+    Invalid,
+    /// Its splitter gets this notice of the current epoch, so that it steps down or takes a later one.
+    EarlierEpoch(Signal),
+    EarlierGeneration,
+    /// It would supply a match after the played one. The next join names that, and so gets its signed end.
+    LaterMatch,
+}
+
+impl SplitterSession {
+    pub fn require_signed_welcomes(&mut self, seed: [u8; 32]) {
+        self.welcome_verifier = Some(Box::new(WelcomeVerifier::new(seed)));
+    }
+
+    pub(super) fn handle_welcome(
+        &mut self,
+        now: Time,
+        connection: ConnectionId,
+        welcome: &Welcome,
+    ) {
+        match self.judge_welcome(connection, welcome) {
+            WelcomeVerdict::Follow(accepted) => {
+                self.follow_welcome(now, connection, welcome, *accepted)
+            }
+            WelcomeVerdict::Unauthentic(error) => {
+                self.decline_admission(now, connection, welcome);
+                self.notify_driver(ViewerEvent::WelcomeRejected(error));
+            }
+            WelcomeVerdict::EarlierEpoch(notice) => {
+                self.answer_welcome(now, connection, welcome, notice);
+                self.connector.await_renewal(now, connection);
+            }
+            WelcomeVerdict::Invalid
+            | WelcomeVerdict::EarlierGeneration
+            | WelcomeVerdict::LaterMatch => self.decline_admission(now, connection, welcome),
+        }
+    }
+
+    fn judge_welcome(&mut self, connection: ConnectionId, welcome: &Welcome) -> WelcomeVerdict {
+        if let Some(verifier) = &mut self.welcome_verifier
+            && let Err(error) = verifier.verify_welcome(connection, welcome, self.follower.epochs())
+        {
+            return WelcomeVerdict::Unauthentic(error);
+        }
+        let Some(accepted) = self.follower.check_welcome(welcome) else {
+            return (self.follower.create_notice_for_welcome(welcome))
+                .map_or(WelcomeVerdict::Invalid, WelcomeVerdict::EarlierEpoch);
+        };
+        // A group that has missed the end would supply the next match.
+        let follows_end = self.is_cache_check_finished
+            && self.played_match.has_ended()
+            && !accepted.continues_stream();
+        match self.classify_generation(&welcome.generation) {
+            Succession::Invalid => WelcomeVerdict::Invalid,
+            // A later epoch would show that the splitter has outlasted its successor.
+            Succession::Earlier if accepted.create_superseded_notice().is_none() => {
+                WelcomeVerdict::EarlierGeneration
+            }
+            _ if follows_end || self.played_match.precedes(welcome.match_number) => {
+                WelcomeVerdict::LaterMatch
+            }
+            _ => WelcomeVerdict::Follow(Box::new(accepted)),
+        }
+    }
+
+    fn follow_welcome(
+        &mut self,
+        now: Time,
+        connection: ConnectionId,
+        welcome: &Welcome,
+        accepted: AcceptedEpoch,
+    ) {
+        // A splitter that still answers may be cut off from its successor.
+        if self.paths().is_some_and(|paths| paths.is_healthy(now))
+            && let Some(notice) = accepted.create_superseded_notice()
+        {
+            self.send_last_signal(notice);
+        }
+        // The viewer's network blocks UDP in another session too, until a pong shows otherwise.
+        let was_tunneled = self.paths().is_some_and(SplitterPaths::is_tunneled);
+        let has_lost_tunnel = self.paths().is_some_and(|paths| paths.has_lost_tunnel(now));
+        if self.paths().map(SplitterPaths::session_id) != Some(welcome.session) {
+            self.end_admission();
+            self.channel = ControlChannel::new(&welcome.session_key);
+            self.played_match.record_running_match(welcome.match_number);
+        }
+        let Some(address) = self.connector.complete_join(connection) else {
+            return;
+        };
+        let paths = (self.paths).get_or_insert_with(|| SplitterPaths::new(now, welcome));
+        if !self.uses_udp || was_tunneled {
+            paths.start_tunnel(now);
+        }
+        if !self.uses_udp || (has_lost_tunnel && self.media_connections.has_delivered()) {
+            self.media_connections.record_welcome(now);
+        }
+        paths.handle_welcome(now, address, welcome);
+        self.generations.follow_generation(&welcome.generation);
+        self.ticket_renewal.handle_admission();
+        if !self.is_cache_check_finished && !accepted.continues_stream() {
+            self.reject_cached_stream(now);
+        }
+        self.played_match.assign_number(Some(welcome.match_number));
+        self.has_join_answer = true;
+        self.finish_cache_check();
+        self.push_event(SessionEvent::Admitted);
+        self.notify_driver(ViewerEvent::Joined { splitter: address });
+        let events = self.follower.follow_welcome(now, welcome, accepted);
+        self.push_events(events);
+    }
+
+    /// Leaves the session that `welcome` has created, which its splitter would count as a viewer.
+    fn decline_admission(&mut self, now: Time, connection: ConnectionId, welcome: &Welcome) {
+        if self.paths().map(SplitterPaths::session_id) != Some(welcome.session) {
+            self.answer_welcome(now, connection, welcome, Signal::Leave);
+        }
+        self.connector.abandon_join(now, connection, &[]);
+    }
+
+    /// Sends `signal` on `connection`, in the session of a `welcome` that the viewer does not follow.
+    fn answer_welcome(
+        &mut self,
+        now: Time,
+        connection: ConnectionId,
+        welcome: &Welcome,
+        signal: Signal,
+    ) {
+        let (mut new_paths, mut datagram) = (SplitterPaths::new(now, welcome), Vec::new());
+        let paths = (self.paths.as_mut()).filter(|paths| paths.session_id() == welcome.session);
+        paths.unwrap_or(&mut new_paths).seal_message(
+            Recipient::SplitterOn(connection),
+            &Message::Signal(signal),
+            &mut datagram,
+        );
+        let event = self.tunnel_datagram(Recipient::SplitterOn(connection), &datagram);
+        self.push_events(event.map(SessionEvent::Driver));
+    }
+}
