@@ -13,6 +13,7 @@ packages=(
   ffmpeg
   firefox-esr
   iproute2
+  mpv
   nftables
   nginx-light
   openssl

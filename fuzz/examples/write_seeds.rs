@@ -9,7 +9,7 @@ use std::{fs, io};
 use libfuzzer_sys as _;
 use proofcast_fuzz::network::{Network, get_viewer_address};
 use proofcast_fuzz::{ATTESTED_PROOF, LINK, PROOF, RECORD_SEPARATOR, route};
-use proofcast_media::{DEMO_CLIP, PACKET_SIZE, split_packets};
+use proofcast_media::{DEMO_CLIP, PACKET_SIZE, PesHeader, split_packets};
 use proofcast_proto::cache::{BlockObject, CachePath, LiveDocument};
 use proofcast_proto::wire::{Message, encode_message};
 use proofcast_proto::{
@@ -117,6 +117,22 @@ fn write_cache_seeds(certificate: &EpochCertificate, manifest: &[u8]) -> io::Res
 
 fn write_media_seeds() -> io::Result<()> {
     write_seeds("mpeg_ts", [CLIP_PREFIX])?;
+    // The first packet of each frame or group of audio frames, 100 ms after the previous one.
+    let frames = split_packets(DEMO_CLIP).filter_map(|packet| {
+        let header_size = PesHeader::parse_bytes(packet.payload())?.size();
+        Some(
+            [
+                &[packet.pid() as u8, 5],
+                packet.payload().get(header_size..)?,
+            ]
+            .concat(),
+        )
+    });
+    let frames = Vec::from_iter(frames.skip(50).take(80)).join(RECORD_SEPARATOR);
+    write_seeds(
+        "remux",
+        [&frames[..], b"/hls/0/media.m3u8?_HLS_msn=1&_HLS_part=0"],
+    )?;
     write_seeds(
         "response_overlap",
         [[b"A\x01QB\x02\x31".as_slice(), b"QB\x02\x31\x03RC"].join(RECORD_SEPARATOR)],

@@ -44,14 +44,14 @@ impl Packager {
         self.demuxer.mark_gap();
     }
 
-    /// Publishes the pushed media. If it begins a period, its newest frame is dated `unix_time_ms`.
+    /// Publishes the pushed media. If it is the first, its newest frame is dated `unix_time_ms`.
     pub fn handle_time(&mut self, unix_time_ms: i64) {
         self.main_track.publish();
         for track in &mut self.audio_tracks {
             track.rendition.targets = self.main_track.rendition.targets;
         }
         if self.main_track.is_published() {
-            self.main_track.timeline.assign_dates(unix_time_ms);
+            self.main_track.timeline.assign_date(unix_time_ms);
         }
     }
 

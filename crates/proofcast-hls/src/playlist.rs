@@ -214,7 +214,7 @@ impl MediaPlaylist<'_> {
         if previous.is_none_or(|previous| previous.init_number != segment.init_number) {
             writeln!(output, "#EXT-X-MAP:URI=\"init{}.mp4\"", segment.init_number)?;
         }
-        let date_ms = (self.timeline).find_date_ms(period_number, segment.start_time);
+        let date_ms = self.timeline.get_date_ms(segment.start_time);
         if let Some(Ok(date_ms)) = date_ms.map(u64::try_from) {
             let date =
                 humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(date_ms));

@@ -1,7 +1,5 @@
 //! Maps the stream's timestamps, which jump and have gaps, to times that do neither.
 
-use std::collections::VecDeque;
-
 use proofcast_remux::Sample;
 
 use crate::{Ticks, convert_millis};
@@ -12,9 +10,6 @@ const MAX_FRAME_DURATION: Ticks = convert_millis(2_000);
 /// Bounds the effect of a wrong presentation time. B frames delay a picture by a few frames.
 const MAX_REORDER_DELAY: Ticks = convert_millis(500);
 
-/// Exceeds the count of segments in a playlist, so every listed period has its date.
-const MAX_DATE_COUNT: usize = 512;
-
 /// A *period* is a run of the main track with one format and no gap. Each begins where the last one
 /// ended, so a player that ignores `EXT-X-DISCONTINUITY` keeps playing too.
 #[derive(Debug, Default)]
@@ -23,8 +18,8 @@ pub(crate) struct Timeline {
     /// The end of the frames so far, in output time.
     end_dts: Ticks,
     end_pts: Ticks,
-    /// The last period of each run that was dated together, and its Unix time at output time 0.
-    dates: VecDeque<(u64, i64)>,
+    /// The Unix time at output time 0.
+    origin_ms: Option<i64>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -81,25 +76,18 @@ impl Timeline {
         self.period.map_or(0, |period| period.number)
     }
 
-    /// Gives the periods that lack a date one by which the newest frame ends at `unix_time_ms`.
-    /// Dates never go backward (section 6.2.1).
-    pub(crate) fn assign_dates(&mut self, unix_time_ms: i64) {
-        let (number, last) = (self.get_period_number(), self.dates.back().copied());
-        if last.is_some_and(|(last_number, _)| last_number == number) {
-            return;
-        }
-        let origin_ms = unix_time_ms - self.end_dts / convert_millis(1);
-        let origin_ms = last.map_or(origin_ms, |(_, last_ms)| origin_ms.max(last_ms));
-        if self.dates.len() == MAX_DATE_COUNT {
-            self.dates.pop_front();
-        }
-        self.dates.push_back((number, origin_ms));
+    /// Unless the timeline has a date, gives it the one by which its newest frame ends at `unix_time_ms`.
+    /// Dates do not skip the time that a gap has lost, because Shaka then misplaces another language.
+    pub(crate) fn assign_date(&mut self, unix_time_ms: i64) {
+        (self.origin_ms).get_or_insert(unix_time_ms - self.end_dts / convert_millis(1));
+    }
+
+    pub(crate) fn clear_date(&mut self) {
+        self.origin_ms = None;
     }
 
     /// Returns the Unix time of the output time `time`, in milliseconds.
-    pub(crate) fn find_date_ms(&self, period_number: u64, time: Ticks) -> Option<i64> {
-        let mut dates = self.dates.iter();
-        let (_, origin_ms) = dates.find(|&&(number, _)| number >= period_number)?;
-        Some(origin_ms + time / convert_millis(1))
+    pub(crate) fn get_date_ms(&self, time: Ticks) -> Option<i64> {
+        Some(self.origin_ms? + time / convert_millis(1))
     }
 }

@@ -97,6 +97,7 @@ impl MainTrack {
 
     pub(crate) fn clear(&mut self) {
         self.held_frame = None;
+        self.timeline.clear_date();
         self.rendition.clear();
     }
 }

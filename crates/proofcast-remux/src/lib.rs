@@ -2,7 +2,7 @@
 //!
 //! The crate performs no I/O and reads no clock. [`Demuxer`] yields each track's [`TrackConfig`]
 //! and [`Sample`]s, and [`write_init_segment`] and [`write_fragment`] put one track into MP4.
-//! A frame is never altered, and one that lost a packet is left out. [`PlayerRemuxer`] combines them for the player page.
+//! A picture is never altered, and one that lost a packet is left out. [`PlayerRemuxer`] combines them for the player page.
 
 mod codec;
 mod cue;

@@ -56,6 +56,16 @@ pub(super) fn create_config(pid: u16, parameter_sets: &ParameterSets) -> Option<
     })
 }
 
+/// Turns a CRA slice into a BLA slice, as a splice requires (ITU-T H.265, section 7.4.2.2). A decoder
+/// that is not reset would order the pictures after a CRA among those before the gap.
+pub(super) fn mark_broken_link(first_header_byte: &mut u8) {
+    const CRA_NUT: u8 = 21;
+    const BLA_W_LP: u8 = 16;
+    if *first_header_byte == CRA_NUT << 1 {
+        *first_header_byte = BLA_W_LP << 1;
+    }
+}
+
 /// ITU-T H.265, section 7.3.2.2.
 fn parse_sps(body: &[u8]) -> Option<Sps> {
     let mut reader = BitReader::new(ByteReader::without_skip(body));

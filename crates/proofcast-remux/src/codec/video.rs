@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use proofcast_media::{FrameType, ParameterSetKind, Unit, VideoCodec};
 
-use super::{FrameParser, Timestamps, TrackOutput};
+use super::{DecoderState, FrameParser, Timestamps, TrackOutput, hevc};
 use crate::pes_assembler::MAX_FRAME_SIZE;
 use crate::track::{TICKS_PER_SECOND, TrackConfig};
 
@@ -63,6 +63,10 @@ impl VideoParser {
             }
             data.extend_from_slice(&(unit.len() as u32).to_be_bytes());
             data.extend_from_slice(unit);
+            if self.codec == VideoCodec::Hevc && output.state == DecoderState::AwaitingSyncSample {
+                let header_index = data.len() - unit.len();
+                hevc::mark_broken_link(&mut data[header_index]);
+            }
         }
         let Some(frame_type) = frame_type else {
             return;

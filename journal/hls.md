@@ -1,0 +1,41 @@
+# HLS from the viewer
+
+**Problem.** Televisions, phones and a broadcaster's own web player take HLS, and the viewer served only a bare MPEG-TS response.
+The target was 2 s behind the encoder with hls.js. All figures are single runs on a 32-core machine with a load average of 50 to 95.
+
+## Container and libraries
+
+| Option | Outcome |
+|---|---|
+| Cut the MPEG-TS into segments | Not built. Selectable languages need a playlist for each track, Apple's players take HEVC only in MP4, and a damaged frame would reach the decoder. |
+| Fragmented MP4 | **Chosen.** The page's player needs the same frames, so `proofcast-remux` serves both. |
+| `transmux` 0.28 | Read, not built. It has all of this, but about 111,000 lines and over 20 dependencies, and the page has 20 kB to spare. |
+| `mp4-atom` 0.17 | Read, not built or measured. It would replace about 200 lines of box writing, and brings `num`, `derive_more` and `tracing`. |
+| `broadcast-hls`, `quick-m3u8`, `m3u8-rs`, `hls_m3u8` | Not used. They would replace only the formatting of about 20 tags. npm's `hls-parser` checks the output instead. |
+
+## Gaps
+
+A skipped chunk costs the video up to its next keyframe. `EXT-X-GAP` for that time would keep the sound in theory, but a browser plays only where both
+tracks are buffered. So the time is cut out of all tracks, and marked as a discontinuity. Timestamps stay continuous, because FFmpeg does not reset at that tag.
+
+A muxer sends audio up to 1 s after the video of the same time, so at a cut the audio ends earlier. That hole is filled with the audio that precedes the
+new keyframe, which has arrived during the wait. Synthetic silence was rejected, because it is not verified media.
+
+## What the players taught
+
+| First design | Failure | Change |
+|---|---|---|
+| A fixed target of 2 s, with longer GOPs split | With a 6 s GOP, Chromium's own player failed 4 of 7 starts, two of them at a segment without a keyframe | The target is the first GOP. The first playlist waits for it, which took up to 14 s with that GOP. |
+| A plain reload is answered at once | With a 2 s GOP, that player failed 2 of 7 starts. On loopback it can fetch its three segments before it plays; it then discards them, reloads at once, and fails unless there is a new one. | Such a reload waits for the next segment. |
+| One record of the last reload for all players | With three plain players and a 6 s GOP, mpv showed nothing in 60 s, because each of its reloads waited | One record for each `User-Agent` |
+| Dates follow the clock across a gap | After an 8 s outage, Shaka stalled for good when the language changed | Dates follow the media time |
+| HEVC resumes at a CRA picture | FFmpeg showed frames 903, 650, 906 and damaged ones, and mpv stopped | The remuxer marks it as a BLA picture |
+| Parts are listed for three target durations; version 6 | `hls-parser` counts three segments, and demands version 8 for a gap | Both are as it asks, which the specification allows |
+
+Wrong guess: that a segment without a keyframe is harmless, because the specification allows it.
+
+**Open.** Chromium's software decoder fails when H.264 starts at a recovery point of an open GOP, with every HLS player in it. The page rewrites such slices; the packager does not.
+
+## Delay and cost
+
+Parts are 0.2 s, about a block, and the hold-back is five parts. Three is the least that the specification recommends, but leaves 0.6 s for a repair.

@@ -1,0 +1,161 @@
+// Stock players on the HLS of `proofcast watch`, through the same faults. The suites run concurrently.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { join } from "node:path";
+import { after, before, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Broadcast, waitUntil } from "./broadcast.js";
+import { FRAME_RATE, createIndexedClip, waitForFrames } from "./frames.js";
+import { PlaylistChecker, startBrowserPlayer, startChromiumPlayer, startFfmpeg, startMpv } from "./hls-clients.js";
+import { launchBrowser } from "./tab.js";
+
+const VIDEO_PID = 0x100;
+const PACKET_SIZE = 188;
+const MAX_DELAY_MS = 2000;
+
+/** Returns the path of an indexed clip with English and German audio. */
+function createClip(outputDirectory, { gopSeconds, isHevc }) {
+  const [inputPath, clipPath] = [createIndexedClip(outputDirectory, { durationSeconds: 240, gopSeconds }), join(outputDirectory, "languages.ts")];
+  const video = isHevc ? `libx265 -preset ultrafast -x265-params keyint=${gopSeconds * FRAME_RATE}:scenecut=0:bitrate=400:log-level=none:pools=2` : "copy";
+  const options = `-map 0:v -map 0:a -map 0:a -c:a copy -c:v ${video} -metadata:s:a:0 language=eng -metadata:s:a:1 language=ger`;
+  execFileSync("ffmpeg", ["-v", "error", "-i", inputPath, ...options.split(" "), clipPath]);
+  return clipPath;
+}
+
+function defineTests({ gopSeconds, isHevc = false }) {
+  const [broadcast, checker, clients] = [new Broadcast(), new PlaylistChecker(), []];
+  // It blocks the event loop, so it must precede the feeds of all suites.
+  const clipPath = createClip(broadcast.directory, { gopSeconds, isHevc });
+  let browser, url;
+  let editFeed = (bytes) => bytes;
+  /** The count of video frames that the encoder has begun to write. */
+  let encodedFrameCount = 0;
+  const findPage = (name) => clients.find((client) => client.name === name).page;
+
+  /** Waits until every client has shown a second of intact frames that are still to be encoded. */
+  async function waitForNewFrames() {
+    const firstIndex = encodedFrameCount;
+    for (const { name, listFrames, listErrors } of clients) {
+      await waitUntil(`${name} shows frame ${firstIndex} and later ones`, async () => {
+        assert.deepEqual(await listErrors(), [], name);
+        return (await listFrames()).filter((index) => index > firstIndex).length >= FRAME_RATE;
+      });
+    }
+    assert.deepEqual([...checker.errors], []);
+  }
+
+  before(async () => {
+    broadcast.on("packets", (bytes) => {
+      for (let offset = bytes.indexOf("\0\0\x01\xe0", 0, "latin1"); offset >= 0; offset = bytes.indexOf("\0\0\x01\xe0", offset + PACKET_SIZE / 2, "latin1")) encodedFrameCount++;
+    });
+    await broadcast.start(clipPath, { isNative: true });
+    const sendPackets = broadcast.listeners("packets").at(-1);
+    broadcast.off("packets", sendPackets).on("packets", (bytes) => sendPackets(editFeed(bytes)));
+    await broadcast.startViewer();
+    url = `${broadcast.viewer.url}live.m3u8`;
+    // Debian's Chromium has no HEVC decoder.
+    if (!isHevc) {
+      browser = await launchBrowser();
+      clients.push(...(await Promise.all(["hls.js", "Shaka"].map((name) => startBrowserPlayer(name, browser, url)))));
+      clients.push(await startChromiumPlayer(browser, url));
+    }
+    clients.push(startFfmpeg(broadcast, url), startMpv(broadcast, url));
+    await checker.start(url);
+  });
+
+  after(async () => {
+    checker.stop();
+    await browser?.close();
+    await broadcast.stop();
+  });
+
+  test("every client plays", waitForNewFrames);
+
+  test("hls.js is at most 2 s behind the encoder", { skip: isHevc }, async (context) => {
+    // A stall of a busy machine leaves a player behind for good, so each attempt starts a new one.
+    await waitUntil("a new player is near the live edge", async () => {
+      const { page, listFrames } = await startBrowserPlayer("hls.js", browser, url);
+      await waitForFrames(page, 2 * FRAME_RATE);
+      const lastIndex = (await listFrames()).at(-1);
+      const delayMs = ((encodedFrameCount - lastIndex) * 1000) / FRAME_RATE;
+      context.diagnostic(`hls.js is ${delayMs} ms behind the encoder`);
+      await page.close();
+      return delayMs <= MAX_DELAY_MS;
+    });
+  });
+
+  /** Leaves the next seven packets of `pid` out of the feed. */
+  function dropChunk(pid) {
+    let [remainingCount, partialPacket] = [7, Buffer.alloc(0)];
+    editFeed = (bytes) => {
+      const [input, packets] = [Buffer.concat([partialPacket, bytes]), []];
+      const end = input.length - (input.length % PACKET_SIZE);
+      for (let offset = 0; offset < end; offset += PACKET_SIZE) {
+        if ((input.readUInt16BE(offset + 1) & 0x1fff) !== pid || remainingCount-- <= 0) packets.push(input.subarray(offset, offset + PACKET_SIZE));
+      }
+      partialPacket = input.subarray(end);
+      return Buffer.concat(packets);
+    };
+  }
+
+  test("a missing chunk of video is a discontinuity", async () => {
+    dropChunk(VIDEO_PID);
+    await waitUntil("each playlist has a discontinuity", () => checker.playlists.every(({ segments }) => segments.at(-1).discontinuitySequence));
+    await waitForNewFrames();
+  });
+
+  test("a missing chunk of audio is a gap", async () => {
+    dropChunk(VIDEO_PID + 1);
+    await waitUntil("the audio has a gap", () => checker.playlists[1].segments.some(({ gap }) => gap));
+    await waitForNewFrames();
+  });
+
+  test("chunks that the viewer skips are a discontinuity", async () => {
+    const getNumber = () => checker.playlists[0].segments.at(-1).discontinuitySequence;
+    const previousNumber = getNumber();
+    broadcast.viewer.process.kill("SIGSTOP");
+    await sleep(5000);
+    broadcast.viewer.process.kill("SIGCONT");
+    await waitUntil("the playlist has another discontinuity", () => getNumber() > previousNumber);
+    await waitForNewFrames();
+  });
+
+  test("every client plays after a failover", async () => {
+    broadcast.splitters[0].process.kill("SIGKILL");
+    await waitForNewFrames();
+  });
+
+  test("every client plays after 8 s without a feed", async () => {
+    editFeed = () => Buffer.alloc(0);
+    await sleep(8000);
+    editFeed = (bytes) => bytes;
+    await waitForNewFrames();
+  });
+
+  test("the second language can be selected", async () => {
+    assert.deepEqual(checker.multivariant.variants[0].audio.map(({ language }) => language), ["en", "de"]);
+    if (isHevc) return;
+    const requests = ["hls.js", "Shaka"].map((name) => findPage(name).waitForResponse(/hls\/2\/\w+\.m4s/));
+    await findPage("hls.js").evaluate(() => window.player.setAudioOption({ lang: "de" }));
+    await findPage("Shaka").evaluate(() => window.player.selectAudioTrack(window.player.getAudioTracks().find(({ language }) => language === "de")));
+    await Promise.all(requests);
+    await waitForNewFrames();
+  });
+
+  test("no client has shown a damaged or an earlier frame", async () => {
+    for (const { name, listFrames } of clients) {
+      const indices = await listFrames();
+      // Chromium's own player seeks within its buffer after a stall.
+      const isWrong = (index, position) => index === null || (index < indices[position - 1] && name !== "Chromium");
+      assert.deepEqual(indices.flatMap((index, position) => (isWrong(index, position) ? [[indices[position - 1], index]] : [])), [], name);
+    }
+  });
+}
+
+describe("HLS", { concurrency: true }, () => {
+  describe("of H.264 with a GOP of 1 s", { concurrency: false }, () => defineTests({ gopSeconds: 1 }));
+  describe("of H.264 with a GOP of 6 s", { concurrency: false }, () => defineTests({ gopSeconds: 6 }));
+  describe("of HEVC with an open GOP of 2 s", { concurrency: false }, () => defineTests({ gopSeconds: 2, isHevc: true }));
+});
