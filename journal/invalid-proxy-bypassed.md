@@ -4,6 +4,6 @@
 
 **Cause.** The library's lossy builder drops an invalid proxy.
 
-**Open, without an attempt.** The viewer should refuse the value as it refuses `socks5://`. There was no time left for that.
+**Fix.** The viewer first asks with a valid placeholder whether `NO_PROXY` exempts the cache. If not, anything but an `http://` proxy is an error that names the variable, and the cache is not used.
 
-**Test.** `invalid_proxy_is_bypassed_by_viewer` is expected to fail.
+**Test.** `unusable_proxy_is_an_error_unless_the_host_is_exempt` replaces the script `invalid_proxy_is_bypassed_by_viewer`, which passed with the fix.

@@ -401,8 +401,8 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | `short_udp_outage_isolates_bounded_viewers` | A UDP outage of 3 s leaves viewers with `--max-peers 8` without neighbors | **Open**. No attempt. | XF: `short_udp_outage_isolates_bounded_viewers` | [udp-outage-isolates-bounded-viewers](udp-outage-isolates-bounded-viewers.md) |
 | `udp_return_is_noticed_late` | Viewers notice the end of a UDP outage 8 s late | **Open**. No attempt. | XF: `udp_return_is_noticed_late` | [udp-return-noticed-late](udp-return-noticed-late.md) |
 | `longer_route_with_jitter_stops_relaying` | A longer route with jitter stops relaying | **Not reproducible** on an idle machine | None | [longer-route-with-jitter](longer-route-with-jitter.md) |
-| `invalid_proxy_is_bypassed_by_viewer` | A viewer bypasses a proxy variable that it cannot parse | **Open**. No attempt. | XF: `invalid_proxy_is_bypassed_by_viewer` | [invalid-proxy-bypassed](invalid-proxy-bypassed.md) |
-| `play_fails_after_match_without_media` | `watch --play` exits 1 after a match without media | **Open**. No attempt. | XF: `play_fails_after_match_without_media` | [player-fails-on-an-empty-match](player-fails-on-an-empty-match.md) |
+| `invalid_proxy_is_bypassed_by_viewer` | A viewer bypasses a proxy variable that it cannot parse | **Fixed** | `unusable_proxy_is_an_error_unless_the_host_is_exempt` | [invalid-proxy-bypassed](invalid-proxy-bypassed.md) |
+| `play_fails_after_match_without_media` | `watch --play` exits 1 after a match without media | **Fixed** | `failure_of_the_player_is_an_error_only_before_the_end_of_the_match` | [player-fails-on-an-empty-match](player-fails-on-an-empty-match.md) |
 | `shared_spool_host_is_awaited` | A start waited for a crashed host with the same spool | **Fixed** | `crashed_host_with_the_same_spool_is_not_awaited_after_another_has_listed_it` | [shared-spool-host-awaited](shared-spool-host-awaited.md) |
 | `stop_during_wait_is_awaited` | A start waited for a host that had stopped during its wait | **Fixed** | `host_that_stops_during_the_wait_of_a_new_disk_is_not_awaited` | [host-stopped-during-its-wait](host-stopped-during-its-wait.md) |
 | Kickoff | Viewers without UDP stayed with a splitter whose feed never ran | **Fixed**, with a wait of up to 11 s | `viewers_leave_a_splitter_whose_feed_has_never_run` | [feedless-splitter-keeps-viewers](feedless-splitter-keeps-viewers.md) |

@@ -4,6 +4,6 @@
 
 **Cause.** mpv exits 2 on an empty stream, and `watch` passes that on although it closed the stream itself.
 
-**Open, without an attempt.** There was no time left to change it.
+**Fix.** Once the match has ended, the player's exit status is ignored. A count of played chunks would not do, because a few chunks without a keyframe fail in the same way.
 
-**Test.** `play_fails_after_match_without_media` is expected to fail.
+**Test.** `failure_of_the_player_is_an_error_only_before_the_end_of_the_match` replaces the script `play_fails_after_match_without_media`, which passed with the fix.

@@ -70,6 +70,7 @@ struct CommandLine {
 }
 
 #[derive(clap::Subcommand)]
+#[allow(clippy::large_enum_variant, reason = "a process has one value")]
 enum Command {
     /// Watch a stream and relay it to other viewers
     Watch(watch::Arguments),

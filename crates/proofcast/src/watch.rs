@@ -116,10 +116,12 @@ async fn watch_stream(arguments: Arguments) -> anyhow::Result<()> {
     }
     if arguments.play {
         let mut player = launch_player(http_address)?;
+        let status = final_status.clone();
         outputs.spawn(async move {
             let exit_status = player.wait().await?;
+            // A player also fails if the match ends before it has a picture to show.
             ensure!(
-                exit_status.success(),
+                exit_status.success() || status.borrow().state == ViewerState::Ended,
                 "the player failed with {exit_status}"
             );
             Ok(())

@@ -13,11 +13,11 @@ use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::proxy::Tunnel;
 use hyper_util::client::legacy::connect::{Connect, HttpConnector};
-use hyper_util::client::proxy::matcher::Matcher;
+
+use crate::proxy_variables::find_https_proxy;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use proofcast_proto::cache::{CdnUrl, MAX_BODY_SIZE};
 use rustls::{ClientConfig, RootCertStore};
-use rustls_platform_verifier::BuilderVerifierExt;
 
 /// Covers the name lookup, the handshakes, the origin's wait and the body.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -55,29 +55,29 @@ pub(super) enum FetchError {
 
 impl CacheClient {
     /// Fails if `base_url` is HTTPS and the platform has no root certificates.
-    /// `proxies` applies only to an HTTPS cache on another host.
-    pub(super) fn new(base_url: CdnUrl, proxies: &Matcher) -> io::Result<Self> {
+    /// A proxy variable, which must be valid, applies only to an HTTPS cache on another host.
+    pub(super) fn new(
+        base_url: CdnUrl,
+        read_variable: impl Fn(&str) -> Option<String>,
+    ) -> io::Result<Self> {
         let mut connector = HttpConnector::new();
         connector.enforce_http(false);
         connector.set_nodelay(true);
         connector.set_connect_timeout(Some(REQUEST_TIMEOUT));
         let tls_config = create_tls_config(&base_url).map_err(io::Error::other)?;
         let uri = base_url.to_string().parse().map_err(io::Error::other)?;
-        let proxy =
-            (proxies.intercept(&uri)).filter(|_| base_url.is_https() && !base_url.is_loopback());
+        let proxy = match base_url.is_https() && !base_url.is_loopback() {
+            true => find_https_proxy(&uri, read_variable)?,
+            false => None,
+        };
         let transport = match proxy {
             None => Transport::Direct(create_client((connector, tls_config).into())),
-            Some(proxy) if proxy.uri().scheme_str() == Some("http") => {
+            Some(proxy) => {
                 let mut tunnel = Tunnel::new(proxy.uri().clone(), connector);
                 if let Some(credentials) = proxy.basic_auth() {
                     tunnel = tunnel.with_auth(credentials.clone());
                 }
                 Transport::Proxied(create_client((tunnel, tls_config).into()))
-            }
-            Some(_) => {
-                return Err(io::Error::other(
-                    "HTTPS_PROXY or ALL_PROXY is not an http:// URL",
-                ));
             }
         };
         Ok(Self {
@@ -148,7 +148,14 @@ fn create_tls_config(base_url: &CdnUrl) -> Result<ClientConfig, rustls::Error> {
     let builder = ClientConfig::builder_with_provider(provider.into())
         .with_safe_default_protocol_versions()?;
     let builder = match base_url.is_https() {
-        true => builder.with_platform_verifier()?,
+        #[cfg(not(target_os = "android"))]
+        true => rustls_platform_verifier::BuilderVerifierExt::with_platform_verifier(builder)?,
+        // Android's verifier panics unless the app has initialized it through JNI. Mozilla's roots
+        // are enough, because the viewer verifies what a cache sends.
+        #[cfg(target_os = "android")]
+        true => builder.with_root_certificates(RootCertStore {
+            roots: webpki_roots::TLS_SERVER_ROOTS.to_vec(),
+        }),
         false => builder.with_root_certificates(RootCertStore::empty()),
     };
     Ok(builder.with_no_client_auth())
@@ -169,8 +176,7 @@ mod tests {
     async fn one_connection_carries_all_requests_without_redirects_or_oversized_bodies() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}/base", listener.local_addr().unwrap());
-        let client =
-            CacheClient::new(url.parse().unwrap(), &Matcher::builder().build_lossy()).unwrap();
+        let client = CacheClient::new(url.parse().unwrap(), |_| None).unwrap();
         let server = tokio::spawn(async move {
             let mut stream = BufReader::new(listener.accept().await.unwrap().0);
             for (status, size) in [(206, MAX_BODY_SIZE), (302, 1), (200, MAX_BODY_SIZE + 1)] {
@@ -202,8 +208,9 @@ mod tests {
     async fn only_https_to_another_host_goes_through_the_proxy() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let proxy_url = format!("http://user:secret@{}", listener.local_addr().unwrap());
-        let proxies = Matcher::builder().all(proxy_url).build_lossy();
-        let create_client = |url: &str| CacheClient::new(url.parse().unwrap(), &proxies).unwrap();
+        let read_variable = |name: &str| (name == "ALL_PROXY").then(|| proxy_url.clone());
+        let create_client =
+            |url: &str| CacheClient::new(url.parse().unwrap(), read_variable).unwrap();
         for url in ["http://cdn.invalid", "https://127.0.0.1"] {
             assert!(matches!(create_client(url).transport, Transport::Direct(_)));
         }

@@ -153,6 +153,15 @@ impl<P: ViewerProtocol, N: Network> ViewerDriver<P, N> {
         let _ = tokio::time::timeout(LINGER_TIMEOUT, flush).await;
     }
 
+    /// Abandons every TCP connection, because one from a lost address fails only after a timeout.
+    pub(super) fn close_connections(&mut self) {
+        self.connection_tasks.abort_all();
+        for id in Vec::from_iter(self.connections.keys().copied()) {
+            self.handle_update(id, Update::Closed);
+        }
+        self.fetcher.replace_client();
+    }
+
     pub(super) fn get_failures(&self) -> NetworkFailures<'_> {
         NetworkFailures {
             connection_error: self.connection_error.as_deref(),

@@ -10,7 +10,6 @@ use proofcast_viewer::FetchId;
 use tokio::task::JoinSet;
 
 use super::cache_client::{CacheClient, FetchError};
-use crate::proxy_variables::create_https_matcher;
 
 /// A failing cache is retried many times a minute, but logged only this often.
 const FAILURE_LOG_INTERVAL: Duration = Duration::from_secs(60);
@@ -20,8 +19,9 @@ const NOT_FOUND_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Dropping it cancels its requests.
 pub(super) struct Fetcher {
-    /// Without one, every request fails at once.
-    client: Option<CacheClient>,
+    cdn_url: Option<CdnUrl>,
+    /// Without one, every request fails at once with the reason.
+    client: Result<CacheClient, String>,
     tasks: JoinSet<(FetchId, Result<Bytes, FetchError>)>,
     failure_logged_at: Option<Instant>,
     /// `None` once a later request has succeeded.
@@ -32,22 +32,19 @@ pub(super) struct Fetcher {
 
 impl Fetcher {
     pub(super) fn new(cdn_url: Option<CdnUrl>) -> Self {
-        let client = cdn_url
-            .map(|url| {
-                CacheClient::new(url, &create_https_matcher(|name| std::env::var(name).ok()))
-            })
-            .transpose()
-            .unwrap_or_else(|error| {
-                tracing::warn!("cannot use the HTTP cache: {error}");
-                None
-            });
         Self {
-            client,
+            client: create_client(cdn_url.as_ref()),
+            cdn_url,
             tasks: JoinSet::new(),
             failure_logged_at: None,
             last_error: None,
             not_found_times: None,
         }
+    }
+
+    /// Later requests open new connections.
+    pub(super) fn replace_client(&mut self) {
+        self.client = create_client(self.cdn_url.as_ref());
     }
 
     pub(super) fn last_error(&self) -> Option<&str> {
@@ -69,10 +66,8 @@ impl Fetcher {
         let client = self.client.clone();
         self.tasks.spawn(async move {
             let result = match client {
-                Some(client) => client.fetch_body(&path, range).await,
-                None => Err(FetchError::Transport(
-                    "the viewer has no usable cdn_url".into(),
-                )),
+                Ok(client) => client.fetch_body(&path, range).await,
+                Err(reason) => Err(FetchError::Transport(reason.into())),
             };
             (request, result)
         });
@@ -109,4 +104,11 @@ impl Fetcher {
             tracing::warn!("a request to the HTTP cache failed: {error}");
         }
     }
+}
+
+fn create_client(cdn_url: Option<&CdnUrl>) -> Result<CacheClient, String> {
+    let url = cdn_url.ok_or("the viewer has no cdn_url")?;
+    CacheClient::new(url.clone(), |name| std::env::var(name).ok())
+        .inspect_err(|error| tracing::warn!("cannot use the HTTP cache: {error}"))
+        .map_err(|error| error.to_string())
 }

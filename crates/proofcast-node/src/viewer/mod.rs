@@ -1,8 +1,11 @@
-//! Runs a viewer on sockets. Applications use [`Playback`]; the lab uses [`ViewerDriver`] directly.
+//! Runs a viewer on sockets. Applications use [`BackgroundViewer`], or [`Playback`] on their own
+//! runtime. The lab uses [`ViewerDriver`] directly.
 //!
 //! The types that [`Playback`] takes and returns are re-exported here.
 
+mod background;
 mod cache_client;
+mod controller;
 mod driver;
 mod fetcher;
 mod link_resolver;
@@ -21,9 +24,12 @@ pub use proofcast_viewer::{
     ControlEvent, MediaPath, PeerTransport, Viewer, ViewerConfig, ViewerCounters, ViewerEvent,
     ViewerProtocol, ViewerState, ViewerStatus,
 };
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
+pub use self::background::BackgroundViewer;
+use self::controller::Command;
+pub use self::controller::PlaybackController;
 pub use self::driver::{DriverOptions, ViewerDriver};
 use self::link_resolver::LinkResolver;
 use self::problem::{NetworkFailures, ProblemReporter};
@@ -51,6 +57,8 @@ pub struct Playback {
     lacks_addresses: bool,
     ticket_renewer: TicketRenewer,
     renewed_tickets: watch::Receiver<String>,
+    controller: PlaybackController,
+    commands: mpsc::UnboundedReceiver<Command>,
 }
 
 /// Why a viewer cannot start or continue.
@@ -68,6 +76,9 @@ pub enum ViewerError {
     /// The UDP socket cannot be opened or bound to [`DriverOptions::bind_address`].
     #[error("cannot open a UDP socket: {0}")]
     Bind(io::Error),
+    /// The thread, the runtime or the HTTP port of a [`BackgroundViewer`] cannot be created.
+    #[error("cannot start the viewer's thread and HTTP server: {0}")]
+    Start(io::Error),
     /// A refusal that no retry can change, such as a ban.
     #[error(transparent)]
     Refused(Refusal),
@@ -119,6 +130,7 @@ impl Playback {
             LinkResolver::new(config.splitter_names.clone(), config.splitters.clone());
         let lacks_addresses = config.splitters.is_empty();
         let (ticket_sender, renewed_tickets) = watch::channel(String::new());
+        let (command_sender, commands) = mpsc::unbounded_channel();
         let viewer = Viewer::new(options.clock.now(), config, rand::random());
         Ok(Self {
             status: watch::Sender::new(viewer.get_status()),
@@ -129,6 +141,8 @@ impl Playback {
             lacks_addresses,
             ticket_renewer: TicketRenewer(ticket_sender),
             renewed_tickets,
+            controller: PlaybackController(command_sender),
+            commands,
         })
     }
 
@@ -149,6 +163,11 @@ impl Playback {
     pub fn create_ticket_renewer(&mut self) -> TicketRenewer {
         self.driver.protocol_mut().enable_ticket_renewal();
         self.ticket_renewer.clone()
+    }
+
+    /// Returns the handle that changes the upload cap and reports a change of network during [`Self::run`].
+    pub fn create_controller(&self) -> PlaybackController {
+        self.controller.clone()
     }
 
     /// Returns a channel with the content of `/api/status`. [`Self::run`] updates it at least every 250 ms.
@@ -174,9 +193,14 @@ impl Playback {
         let mut chunks = Vec::new();
         loop {
             self.apply_renewed_ticket();
-            let mut next_event = timeout(MAX_STATUS_AGE, self.driver.receive_event())
-                .await
-                .ok();
+            let mut next_event = tokio::select! {
+                biased;
+                Some(command) = self.commands.recv() => {
+                    self.apply_command(command);
+                    None
+                }
+                result = timeout(MAX_STATUS_AGE, self.driver.receive_event()) => result.ok(),
+            };
             while let Some(event) = next_event {
                 self.problems
                     .handle_event(&event, self.driver.protocol().is_stopped());
@@ -219,6 +243,19 @@ impl Playback {
         (self.problems).update_status(self.driver.clock.now(), &mut status, failures);
         log_state_change(self.status.borrow().state, &status);
         self.status.send_replace(status);
+    }
+
+    fn apply_command(&mut self, command: Command) {
+        let now = self.driver.clock.now();
+        let viewer = self.driver.protocol_mut();
+        match command {
+            Command::SetMaxUpload(max_upload_kbps) => viewer.set_max_upload(now, max_upload_kbps),
+            Command::HandleNetworkChange => {
+                viewer.reset_uplink(now);
+                self.driver.close_connections();
+                self.driver.protocol_mut().handle_address_change();
+            }
+        }
     }
 
     fn apply_renewed_ticket(&mut self) {

@@ -65,6 +65,9 @@ impl ProblemReporter {
     }
 
     fn describe_problem(&self, status: &ViewerStatus, failures: NetworkFailures) -> Option<String> {
+        if let (ViewerState::Stopped, Some(refusal)) = (status.state, self.refusal) {
+            return Some(refusal.to_string());
+        }
         let lookup_error = (failures.lacks_addresses && self.refusal.is_none())
             .then_some("no splitter name in the link resolves");
         let cause =

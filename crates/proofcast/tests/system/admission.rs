@@ -24,7 +24,7 @@ pub fn create_ticket(account: &str, lifetime_seconds: i64) -> String {
     jsonwebtoken::encode(&Header::default(), &claims, &key).unwrap()
 }
 
-fn start_ticketed_stream() -> Result<Harness> {
+pub fn start_ticketed_stream() -> Result<Harness> {
     let mut harness = Harness::new(1)?;
     edit_config(
         &harness,

@@ -4,6 +4,7 @@
 mod admission;
 mod ban_commit;
 mod blocked_log;
+mod c_library;
 mod cache;
 mod command_line;
 mod delivery;

@@ -4,10 +4,10 @@ use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 
 use anyhow::Result;
-use proofcast_local::Process;
+use proofcast_local::{LocalBroadcast, Process};
 use proofcast_proto::StreamLink;
 
-use crate::harness::create_broadcast;
+use crate::harness::{Harness, create_broadcast};
 
 #[test]
 fn viewer_names_a_silent_splitter_and_a_name_that_does_not_resolve() -> Result<()> {
@@ -34,15 +34,35 @@ fn viewer_names_a_silent_splitter_and_a_name_that_does_not_resolve() -> Result<(
 #[test]
 fn launched_player_has_no_proxy_and_no_timeout() -> Result<()> {
     let broadcast = create_broadcast(1)?;
+    let viewer = start_with_player(&broadcast, r#"echo "$* proxy=[$http_proxy]" >&2"#)?;
+    viewer.wait_for_log("proxy=[]")?;
+    assert!(viewer.read_log().contains("--network-timeout=0"));
+    Ok(())
+}
+
+#[test]
+fn failure_of_the_player_is_an_error_only_before_the_end_of_the_match() -> Result<()> {
+    let mut harness = Harness::new(1)?;
+    harness.start_nodes(1)?;
+    let mut viewer = start_with_player(&harness, "exit 2")?;
+    assert_eq!(viewer.wait_for_exit()?, Some(1));
+    // As mpv does on a stream without a picture. The last argument is the URL.
+    let script = r#"for url; do :; done; /usr/bin/curl --silent "$url"; exit 2"#;
+    let mut viewer = start_with_player(&harness, script)?;
+    viewer.wait_for_log("joined at splitter")?;
+    harness.run_command("match end --config splitter.toml")?;
+    assert_eq!(viewer.wait_for_exit()?, Some(0));
+    Ok(())
+}
+
+/// Runs `watch --play` behind a proxy, with the shell script `player_script` in place of mpv.
+fn start_with_player(broadcast: &LocalBroadcast, player_script: &str) -> Result<Process> {
     let path = broadcast.get_path("mpv");
-    std::fs::write(&path, "#!/bin/sh\necho \"$* proxy=[$http_proxy]\" >&2\n")?;
+    std::fs::write(&path, format!("#!/bin/sh\n{player_script}\n"))?;
     std::fs::set_permissions(&path, PermissionsExt::from_mode(0o755))?;
     let mut command = broadcast.build_command("watch stream.link --http 127.0.0.1:0 --play");
     command
         .env("PATH", broadcast.get_path(""))
         .env("http_proxy", "http://proxy.invalid");
-    let viewer = Process::spawn(&mut command, broadcast.get_path("viewer.log"))?;
-    viewer.wait_for_log("proxy=[]")?;
-    assert!(viewer.read_log().contains("--network-timeout=0"));
-    Ok(())
+    Process::spawn(&mut command, broadcast.get_path("viewer.log"))
 }
