@@ -7,7 +7,7 @@ cd "$(dirname "$0")/.."
 
 case $* in
 "") name=web features= ;;
---hostile) name=web-hostile features=hostile ;;
+--hostile) name=web-hostile features=proofcast-web/hostile ;;
 *)
   echo "usage: $0 [--hostile]" >&2
   exit 2
@@ -43,14 +43,16 @@ if [ ! -d "$(rustc --print target-libdir --target "$target")" ] && ! rustup targ
   export PATH=$directory/toolchain/bin:$PATH CARGO_TARGET_DIR=$directory
 fi
 # Chromium 94 rejects reference types.
-cargo build --locked --package proofcast-web --features "$features" --profile web --target "$target" \
+cargo build --locked --package proofcast-web --package proofcast-web-hls --features "$features" --profile web --target "$target" \
   --config "target.$target.rustflags = ['-Ctarget-feature=-reference-types']"
 # wasm-bindgen uses externref if the module lists reference types among its features.
 # The precompiled standard library lists them whatever the compiler's flags, although it uses none.
-module=$CARGO_TARGET_DIR/$target/web/proofcast_web
-LC_ALL=C perl -0777 -pe 's/\+(\x0freference-types)/-$1/' "$module.wasm" >"$module.compatible.wasm"
-"$bindgen/bin/wasm-bindgen" --target web --remove-name-section --remove-producers-section \
-  --out-dir web/generated --out-name client "$module.compatible.wasm"
+for entry in proofcast_web:client proofcast_web_hls:hls; do
+  module=$CARGO_TARGET_DIR/$target/web/${entry%:*}
+  LC_ALL=C perl -0777 -pe 's/\+(\x0freference-types)/-$1/' "$module.wasm" >"$module.compatible.wasm"
+  "$bindgen/bin/wasm-bindgen" --target web --remove-name-section --remove-producers-section --omit-default-module-path \
+    --out-dir web/generated --out-name "${entry#*:}" "$module.compatible.wasm"
+done
 
 cd web
 [ node_modules -nt package-lock.json ] || npm ci --no-audit --no-fund

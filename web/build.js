@@ -35,10 +35,10 @@ await Promise.all([
     banner: { js: "var proofcastScriptUrl = document.currentScript.src;" },
     define: { "import.meta.url": "proofcastScriptUrl" },
   }),
-  // The generated code would fetch its wasm from this URL, but the page passes it compiled.
-  bundleEntry("worker", "proofcast-worker.js", { define: { "import.meta.url": "undefined" } }),
+  bundleEntry("worker", "proofcast-worker.js"),
   bundleEntry("page", "main.js"),
   copyFile("generated/client_bg.wasm", `${outputDirectory}/proofcast.wasm`),
+  copyFile("generated/hls_bg.wasm", `${outputDirectory}/proofcast-hls.wasm`),
   copyFile(`${PAGE_DIRECTORY}/player.css`, `${outputDirectory}/player.css`),
   copyFile("../LICENSE", `${outputDirectory}/LICENSE`),
   copyFile("../docs/browser.md", `${outputDirectory}/README.md`),

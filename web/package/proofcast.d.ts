@@ -1,6 +1,6 @@
 export as namespace Proofcast;
 
-export interface AttachOptions {
+export interface ViewerOptions {
   /** The output of `proofcast link` for a stream with `[browsers]`. */
   link: string;
   /** The JSON Web Token from the broadcaster's login, if the stream needs one. */
@@ -9,6 +9,9 @@ export interface AttachOptions {
   maxUploadKbps?: number;
   /** With `false` the viewer uploads nothing and shows its address to no other viewer. The default is `true`, except on a metered connection. */
   usePeers?: boolean;
+}
+
+export interface AttachOptions extends ViewerOptions {
   /** With `false` the player starts paused. The default is `true`. */
   autoplay?: boolean;
   audio?: AudioPreference;
@@ -76,18 +79,21 @@ export interface PlayerEvents {
   cue: CustomEvent<Cue>;
 }
 
-export interface Player extends EventTarget {
+export interface Viewer extends EventTarget {
   /** Whether the viewer relays. It is `false` where the browser lacks WebRTC. */
   readonly usesPeers: boolean;
   readonly status: ViewerStatus;
+  /** Replaces the ticket for every later join, and joins again if the last ticket was refused. */
+  setTicket(ticket: string): void;
+  /** Leaves the broadcast and closes every connection. A player also releases its video element. */
+  destroy(): void;
+}
+
+export interface Player extends Viewer {
   /** Whether the viewer has paused. Unlike the element's `paused`, it is not set during a reconnection. */
   readonly isPaused: boolean;
   selectAudio(preference: AudioPreference): void;
-  /** Replaces the ticket for every later join, and joins again if the last ticket was refused. */
-  setTicket(ticket: string): void;
   returnToLive(): void;
-  /** Leaves the broadcast, closes every connection and releases the video element. */
-  destroy(): void;
   addEventListener<Type extends keyof PlayerEvents>(
     type: Type,
     listener: (event: PlayerEvents[Type]) => void,
@@ -98,3 +104,18 @@ export interface Player extends EventTarget {
 
 /** Starts a viewer, which replaces any earlier one on `video`. It rejects invalid option values, and retries through any later outage. */
 export function attach(video: HTMLVideoElement, options: AttachOptions): Promise<Player>;
+
+/** A class for the option `loader` of hls.js. */
+export type HlsLoader = new (configuration: never) => object;
+
+export interface HlsSource extends Viewer {
+  /** For `loadSource`. Load it again for the next match, once `status.state` is no longer "ended". */
+  readonly url: string;
+  /** Returns a subclass of `BaseLoader` that serves this source, and leaves every other URL to its base. */
+  createLoader<Base extends HlsLoader>(BaseLoader: Base): Base;
+  addEventListener(type: "status", listener: (event: PlayerEvents["status"]) => void, options?: boolean | AddEventListenerOptions): void;
+  addEventListener(...parameters: Parameters<EventTarget["addEventListener"]>): void;
+}
+
+/** Starts a viewer whose stream hls.js plays. It rejects invalid option values, and retries through any later outage. */
+export function createHlsSource(options: ViewerOptions): Promise<HlsSource>;

@@ -1,15 +1,30 @@
 // What the page and its worker tell each other.
 
-import type { AttachOptions, ViewerStatus } from "../package/proofcast.js";
+import type { ViewerOptions, ViewerStatus } from "../package/proofcast.js";
+
+export interface Output {
+  id: number;
+  /** MPEG-TS, or the records of the package's player. */
+  form: "packets" | "records";
+  /** Whether it begins at the next start point, instead of the latest. */
+  skipsBuffer?: boolean;
+}
+
+export interface MediaMessage {
+  kind: "media";
+  outputId: number;
+  bytes: Uint8Array;
+  followsGap: boolean;
+}
 
 export type PageMessage =
   /** A worker that has left can be started again, without the module. */
-  | { kind: "start"; module?: WebAssembly.Module; options: AttachOptions }
+  | { kind: "start"; module?: WebAssembly.Module; options: ViewerOptions }
   | { kind: "ticket"; ticket: string }
   | { kind: "channel"; channelId: number; channel: RTCDataChannel | MessagePort }
   | { kind: "signalling"; channelId: number; text: string }
-  /** Replaces the output. With `null` the worker sends no records. */
-  | { kind: "output"; outputId: number | null; skipsBuffer?: boolean }
+  /** Replaces the output. With `null` the worker sends no media. */
+  | { kind: "output"; output: Output | null }
   | { kind: "leave" }
   /** After "leave", starts a viewer with the previous options. */
   | { kind: "rejoin" };
@@ -19,7 +34,7 @@ export type WorkerMessage =
   | { kind: "started"; status: ViewerStatus }
   | { kind: "failure"; message: string }
   | { kind: "status"; status: ViewerStatus }
-  | { kind: "records"; outputId: number; records: Uint8Array }
+  | MediaMessage
   | { kind: "open-channel"; channelId: number; isOfferer: boolean; stunServers: string[] }
   | { kind: "close-channel"; channelId: number }
   | { kind: "signalling"; channelId: number; text: string };

@@ -3,10 +3,10 @@
 
 import { createTimeoutSignal } from "../../crates/proofcast-node/assets/player/timeout.js";
 import { Client, Remuxer } from "../generated/client.js";
-import type { AttachOptions, ViewerStatus } from "../package/proofcast.js";
+import type { ViewerOptions, ViewerStatus } from "../package/proofcast.js";
 import { type Channel, connectChannel } from "./channel.js";
 import { GatewaySocket } from "./gateway-socket.js";
-import type { WorkerMessage } from "./messages.js";
+import type { Output, WorkerMessage } from "./messages.js";
 
 const FETCH_TIMEOUT_MS = 5000;
 // Eight datagrams of the largest size.
@@ -19,10 +19,10 @@ export class ViewerHost {
   #stunServers: string[];
   /** `null` until the page has sent the channel. */
   #channels = new Map<number, Channel | null>();
-  #output: { id: number; remuxer: Remuxer } | null = null;
+  #output: { id: number; remuxer: Remuxer | null } | null = null;
   #timer: ReturnType<typeof setTimeout> | undefined;
 
-  constructor(options: AttachOptions, postMessage: (message: WorkerMessage, transfer?: Transferable[]) => void) {
+  constructor(options: ViewerOptions, postMessage: (message: WorkerMessage, transfer?: Transferable[]) => void) {
     const seed = crypto.getRandomValues(new Uint8Array(64));
     this.client = new Client(this, options.link, seed, options.usePeers ?? true, options.maxUploadKbps, options.ticket);
     this.#postMessage = postMessage;
@@ -35,11 +35,10 @@ export class ViewerHost {
     return JSON.parse(this.client.getStatus()) as ViewerStatus;
   }
 
-  /** Sends records from the latest start point on, or with `skipsBuffer` from the next. With `null` it sends none. */
-  setOutput(id: number | null, skipsBuffer = false): void {
-    this.#output?.remuxer.free();
-    this.#output = id === null ? null : { id, remuxer: new Remuxer() };
-    this.client.resetOutput(id !== null, skipsBuffer);
+  setOutput(output: Output | null): void {
+    this.#output?.remuxer?.free();
+    this.#output = output && { id: output.id, remuxer: output.form === "records" ? new Remuxer() : null };
+    this.client.resetOutput(output !== null, output?.skipsBuffer ?? false);
   }
 
   /** Tells the splitter, and closes every connection. No message to the page follows. */
@@ -97,9 +96,10 @@ export class ViewerHost {
 
   playPackets(packets: Uint8Array, followsGap: boolean): void {
     if (!this.#output) return;
-    // `packets` is a view of the wasm memory, which the call may grow.
-    const records = this.#output.remuxer.push(packets.slice(), followsGap);
-    if (records.length > 0) this.#postMessage({ kind: "records", outputId: this.#output.id, records }, [records.buffer]);
+    // `packets` is a view of the wasm memory, which the remuxer may grow.
+    const copy = packets.slice();
+    const bytes = this.#output.remuxer?.push(copy, followsGap) ?? copy;
+    if (bytes.length > 0) this.#postMessage({ kind: "media", outputId: this.#output.id, bytes, followsGap }, [bytes.buffer]);
   }
 
   #advanceProtocol(): void {

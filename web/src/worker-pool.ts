@@ -1,7 +1,7 @@
 // Starts viewers in workers. A released worker serves the next start, which then needs nothing from
 // the page's server, so an option can be changed while that server is down.
 
-import type { AttachOptions, ViewerStatus } from "../package/proofcast.js";
+import type { ViewerOptions, ViewerStatus } from "../package/proofcast.js";
 import type { PageMessage, WorkerMessage } from "./messages.js";
 
 // Also lets the WebSocket deliver the viewer's leave.
@@ -11,7 +11,7 @@ const IDLE_TIMEOUT_MS = 1000;
 const idleWorkers = new Map<Worker, ReturnType<typeof setTimeout>>();
 
 /** Resolves to the worker and the first status of its viewer. */
-export async function startWorker(options: AttachOptions): Promise<[Worker, ViewerStatus]> {
+export async function startWorker(options: ViewerOptions): Promise<[Worker, ViewerStatus]> {
   const [worker = new Worker(new URL("./proofcast-worker.js", import.meta.url), { type: "module" })] = idleWorkers.keys();
   clearTimeout(idleWorkers.get(worker));
   const hasModule = idleWorkers.delete(worker);
@@ -24,7 +24,7 @@ export async function startWorker(options: AttachOptions): Promise<[Worker, View
       };
     });
     const postStart = (module?: WebAssembly.Module) => worker.postMessage({ kind: "start", module, options } satisfies PageMessage);
-    const [status] = await Promise.all([firstStatus, hasModule ? postStart() : compileModule().then(postStart)]);
+    const [status] = await Promise.all([firstStatus, hasModule ? postStart() : compileModule(new URL("./proofcast.wasm", import.meta.url)).then(postStart)]);
     return [worker, status];
   } catch (error) {
     worker.terminate();
@@ -40,9 +40,9 @@ export function releaseWorker(worker: Worker): void {
   idleWorkers.set(worker, timer);
 }
 
-async function compileModule(): Promise<WebAssembly.Module> {
-  const response = await fetch(new URL("./proofcast.wasm", import.meta.url)).catch((cause: unknown) => {
-    throw new Error("cannot load proofcast.wasm; this page's origin is unreachable, or is not in connect-src", { cause });
+export async function compileModule(url: URL): Promise<WebAssembly.Module> {
+  const response = await fetch(url).catch((cause: unknown) => {
+    throw new Error(`cannot load ${url.pathname.split("/").at(-1)}; this page's origin is unreachable, or is not in connect-src`, { cause });
   });
   return WebAssembly.compileStreaming(response);
 }

@@ -1,21 +1,21 @@
 // The worker's entry. Its timers keep their rate in a hidden tab, where the page's fall to one a second.
 
 import { initSync } from "../generated/client.js";
-import type { AttachOptions, ViewerStatus } from "../package/proofcast.js";
-import type { PageMessage, WorkerMessage } from "./messages.js";
+import type { ViewerOptions, ViewerStatus } from "../package/proofcast.js";
+import type { Output, PageMessage, WorkerMessage } from "./messages.js";
 import { ViewerHost } from "./viewer-host.js";
 
 const STATUS_INTERVAL_MS = 500;
 // The last status of a match is reported for this long, unless the next match starts sooner.
 const END_STATUS_DURATION_MS = 10_000;
 
-let options: AttachOptions;
+let options: ViewerOptions;
 let host: ViewerHost | undefined;
 /** The ticket with which `host` was created. */
 let initialTicket: string | undefined;
 /** What the previous viewers have learned of revoked keys. */
 let revocations: Uint8Array = new Uint8Array();
-let outputId: number | null = null;
+let output: Output | null = null;
 let endedMatch: { status: ViewerStatus; expiryMs: number } | undefined;
 let timer: ReturnType<typeof setInterval> | undefined;
 
@@ -33,7 +33,7 @@ function replaceViewer(): ViewerHost {
   stopViewer();
   host = new ViewerHost(options, postToPage);
   host.client.importRevocations(revocations);
-  host.setOutput(outputId);
+  host.setOutput(output);
   initialTicket = options.ticket;
   return host;
 }
@@ -52,7 +52,7 @@ function updateStatus(): void {
   if (status.state === "ended") {
     endedMatch = { status, expiryMs: performance.now() + END_STATUS_DURATION_MS };
     // The page closes its output, and opens another for the next match.
-    outputId = null;
+    output = null;
     replaceViewer();
   } else if (endedMatch && (performance.now() > endedMatch.expiryMs || !["connecting", "stopped"].includes(status.state))) {
     endedMatch = undefined;
@@ -64,7 +64,7 @@ function handleMessage(message: PageMessage): void {
   switch (message.kind) {
     case "start":
       if (message.module) initSync({ module: message.module });
-      [options, outputId] = [message.options, null];
+      [options, output] = [message.options, null];
       return postToPage({ kind: "started", status: startViewer() });
     case "ticket":
       host?.client.setTicket(message.ticket);
@@ -77,8 +77,8 @@ function handleMessage(message: PageMessage): void {
     case "signalling":
       return host?.client.sendSignalling(message.channelId, message.text);
     case "output":
-      outputId = message.outputId;
-      return host?.setOutput(outputId, message.skipsBuffer);
+      output = message.output;
+      return host?.setOutput(output);
     case "leave":
       clearInterval(timer);
       endedMatch = undefined;
