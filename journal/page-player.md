@@ -37,8 +37,11 @@ AV1 is no longer played. It had never been tested, and Debian's FFmpeg cannot pu
 | 8d62bb2 | 78 kB | 362 kB | 440 kB |
 | The new player | 15 kB | 391 kB | 406 kB |
 | `opt-level = "z"`, with the cryptography and the erasure code still at 3 | 15 kB | 370 kB | 385 kB |
+| Protocol 4 with encryption, and the glue of the HLS source | 17 kB | 385 kB | 402 kB |
+| Without the precomputed tables of Ed25519 | 17 kB | 346 kB | 363 kB |
 
-`wasm-opt` made the compressed module 2 kB larger at each of `-O2`, `-Os` and `-Oz`. Of the rest, the instances of `BTreeMap` take 43 kB, and constant data 50 kB.
+`wasm-opt` made the compressed module 2 kB larger at each of `-O2`, `-Os` and `-Oz`. The instances of `BTreeMap` take 43 kB.
+A tab signs once per turn, so the missing tables matter only in a small team.
 
 ## Chromium 94
 

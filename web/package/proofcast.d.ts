@@ -113,7 +113,7 @@ export interface HlsSource extends Viewer {
   readonly url: string;
   /** Returns a subclass of `BaseLoader` that serves this source, and leaves every other URL to its base. */
   createLoader<Base extends HlsLoader>(BaseLoader: Base): Base;
-  addEventListener(type: "status", listener: (event: PlayerEvents["status"]) => void, options?: boolean | AddEventListenerOptions): void;
+  addEventListener<Type extends "status">(type: Type, listener: (event: PlayerEvents[Type]) => void, options?: boolean | AddEventListenerOptions): void;
   addEventListener(...parameters: Parameters<EventTarget["addEventListener"]>): void;
 }
 

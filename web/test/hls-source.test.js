@@ -67,7 +67,7 @@ describe("hls.js in a tab", () => {
 
   test("ends with the match, and plays the next one", async () => {
     await runMatchCommand("end");
-    await page.waitForFunction(() => document.querySelector("video").ended);
+    await page.waitForFunction(() => window.hls.latestLevelDetails.live === false);
     await runMatchCommand("start");
     await page.waitForFunction(() => window.source.status.state !== "ended");
     await page.evaluate(() => window.hls.loadSource(window.source.url));
