@@ -1,6 +1,11 @@
 //! How a sealer forms blocks.
 
-use proofcast_proto::DeliveryParameters;
+use std::time::Duration;
+
+use proofcast_proto::{DeliveryParameters, millis};
+
+/// Viewers keep blocks long enough to serve a start point of this age.
+pub const MAX_START_POINT_AGE: Duration = millis(2_500);
 
 /// The highest supported stream rate.
 pub const MAX_STREAM_KBPS: u32 = 20_000;

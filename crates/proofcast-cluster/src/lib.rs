@@ -1,9 +1,33 @@
-//! What a sealer and its splitters share. Neither depends on the other.
+//! What a sealer and its splitters share, so that neither depends on the other: the subscription,
+//! the control messages within one process, and the measure of a stream's progress.
 
 mod block_config;
+mod control;
+mod match_state;
 mod progress;
 mod rate_meter;
+mod replica;
+mod skew;
+mod subscription;
+mod timing;
 
-pub use crate::block_config::{BlockConfig, MAX_PARITY_RATIO, MAX_STREAM_KBPS};
-pub use crate::progress::{LagMeter, LiveEdge, ProgressStep, StepClock, StreamProgress};
+pub use crate::block_config::{
+    BlockConfig, MAX_PARITY_RATIO, MAX_START_POINT_AGE, MAX_STREAM_KBPS,
+};
+pub use crate::control::{
+    ARRIVAL_JITTER, CandidateStatus, ControlInput, ControlOutput, FEED_TIMEOUT, FeedState,
+    FeedStatus, MAX_REPAIR_LAG, Predecessor, ProcessState, RETENTION, SealerInput, SealerOutput,
+    Sighting,
+};
+pub use crate::match_state::MatchState;
+pub use crate::progress::{
+    LagMeter, LiveEdge, MediaProgress, ProgressStep, StepClock, StreamProgress,
+};
 pub use crate::rate_meter::RateMeter;
+pub use crate::replica::{Replica, SNAPSHOT_INTERVAL};
+pub use crate::skew::Skew;
+pub use crate::subscription::{
+    BlockData, BlockMessage, LiveDocumentMessage, PendingRequests, RequestId, SealerMessage,
+    SubscriberMessage,
+};
+pub use crate::timing::{HEARTBEAT_INTERVAL, HEARTBEAT_TIMEOUT, TICK_INTERVAL};

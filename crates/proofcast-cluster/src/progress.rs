@@ -7,7 +7,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
-use proofcast_media::{MediaClock, Packet};
+use proofcast_media::{MediaClock, Packet, split_packets};
 use proofcast_proto::{Fingerprint, Time, millis};
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +52,13 @@ pub struct StreamProgress {
     /// The number of each fingerprint's latest mark.
     mark_numbers: HashMap<Fingerprint, usize>,
     first_mark_number: usize,
+}
+
+/// The progress of the media in sealed blocks.
+#[derive(Default)]
+pub struct MediaProgress {
+    clock: StepClock,
+    progress: StreamProgress,
 }
 
 struct Mark {
@@ -204,6 +211,19 @@ impl StreamProgress {
     /// In a loop, every stream is both ahead of and behind every other.
     fn is_repeating(&self) -> bool {
         (self.marks.iter().rev().take(EDGE_MARK_COUNT)).any(|mark| mark.is_repeat)
+    }
+}
+
+impl MediaProgress {
+    pub fn progress(&self) -> &StreamProgress {
+        &self.progress
+    }
+
+    pub fn record_media(&mut self, now: Time, media: &[u8]) {
+        for packet in split_packets(media) {
+            let step = self.clock.compute_step(now, packet);
+            (self.progress).record_packet(now, step, || Fingerprint::new(packet));
+        }
     }
 }
 

@@ -5,7 +5,8 @@ use proofcast_media::split_packets;
 use proofcast_proto::wire::StreamHistory;
 use proofcast_proto::{Epoch, SourceHistory, Time};
 
-use crate::ingest::{Ingest, RETENTION};
+use crate::ingest::Ingest;
+use proofcast_cluster::RETENTION;
 
 #[derive(Default)]
 pub struct HistoryRecorder {

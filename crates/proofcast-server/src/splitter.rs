@@ -5,21 +5,23 @@ use std::net::SocketAddr;
 use proofcast_proto::{ConnectionId, DatagramOutcome, Route, Time};
 use proofcast_sealer::FeedEvent;
 use proofcast_splitter::{
-    Command, ConfigError, ConnectionEvent, Coordinator, DurableRecord, HandshakeDecision,
-    HandshakeRequest, ServerEvent, Shard, ShardInput, ShardStatus, SplitterConfig, SplitterEvent,
-    SplitterStatus, StoreEvent,
+    Command, ConfigError, ConnectionEvent, DurableRecord, HandshakeDecision, HandshakeRequest,
+    ServerEvent, Shard, ShardInput, ShardStatus, SplitterConfig, SplitterEvent, SplitterStatus,
+    StoreEvent,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use crate::server::Server;
+
 /// Enough that every scenario with several teams moves members between shards.
 const DEFAULT_SHARD_COUNT: u32 = 2;
 
-/// Runs a [`Coordinator`] and its [`Shard`]s on the caller's thread, and passes the messages between them.
+/// Runs a [`Server`] and its [`Shard`]s on the caller's thread, and passes the messages between them.
 ///
 /// The documentation of [`proofcast_proto`] gives the call order.
 pub struct Splitter {
-    coordinator: Coordinator,
+    server: Server,
     shards: Vec<Shard>,
     /// The shard that gets no input and no timeout.
     stalled_index: Option<usize>,
@@ -36,40 +38,40 @@ impl Splitter {
             shards: Vec::from_iter(
                 (0..count).map(|index| Shard::new(now, &config, (index, count), random.random())),
             ),
-            coordinator: Coordinator::new(now, config, count, random.random())?,
+            server: Server::new(now, config, count, random.random())?,
             stalled_index: None,
             stalled_inputs: Vec::new(),
         })
     }
 
     pub fn handle_feed(&mut self, now: Time, event: FeedEvent) {
-        self.coordinator.handle_feed(now, event);
+        self.server.handle_feed(now, event);
         self.exchange_messages(now);
     }
 
-    /// See [`Coordinator::request_handshake`].
+    /// See [`Server::request_handshake`].
     pub fn request_handshake(&mut self, now: Time, request: HandshakeRequest) -> HandshakeDecision {
-        self.coordinator.request_handshake(now, request)
+        self.server.request_handshake(now, request)
     }
 
     pub fn handle_connection(&mut self, now: Time, id: ConnectionId, event: ConnectionEvent) {
-        self.coordinator.handle_connection(now, id, event);
+        self.server.handle_connection(now, id, event);
         self.exchange_messages(now);
     }
 
     /// Handles an event of the link to the process at `server_index`.
     pub fn handle_server(&mut self, now: Time, server_index: usize, event: ServerEvent) {
-        self.coordinator.handle_server(now, server_index, event);
+        self.server.handle_server(now, server_index, event);
         self.exchange_messages(now);
     }
 
     pub fn handle_store(&mut self, now: Time, event: StoreEvent) {
-        self.coordinator.handle_store(now, event);
+        self.server.handle_store(now, event);
         self.exchange_messages(now);
     }
 
     pub fn handle_command(&mut self, now: Time, command: Command) {
-        self.coordinator.handle_command(now, command);
+        self.server.handle_command(now, command);
         self.exchange_messages(now);
     }
 
@@ -93,14 +95,14 @@ impl Splitter {
         self.list_running_shards()
             .for_each(|(_, shard)| shard.handle_timeout(now));
         self.exchange_messages(now);
-        self.coordinator.handle_timeout(now);
+        self.server.handle_timeout(now);
         self.exchange_messages(now);
     }
 
     /// Returns when to call `handle_timeout` and `poll_transmit` again.
     pub fn poll_timeout(&self) -> Time {
         (self.shards.iter().filter_map(Shard::poll_timeout))
-            .fold(self.coordinator.poll_timeout(), Time::min)
+            .fold(self.server.poll_timeout(), Time::min)
     }
 
     /// Replaces `datagram` with the next datagram and returns its destination.
@@ -112,28 +114,29 @@ impl Splitter {
     }
 
     pub fn poll_event(&mut self) -> Option<SplitterEvent> {
-        self.coordinator.poll_event()
+        self.server.poll_event()
     }
 
     pub fn get_status(&self, now: Time) -> SplitterStatus {
         let statuses = Vec::from_iter(self.shards.iter().map(Shard::get_status));
-        self.coordinator
+        self.server
+            .coordinator()
             .get_status_with(now, &ShardStatus::merge_all(&statuses))
     }
 
-    /// See [`Coordinator::is_shutdown_complete`].
+    /// See [`proofcast_splitter::Coordinator::is_shutdown_complete`].
     pub fn is_shutdown_complete(&self, now: Time) -> bool {
-        self.coordinator.is_shutdown_complete(now)
+        self.server.coordinator().is_shutdown_complete(now)
     }
 
-    /// See [`Coordinator::create_exit_record`].
+    /// See [`proofcast_splitter::Coordinator::create_exit_record`].
     pub fn create_exit_record(&self, now: Time) -> Option<DurableRecord> {
-        self.coordinator.create_exit_record(now)
+        self.server.coordinator().create_exit_record(now)
     }
 
-    /// See [`Coordinator::is_own_key_revoked`].
+    /// See [`proofcast_splitter::Coordinator::is_own_key_revoked`].
     pub fn is_own_key_revoked(&self) -> bool {
-        self.coordinator.is_own_key_revoked()
+        self.server.coordinator().is_own_key_revoked()
     }
 
     /// Stops the shard at `index` as a descheduled thread would, and resumes the one that was stopped.
@@ -152,7 +155,7 @@ impl Splitter {
 
     fn exchange_messages(&mut self, now: Time) {
         loop {
-            while let Some((index, input)) = self.coordinator.poll_shard_input() {
+            while let Some((index, input)) = self.server.poll_shard_input() {
                 match self.stalled_index == Some(index) {
                     true => self.stalled_inputs.push(input),
                     false => self.shards[index].handle_input(now, input),
@@ -163,7 +166,7 @@ impl Splitter {
             let Some((index, output)) = output else {
                 return;
             };
-            self.coordinator.handle_shard_output(now, index, output);
+            self.server.handle_shard_output(now, index, output);
         }
     }
 }

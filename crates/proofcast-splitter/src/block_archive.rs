@@ -4,10 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use proofcast_cluster::MAX_START_POINT_AGE;
 use proofcast_proto::{BlockId, DeliveryParameters, Epoch, SealedBlock, Time, millis};
-
-/// Viewers keep blocks long enough to serve a start point of this age.
-const MAX_START_POINT_AGE: Duration = millis(2_500);
 
 /// The oldest block at which a viewer that is already playing continues.
 pub const MAX_CONTINUATION_AGE: Duration = millis(1_700);

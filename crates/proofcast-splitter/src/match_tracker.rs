@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
+pub use proofcast_cluster::MatchState;
 use proofcast_proto::wire::MatchTimes;
 use proofcast_proto::{CertifiedMatchEnd, MatchNumber, Signed, Time, millis};
 
@@ -17,13 +16,6 @@ const LATE_REPORT_WINDOW: Duration = millis(60_000);
 
 /// Covers the delay of the announcement, so that an honest member leaves before it is removed.
 const REMOVAL_MARGIN: Duration = millis(2_000);
-
-/// The stream's latest match. States are totally ordered, and a process keeps the highest it knows.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct MatchState {
-    pub number: MatchNumber,
-    pub has_ended: bool,
-}
 
 pub struct MatchTracker {
     state: MatchState,
@@ -51,33 +43,6 @@ pub enum EndPhase {
     Sealing,
     Announcing(Box<Signed<proofcast_proto::MatchEnd>>),
     Removing,
-}
-
-impl MatchState {
-    pub fn into_ended(self) -> Self {
-        Self {
-            has_ended: true,
-            ..self
-        }
-    }
-
-    /// Returns the next match if this one has ended, and otherwise this one.
-    pub fn into_started(self) -> Self {
-        Self {
-            number: MatchNumber(self.number.0.saturating_add(self.has_ended.into())),
-            has_ended: false,
-        }
-    }
-
-    /// Returns the latest match that has ended, if any has.
-    pub fn get_last_ended_match(self) -> Option<MatchNumber> {
-        let number = self.number.0.saturating_sub((!self.has_ended).into());
-        (number > 0).then_some(MatchNumber(number))
-    }
-
-    pub fn has_match_ended(self, number: MatchNumber) -> bool {
-        (number, true) <= (self.number, self.has_ended)
-    }
 }
 
 impl MatchTracker {

@@ -1,12 +1,13 @@
-//! What the coordinator's parts send: messages to the shard and to other processes, and events.
+//! What the coordinator's parts send: messages to the shards, to the sealer and to other processes, and events.
 
 use std::collections::VecDeque;
 
+use proofcast_cluster::{ControlInput, SealerInput, SubscriberMessage};
 use proofcast_proto::wire::{Notice, SplitterMessage, encode_message};
 use proofcast_proto::{ConnectionId, SessionId};
 
 use crate::config::SplitterConfig;
-use crate::event::{Publication, SplitterEvent};
+use crate::event::SplitterEvent;
 use crate::message::{MemberInput, ShardInput};
 use crate::server_message::{MessageId, ServerMessage};
 
@@ -15,6 +16,7 @@ pub struct Outbox {
     other_servers: Vec<usize>,
     last_message_id: MessageId,
     shard_inputs: VecDeque<ShardInput>,
+    sealer_inputs: VecDeque<SealerInput>,
     events: VecDeque<SplitterEvent>,
     /// The sizes of the TCP messages that no shard has charged to the uplink yet.
     uncharged_sizes: Vec<usize>,
@@ -30,6 +32,7 @@ impl Outbox {
                 sequence: 0,
             },
             shard_inputs: VecDeque::new(),
+            sealer_inputs: VecDeque::new(),
             events: VecDeque::new(),
             uncharged_sizes: Vec::new(),
             control_byte_count: 0,
@@ -42,6 +45,19 @@ impl Outbox {
 
     pub fn send_to_shard(&mut self, input: ShardInput) {
         self.shard_inputs.push_back(input);
+    }
+
+    pub fn send_to_sealer(&mut self, message: SubscriberMessage) {
+        self.sealer_inputs
+            .push_back(SealerInput::Subscriber(message));
+    }
+
+    pub fn control_sealer(&mut self, input: ControlInput) {
+        self.sealer_inputs.push_back(SealerInput::Control(input));
+    }
+
+    pub fn poll_sealer_input(&mut self) -> Option<SealerInput> {
+        self.sealer_inputs.pop_front()
     }
 
     pub fn update_member(&mut self, session: SessionId, input: MemberInput) {
@@ -96,12 +112,6 @@ impl Outbox {
             (!self.uncharged_sizes.is_empty())
                 .then(|| ShardInput::ChargeUplink(std::mem::take(&mut self.uncharged_sizes)))
         })
-    }
-
-    pub fn push_publications(&mut self, publications: impl IntoIterator<Item = Publication>) {
-        for publication in publications {
-            self.push_event(SplitterEvent::Publish(publication));
-        }
     }
 
     pub fn poll_event(&mut self) -> Option<SplitterEvent> {

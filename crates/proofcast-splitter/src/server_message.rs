@@ -4,20 +4,16 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use proofcast_media::StartupHeader;
 use serde::{Deserialize, Serialize};
 
-use proofcast_proto::{Epoch, EpochCertificate, Fingerprint, PeerId, Slot, Time};
+use proofcast_proto::{Epoch, EpochCertificate, PeerId, Slot, Time};
 
 use crate::admission::{AccountMessage, DebtRecord};
 use crate::command_log::DatedCommand;
-use crate::epoch_range::EpochRange;
 use crate::event::{Ban, DurableRecord};
 use crate::match_tracker::MatchState;
 use crate::record::MemberRecord;
 use crate::status::ProcessState;
-use proofcast_cluster::LiveEdge;
-use proofcast_sealer::ingest::{FeedReport, PacketBatch};
 
 /// Fits the records of the largest team.
 pub const MAX_SERVER_MESSAGE_SIZE: usize = 1024 * 1024;
@@ -33,23 +29,14 @@ pub enum ServerMessage {
         sequence: u64,
         update: Update,
     },
-    Media(MediaMessage),
+    /// From the sender's sealer to the receiver's.
+    Sealer(Bytes),
     /// Also goes to the other groups, so that one which is cut off from the store follows the matches.
     Commands(MatchState, Vec<DatedCommand>),
     /// Where viewers reach the sender, for a receiver that cannot resolve its name.
     OwnAddresses(Vec<SocketAddr>),
     /// Between groups.
     Account(AccountMessage),
-}
-
-#[derive(Serialize, Deserialize)]
-pub enum MediaMessage {
-    FeedReport(FeedReport),
-    StartupHeader(StartupHeader),
-    PayloadRequest(Vec<Fingerprint>),
-    PayloadReply(Bytes),
-    /// The active splitter's own feed, while that has packets which the timeline still lacks.
-    HeldFeedReport(FeedReport),
 }
 
 /// How the processes of a group exchange their durable records.
@@ -84,22 +71,9 @@ pub enum Update {
     /// The teams from this index on do not exist.
     TeamCount(usize),
     Team(TeamUpdate),
-    Timeline {
-        batch: PacketBatch,
-        /// Whether the timeline ends with `batch`.
-        is_last: bool,
-    },
     Manifest(Bytes),
-    Edge(EdgeReport),
-}
-
-/// The newest media that the active splitter has sealed.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct EdgeReport {
-    pub sent_at: Time,
-    pub edge: LiveEdge,
-    /// Whether it holds its timeline back for packets that only a lagging feed may have.
-    pub is_repairing: bool,
+    /// The snapshot has covered every team.
+    SnapshotEnd,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -130,17 +104,13 @@ pub struct ContactReport {
     pub leader_silence: Option<Duration>,
 }
 
-/// What decides which process becomes active, and under which epoch.
+/// What decides which process becomes active.
 #[derive(Serialize, Deserialize)]
 pub struct Candidacy {
     pub uptime: Duration,
-    /// The highest range that the process knows.
-    pub epoch_range: Option<EpochRange>,
     /// The epoch that the process is a standby of.
     pub leader_epoch: Option<Epoch>,
     pub needs_snapshot: bool,
-    /// Whether its feed continues the timeline, so that a successor waits for its first report.
-    pub has_stream_copy: bool,
     /// `None` if the process cannot become active.
     pub takeover_rank: Option<TakeoverRank>,
 }
@@ -151,8 +121,8 @@ pub struct ActiveState {
     pub sent_at: Time,
     /// The position from which a successor must send again.
     pub delivered_position: u64,
-    /// Each process whose messages arrive, and whether its feed reports must start over.
-    pub heard_servers: Vec<(usize, bool)>,
+    /// The processes whose messages arrive.
+    pub heard_indices: Vec<usize>,
     pub open_team_count: usize,
     /// 0 while the process hears none of its viewers.
     pub heard_viewer_count: usize,

@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
+pub use proofcast_cluster::TICK_INTERVAL;
 use proofcast_proto::{Time, millis};
-
-pub const TICK_INTERVAL: Duration = millis(10);
 
 /// Maintenance visits this many slots of each team per tick, so each of 500 twice a second.
 pub const VISITS_PER_TEAM_AND_TICK: usize = 10;

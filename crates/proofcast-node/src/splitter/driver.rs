@@ -12,9 +12,9 @@ use std::time::{Duration, Instant, SystemTime};
 use futures_util::FutureExt;
 use proofcast_media::StartupHeader;
 use proofcast_proto::{ConnectionId, Time};
-use proofcast_server::FeedEvent;
+use proofcast_server::{FeedEvent, Server};
 use proofcast_splitter::{
-    Command, ConfigError, ConnectionEvent, Coordinator, ServerEvent, SplitterConfig, SplitterEvent,
+    Command, ConfigError, ConnectionEvent, ServerEvent, SplitterConfig, SplitterEvent,
     SplitterStatus, StoreEvent,
 };
 use proofcast_store::{Spool, Store, create_epoch_lead};
@@ -62,7 +62,7 @@ const CATCH_UP_WARNING_INTERVAL: Duration = Duration::from_secs(30);
 const MAX_REVOCATION_MESSAGE_SIZE: usize = 128;
 
 pub struct SplitterDriver {
-    coordinator: Coordinator,
+    server: Server,
     clock: Clock,
     get_wall_time: Box<dyn Fn() -> SystemTime + Send>,
     shards: ShardPool,
@@ -159,8 +159,7 @@ impl SplitterDriver {
             ..
         } = options;
         let shard_count = options.shard_runtimes.len();
-        let mut coordinator =
-            Coordinator::new(clock.now(), config.clone(), shard_count, rand::random())?;
+        let mut server = Server::new(clock.now(), config.clone(), shard_count, rand::random())?;
         let tls = TlsClient::for_splitter(config.stream, &config.key, &config.certificate);
         let trust = tls.trust().clone();
         (trust.check_certificate(&config.certificate, (options.get_wall_time)()))
@@ -168,16 +167,16 @@ impl SplitterDriver {
         let archive = spool.open_archive();
         let archived_bans = archive.list_bans();
         for event in create_archive_events(&archived_bans) {
-            coordinator.handle_store(clock.now(), event);
+            server.handle_store(clock.now(), event);
         }
         let mut recovered_records = spool.take_recovered_records();
         let unix_s = crate::clock::get_unix_time((options.get_wall_time)()).as_secs();
         recovered_records.extend(create_epoch_lead(&recovered_records, unix_s));
         for record in recovered_records.iter().filter_map(decode_record) {
-            coordinator.handle_store(clock.now(), StoreEvent::RecordRecovered(record));
+            server.handle_store(clock.now(), StoreEvent::RecordRecovered(record));
         }
         for bytes in spool.take_recovered_quarantines() {
-            coordinator.handle_store(clock.now(), StoreEvent::QuarantineRecovered(bytes.into()));
+            server.handle_store(clock.now(), StoreEvent::QuarantineRecovered(bytes.into()));
         }
         let convert_error = |transport| {
             move |cause| SplitterError::Bind {
@@ -247,8 +246,8 @@ impl SplitterDriver {
         );
 
         Ok(Self {
-            status: watch::Sender::new(coordinator.get_status(clock.now())),
-            coordinator,
+            status: watch::Sender::new(server.coordinator().get_status(clock.now())),
+            server,
             clock,
             get_wall_time: options.get_wall_time,
             shards,
@@ -283,7 +282,7 @@ impl SplitterDriver {
     /// Publishes the blocks at `origin`, which stops with this driver.
     pub fn attach_origin(&mut self, origin: Origin) {
         self.origin = Some(origin);
-        self.coordinator
+        self.server
             .handle_command(self.clock.now(), Command::EnablePublications);
     }
 
@@ -309,8 +308,8 @@ impl SplitterDriver {
             .await;
         let now = self.clock.now();
         // After a failure, the coordinator may hold a ban that the store thread has not been given.
-        if self.coordinator.poll_event().is_none()
-            && let Some(record) = self.coordinator.create_exit_record(now)
+        if self.server.poll_event().is_none()
+            && let Some(record) = self.server.coordinator().create_exit_record(now)
         {
             self.into_store().write_exit_record(record).await;
         }
@@ -334,7 +333,7 @@ impl SplitterDriver {
         let mut is_shutdown_requested = false;
         let mut received = None;
         if source.is_file() {
-            (self.coordinator).handle_feed(self.clock.now(), FeedEvent::FileOpened);
+            (self.server).handle_feed(self.clock.now(), FeedEvent::FileOpened);
         }
         loop {
             // Under load an iteration takes milliseconds, so one item each would fall ever further behind.
@@ -348,7 +347,7 @@ impl SplitterDriver {
                     Ok(Some(MediaSegment {
                         packets,
                         is_start_point,
-                    })) => self.coordinator.handle_feed(
+                    })) => self.server.handle_feed(
                         now,
                         FeedEvent::Media {
                             packets,
@@ -358,23 +357,23 @@ impl SplitterDriver {
                     Ok(None) => {
                         tracing::info!("the input has ended");
                         input_result = Some(Ok(()));
-                        self.coordinator.handle_feed(now, FeedEvent::Ended);
+                        self.server.handle_feed(now, FeedEvent::Ended);
                     }
                     Err(error) => {
                         input_result = Some(Err(error));
-                        self.coordinator.handle_command(now, Command::Shutdown);
+                        self.server.handle_command(now, Command::Shutdown);
                     }
                 }
             }
             if let Some(header) = source.poll_startup_header() {
-                self.coordinator
+                self.server
                     .handle_feed(self.clock.now(), FeedEvent::StartupHeader(&header));
             }
             self.handle_queued_updates();
             self.advance_protocol(&mut observe_event);
             let now = self.clock.now();
-            if self.coordinator.is_shutdown_complete(now) {
-                if self.coordinator.is_own_key_revoked() {
+            if self.server.coordinator().is_shutdown_complete(now) {
+                if self.server.coordinator().is_own_key_revoked() {
                     return Err(SplitterError::Untrusted(TrustError::Revoked));
                 }
                 return Ok(input_result.unwrap_or(Ok(()))?);
@@ -383,7 +382,7 @@ impl SplitterDriver {
             tokio::task::yield_now().await;
 
             tokio::select! {
-                () = self.clock.sleep_until(self.coordinator.poll_timeout()) => {}
+                () = self.clock.sleep_until(self.server.poll_timeout()) => {}
                 batch = self.shards.receive_outputs() => self.handle_shard_outputs(batch.ok_or(SplitterError::ShardStopped)?),
                 Some(update) = self.server_updates.recv() => self.handle_update(update),
                 Some(update) = self.viewer_updates.receive_update() => self.handle_update(update),
@@ -393,11 +392,11 @@ impl SplitterDriver {
                 result = source.receive_segment(), if input_result.is_none() => received = Some(result),
                 Ok(()) = drain_requests.changed() => {
                     let command = Command::SetDraining(*drain_requests.borrow_and_update());
-                    self.coordinator.handle_command(self.clock.now(), command);
+                    self.server.handle_command(self.clock.now(), command);
                 }
                 () = &mut shutdown, if !is_shutdown_requested => {
                     is_shutdown_requested = true;
-                    self.coordinator.handle_command(self.clock.now(), Command::Shutdown);
+                    self.server.handle_command(self.clock.now(), Command::Shutdown);
                 }
             }
         }
@@ -408,11 +407,11 @@ impl SplitterDriver {
             self.handle_shard_outputs(batch);
         }
         let now = self.clock.now();
-        if now >= self.coordinator.poll_timeout() {
-            self.coordinator.handle_timeout(now);
+        if now >= self.server.poll_timeout() {
+            self.server.handle_timeout(now);
         }
-        self.shards.send_inputs(&mut self.coordinator);
-        while let Some(event) = self.coordinator.poll_event() {
+        self.shards.send_inputs(&mut self.server);
+        while let Some(event) = self.server.poll_event() {
             observe_event(&event);
             self.handle_event(now, event);
         }
@@ -432,15 +431,15 @@ impl SplitterDriver {
                 );
             }
             self.next_status_at = now + STATUS_INTERVAL;
-            self.coordinator.handle_command(
+            self.server.handle_command(
                 now,
                 Command::SetUnixTime {
                     seconds: self.trust.clamp_time((self.get_wall_time)()).as_secs(),
                 },
             );
             let unix_ms = crate::clock::get_unix_time((self.get_wall_time)()).as_millis() as u64;
-            (self.coordinator).handle_command(now, Command::SetWallClock { unix_ms });
-            let mut status = self.coordinator.get_status(now);
+            (self.server).handle_command(now, Command::SetWallClock { unix_ms });
+            let mut status = self.server.coordinator().get_status(now);
             for group in &mut status.stale_groups {
                 group.is_configured = self.other_group_names.contains(&group.last_status.name);
             }
@@ -526,7 +525,7 @@ impl SplitterDriver {
     }
 
     fn handle_update(&mut self, update: Update) {
-        let (now, coordinator) = (self.clock.now(), &mut self.coordinator);
+        let (now, server) = (self.clock.now(), &mut self.server);
         match update {
             Update::HandshakeRequested {
                 mut request,
@@ -534,7 +533,7 @@ impl SplitterDriver {
                 reply,
             } => {
                 request.queue_delay = queued_at.elapsed();
-                let _ = reply.send((coordinator.request_handshake(now, request), Instant::now()));
+                let _ = reply.send((server.request_handshake(now, request), Instant::now()));
             }
             Update::ViewerOpened {
                 id,
@@ -548,7 +547,7 @@ impl SplitterDriver {
                 sender.extend_capacity(self.revocation_count * MAX_REVOCATION_MESSAGE_SIZE);
                 self.viewers.insert(id, sender);
                 let queue_delay = queued_at.elapsed();
-                coordinator.handle_connection(
+                server.handle_connection(
                     now,
                     id,
                     ConnectionEvent::Opened {
@@ -558,22 +557,22 @@ impl SplitterDriver {
                     },
                 );
                 if let Some(event) = gateway_address.map(ConnectionEvent::GatewayAddress) {
-                    coordinator.handle_connection(now, id, event);
+                    server.handle_connection(now, id, event);
                 }
-                coordinator.handle_connection(now, id, ConnectionEvent::Message(&first_message));
+                server.handle_connection(now, id, ConnectionEvent::Message(&first_message));
             }
             Update::ViewerMessage(id, message) => {
-                coordinator.handle_connection(now, id, ConnectionEvent::Message(&message.bytes))
+                server.handle_connection(now, id, ConnectionEvent::Message(&message.bytes))
             }
             Update::ViewerClosed(id) => {
                 self.viewers.remove(&id);
-                coordinator.handle_connection(now, id, ConnectionEvent::Closed);
+                server.handle_connection(now, id, ConnectionEvent::Closed);
             }
             Update::ServerOpened(server_index, sender) => {
                 self.servers.insert(server_index, sender);
-                coordinator.handle_server(now, server_index, ServerEvent::Opened);
+                server.handle_server(now, server_index, ServerEvent::Opened);
             }
-            Update::ServerMessage(server_index, key, message) => coordinator.handle_server(
+            Update::ServerMessage(server_index, key, message) => server.handle_server(
                 now,
                 server_index,
                 ServerEvent::Message {
@@ -582,10 +581,10 @@ impl SplitterDriver {
                 },
             ),
             Update::ServerResolved(server_index, addresses) => {
-                coordinator.handle_server(now, server_index, ServerEvent::Resolved(addresses))
+                server.handle_server(now, server_index, ServerEvent::Resolved(addresses))
             }
             Update::ServerRefused(server_index) => {
-                coordinator.handle_server(now, server_index, ServerEvent::Refused)
+                server.handle_server(now, server_index, ServerEvent::Refused)
             }
         }
     }
@@ -593,13 +592,13 @@ impl SplitterDriver {
     fn handle_shard_outputs(&mut self, (index, outputs): OutputBatch) {
         let now = self.clock.now();
         for output in outputs {
-            self.coordinator.handle_shard_output(now, index, output);
+            self.server.handle_shard_output(now, index, output);
         }
     }
 
     fn handle_store_events(&mut self, events: Vec<StoreEvent>) {
         for event in events {
-            self.coordinator.handle_store(self.clock.now(), event);
+            self.server.handle_store(self.clock.now(), event);
         }
     }
 }

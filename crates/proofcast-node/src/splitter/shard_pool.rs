@@ -1,6 +1,7 @@
 //! Starts the shards' tasks, and exchanges messages with them.
 
-use proofcast_splitter::{Coordinator, Shard, ShardInput, SplitterConfig};
+use proofcast_server::Server;
+use proofcast_splitter::{Shard, ShardInput, SplitterConfig};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -50,10 +51,10 @@ impl ShardPool {
         }
     }
 
-    /// Sends each shard what `coordinator` has queued for it, as one batch.
-    pub fn send_inputs(&self, coordinator: &mut Coordinator) {
+    /// Sends each shard what `server` has queued for it, as one batch.
+    pub fn send_inputs(&self, server: &mut Server) {
         let mut batches = Vec::from_iter(self.inputs.iter().map(|_| Vec::new()));
-        while let Some((index, input)) = coordinator.poll_shard_input() {
+        while let Some((index, input)) = server.poll_shard_input() {
             batches[index].push(input);
         }
         for (sender, batch) in

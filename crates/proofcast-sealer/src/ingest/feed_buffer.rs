@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::packet_log::{Boundary, LoggedPacket, PacketBatch, PacketLog};
 use super::timeline::Timeline;
-use super::timeline_lock::{Skew, TimelineLock};
+use super::timeline_lock::TimelineLock;
 use super::{ARRIVAL_JITTER, FEED_TIMEOUT, MAX_REPAIR_LAG, MAX_SKEW, REPORTER_TIMEOUT};
+use proofcast_cluster::Skew;
 use proofcast_cluster::StreamProgress;
 use proofcast_proto::{ClockOffset, Fingerprint, Time, millis};
 

@@ -32,14 +32,17 @@ use self::block_search::find_block;
 use self::feed_buffer::FeedBuffer;
 pub use self::feed_buffer::FeedReport;
 use self::loss_detector::LossDetector;
+pub use self::packet_log::PacketBatch;
 use self::packet_log::{Boundary, LoggedPacket, PacketSummary};
-pub use self::packet_log::{PacketBatch, RETENTION};
 use self::payload_fetcher::{MAX_REQUEST_LENGTH, PayloadFetcher, PayloadRequest};
-pub use self::source_selector::MAX_REPAIR_LAG;
 use self::source_selector::{Continuity, Decision, Feeds, Selection, Source, SourceSelector};
+#[cfg(test)]
+pub use self::tests::create_packet;
 pub use self::timeline::{Timeline, convert_to_index, convert_to_position};
-pub use self::timeline_lock::Skew;
-use proofcast_cluster::{StepClock, StreamProgress};
+use proofcast_cluster::{
+    ARRIVAL_JITTER, FEED_TIMEOUT, FeedState, FeedStatus, MAX_REPAIR_LAG, RETENTION, Sighting, Skew,
+    StepClock, StreamProgress,
+};
 use proofcast_proto::{Fingerprint, StreamId, Time, millis};
 
 /// Feeds that are further apart count as separate encoders.
@@ -48,12 +51,6 @@ const MAX_SKEW: Duration = millis(8_000);
 /// The timeline stays within this time of the best feed. Up to it, the own feed sets the pace, so
 /// that the failure of a standby whose feed leads stalls nobody.
 pub const MAX_LAG: Duration = millis(1_000);
-
-/// How much the skew between two feeds varies from one packet to the next.
-const ARRIVAL_JITTER: Duration = millis(100);
-
-/// A feed is dead when it has been silent for this much longer than usual.
-pub const FEED_TIMEOUT: Duration = millis(500);
 
 /// The longest wait for a standby that has gone silent. One that is merely cut off takes over
 /// within this time, and supplies the missing packets that way.
@@ -100,19 +97,6 @@ enum Progress {
         feed_index: u64,
         since: Time,
     },
-}
-
-/// What a standby's own feed would give viewers after a takeover.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum FeedState {
-    /// It continues the timeline, or there is none yet.
-    Usable,
-    /// It comes from another encoder.
-    Separate,
-    /// It may be a copy that leads the timeline, and then lacks the packets in between.
-    Aligning,
-    /// It is silent, or a copy that lags by more than viewers wait.
-    Dead,
 }
 
 impl Default for Ingest {
@@ -318,8 +302,17 @@ impl Ingest {
         }
     }
 
+    /// Notes how far a predecessor may have sealed since `sighting`, at any stream rate.
+    pub fn record_sighting(&mut self, now: Time, sighting: Sighting) {
+        let count = BlockSealer::count_max_packets(now - sighting.seen_at);
+        self.record_sealed_end(
+            convert_to_index(sighting.position) + count,
+            sighting.stopped_at,
+        );
+    }
+
     /// Notes that a predecessor may have sealed up to `index`, and did so by `time`.
-    pub fn record_sealed_end(&mut self, index: u64, time: Time) {
+    fn record_sealed_end(&mut self, index: u64, time: Time) {
         self.sealed_end = self.sealed_end.max(Some((index, time)));
     }
 
@@ -460,7 +453,26 @@ impl Ingest {
         (!is_superseded).then(|| convert_to_position(index))
     }
 
-    pub fn get_feed_state(&self, now: Time) -> FeedState {
+    /// Leaves the rate and the byte count at zero.
+    pub fn get_feed_status(&self, now: Time) -> FeedStatus {
+        FeedStatus {
+            state: self.get_feed_state(now),
+            skew: self.skew(),
+            lag_ms: self.get_lag_ms(now),
+            is_live: self.own_feed().is_live_at(now),
+            is_steady: self.has_steady_feed(now),
+            started_at: self.feed_started_at,
+            arrived_at: self.own_feed().packets().end_time(),
+            ..FeedStatus::default()
+        }
+    }
+
+    /// Returns whether the own feed is known to continue the timeline.
+    pub fn has_stream_copy(&self, now: Time) -> bool {
+        self.skew().is_some() && self.get_feed_state(now) == FeedState::Usable
+    }
+
+    fn get_feed_state(&self, now: Time) -> FeedState {
         let Some(end_time) = self.timeline.packets().end_time() else {
             return FeedState::Usable;
         };
@@ -481,20 +493,6 @@ impl Ingest {
         } else {
             FeedState::Usable
         }
-    }
-
-    /// Returns since when the own feed, if it is live, could have continued a stream that stopped at `stopped_at`.
-    pub fn find_continuation_time(&self, now: Time, stopped_at: Time) -> Option<Time> {
-        let (packets, skew) = (self.own_feed().packets(), self.skew().unwrap_or_default());
-        let index = packets.find_index(skew.to_feed_time(stopped_at) + ARRIVAL_JITTER);
-        let mut arrived_at = packets.get_packet(index)?.time;
-        // This feed would leave a gap, so the leader gets the time to wait for a lagging one.
-        if self.feed_started_at > skew.to_feed_time(stopped_at) {
-            arrived_at = arrived_at
-                .max(self.feed_started_at)
-                .max(stopped_at + MAX_REPAIR_LAG - FEED_TIMEOUT);
-        }
-        (self.own_feed().is_live_at(now)).then(|| arrived_at.max(skew.to_timeline_time(arrived_at)))
     }
 
     /// Returns whether the own feed has had no outage in about the last 2 s, the age of a group's record.

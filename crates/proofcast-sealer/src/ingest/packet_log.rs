@@ -9,11 +9,8 @@ use bytes::Bytes;
 use proofcast_media::Packet;
 use serde::{Deserialize, Serialize};
 
-use proofcast_cluster::ProgressStep;
+use proofcast_cluster::{ProgressStep, RETENTION};
 use proofcast_proto::{Fingerprint, PACKET_SIZE, Time, millis};
-
-/// Covers [`super::MAX_SKEW`], the detection of a failure, and the play deadline.
-pub const RETENTION: Duration = millis(12_000);
 
 /// Bounds the memory when an input delivers far above the supported bitrate.
 const MAX_PACKET_COUNT: usize = (32 << 20) / PACKET_SIZE;

@@ -13,13 +13,9 @@ use super::feed_health::FeedHealth;
 use super::packet_log::{Boundary, PacketLog};
 use super::substitute::{Substitute, find_entry_index};
 use super::timeline::Timeline;
-use super::timeline_lock::Skew;
 use super::{ARRIVAL_JITTER, FEED_TIMEOUT, INITIAL_BACKLOG, MAX_LAG, MAX_SKEW, REPORTER_TIMEOUT};
+use proofcast_cluster::{MAX_REPAIR_LAG, Skew};
 use proofcast_proto::{Time, millis};
-
-/// The longest lag for which a single loss stalls the stream. With detection and delivery it stays
-/// within the 3 s of promise 5. Losses that recur add their duration to it.
-pub const MAX_REPAIR_LAG: Duration = millis(2_200);
 
 /// A silence is mostly jitter. It justifies a stall of this many times its length, up to that lag.
 const SILENCE_WAIT_FACTOR: u32 = 8;

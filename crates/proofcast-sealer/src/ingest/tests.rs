@@ -11,7 +11,7 @@ const PACKET_INTERVAL: Duration = millis(10);
 
 type RawPacket = [u8; PACKET_SIZE];
 
-pub(super) fn create_packet(pid: u16, counter: u64, content: u64) -> RawPacket {
+pub fn create_packet(pid: u16, counter: u64, content: u64) -> RawPacket {
     let mut packet = [0xff; PACKET_SIZE];
     packet[..4].copy_from_slice(&[
         0x47,

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::packet_log::{Boundary, LoggedPacket, PacketKind, PacketLog};
-use super::{ARRIVAL_JITTER, FEED_TIMEOUT, MAX_SKEW};
+use super::{ARRIVAL_JITTER, FEED_TIMEOUT, MAX_SKEW, Skew};
 use proofcast_proto::{Time, millis};
 
 /// Two encoders can share their audio, and so some anchors. A feed is a copy of the timeline's
@@ -34,11 +34,6 @@ const MIN_DIVERGENT_ANCHOR_COUNT: usize = 3;
 
 /// Two copies that each lose half of their datagrams share a timestamp of each PID within this time.
 const LOSSY_MATCH_WINDOW: Duration = millis(3_000);
-
-/// How much later a feed receives a packet than the timeline is due to have it, in microseconds.
-/// It is negative for a feed that leads.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Skew(i64);
 
 #[derive(Default)]
 pub struct TimelineLock {
@@ -392,29 +387,6 @@ impl Default for State {
         Self::Searching {
             searched: Indices::default(),
         }
-    }
-}
-
-impl Skew {
-    pub fn between(feed_time: Time, timeline_time: Time) -> Self {
-        Self((feed_time.as_micros()).saturating_sub(timeline_time.as_micros()))
-    }
-
-    pub fn as_millis(self) -> i64 {
-        self.0 / 1_000
-    }
-
-    /// Zero for a feed that leads.
-    pub fn lag(self) -> Duration {
-        Duration::from_micros(self.0.max(0) as u64)
-    }
-
-    pub fn to_feed_time(self, timeline_time: Time) -> Time {
-        Time::from_micros(timeline_time.as_micros().saturating_add(self.0))
-    }
-
-    pub fn to_timeline_time(self, feed_time: Time) -> Time {
-        Time::from_micros(feed_time.as_micros().saturating_sub(self.0))
     }
 }
 

@@ -4,16 +4,14 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use proofcast_media::split_packets;
-use proofcast_proto::{ClockOffset, Fingerprint, Time};
+use proofcast_proto::{ClockOffset, Time};
 
-use proofcast_cluster::{LagMeter, LiveEdge, StepClock, StreamProgress};
+use proofcast_cluster::{LagMeter, LiveEdge, MediaProgress};
 
 #[derive(Default)]
 pub struct GroupLags {
-    step_clock: StepClock,
     /// Of the media that this process has sealed.
-    progress: StreamProgress,
+    sealed: MediaProgress,
     /// By group name.
     groups: BTreeMap<String, GroupLag>,
 }
@@ -30,14 +28,11 @@ struct GroupLag {
 
 impl GroupLags {
     pub fn record_media(&mut self, now: Time, media: &[u8]) {
-        for packet in split_packets(media) {
-            let step = self.step_clock.compute_step(now, packet);
-            (self.progress).record_packet(now, step, || Fingerprint::new(packet));
-        }
+        self.sealed.record_media(now, media);
     }
 
     pub fn create_edge(&self) -> LiveEdge {
-        self.progress.create_edge()
+        self.sealed.progress().create_edge()
     }
 
     /// Takes a new record of the group `name`.
@@ -54,7 +49,11 @@ impl GroupLags {
         }
         group.published_at = published_at;
         group.clock.add_sample(published_at, now);
-        (group.meter).measure_lag(group.clock.convert_time(published_at), edge, &self.progress);
+        (group.meter).measure_lag(
+            group.clock.convert_time(published_at),
+            edge,
+            self.sealed.progress(),
+        );
     }
 
     pub fn get_lag(&self, name: &str) -> Duration {

@@ -34,8 +34,7 @@ use proofcast_proto::wire::{
     MatchTimes, Refusal, SplitterMessage, ViewerMessage, Welcome, decode_message,
 };
 use proofcast_proto::{
-    Accusation, CertifiedMatchEnd, ConnectionId, Proof, Revocation, SessionId, Time, TimerTable,
-    millis,
+    BlockId, CertifiedMatchEnd, ConnectionId, Revocation, SessionId, Time, TimerTable, millis,
 };
 
 pub use self::bans::DebtRecord;
@@ -478,12 +477,12 @@ impl Admission {
         &mut self,
         now: Time,
         service: Service,
-        attest_accusation: &dyn Fn(Accusation) -> Option<Proof>,
+        next_block: Option<BlockId>,
         outbox: &mut Outbox,
     ) -> Vec<JoinOutcome> {
         let conditions = ReportConditions {
             membership: &self.membership,
-            attest_accusation,
+            next_block,
         };
         self.enforcer
             .check_reports(now, conditions, &mut self.records, outbox);
@@ -501,6 +500,22 @@ impl Admission {
         self.process_joins(now, service, |joins, conditions, membership| {
             joins.handle_tick(conditions, membership, outbox)
         })
+    }
+
+    /// See [`BanEnforcer::handle_attestation`].
+    pub fn handle_attestation(
+        &mut self,
+        now: Time,
+        answer: (proofcast_cluster::RequestId, Option<bytes::Bytes>),
+        next_block: Option<BlockId>,
+        outbox: &mut Outbox,
+    ) {
+        let conditions = ReportConditions {
+            membership: &self.membership,
+            next_block,
+        };
+        (self.enforcer).handle_attestation(now, answer, conditions, &mut self.records, outbox);
+        self.drain_records(now, outbox);
     }
 
     /// Runs once per tick while this process is active. It became so, or resumed from a pause, at `resumed_at`.

@@ -8,11 +8,9 @@ use bytes::Bytes;
 
 use crate::block_archive::INCOMPLETE_BLOCK_DELIVERY_TIME;
 use crate::server_message::ActiveState;
+use proofcast_cluster::RETENTION;
 use proofcast_proto::{
-    BlockId, BlockKeySchedule, ClockOffset, Manifest, Time, VerifiedEpoch, VerifiedManifest, millis,
-};
-use proofcast_sealer::ingest::{
-    BlockSealer, KnownBlock, RETENTION, convert_to_index, convert_to_position,
+    BlockId, ClockOffset, Manifest, Time, VerifiedEpoch, VerifiedManifest, millis,
 };
 
 /// One and a half of the longest block interval.
@@ -20,7 +18,6 @@ const MAX_BLOCK_SPAN: Duration = millis(300);
 
 #[derive(Default)]
 pub struct LeaderProgress {
-    key_schedule: Option<BlockKeySchedule>,
     clock: ClockOffset,
     blocks: BTreeMap<BlockId, KnownBlock>,
     /// From the last heartbeat, with the local time at which that was sent.
@@ -28,14 +25,13 @@ pub struct LeaderProgress {
     media_sealed_at: Option<Time>,
 }
 
-impl LeaderProgress {
-    pub fn new(key_schedule: Option<BlockKeySchedule>) -> Self {
-        Self {
-            key_schedule,
-            ..Self::default()
-        }
-    }
+pub struct KnownBlock {
+    pub manifest: VerifiedManifest,
+    /// In local time.
+    pub sealed_at: Time,
+}
 
+impl LeaderProgress {
     /// `media_idle` is the time from the leader's last media to the sending of the heartbeat, which
     /// can precede `now` by seconds after a partition.
     pub fn apply_heartbeat(
@@ -78,8 +74,6 @@ impl LeaderProgress {
             header.block,
             KnownBlock {
                 manifest,
-                block_key: (self.key_schedule)
-                    .map(|schedule| schedule.derive_key(epoch.certificate().key, header.block)),
                 sealed_at,
             },
         );
@@ -98,7 +92,7 @@ impl LeaderProgress {
         Some(
             sealed_at
                 - block.map_or(Duration::ZERO, |block| {
-                    block.sealed_at - (block.start_time() + MAX_BLOCK_SPAN)
+                    block.sealed_at - (block.get_start_time() + MAX_BLOCK_SPAN)
                 }),
         )
     }
@@ -124,24 +118,26 @@ impl LeaderProgress {
             .find(|block| Some(block.sealed_at + INCOMPLETE_BLOCK_DELIVERY_TIME) <= newest_at);
         let oldest = self.list_blocks().last();
         (self.delivered.map(|(position, _)| position))
-            .max(newest_delivered.map(|block| convert_to_position(block.end_index())))
+            .max(newest_delivered.map(|block| block.get_end_position()))
             .or(oldest.map(|block| block.manifest.header().position))
     }
 
-    /// Returns a timeline index that the leader cannot have passed by `now`, at any stream rate.
-    pub fn get_max_index(&self, now: Time) -> u64 {
-        let newest = self
-            .list_blocks()
-            .next()
-            .map(|block| (block.end_index(), block.sealed_at));
-        let reported = self.delivered.map(|(position, sent_at)| {
-            (
-                convert_to_index(position),
-                sent_at - INCOMPLETE_BLOCK_DELIVERY_TIME,
-            )
-        });
-        newest.or(reported).map_or(0, |(index, known_at)| {
-            index + BlockSealer::count_max_packets(now - known_at)
-        })
+    /// Returns a position that the leader had reached, and when.
+    pub fn find_last_position(&self) -> Option<(u64, Time)> {
+        let newest =
+            (self.list_blocks().next()).map(|block| (block.get_end_position(), block.sealed_at));
+        newest.or((self.delivered)
+            .map(|(position, sent_at)| (position, sent_at - INCOMPLETE_BLOCK_DELIVERY_TIME)))
+    }
+}
+
+impl KnownBlock {
+    fn get_end_position(&self) -> u64 {
+        self.manifest.header().position + self.manifest.length() as u64
+    }
+
+    /// Returns when the block's first packet was due.
+    fn get_start_time(&self) -> Time {
+        self.sealed_at - millis(self.manifest.header().age_ms.into())
     }
 }

@@ -10,7 +10,7 @@ use proofcast_proto::{SessionId, Time, millis};
 
 use crate::admission::Joiner;
 use crate::status::{GroupStatus, Readiness, SplitterRole};
-use proofcast_sealer::ingest::FEED_TIMEOUT;
+use proofcast_cluster::FEED_TIMEOUT;
 
 /// The group's record changes every second, and is read four times a second.
 const RECORD_TIMEOUT: Duration = millis(2_000);

@@ -1,14 +1,10 @@
-//! The two ends of the sequence of updates from the active splitter to each standby.
+//! The sequence of updates from the active splitter to each standby.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use crate::server_message::{ServerMessage, TeamUpdate, Update};
-use proofcast_proto::{Epoch, Time, millis};
-use proofcast_sealer::ingest::Timeline;
-
-/// A snapshot may take this long to arrive before it is sent again.
-const SNAPSHOT_INTERVAL: Duration = millis(1_000);
+use proofcast_cluster::SNAPSHOT_INTERVAL;
+use proofcast_proto::{Epoch, Time};
 
 /// What a heartbeat interval adds to a snapshot: about 1 MB, which takes the thread a few milliseconds.
 const SNAPSHOT_TEAMS_PER_STEP: usize = 16;
@@ -25,21 +21,6 @@ struct UpdateStream {
     next_sequence: u64,
     /// The first team that the snapshot has not covered. `None` once it has covered all.
     next_team_index: Option<usize>,
-    /// The first timeline index that has not been sent. `None` before the first batch.
-    timeline_cursor: Option<u64>,
-}
-
-/// A standby's position in the sequence.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Replica {
-    #[default]
-    NeedsSnapshot,
-    Loading {
-        next_sequence: u64,
-    },
-    Current {
-        next_sequence: u64,
-    },
 }
 
 impl Replicator {
@@ -68,7 +49,6 @@ impl Replicator {
             started_at: now,
             next_sequence: 0,
             next_team_index: Some(0),
-            timeline_cursor: None,
         };
         let messages =
             updates.map(|update| (server_index, stream.create_message(self.epoch, update)));
@@ -92,6 +72,10 @@ impl Replicator {
                 self.messages.push((*server_index, message));
             }
             stream.next_team_index = teams.peek().map(|team| team.team_index);
+            if stream.next_team_index.is_none() {
+                let message = stream.create_message(self.epoch, Update::SnapshotEnd);
+                self.messages.push((*server_index, message));
+            }
         }
     }
 
@@ -100,22 +84,6 @@ impl Replicator {
         for (server_index, stream) in &mut self.streams {
             let message = stream.create_message(self.epoch, create_update());
             self.messages.push((*server_index, message));
-        }
-    }
-
-    /// Sends each standby the next batch of the packets that it lacks.
-    pub fn send_timeline(&mut self, timeline: &Timeline) {
-        let end_index = timeline.packets().end_index();
-        for (server_index, stream) in &mut self.streams {
-            // The end of the timeline tells the standby that its snapshot is complete.
-            if stream.next_team_index.is_none() && stream.timeline_cursor != Some(end_index) {
-                let batch =
-                    (timeline.packets()).create_batch(stream.timeline_cursor.get_or_insert(0));
-                let is_last = batch.end_index() == end_index;
-                let message =
-                    stream.create_message(self.epoch, Update::Timeline { batch, is_last });
-                self.messages.push((*server_index, message));
-            }
         }
     }
 
@@ -137,34 +105,10 @@ impl UpdateStream {
     }
 }
 
-impl Replica {
-    /// Returns whether `update` follows the previous one without a gap.
-    pub fn advance_sequence(&mut self, sequence: u64, update: &Update) -> bool {
-        let next_sequence = sequence.wrapping_add(1);
-        let is_complete = matches!(update, Update::Timeline { is_last: true, .. });
-        *self = match *self {
-            _ if sequence == 0 => Self::Loading { next_sequence },
-            Self::Loading {
-                next_sequence: expected,
-            } if expected == sequence && !is_complete => Self::Loading { next_sequence },
-            Self::Loading {
-                next_sequence: expected,
-            }
-            | Self::Current {
-                next_sequence: expected,
-            } if expected == sequence => Self::Current { next_sequence },
-            _ => Self::NeedsSnapshot,
-        };
-        *self != Self::NeedsSnapshot
-    }
-
-    pub fn is_current(self) -> bool {
-        matches!(self, Self::Current { .. })
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use proofcast_cluster::Replica;
+
     use super::*;
 
     fn deliver_messages(replicator: &mut Replicator, replica: &mut Replica) {
@@ -173,7 +117,7 @@ mod tests {
                 sequence, update, ..
             } = message
             {
-                replica.advance_sequence(sequence, &update);
+                replica.advance_sequence(sequence, matches!(update, Update::SnapshotEnd));
             }
         }
     }
@@ -186,7 +130,6 @@ mod tests {
             deliver_messages(&mut replicator, &mut replica);
             assert_eq!(replica, Replica::Loading { next_sequence: 1 });
             replicator.continue_snapshots(|_| std::iter::empty());
-            replicator.send_timeline(&Timeline::default());
             deliver_messages(&mut replicator, &mut replica);
             assert!(replica.is_current());
 

@@ -2,16 +2,16 @@
 
 use proofcast_proto::VerifiedEpoch;
 
-use super::active_epoch::ActiveEpoch;
 use super::replicator::Replicator;
 use super::standby::Standby;
+use crate::served_epoch::ServedEpoch;
 
 pub enum Role {
     /// The process has heard no active splitter, and has not ruled one out.
     Starting,
     Standby(Box<Standby>),
     Active {
-        epoch: Box<ActiveEpoch>,
+        epoch: Box<ServedEpoch>,
         replicator: Replicator,
     },
 }
@@ -21,7 +21,14 @@ impl Role {
         self.as_active().is_some()
     }
 
-    pub fn as_active(&self) -> Option<&ActiveEpoch> {
+    pub fn as_active(&self) -> Option<&ServedEpoch> {
+        match self {
+            Self::Active { epoch, .. } => Some(epoch),
+            _ => None,
+        }
+    }
+
+    pub fn as_active_mut(&mut self) -> Option<&mut ServedEpoch> {
         match self {
             Self::Active { epoch, .. } => Some(epoch),
             _ => None,

@@ -5,10 +5,8 @@ use std::time::Duration;
 
 use super::DISCOVERY_TIMEOUT;
 use crate::server_message::{Heartbeat, MessageId, TakeoverRank};
-use proofcast_proto::{Time, millis};
-
-/// After this long without a heartbeat, a process counts as unreachable.
-const HEARTBEAT_TIMEOUT: Duration = millis(200);
+use proofcast_cluster::HEARTBEAT_TIMEOUT;
+use proofcast_proto::Time;
 
 /// A standby that can become active. The one that sorts first is the best.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

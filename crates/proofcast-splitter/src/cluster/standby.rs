@@ -6,21 +6,15 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 
-use proofcast_proto::{BlockKeySchedule, SessionId, Time, VerifiedEpoch, millis};
+use proofcast_proto::{SessionId, Time, VerifiedEpoch, millis};
 
 use super::LocalState;
 use super::failure_detector::{FailureDetector, SILENCE_TIMEOUT};
-use super::leader_lag::LeaderLag;
 use super::leader_progress::LeaderProgress;
 use super::reachability::{ReachabilityMonitor, STRANDED_TIMEOUT};
-use super::replicator::Replica;
-use crate::server_message::{ActiveState, EdgeReport, Update};
-use proofcast_sealer::ingest::{
-    FEED_TIMEOUT, FeedReport, FeedState, Ingest, Timeline, convert_to_position,
-};
-
-/// Exceeds the time until a heartbeat confirms a first report.
-const REPORT_RESTART_INTERVAL: Duration = millis(250);
+use super::sealer_monitor::SealerMonitor;
+use crate::server_message::{ActiveState, Update};
+use proofcast_cluster::{FEED_TIMEOUT, FeedState, Predecessor, Replica, Sighting};
 
 /// A member that still runs answers a probe within this time, also over a satellite.
 const MAX_REPLY_DELAY: Duration = millis(2_000);
@@ -34,13 +28,9 @@ pub struct Standby {
     epoch: VerifiedEpoch,
     detector: FailureDetector,
     progress: LeaderProgress,
-    lag: LeaderLag,
     replica: Replica,
     has_had_snapshot: bool,
     has_leader_viewers: bool,
-    /// The first packet of the own feed that has not been reported.
-    report_cursor: Option<u64>,
-    first_report_sent_at: Time,
     /// When the leader last confirmed that this process's messages reach it.
     heard_at: Time,
     /// Whether the leader shuts down and has named this process.
@@ -64,22 +54,14 @@ pub struct Standby {
 }
 
 impl Standby {
-    pub fn new(
-        now: Time,
-        epoch: VerifiedEpoch,
-        has_stepped_down: bool,
-        key_schedule: Option<BlockKeySchedule>,
-    ) -> Self {
+    pub fn new(now: Time, epoch: VerifiedEpoch, has_stepped_down: bool) -> Self {
         Self {
             epoch,
             detector: FailureDetector::new(now),
-            progress: LeaderProgress::new(key_schedule),
-            lag: LeaderLag::default(),
+            progress: LeaderProgress::default(),
             replica: Replica::default(),
             has_had_snapshot: false,
             has_leader_viewers: false,
-            report_cursor: None,
-            first_report_sent_at: now,
             heard_at: now,
             is_successor: false,
             is_leader_revoked: false,
@@ -110,10 +92,6 @@ impl Standby {
         self.replica
     }
 
-    pub fn has_leader_viewers(&self) -> bool {
-        self.has_leader_viewers
-    }
-
     pub fn is_successor(&self) -> bool {
         self.is_successor
     }
@@ -127,25 +105,30 @@ impl Standby {
         self.announcement_duration.filter(|_| !self.is_successor)
     }
 
-    /// Returns the position at which to continue the stream. Viewers drop the bytes that they have played.
-    pub fn get_resume_position(&self, timeline: &Timeline) -> u64 {
-        let position = self.progress.get_resume_position().unwrap_or_else(|| {
-            let time = self.detector.alive_at() - SILENCE_TIMEOUT;
-            convert_to_position(timeline.packets().find_index(time))
-        });
+    /// Returns what the own sealer needs to continue the leader's stream. `is_leader_heard` says
+    /// whether any active splitter still sends heartbeats.
+    pub fn describe_leader(&self, now: Time, is_leader_heard: bool) -> Predecessor {
         // A leader whose datagrams are lost goes on sealing, and takes those blocks for delivered.
         let delivered_at = self.detector.find_last_delivery_time();
-        (self.progress.list_blocks())
+        let undelivered_positions = (self.progress.list_blocks())
             .take_while(|block| delivered_at.is_some_and(|time| block.sealed_at >= time))
-            .map(|block| block.manifest.header().position)
-            .fold(position, u64::min)
-    }
-
-    /// Returns the index up to which the leader may have sealed, and by when, unless its viewers
-    /// have shown how far it has.
-    pub fn estimate_sealed_end(&self, now: Time) -> Option<(u64, Time)> {
-        (!self.detector.has_replies())
-            .then(|| (self.progress.get_max_index(now), now - SILENCE_TIMEOUT))
+            .map(|block| block.manifest.header().position);
+        let last_position = (self.progress.find_last_position())
+            .filter(|_| !is_leader_heard && !self.detector.has_replies());
+        Predecessor {
+            manifests: (self.progress.list_blocks())
+                .map(|block| (block.manifest.as_bytes().clone(), block.sealed_at))
+                .collect(),
+            resume_position: (self.progress.get_resume_position())
+                .map(|position| undelivered_positions.fold(position, u64::min)),
+            resume_at: self.detector.alive_at() - SILENCE_TIMEOUT,
+            last_sighting: last_position.map(|(position, seen_at)| Sighting {
+                position,
+                seen_at,
+                stopped_at: now - SILENCE_TIMEOUT,
+            }),
+            had_viewers: self.has_leader_viewers,
+        }
     }
 
     pub fn handle_beacon(&mut self, now: Time) {
@@ -200,21 +183,9 @@ impl Standby {
         if self.has_leader_viewers {
             self.detector.record_alive(now);
         }
-        if let Some((_, needs_first_report)) = state
-            .heard_servers
-            .iter()
-            .find(|(index, _)| *index == own_index)
-        {
+        if state.heard_indices.contains(&own_index) {
             self.heard_at = now;
-            self.report_cursor.take_if(|_| {
-                *needs_first_report && now - self.first_report_sent_at >= REPORT_RESTART_INTERVAL
-            });
         }
-    }
-
-    pub fn handle_edge(&mut self, report: EdgeReport) {
-        let sent_at = self.progress.convert_time(report.sent_at);
-        self.lag.handle_report(EdgeReport { sent_at, ..report });
     }
 
     pub fn handle_liveness_reply(
@@ -228,29 +199,17 @@ impl Standby {
         (self.detector).handle_reply(now, session, probe_sent_at, verify_manifest);
     }
 
-    /// Records a manifest or an edge, and returns any other update that is to be applied.
+    /// Records a manifest, and returns any other update that is to be applied.
     pub fn handle_update(&mut self, now: Time, sequence: u64, update: Update) -> Option<Update> {
-        let is_in_sequence = self.replica.advance_sequence(sequence, &update);
+        (self.replica).advance_sequence(sequence, matches!(update, Update::SnapshotEnd));
         self.has_had_snapshot |= self.replica.is_current();
         match update {
-            Update::Timeline { .. } if !is_in_sequence => {}
             Update::Manifest(manifest) => {
                 _ = self.progress.record_manifest(now, &self.epoch, manifest)
             }
-            Update::Edge(report) => self.handle_edge(report),
             _ => return Some(update),
         }
         None
-    }
-
-    /// Returns the next report of the own feed. Reports start once the timeline shows where the
-    /// leader needs the feed from.
-    pub fn poll_feed_report(&mut self, now: Time, ingest: &Ingest) -> Option<FeedReport> {
-        if self.report_cursor.is_none() {
-            self.first_report_sent_at = now;
-        }
-        self.has_had_snapshot
-            .then(|| ingest.create_feed_report(now, &mut self.report_cursor))
     }
 
     /// Returns since when a takeover has been called for, if it is.
@@ -275,23 +234,23 @@ impl Standby {
         let confirmation_count = (self.detector.handle_timeout(now, is_presumed_failed))
             .then(|| self.count_confirmations(reachability));
         // A leader that has lost the feed which this process still has serves nobody, although it runs.
-        let has_leader_lost_feed = !has_heartbeats
-            && reachability.has_stream_stopped()
-            && local.ingest.has_steady_feed(now);
+        let has_leader_lost_feed =
+            !has_heartbeats && reachability.has_stream_stopped() && local.sealer.feed().is_steady;
         // Viewers that have lost the leader have begun to search for a successor.
         let is_search_due = now - self.detector.alive_at() >= STRANDED_TIMEOUT;
         // However few they are, the viewers on this side of a partition need a splitter.
         let can_serve_minority = |count| {
             !has_heartbeats
                 && is_search_due
-                && local.ingest.has_steady_feed(now)
+                && local.sealer.feed().is_steady
                 && ((count > 0 && self.detector.has_replies())
                     || reachability.has_stranded_viewer(now))
         };
-        let has_feed = (local.ingest)
-            .find_continuation_time(now, self.detector.alive_at())
+        let has_feed = local
+            .sealer
+            .find_continuation_time(self.detector.alive_at())
             .is_some();
-        let is_feed_dead = !(has_feed || local.ingest.has_steady_feed(now));
+        let is_feed_dead = !(has_feed || local.sealer.feed().is_steady);
         let is_cut_off = !(has_heartbeats || self.is_leader_stopped);
         let are_joins_futile = is_cut_off
             && is_feed_dead
@@ -308,14 +267,12 @@ impl Standby {
                 || can_serve_minority(count)
         });
         let is_replica_current = has_heartbeats && self.replica.is_current();
-        let is_feed_heard = now - self.heard_at < FEED_TIMEOUT;
-        let is_leader_behind = self.lag.check_lag(now, local.ingest, is_feed_heard);
         let is_leader_unusable = self.is_leader_revoked
-            || is_leader_behind
+            || local.sealer.status().is_leader_behind
             || (self.is_leader_expired
                 && is_replica_current
-                && local.ingest.get_feed_state(now) != FeedState::Dead)
-            || self.is_leader_starved(now, local.ingest)
+                && local.sealer.feed().state != FeedState::Dead)
+            || self.is_leader_starved(now, local.sealer)
             || (!are_joins_futile
                 && reachability
                     .is_active_unreachable(is_replica_current.then_some(local.member_count)));
@@ -338,7 +295,7 @@ impl Standby {
         let is_isolated = ((may_be_isolated && self.has_lost_stream(now))
             || (is_cut_off
                 && self.has_stepped_down
-                && !(local.ingest.has_steady_feed(now)
+                && !(local.sealer.feed().is_steady
                     && (self.detector.has_replies() || reachability.has_stranded_viewer(now)))))
             && !reachability.is_record_abandoned(now);
         if is_isolated || !(has_failed || is_leader_unusable) {
@@ -369,9 +326,9 @@ impl Standby {
     }
 
     /// Returns whether the leader seals no media while this process has some and cannot report it.
-    fn is_leader_starved(&self, now: Time, ingest: &Ingest) -> bool {
+    fn is_leader_starved(&self, now: Time, sealer: &SealerMonitor) -> bool {
         let stopped_at = self.progress.get_media_end_time().unwrap_or(self.heard_at);
-        (ingest.find_continuation_time(now, stopped_at)).is_some_and(|since| {
+        (sealer.find_continuation_time(stopped_at)).is_some_and(|since| {
             let since = since.max(self.heard_at);
             // A heartbeat that a partition has delayed says nothing of the time since it was sent.
             now - since >= FEED_TIMEOUT

@@ -1,6 +1,11 @@
-use proofcast_proto::Revocation;
+use proofcast_cluster::CandidateStatus;
+use proofcast_proto::wire::EpochStart;
+use proofcast_proto::{BlockId, Epoch, EpochCertificate, Revocation};
 
 use super::*;
+use crate::admission::MemberTable;
+use crate::group_addresses::GroupAddresses;
+use crate::server_message::Update;
 use crate::status::ProcessState;
 use crate::test_support::{create_config, create_root_key};
 
@@ -8,7 +13,8 @@ use crate::test_support::{create_config, create_root_key};
 struct Group {
     now: Time,
     clusters: [Cluster; 3],
-    ingest: Ingest,
+    /// Of every process. It has an epoch and the timeline.
+    sealer: SealerMonitor,
     revocations: RevocationList,
     /// Whether beacons cross the partitions, as they do a link that is only too full for TCP.
     delivers_beacons: bool,
@@ -17,18 +23,22 @@ struct Group {
 impl Group {
     fn start() -> Self {
         let clusters = [0, 1, 2].map(|index| {
-            let mut cluster = Cluster::new(
+            Cluster::new(
                 Time::ZERO - millis(20 * (2 - index as u64)),
                 create_config(index),
                 [index as u8; 32],
-            );
-            cluster.handle_epochs_reserved(Epoch(100));
-            cluster
+            )
+        });
+        let mut sealer = SealerMonitor::default();
+        sealer.handle_status(CandidateStatus {
+            max_epoch: Some(Epoch(u32::MAX)),
+            has_current_timeline: true,
+            ..CandidateStatus::default()
         });
         Self {
             now: Time::ZERO,
             clusters,
-            ingest: Ingest::new(),
+            sealer,
             delivers_beacons: false,
             revocations: RevocationList::new(create_config(0).stream),
         }
@@ -47,7 +57,7 @@ impl Group {
             member_count: 0,
             follower_count: 0,
             member_heard_at: None,
-            ingest: &self.ingest,
+            sealer: &self.sealer,
             revocations: &self.revocations,
         };
         for sender in (0..tick_count).flat_map(|_| 0..3) {
@@ -55,10 +65,8 @@ impl Group {
             let now = self.now;
             // All processes decide before any hears of another's decision.
             for cluster in self.clusters.iter_mut().filter(|_| sender == 0) {
-                if let Some(epoch) =
-                    cluster.handle_tick(now, local, &MemberTable::default(), &mut outbox)
-                {
-                    cluster.become_active(now, epoch, self.ingest.timeline(), &mut outbox);
+                if cluster.handle_tick(now, local, &MemberTable::default(), &mut outbox) {
+                    cluster.become_active(now, start_epoch(now, cluster), &mut outbox);
                 }
             }
             if self.delivers_beacons {
@@ -89,6 +97,31 @@ impl Group {
             .each_ref()
             .map(|cluster| cluster.role().epoch().unwrap().number().0)
     }
+}
+
+/// Returns the epoch that the sealer of `cluster` would start: the next from 100 on with its residue.
+fn start_epoch(now: Time, cluster: &Cluster) -> ServedEpoch {
+    let (config, previous) = (
+        &cluster.config,
+        cluster.role().epoch().map(VerifiedEpoch::certificate),
+    );
+    let highest = previous
+        .map(|certificate| certificate.epoch)
+        .max(cluster.rival_epoch());
+    let number = ((100 + config.server_index as u32..).step_by(3).map(Epoch))
+        .find(|epoch| Some(*epoch) > highest)
+        .unwrap();
+    let certificate = EpochCertificate::issue(
+        config.stream,
+        &config.key,
+        config.certificate.clone(),
+        number,
+        previous.map_or(number, |certificate| certificate.lineage),
+        config.key.public_key(),
+    );
+    let epoch = certificate.verify(config.stream).unwrap();
+    let start = EpochStart::sign(now, &epoch, &config.key, BlockId::new(number, 0), 0);
+    ServedEpoch::verify(now, config.stream, start).unwrap()
 }
 
 fn deliver_beacons(now: Time, clusters: &mut [Cluster], sender: usize, local: LocalState) {
@@ -127,7 +160,7 @@ fn create_heartbeat(now: Time, cluster: &Cluster, local: LocalState) -> Heartbea
             certificate: active.epoch().certificate().clone(),
             sent_at: now,
             delivered_position: 0,
-            heard_servers: Vec::new(),
+            heard_indices: Vec::new(),
             open_team_count: 1,
             heard_viewer_count: 0,
             successor_index: cluster.successor_index(),
@@ -179,7 +212,6 @@ fn new_standby_without_members_takes_over_only_after_the_discovery_timeout() {
     let mut group = Group::start();
     group.run_partitioned([0, 0, 0], true);
     group.clusters[2] = Cluster::new(group.now, create_config(2), [9; 32]);
-    group.clusters[2].handle_epochs_reserved(Epoch(10_000));
     // Process 2 hears the leader for 100 ms, gets no snapshot, and never hears process 1.
     assert_eq!(group.run_ticks(10, [0, 1, 0], true), [0]);
     assert_eq!(group.run_ticks(130, [0, 1, 2], true), [0, 1]);
@@ -192,17 +224,9 @@ fn only_the_older_standby_takes_over_just_after_the_other_has_restarted() {
         let mut group = Group::start();
         group.run_partitioned([0, 0, 0], true);
         group.clusters[1] = Cluster::new(group.now, create_config(1), [9; 32]);
-        group.clusters[1].handle_epochs_reserved(Epoch(10_000));
         group.run_ticks(10, [0, 0, 0], true);
         for cluster in &mut group.clusters[1..] {
-            let batch = group.ingest.timeline().packets().create_batch(&mut 0);
-            let snapshot = [
-                Update::TeamCount(0),
-                Update::Timeline {
-                    batch,
-                    is_last: true,
-                },
-            ];
+            let snapshot = [Update::TeamCount(0), Update::SnapshotEnd];
             for (sequence, update) in (0..).zip(snapshot) {
                 cluster.handle_update(group.now, Epoch(100), sequence, update);
             }
@@ -226,7 +250,7 @@ fn larger_lineage_stays_active_between_two_rounds_of_pings() {
         member_count: count,
         follower_count: count,
         member_heard_at: Some(now - millis(silence_ms)),
-        ingest: &group.ingest,
+        sealer: &group.sealer,
         revocations: &group.revocations,
     });
     let steps_down = [(0, large, small), (1, small, large)].map(|(index, own, other)| {

@@ -6,11 +6,10 @@ use std::time::Duration;
 use proofcast_proto::wire::{MediaPath, SplitterMessage, Welcome, WelcomeSignature};
 use proofcast_proto::{GenerationCertificate, Time, millis};
 
-use super::media_source::MediaSource;
 use super::seal_statistics::SealStatistics;
 use crate::admission::{AcceptedJoin, Admission, Service};
 use crate::block_archive::{BlockArchive, StartRule};
-use crate::cluster::{Cluster, EpochStatements, LocalState};
+use crate::cluster::{Cluster, LocalState, SealerMonitor};
 use crate::config::SplitterConfig;
 use crate::message::ShardStatus;
 use crate::server_message::{ActiveState, Heartbeat};
@@ -19,7 +18,6 @@ use crate::status::{
     SplitterStatus, TeamStatus,
 };
 use proofcast_cluster::MAX_STREAM_KBPS;
-use proofcast_sealer::ingest::Ingest;
 
 /// A feed at exactly [`MAX_STREAM_KBPS`] measures up to this much more, because it arrives in bursts.
 const FEED_RATE_TOLERANCE_KBPS: u32 = MAX_STREAM_KBPS / 20;
@@ -39,12 +37,11 @@ const MIN_CONCURRENT_STARTS: usize = 7;
 pub struct CoordinatorView<'a> {
     pub now: Time,
     pub config: &'a SplitterConfig,
-    pub source: &'a MediaSource,
+    pub sealer: &'a SealerMonitor,
     pub statistics: &'a SealStatistics,
     pub blocks: &'a BlockArchive,
     pub cluster: &'a Cluster,
     pub generation: Option<&'a GenerationCertificate>,
-    pub statements: Option<&'a EpochStatements>,
     pub admission: &'a Admission,
     /// Of all shards.
     pub shard: &'a ShardStatus,
@@ -54,7 +51,7 @@ pub struct CoordinatorView<'a> {
 
 pub fn create_local_state<'a>(
     admission: &'a Admission,
-    ingest: &'a Ingest,
+    sealer: &'a SealerMonitor,
     shard: &ShardStatus,
 ) -> LocalState<'a> {
     let trust = admission.trust();
@@ -66,7 +63,7 @@ pub fn create_local_state<'a>(
         member_count: admission.members().member_count(),
         follower_count: shard.follower_count,
         member_heard_at: shard.member_heard_at,
-        ingest,
+        sealer,
         revocations: trust.revocations(),
     }
 }
@@ -89,8 +86,13 @@ impl CoordinatorView<'_> {
         }
     }
 
-    /// Returns `None` if the member has been removed since it was accepted.
-    pub fn create_welcome(self, join: &AcceptedJoin) -> Option<Welcome> {
+    /// Returns `None` if the member has been removed since it was accepted. `position_offset` is the
+    /// sealer's answer for a viewer that has played.
+    pub fn create_welcome(
+        self,
+        join: &AcceptedJoin,
+        position_offset: Option<i64>,
+    ) -> Option<Welcome> {
         let (now, members, addresses) = (
             self.now,
             self.admission.members(),
@@ -108,28 +110,13 @@ impl CoordinatorView<'_> {
                 <= (team.member_count() / 2).max(MIN_CONCURRENT_STARTS)
         };
         let played = join.played.as_deref();
-        let timeline = self.source.ingest().timeline();
-        // Two splitters of one lineage that were cut off from each other can differ in their positions.
-        let position_offset = played.and_then(|played| {
-            let find_offset = || timeline.find_offset(now, &played.landmarks);
-            match played.lineage == active.lineage() {
-                true => (timeline.find_forward_offset(&played.landmarks))
-                    .or_else(find_offset)
-                    .or(Some(0)),
-                false => find_offset(),
-            }
-        });
         let start_rule = match (played, position_offset) {
             (Some(played), Some(offset)) => {
                 StartRule::Continuation(played.position.saturating_add_signed(offset))
             }
             (Some(played), None) => StartRule::After(now - millis(played.age_ms.into())),
-            (None, _) => (self
-                .source
-                .ingest()
-                .get_start_position()
-                .filter(can_serve_start_point))
-            .map_or(StartRule::LiveEdge, StartRule::StartPoint),
+            (None, _) => (active.start_position().filter(can_serve_start_point))
+                .map_or(StartRule::LiveEdge, StartRule::StartPoint),
         };
         let (start_block, start_block_sealed_at) =
             (self
@@ -145,12 +132,12 @@ impl CoordinatorView<'_> {
             session_key: record.session_key,
             route: Route::from_team_index(team_index),
             generation: self.generation?.clone(),
-            epoch: self.statements?.create_start(now, active),
+            epoch: active.create_start(now, self.config.create_key_schedule()),
             standbys: addresses.list_standbys(join.connection.transport_address),
             delivery: self.config.delivery.parameters(),
             start_block,
             start_block_sealed_at,
-            startup_header: self.statements?.header().clone(),
+            startup_header: active.header()?.clone(),
             position_offset,
             next_block: active.next_block(),
         })
@@ -174,7 +161,7 @@ impl CoordinatorView<'_> {
             admission,
             ..
         } = self;
-        let local = create_local_state(admission, self.source.ingest(), self.shard);
+        let local = create_local_state(admission, self.sealer, self.shard);
         let incomplete_block = self
             .shard
             .teams
@@ -195,8 +182,8 @@ impl CoordinatorView<'_> {
                     incomplete_block,
                 ))
                 .unwrap_or(active.next_position()),
-                heard_servers: (cluster.servers().list_heartbeats(now))
-                    .map(|(index, _)| (index, self.source.ingest().needs_first_report(index)))
+                heard_indices: (cluster.servers().list_heartbeats(now))
+                    .map(|(index, _)| index)
                     .collect(),
                 open_team_count: admission.open_team_count(),
                 heard_viewer_count: cluster.count_heard_viewers(now, local),
@@ -244,7 +231,7 @@ impl CoordinatorView<'_> {
             viewer_count: members.member_count(),
             feed_idle_ms: state.feed_idle_ms,
             feed_kbps: state.feed_kbps,
-            feed_lag_ms: self.source.ingest().get_lag_ms(self.now),
+            feed_lag_ms: self.sealer.feed().lag_ms,
             teams: teams.collect(),
             group: self.get_group_status(),
             other_groups: directory.list_live_groups(self.now).cloned().collect(),
@@ -329,19 +316,20 @@ impl CoordinatorView<'_> {
 
     fn get_process_state(self) -> ProcessState {
         let (now, trust) = (self.now, self.admission.trust());
-        let (feed, stream) = (self.source.feed_meter(), self.statistics.stream_meter());
-        let feed_kbps = feed.get_rate_kbps(now);
+        let (feed, stream) = (self.sealer.feed(), self.statistics.stream_meter());
+        let feed_kbps = feed.rate_kbps;
         ProcessState {
             role: if self.cluster.role().is_active() {
                 SplitterRole::Active
             } else {
                 SplitterRole::Standby
             },
-            readiness: (self.cluster).get_readiness(
-                now,
-                create_local_state(self.admission, self.source.ingest(), self.shard),
-            ),
-            feed_idle_ms: feed.get_idle_ms(now),
+            readiness: (self.cluster).get_readiness(create_local_state(
+                self.admission,
+                self.sealer,
+                self.shard,
+            )),
+            feed_idle_ms: feed.arrived_at.map(|time| (now - time).as_millis() as u64),
             feed_kbps,
             is_feed_above_limit: feed_kbps > MAX_STREAM_KBPS + FEED_RATE_TOLERANCE_KBPS,
             sealed_idle_ms: stream.get_idle_ms(now),
@@ -357,8 +345,8 @@ impl CoordinatorView<'_> {
         let shard = self.shard.counters;
         SplitterCounters {
             takeover_count: self.cluster.takeover_count(),
-            ingested_byte_count: self.source.ingested_byte_count(),
-            repaired_feed_byte_count: self.source.repaired_byte_count(),
+            ingested_byte_count: self.sealer.feed().byte_count,
+            repaired_feed_byte_count: self.sealer.status().repaired_byte_count,
             demotion_count: shard.demotion_count,
             redispatched_chunk_count: shard.redispatched_chunk_count,
 

@@ -5,9 +5,10 @@ mod ban_debts;
 mod expulsion_queue;
 mod report_queue;
 
+use proofcast_cluster::{PendingRequests, RequestId, SubscriberMessage};
 use proofcast_proto::rate_limit::FairBudget;
 use proofcast_proto::wire::{AccountSealKey, Notice};
-use proofcast_proto::{AccountId, Accusation, PeerId, Proof, SessionId, Time};
+use proofcast_proto::{AccountId, BlockId, PeerId, Proof, SessionId, Time};
 
 use self::ban_debts::Debtor;
 pub use self::ban_debts::{Backoff, BanDebts, DebtRecord};
@@ -41,18 +42,32 @@ pub struct BanEnforcer {
     account_seal_key: AccountSealKey,
     debts: BanDebts,
     reports: ReportQueue,
+    /// The accusations that await the sealer's attestation. Their reporters' later reports wait too.
+    accusations: PendingRequests<OpenReport>,
+    /// The part of this tick's share that is used.
+    check_count: usize,
     expulsions: ExpulsionQueue,
     unknown_peer_ban_limiter: FairBudget,
     rejected_report_count: u64,
     expulsion_count: u64,
 }
 
+/// A report that has left the queue.
+#[derive(Clone, Copy)]
+struct OpenReport {
+    reporter: ReporterId,
+    priority: ReportPriority,
+    accused: PeerId,
+    account: Option<AccountId>,
+    is_accusation: bool,
+}
+
 /// The state of the group on which the check of a report depends.
 #[derive(Clone, Copy)]
 pub struct ReportConditions<'a> {
     pub membership: &'a Membership,
-    /// Returns an unverified proof, if this process can attest that the number was not issued.
-    pub attest_accusation: &'a dyn Fn(Accusation) -> Option<Proof>,
+    /// The first block that the sealer has not sent. `None` unless this process is active.
+    pub next_block: Option<BlockId>,
 }
 
 impl BanEnforcer {
@@ -61,6 +76,8 @@ impl BanEnforcer {
             account_seal_key: AccountSealKey::new(&config.placement_secret),
             debts: BanDebts::default(),
             reports: ReportQueue::default(),
+            accusations: PendingRequests::default(),
+            check_count: 0,
             expulsions: ExpulsionQueue::default(),
             unknown_peer_ban_limiter: FairBudget::new(
                 UNKNOWN_PEER_BANS_PER_SECOND,
@@ -122,50 +139,101 @@ impl BanEnforcer {
         records: &mut RecordSet,
         outbox: &mut Outbox,
     ) {
-        let mut check_count = 0;
-        while check_count < PROOF_CHECKS_PER_TICK
-            && let Some((reporter, mut priority, report)) = self.reports.pop_report()
+        self.check_count = 0;
+        self.continue_checks(now, conditions, records, outbox);
+    }
+
+    /// Takes the sealer's answer to an accusation: an encoded proof, unless the number was issued.
+    pub fn handle_attestation(
+        &mut self,
+        now: Time,
+        (request, proof): (RequestId, Option<bytes::Bytes>),
+        conditions: ReportConditions,
+        records: &mut RecordSet,
+        outbox: &mut Outbox,
+    ) {
+        if let Some(report) = self.accusations.take_request(request) {
+            let proof = proof.and_then(|bytes| Proof::from_bytes(&bytes).ok());
+            self.finish_report(now, (report, proof), conditions, records, outbox);
+            self.continue_checks(now, conditions, records, outbox);
+        }
+    }
+
+    fn continue_checks(
+        &mut self,
+        now: Time,
+        conditions: ReportConditions,
+        records: &mut RecordSet,
+        outbox: &mut Outbox,
+    ) {
+        while self.check_count < PROOF_CHECKS_PER_TICK
+            && let Some((reporter, priority, queued)) = self.reports.pop_report()
         {
-            let (accused, is_accusation) = (
-                report.accused(),
-                matches!(report, QueuedReport::Accusation(..)),
-            );
-            let account = report.account();
-            if !records.bans().contains_ban(accused, account) {
-                let proof = match report {
-                    QueuedReport::Proof(proof, _) => Some(*proof),
-                    QueuedReport::Accusation(accusation, _) => {
-                        (conditions.attest_accusation)(*accusation)
-                    }
-                };
-                match proof {
-                    Some(proof) => {
-                        check_count += if priority == ReportPriority::Low {
-                            LOW_PRIORITY_CHECK_COST
-                        } else {
-                            1
-                        };
-                        priority = self.check_proof(
-                            now,
-                            reporter,
-                            (&proof, account),
-                            conditions,
-                            records,
-                            outbox,
-                        );
-                    }
-                    // The reporter keeps its priority: the number may have been issued in transit.
-                    None => self.rejected_report_count += 1,
+            let report = OpenReport {
+                reporter,
+                priority,
+                accused: queued.accused(),
+                account: queued.account(),
+                is_accusation: matches!(queued, QueuedReport::Accusation(..)),
+            };
+            let cost = match priority {
+                ReportPriority::Low => LOW_PRIORITY_CHECK_COST,
+                _ => 1,
+            };
+            let proof = match queued {
+                _ if records.bans().contains_ban(report.accused, report.account) => None,
+                QueuedReport::Proof(proof, _) => {
+                    self.check_count += cost;
+                    Some(*proof)
                 }
+                QueuedReport::Accusation(accusation, _)
+                    if (conditions.next_block).is_some_and(|next| accusation.is_unissued(next)) =>
+                {
+                    self.check_count += cost;
+                    let request = self.accusations.insert_request(report);
+                    outbox.send_to_sealer(SubscriberMessage::Accusation(request, accusation));
+                    continue;
+                }
+                QueuedReport::Accusation(..) => None,
+            };
+            self.finish_report(now, (report, proof), conditions, records, outbox);
+        }
+    }
+
+    fn finish_report(
+        &mut self,
+        now: Time,
+        (report, proof): (OpenReport, Option<Proof>),
+        conditions: ReportConditions,
+        records: &mut RecordSet,
+        outbox: &mut Outbox,
+    ) {
+        let OpenReport {
+            reporter,
+            mut priority,
+            accused,
+            account,
+            is_accusation,
+        } = report;
+        match proof {
+            _ if records.bans().contains_ban(accused, account) => {}
+            Some(proof) => {
+                priority = self.check_proof(
+                    now,
+                    reporter,
+                    (&proof, account),
+                    conditions,
+                    records,
+                    outbox,
+                )
             }
-            let session = reporter.session;
-            self.reports.finish_report(session, priority);
-            if let Some(proof) = records
-                .add_reporter(accused, session)
-                .filter(|_| is_accusation)
-            {
-                outbox.send_notice(session, Notice::PendingBan { accused, proof });
-            }
+            // The reporter keeps its priority: the number may have been issued in transit.
+            None => self.rejected_report_count += 1,
+        }
+        let session = reporter.session;
+        self.reports.finish_report(session, priority);
+        if let Some(proof) = (records.add_reporter(accused, session)).filter(|_| is_accusation) {
+            outbox.send_notice(session, Notice::PendingBan { accused, proof });
         }
     }
 

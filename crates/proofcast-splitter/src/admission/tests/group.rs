@@ -233,7 +233,7 @@ impl Group {
         let reporter = membership.members().find_record(reporter).unwrap().into();
         let conditions = ReportConditions {
             membership,
-            attest_accusation: &|_| None,
+            next_block: None,
         };
         let Some((key, _)) =
             enforcer.authorize_ban(self.now, reporter, forger, conditions, &mut self.outbox)
@@ -258,9 +258,9 @@ impl Group {
         let Self {
             now, active_since, ..
         } = *self;
-        for outcome in
-            self.admission
-                .handle_tick(now, Service::Everyone, &|_| None, &mut self.outbox)
+        for outcome in self
+            .admission
+            .handle_tick(now, Service::Everyone, None, &mut self.outbox)
         {
             self.send_welcome(outcome);
         }

@@ -1,26 +1,24 @@
-//! The active splitter's epoch: its signing key, its block numbers and its announcement to viewers.
+//! The leader's epoch: its signing key and its block numbers.
 
 use std::time::Duration;
 
-use crate::config::SplitterConfig;
-use crate::delivery_config::DeliveryConfig;
+use crate::config::SealerConfig;
+use crate::ingest::{BlockSealer, Timeline, TimelineEnd, convert_to_index};
+use proofcast_cluster::BlockConfig;
 use proofcast_proto::{
-    Accusation, BlockId, BlockKey, BlockKeySchedule, CHUNK_SIZE, Epoch, EpochCertificate, Proof,
-    SealedBlock, SecretKey, Time, VerifiedEpoch, millis,
+    Accusation, BlockId, BlockKeySchedule, CHUNK_SIZE, DeliveryParameters, Epoch, EpochCertificate,
+    Proof, SealedBlock, SecretKey, Time, VerifiedEpoch, millis,
 };
-use proofcast_sealer::ingest::{BlockSealer, Timeline, TimelineEnd, convert_to_index};
 
 /// A viewer ignores turns of an epoch whose announcement has not reached it.
 const ANNOUNCEMENT_LEAD: Duration = millis(30);
-
-/// A new member may start this many blocks before the live edge.
-const KEY_BACKLOG_BLOCK_COUNT: u32 = 192;
 
 pub struct ActiveEpoch {
     epoch: VerifiedEpoch,
     key: SecretKey,
     /// `None` for a stream without tickets.
     key_schedule: Option<BlockKeySchedule>,
+    blocks: BlockConfig,
     first_block: BlockId,
     first_position: u64,
     next_block: BlockId,
@@ -32,7 +30,7 @@ impl ActiveEpoch {
     /// `predecessor` is the lineage to continue and the position to resume at, after a takeover.
     pub fn new(
         now: Time,
-        config: &SplitterConfig,
+        config: &SealerConfig,
         key: SecretKey,
         epoch: Epoch,
         predecessor: Option<(Epoch, u64)>,
@@ -55,7 +53,8 @@ impl ActiveEpoch {
             epoch: (certificate.verify(config.stream))
                 .expect("the splitter certificate was validated at start"),
             key,
-            key_schedule: config.create_key_schedule(),
+            key_schedule: config.key_schedule,
+            blocks: config.blocks,
             first_block,
             first_position,
             next_block: first_block,
@@ -85,6 +84,10 @@ impl ActiveEpoch {
         self.epoch.certificate().lineage
     }
 
+    pub fn parameters(&self) -> DeliveryParameters {
+        self.blocks.parameters
+    }
+
     pub fn first_block(&self) -> BlockId {
         self.first_block
     }
@@ -105,14 +108,6 @@ impl ActiveEpoch {
         self.started_at
     }
 
-    /// Returns the block keys that a member gets with this epoch's certificate.
-    pub fn derive_member_keys(&self) -> Vec<BlockKey> {
-        self.key_schedule.map_or_else(Vec::new, |schedule| {
-            let epoch_key = self.epoch.certificate().key;
-            schedule.derive_member_keys(epoch_key, self.next_block, KEY_BACKLOG_BLOCK_COUNT)
-        })
-    }
-
     /// Returns an unverified proof, if this epoch has not issued the number of `accusation`.
     pub fn attest_unissued(&self, accusation: Accusation) -> Option<Proof> {
         accusation.attest_unissued(&self.epoch, &self.key, self.next_block)
@@ -124,23 +119,18 @@ impl ActiveEpoch {
     }
 
     /// Returns when the next block is due.
-    pub fn get_seal_time(&self, end: TimelineEnd, delivery: &DeliveryConfig) -> Option<Time> {
-        (!self.is_exhausted()).then(|| self.sealer.get_seal_time(end, &delivery.get_block_config()))
+    pub fn get_seal_time(&self, end: TimelineEnd) -> Option<Time> {
+        (!self.is_exhausted()).then(|| self.sealer.get_seal_time(end, &self.blocks))
     }
 
     /// Seals the next block, and returns it with the count of bytes that were dropped before it.
-    pub fn seal_block(
-        &mut self,
-        now: Time,
-        timeline: &Timeline,
-        delivery: &DeliveryConfig,
-    ) -> (SealedBlock, u64) {
-        let cut =
-            self.sealer
-                .cut_block(now, self.next_block, timeline, &delivery.get_block_config());
+    pub fn seal_block(&mut self, now: Time, timeline: &Timeline) -> (SealedBlock, u64) {
+        let cut = self
+            .sealer
+            .cut_block(now, self.next_block, timeline, &self.blocks);
         self.next_block = self.next_block.get_next();
-        let parity_count = delivery
-            .get_block_config()
+        let parity_count = self
+            .blocks
             .count_listed_parity_chunks(cut.media.len().div_ceil(CHUNK_SIZE));
         let block_key = (self.key_schedule)
             .map(|schedule| schedule.derive_key(self.epoch.certificate().key, cut.header.block));

@@ -1,14 +1,14 @@
-//! Whether the active splitter's stream keeps up with a standby's own feed.
+//! Whether the leader's stream keeps up with a follower's own feed.
 
 use std::time::Duration;
 
 use proofcast_proto::{Time, millis};
 
-use crate::server_message::EdgeReport;
-use proofcast_cluster::LagMeter;
-use proofcast_sealer::ingest::{FEED_TIMEOUT, Ingest, MAX_LAG, MAX_REPAIR_LAG};
+use crate::ingest::{Ingest, MAX_LAG};
+use crate::message::EdgeReport;
+use proofcast_cluster::{FEED_TIMEOUT, LagMeter, MAX_REPAIR_LAG};
 
-/// An active splitter follows the best feed by itself. It cannot if it does not hear that feed's
+/// A leader follows the best feed by itself. It cannot if it does not hear that feed's
 /// process, or if its own link or CPU is what is slow.
 #[derive(Default)]
 pub struct LeaderLag {

@@ -89,6 +89,17 @@ impl EpochAllocator {
         (self.get_next_in_range()).or(single.filter(|epoch| *epoch > self.highest_used))
     }
 
+    /// Returns the highest epoch that [`Self::get_next_epoch`] can return without another reservation.
+    pub fn get_max_epoch(&self) -> Option<Epoch> {
+        let in_range = self
+            .get_next_in_range()
+            .zip(self.range)
+            .map(|(next, range)| {
+                Epoch(range.last() - (range.last() - next.0) % u32::from(range.server_count))
+            });
+        in_range.or(self.get_next_epoch())
+    }
+
     fn get_next_in_range(&self) -> Option<Epoch> {
         let range = self.range.filter(|_| self.has_reserved)?;
         let stride =

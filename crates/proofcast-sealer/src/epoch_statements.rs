@@ -3,16 +3,18 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use proofcast_cluster::SealerMessage;
 use proofcast_media::StartupHeader;
 use proofcast_proto::wire::EpochStart;
 use proofcast_proto::{CertifiedMatchEnd, MatchEnd, MatchNumber, Signed, Time};
 
-use super::ActiveEpoch;
+use crate::active_epoch::ActiveEpoch;
+use crate::outbox::Outbox;
 
 /// For one epoch, which every method takes as `active`.
 pub struct EpochStatements {
-    start: EpochStart,
-    header: Signed<StartupHeader>,
+    /// As last sent.
+    header: Option<StartupHeader>,
     match_ends: MatchEndSchedule,
 }
 
@@ -25,55 +27,52 @@ struct MatchEndSchedule {
 }
 
 impl EpochStatements {
-    pub fn new(active: &ActiveEpoch) -> Self {
-        let (epoch, key) = (active.epoch(), active.key());
-        Self {
-            start: EpochStart::sign(
-                active.started_at(),
-                epoch,
-                key,
-                active.first_block(),
-                active.first_position(),
-            ),
-            header: Signed::sign(StartupHeader::default(), epoch.stream(), key),
+    /// Sends the epoch's start, and its first startup header.
+    pub fn start(active: &ActiveEpoch, header: StartupHeader, outbox: &mut Outbox) -> Self {
+        let start = EpochStart::sign(
+            active.started_at(),
+            active.epoch(),
+            active.key(),
+            active.first_block(),
+            active.first_position(),
+        );
+        outbox.send_to_subscribers(SealerMessage::EpochStarted(Box::new(start)));
+        let mut statements = Self {
+            header: None,
             match_ends: MatchEndSchedule::default(),
+        };
+        statements.update_header(active, header, outbox);
+        statements
+    }
+
+    pub fn update_header(
+        &mut self,
+        active: &ActiveEpoch,
+        header: StartupHeader,
+        outbox: &mut Outbox,
+    ) {
+        if self.header.as_ref() != Some(&header) {
+            let signed = Signed::sign(header.clone(), active.epoch().stream(), active.key());
+            outbox.send_to_subscribers(SealerMessage::StartupHeader(signed));
+            self.header = Some(header);
         }
     }
 
-    pub fn create_start(&self, sent_at: Time, active: &ActiveEpoch) -> EpochStart {
-        EpochStart {
-            sent_at,
-            block_keys: active.derive_member_keys(),
-            ..self.start.clone()
-        }
-    }
-
-    pub fn header(&self) -> &Signed<StartupHeader> {
-        &self.header
-    }
-
-    pub fn update_header(&mut self, active: &ActiveEpoch, header: StartupHeader) {
-        if *self.header.unverified_value() != header {
-            self.header = Signed::sign(header, active.epoch().stream(), active.key());
-        }
-    }
-
-    /// Returns each end twice: at once, and with its position after `play_deadline`.
+    /// Returns each end twice: at once, and with its position after the play deadline.
     pub fn poll_match_end(
         &mut self,
         now: Time,
         active: &ActiveEpoch,
         last_ended_match: Option<MatchNumber>,
-        play_deadline: Duration,
     ) -> Option<CertifiedMatchEnd> {
         let end = self.match_ends.poll_end(
             now,
             last_ended_match,
-            play_deadline,
+            active.parameters().play_deadline(),
             active.next_position(),
         )?;
         Some(CertifiedMatchEnd {
-            certificate: self.start.certificate.clone(),
+            certificate: active.epoch().certificate().clone(),
             end: Signed::sign(end, active.epoch().stream(), active.key()),
         })
     }

@@ -1,0 +1,157 @@
+//! What a sealer and the splitter of its own process tell each other beyond the subscription.
+//!
+//! That splitter decides which process seals, knows the match, and has the links to the other processes
+//! and to the store. No other subscriber may send these messages.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use proofcast_proto::wire::MatchTimes;
+use proofcast_proto::{Epoch, Time, VerifiedEpoch, millis};
+
+use crate::{LiveEdge, MatchState, SealerMessage, Skew, SubscriberMessage};
+
+/// How much the skew between two feeds varies from one packet to the next.
+pub const ARRIVAL_JITTER: Duration = millis(100);
+
+/// A feed is dead when it has been silent for this much longer than usual.
+pub const FEED_TIMEOUT: Duration = millis(500);
+
+/// The longest lag for which a single loss stalls the stream. With detection and delivery it stays
+/// within the 3 s of promise 5. Losses that recur add their duration to it.
+pub const MAX_REPAIR_LAG: Duration = millis(2_200);
+
+/// For how long feeds and the timeline are kept. It covers the largest skew between two feeds, the
+/// detection of a failure, and the play deadline.
+pub const RETENTION: Duration = millis(12_000);
+
+pub enum SealerInput {
+    Subscriber(SubscriberMessage),
+    Control(ControlInput),
+}
+
+pub enum SealerOutput {
+    Subscription(SealerMessage),
+    Control(ControlOutput),
+}
+
+pub enum ControlInput {
+    /// Seal under a new epoch. The answer is [`SealerMessage::EpochStarted`], if the sealer has one.
+    Lead(Option<Predecessor>),
+    /// Stop sealing, and replicate the timeline of this epoch's sealer.
+    Follow(Box<VerifiedEpoch>, Option<Predecessor>),
+    /// Sent on every tick.
+    Process(ProcessState),
+    /// The edge in the group's record, while the leader's own messages do not arrive.
+    StoredEdge {
+        /// On the leader's clock.
+        published_at: Time,
+        edge: LiveEdge,
+    },
+    /// The first epoch of the range that [`ControlOutput::ReserveEpochs`] asked for.
+    EpochsReserved(Epoch),
+    /// The store's answer in place of a range.
+    SingleEpochReserved(Epoch),
+    /// A link to another process is up, and may have dropped messages.
+    LinkOpened,
+    /// The process with this server index is known to have stopped.
+    CandidateStopped(usize),
+    /// An authenticated [`ControlOutput::Send`] of that process, later than all before it.
+    Received(usize, Bytes),
+}
+
+pub enum ControlOutput {
+    /// Sent on every tick, and after each change of role.
+    Status(CandidateStatus),
+    /// To the sealers of the processes with these server indices.
+    Send(Vec<usize>, Bytes),
+    /// Reserve `count` consecutive epochs above `minimum` in the store.
+    ReserveEpochs {
+        minimum: Epoch,
+        count: u32,
+    },
+    FeedEnded,
+}
+
+/// What a standby has learned of the sealer that it followed, from heartbeats and from viewers.
+pub struct Predecessor {
+    /// Each with its seal time on the local clock, newest first.
+    pub manifests: Vec<(Bytes, Time)>,
+    /// The position from which a successor sends again, if anything is known of it.
+    pub resume_position: Option<u64>,
+    /// Otherwise it sends again what was due from this time on.
+    pub resume_at: Time,
+    /// Set if it may have sealed on, and no viewer has shown how far.
+    pub last_sighting: Option<Sighting>,
+    pub had_viewers: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct Sighting {
+    /// It had sealed up to this position at `seen_at`.
+    pub position: u64,
+    pub seen_at: Time,
+    /// It has stopped by this time.
+    pub stopped_at: Time,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct ProcessState {
+    pub match_state: MatchState,
+    /// Whether `match_state` has been read from the store.
+    pub has_records: bool,
+    pub match_times: MatchTimes,
+    pub unix_ms: Option<u64>,
+    /// Whether the process has an HTTP origin, and so needs live documents.
+    pub has_origin: bool,
+    /// Whether viewers without a session should follow another group.
+    pub is_evacuating: bool,
+    pub is_shutting_down: bool,
+    /// Of a rival that only viewers may have shown. The sealer's next epoch must exceed it.
+    pub rival_epoch: Epoch,
+}
+
+/// How well this process's sealer could continue the stream.
+#[derive(Clone, Copy, Default)]
+pub struct CandidateStatus {
+    /// The highest epoch that it could use without the store, if any exceeds all that it knows.
+    pub max_epoch: Option<Epoch>,
+    /// Whether it has every update of its leader's timeline.
+    pub has_current_timeline: bool,
+    /// Whether the leader's stream lags the own feed too far, and does not catch up.
+    pub is_leader_behind: bool,
+    pub feed: FeedStatus,
+    /// Bytes that the own feed lost and another process supplied.
+    pub repaired_byte_count: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct FeedStatus {
+    pub state: FeedState,
+    /// `None` unless the feed is locked to the timeline.
+    pub skew: Option<Skew>,
+    /// By how much the feed lags the timeline, if it is a copy of its stream.
+    pub lag_ms: Option<i64>,
+    pub is_live: bool,
+    /// Whether it has had no outage in about the last 2 s, the age of a group's record.
+    pub is_steady: bool,
+    /// When it last began to deliver.
+    pub started_at: Time,
+    pub arrived_at: Option<Time>,
+    pub rate_kbps: u32,
+    pub byte_count: u64,
+}
+
+/// What a follower's own feed would give viewers after a takeover.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum FeedState {
+    /// It continues the timeline, or there is none yet.
+    #[default]
+    Usable,
+    /// It comes from another encoder.
+    Separate,
+    /// It may be a copy that leads the timeline, and then lacks the packets in between.
+    Aligning,
+    /// It is silent, or a copy that lags by more than viewers wait.
+    Dead,
+}

@@ -1,0 +1,148 @@
+//! What a sealer and a splitter that subscribes to it tell each other.
+//!
+//! Every message is serializable, and none holds a secret key. Whatever reaches a viewer is signed under
+//! the epoch key, so a subscriber can withhold it but not alter it.
+
+use bytes::Bytes;
+use proofcast_media::StartupHeader;
+use proofcast_proto::wire::{EpochStart, Landmark, SignedStreamHistory};
+use proofcast_proto::{
+    Accusation, BlockId, BlockKeySchedule, CertifiedMatchEnd, Epoch, EpochCertificate, Manifest,
+    SealedBlock, Signature, Signed, Time, VerifiedEpoch, VerifiedManifest,
+};
+use serde::{Deserialize, Serialize};
+
+/// From the sealer, in order. All but the answers and [`Self::InheritedBlock`] belong to the latest
+/// [`Self::EpochStarted`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SealerMessage {
+    /// It has no block keys. A subscriber derives those for its members.
+    EpochStarted(Box<EpochStart>),
+    /// Follows the start of an epoch, and each change.
+    StartupHeader(Signed<StartupHeader>),
+    /// For new viewers. It follows the start of an epoch, and precedes each block.
+    History {
+        /// `None` while the stream has none.
+        history: Option<SignedStreamHistory>,
+        /// Whether every member must be sent it before the next block.
+        needs_announcement: bool,
+    },
+    Block(Box<BlockMessage>),
+    /// A recent block of an earlier sealer, for repairs. It has no chunk signatures.
+    InheritedBlock {
+        certificate: Box<EpochCertificate>,
+        data: BlockData,
+        /// On the sender's clock.
+        sealed_at: Time,
+        is_published: bool,
+    },
+    MatchEnd(Box<CertifiedMatchEnd>),
+    /// Answers [`SubscriberMessage::Accusation`] with an encoded proof, if the number was not issued.
+    Attestation(RequestId, Option<Bytes>),
+    /// Answers [`SubscriberMessage::FindOffset`] with what to add to the viewer's positions.
+    Offset(RequestId, Option<i64>),
+}
+
+/// To the sealer. Each gets one answer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SubscriberMessage {
+    /// A relay's signature on a number that the subscriber has not seen issued.
+    Accusation(RequestId, Box<Accusation>),
+    /// The packets that a joining viewer has played, at its positions in `lineage`.
+    FindOffset {
+        request: RequestId,
+        lineage: Epoch,
+        landmarks: Vec<Landmark>,
+    },
+}
+
+/// Matches an answer to its request, among the requests of one kind from one subscriber.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RequestId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BlockMessage {
+    pub data: BlockData,
+    pub stream_kbps: f64,
+    /// The position of the stream's latest start point, unless the next block has a later one.
+    pub start_position: Option<u64>,
+    /// The bytes before this block that passed their play deadline unsealed.
+    pub dropped_byte_count: u64,
+    /// Whether HTTP origins serve the block. Those between two matches they do not.
+    pub is_published: bool,
+    pub live_document: Option<LiveDocumentMessage>,
+}
+
+/// The signed live document that follows a block.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LiveDocumentMessage {
+    pub body: Bytes,
+    /// `None` after the last block of a match.
+    pub next_block: Option<BlockId>,
+    /// Whether its match has not ended.
+    pub is_running: bool,
+}
+
+/// A block without its parity, which the subscriber computes again.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BlockData {
+    manifest: Bytes,
+    media: Bytes,
+    chunk_signatures: Vec<Signature>,
+}
+
+impl From<SealedBlock> for BlockData {
+    fn from(block: SealedBlock) -> Self {
+        Self {
+            manifest: block.manifest,
+            media: block.media,
+            chunk_signatures: block.chunk_signatures,
+        }
+    }
+}
+
+impl BlockData {
+    /// Returns the block, if the key of `epoch` has signed its manifest and that lists its media.
+    /// `key_schedule` is `None` for a stream without tickets.
+    pub fn verify(
+        self,
+        epoch: &VerifiedEpoch,
+        key_schedule: Option<BlockKeySchedule>,
+    ) -> Option<SealedBlock> {
+        let id = Manifest::parse(self.manifest.clone()).ok()?.header().block;
+        let manifest = VerifiedManifest::verify(epoch, id, self.manifest)
+            .filter(|manifest| manifest.length() == self.media.len())?;
+        let key = key_schedule.map(|schedule| schedule.derive_key(epoch.certificate().key, id));
+        Some(SealedBlock {
+            chunk_signatures: self.chunk_signatures,
+            ..SealedBlock::rebuild(epoch.stream(), key.as_ref(), &manifest, self.media)?
+        })
+    }
+}
+
+/// The requests that await their answers, each with what the subscriber needs to act on it.
+pub struct PendingRequests<Context> {
+    last_id: RequestId,
+    contexts: std::collections::BTreeMap<RequestId, Context>,
+}
+
+impl<Context> Default for PendingRequests<Context> {
+    fn default() -> Self {
+        Self {
+            last_id: RequestId::default(),
+            contexts: Default::default(),
+        }
+    }
+}
+
+impl<Context> PendingRequests<Context> {
+    pub fn insert_request(&mut self, context: Context) -> RequestId {
+        self.last_id.0 += 1;
+        self.contexts.insert(self.last_id, context);
+        self.last_id
+    }
+
+    pub fn take_request(&mut self, id: RequestId) -> Option<Context> {
+        self.contexts.remove(&id)
+    }
+}

@@ -1,0 +1,119 @@
+//! Viewers' connections, from the handshake to the welcome, and the upkeep of the teams.
+
+use proofcast_cluster::SubscriberMessage;
+use proofcast_proto::wire::SplitterMessage;
+use proofcast_proto::{ConnectionId, Time};
+
+use super::Coordinator;
+use super::view::create_local_state;
+use crate::admission::{AcceptedJoin, AdmissionInput, HandshakeRequest, JoinOutcome, ShardLags};
+use crate::event::ConnectionEvent;
+use crate::served_epoch::ServedEpoch;
+
+/// The bytes that a splitter sends in the TCP and TLS handshakes.
+const HANDSHAKE_SIZE: usize = 1_000;
+
+impl Coordinator {
+    /// Decides whether a client whose ClientHello has arrived gets a handshake.
+    pub fn request_handshake(
+        &mut self,
+        now: Time,
+        request: HandshakeRequest,
+    ) -> crate::HandshakeDecision {
+        self.admission.request_handshake(now, request)
+    }
+
+    pub fn handle_connection(&mut self, now: Time, id: ConnectionId, event: ConnectionEvent) {
+        self.detect_pause(now);
+        if let ConnectionEvent::Opened { .. } = event {
+            self.outbox.charge_uplink(HANDSHAKE_SIZE);
+            self.cluster.handle_viewer_connection(now);
+        }
+        let service = self.create_view(now).get_service();
+        if let Some(outcome) =
+            self.admission
+                .handle_connection(now, id, event, service, &mut self.outbox)
+        {
+            self.complete_join(now, outcome);
+        }
+    }
+
+    pub(super) fn maintain_audience(&mut self, now: Time) {
+        for input in [
+            AdmissionInput::ShardLoad(
+                ShardLags(self.shards.lags().to_vec()),
+                self.shards.status().spare_load,
+            ),
+            AdmissionInput::StreamIdleTime(self.statistics.stream_meter().get_idle_ms(now)),
+        ] {
+            self.update_admission(now, input);
+        }
+        let (service, active) = (
+            self.create_view(now).get_service(),
+            self.cluster.role().as_active(),
+        );
+        let next_block = active.map(ServedEpoch::next_block);
+        let is_active = active.is_some();
+        for outcome in self
+            .admission
+            .handle_tick(now, service, next_block, &mut self.outbox)
+        {
+            self.complete_join(now, outcome);
+        }
+        if is_active {
+            self.admission
+                .maintain_teams(now, self.cluster.resumed_at(), &mut self.outbox);
+        }
+        let local = create_local_state(&self.admission, &self.sealer, self.shards.status());
+        if is_active && let Some(redirect) = self.cluster.poll_redirect(now, local) {
+            self.update_admission(now, AdmissionInput::Redirect(redirect));
+        }
+        if self.admission.poll_publication(now) {
+            let status = self.create_view(now).get_group_status();
+            self.admission.publish_group(now, status, &mut self.outbox);
+        }
+    }
+
+    pub(super) fn send_welcome(
+        &mut self,
+        now: Time,
+        join: AcceptedJoin,
+        position_offset: Option<i64>,
+    ) {
+        let view = self.create_view(now);
+        let Some(welcome) = view.create_welcome(&join, position_offset) else {
+            return;
+        };
+        let connection = join.connection.id;
+        if let Some(message) = view.sign_welcome(&join, &welcome) {
+            self.outbox.send_control(connection, message);
+        }
+        self.admission.send_welcome(join, welcome, &mut self.outbox);
+        if let Some(history) = self
+            .cluster
+            .role()
+            .as_active()
+            .and_then(ServedEpoch::history)
+        {
+            (self.outbox).send_control(connection, SplitterMessage::StreamHistory(history.clone()));
+        }
+    }
+
+    fn complete_join(&mut self, now: Time, outcome: JoinOutcome) {
+        match outcome {
+            JoinOutcome::NotActive(joiner) => self.cluster.handle_join_attempt(now, joiner),
+            JoinOutcome::Accepted(join) => {
+                let Some(played) = &join.played else {
+                    return self.send_welcome(now, join, None);
+                };
+                let (lineage, landmarks) = (played.lineage, played.landmarks.clone());
+                let request = self.pending_joins.insert_request(join);
+                self.outbox.send_to_sealer(SubscriberMessage::FindOffset {
+                    request,
+                    lineage,
+                    landmarks,
+                });
+            }
+        }
+    }
+}

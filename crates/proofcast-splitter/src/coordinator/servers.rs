@@ -1,0 +1,220 @@
+//! The messages from and to the other processes, of this group and of the others.
+
+use std::time::Duration;
+
+use proofcast_cluster::{ControlInput, HEARTBEAT_INTERVAL};
+use proofcast_proto::wire::decode_message;
+use proofcast_proto::{PublicKey, Time, millis};
+
+use super::view::create_local_state;
+use super::{Coordinator, Timer};
+use crate::admission::AdmissionInput;
+use crate::durable::RecordInput;
+use crate::event::ServerEvent;
+use crate::server_message::{Heartbeat, ServerMessage, Update};
+
+const OWN_ADDRESSES_INTERVAL: Duration = millis(1_000);
+
+impl Coordinator {
+    pub fn handle_server(&mut self, now: Time, server_index: usize, event: ServerEvent) {
+        self.detect_pause(now);
+        match event {
+            _ if server_index >= self.config.servers.len() => {
+                self.handle_other_group(now, server_index, event)
+            }
+            ServerEvent::Opened => {
+                self.outbox.control_sealer(ControlInput::LinkOpened);
+                self.update_records(now, RecordInput::ServerConnected(server_index))
+            }
+            ServerEvent::Resolved(addresses) => self.update_admission(
+                now,
+                AdmissionInput::ServerResolved {
+                    server_index,
+                    addresses,
+                },
+            ),
+            ServerEvent::Refused => {
+                self.cluster.handle_server_refused(server_index);
+                self.outbox
+                    .control_sealer(ControlInput::CandidateStopped(server_index));
+            }
+            ServerEvent::Message { key, bytes } => {
+                self.screen_server_message(now, server_index, key, bytes)
+            }
+        }
+    }
+
+    /// Sends the other processes what is due on this tick.
+    pub(super) fn update_servers(&mut self, now: Time) {
+        if self.timers.is_expired(Timer::Heartbeat, now) {
+            self.send_heartbeat(now);
+        }
+        if (self.timers).poll_periodic(Timer::OwnAddresses, now, OWN_ADDRESSES_INTERVAL) {
+            let addresses = self.admission.addresses().own_addresses().to_vec();
+            self.outbox
+                .send_to_group(&ServerMessage::OwnAddresses(addresses));
+        }
+        self.cluster.send_updates(&mut self.outbox);
+    }
+
+    pub(super) fn send_heartbeat(&mut self, now: Time) {
+        (self.timers).set_deadline(Timer::Heartbeat, now + HEARTBEAT_INTERVAL);
+        self.replicate_members(now);
+        let heartbeat = Box::new(self.create_view(now).create_heartbeat());
+        self.outbox
+            .send_to_group(&ServerMessage::Heartbeat(heartbeat));
+        let local = create_local_state(&self.admission, &self.sealer, self.shards.status());
+        (self.cluster).send_beacons(now, local, self.admission.addresses(), &mut self.outbox);
+    }
+
+    fn handle_other_group(&mut self, now: Time, server_index: usize, event: ServerEvent) {
+        match event {
+            ServerEvent::Opened => {
+                self.update_records(now, RecordInput::OtherGroupConnected(server_index))
+            }
+            ServerEvent::Message { key: sender, bytes } => {
+                let records = self.admission.records();
+                match decode_message(bytes) {
+                    _ if records.trust().revocations().contains_key(sender) => {}
+                    Ok(message @ ServerMessage::Record(_)) => {
+                        self.handle_server_message(now, server_index, sender, message)
+                    }
+                    Ok(message @ (ServerMessage::Commands(..) | ServerMessage::Account(_)))
+                        if !records.may_be_revoked(sender) =>
+                    {
+                        self.handle_server_message(now, server_index, sender, message)
+                    }
+                    _ => {}
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn screen_server_message(
+        &mut self,
+        now: Time,
+        server_index: usize,
+        sender: PublicKey,
+        bytes: &[u8],
+    ) {
+        let records = self.admission.records();
+        if records.trust().revocations().contains_key(sender) {
+            return;
+        }
+        let Ok((message, id)) = decode_message(bytes) else {
+            return;
+        };
+        let is_accepted = if records.may_be_revoked(sender) {
+            // Its heartbeats are dropped, so its silence proves nothing.
+            self.cluster.handle_interruption(now);
+            false
+        } else {
+            self.cluster.record_message(server_index, sender, id)
+                || matches!(
+                    message,
+                    ServerMessage::Debts(_) | ServerMessage::Commands(..)
+                )
+        };
+        // Records and debts commute, so an overtaken one counts. `RecordSet` judges a record's sender.
+        if is_accepted || matches!(message, ServerMessage::Record(_)) {
+            self.handle_server_message(now, server_index, sender, message);
+        }
+    }
+
+    fn handle_server_message(
+        &mut self,
+        now: Time,
+        server_index: usize,
+        sender: PublicKey,
+        message: ServerMessage,
+    ) {
+        match message {
+            ServerMessage::Heartbeat(heartbeat) => {
+                self.handle_heartbeat(now, server_index, *heartbeat)
+            }
+            ServerMessage::Record(message) => self.update_records(
+                now,
+                RecordInput::Message {
+                    server_index,
+                    sender,
+                    message,
+                },
+            ),
+            ServerMessage::Debts(debts) => self.update_admission(now, AdmissionInput::Debts(debts)),
+            ServerMessage::Commands(state, commands) => {
+                self.update_admission(now, AdmissionInput::Commands(state, commands))
+            }
+            ServerMessage::Account(message) => {
+                self.update_admission(now, AdmissionInput::Account(server_index, message))
+            }
+            ServerMessage::OwnAddresses(addresses) => self.update_admission(
+                now,
+                AdmissionInput::ServerReported {
+                    server_index,
+                    addresses,
+                },
+            ),
+            ServerMessage::Update {
+                epoch,
+                sequence,
+                update,
+            } => match self.cluster.handle_update(now, epoch, sequence, update) {
+                Some(Update::TeamCount(count)) => {
+                    self.update_admission(now, AdmissionInput::TeamCount(count))
+                }
+                Some(Update::Team(update)) => {
+                    self.update_admission(now, AdmissionInput::TeamUpdate(update))
+                }
+                _ => {}
+            },
+            ServerMessage::Sealer(bytes) => self
+                .outbox
+                .control_sealer(ControlInput::Received(server_index, bytes)),
+        }
+    }
+
+    fn handle_heartbeat(&mut self, now: Time, server_index: usize, heartbeat: Heartbeat) {
+        if self
+            .cluster
+            .servers()
+            .get_heartbeat(now, server_index)
+            .is_none()
+        {
+            self.update_records(now, RecordInput::ServerConnected(server_index));
+            self.timers.set_deadline(Timer::OwnAddresses, now);
+        }
+        let local = create_local_state(&self.admission, &self.sealer, self.shards.status());
+        if let Some(epoch) = self.cluster.find_new_leader(now, &heartbeat, local) {
+            self.become_standby(now, epoch);
+        }
+        if let Some(leader) = self.cluster.handle_heartbeat(now, server_index, heartbeat) {
+            for input in [
+                AdmissionInput::OpenTeamCount(leader.open_team_count),
+                AdmissionInput::LeaderDraining(leader.is_draining),
+            ] {
+                self.update_admission(now, input);
+            }
+        }
+    }
+
+    fn replicate_members(&mut self, now: Time) {
+        let updates = self.admission.take_updates();
+        let members = self.admission.members();
+        let start_snapshot = |epoch| {
+            let manifests = self
+                .blocks
+                .list_blocks(epoch)
+                .map(|block| Update::Manifest(block.manifest.clone()));
+            std::iter::once(Update::TeamCount(members.teams().len())).chain(manifests)
+        };
+        for server_index in self
+            .cluster
+            .replicate_members(now, updates, start_snapshot, |index| {
+                members.create_snapshot(index)
+            })
+        {
+            self.update_records(now, RecordInput::ServerConnected(server_index));
+        }
+    }
+}

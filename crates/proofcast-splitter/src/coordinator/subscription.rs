@@ -1,0 +1,178 @@
+//! What comes from the sealer, and what it is told of this process.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofcast_cluster::{
+    BlockMessage, ControlInput, ControlOutput, ProcessState, SealerMessage, SealerOutput,
+};
+use proofcast_proto::wire::Notice;
+use proofcast_proto::{Time, millis};
+
+use super::{Coordinator, Timer};
+use crate::admission::AdmissionInput;
+use crate::event::{Publication, SplitterEvent};
+use crate::message::ShardInput;
+use crate::served_epoch::ServedEpoch;
+use crate::server_message::ServerMessage;
+
+/// After the end of its feed, a splitter serves for the play deadline plus this time.
+const FEED_END_MARGIN: Duration = millis(500);
+
+impl Coordinator {
+    pub fn handle_sealer_output(&mut self, now: Time, output: SealerOutput) {
+        self.detect_pause(now);
+        match output {
+            SealerOutput::Subscription(message) => self.handle_subscription(now, message),
+            SealerOutput::Control(ControlOutput::Status(status)) => {
+                self.sealer.handle_status(status)
+            }
+            SealerOutput::Control(ControlOutput::Send(server_indices, bytes)) => self
+                .outbox
+                .send_to_servers(server_indices, &ServerMessage::Sealer(bytes)),
+            SealerOutput::Control(ControlOutput::ReserveEpochs { minimum, count }) => self
+                .outbox
+                .push_event(SplitterEvent::ReserveEpochs { minimum, count }),
+            SealerOutput::Control(ControlOutput::FeedEnded) => {
+                let delay = self.config.delivery.parameters().play_deadline() + FEED_END_MARGIN;
+                self.timers.set_deadline(Timer::Shutdown, now + delay);
+            }
+        }
+    }
+
+    pub(super) fn send_process_state(&mut self, now: Time) {
+        let admission = &self.admission;
+        self.outbox
+            .control_sealer(ControlInput::Process(ProcessState {
+                match_state: admission.match_state(),
+                has_records: admission.records().is_loaded(),
+                match_times: admission.get_match_times(now),
+                unix_ms: admission.records().get_unix_ms(now),
+                has_origin: self.has_origin,
+                is_evacuating: admission.directory().is_evacuating_cache_viewers(now),
+                is_shutting_down: self.cluster.is_shutting_down(),
+                rival_epoch: self.cluster.rival_epoch().unwrap_or_default(),
+            }));
+    }
+
+    fn handle_subscription(&mut self, now: Time, message: SealerMessage) {
+        match message {
+            SealerMessage::EpochStarted(start) => {
+                if let Some(served) = ServedEpoch::verify(now, self.config.stream, *start) {
+                    self.become_active(now, served);
+                }
+            }
+            SealerMessage::StartupHeader(header) => {
+                if let Some(served) = self.cluster.served_epoch_mut() {
+                    served.set_header(header);
+                }
+            }
+            SealerMessage::History {
+                history,
+                needs_announcement,
+            } => {
+                if let Some(history) = history.as_ref().filter(|_| needs_announcement) {
+                    for record in self.admission.members().list_records() {
+                        (self.outbox)
+                            .send_notice(record.session, Notice::StreamHistory(history.clone()));
+                    }
+                }
+                if let Some(served) = self.cluster.served_epoch_mut() {
+                    served.set_history(history);
+                }
+            }
+            SealerMessage::Block(message) => self.serve_block(now, *message),
+            SealerMessage::InheritedBlock {
+                certificate,
+                data,
+                sealed_at,
+                is_published,
+            } => {
+                if let Ok(epoch) = certificate.verify(self.config.stream)
+                    && let Some(block) = data.verify(&epoch, self.config.create_key_schedule())
+                {
+                    let block = Arc::new(block);
+                    if is_published {
+                        let block = block.clone();
+                        self.send_publication(Publication::Block { certificate, block });
+                    }
+                    self.outbox
+                        .send_to_shard(ShardInput::ArchiveBlock { block, sealed_at });
+                }
+            }
+            SealerMessage::MatchEnd(end) => {
+                self.update_admission(now, AdmissionInput::MatchEnd(end))
+            }
+            SealerMessage::Attestation(request, proof) => {
+                let next_block = self.cluster.role().as_active().map(ServedEpoch::next_block);
+                (self.admission).handle_attestation(
+                    now,
+                    (request, proof),
+                    next_block,
+                    &mut self.outbox,
+                );
+            }
+            SealerMessage::Offset(request, offset) => {
+                if let Some(join) = self.pending_joins.take_request(request) {
+                    self.send_welcome(now, join, offset);
+                }
+            }
+        }
+    }
+
+    fn serve_block(&mut self, now: Time, message: BlockMessage) {
+        let Some(epoch) = self.cluster.role().as_active().map(ServedEpoch::epoch) else {
+            return;
+        };
+        let Some(block) = message
+            .data
+            .verify(epoch, self.config.create_key_schedule())
+        else {
+            return;
+        };
+        let (block, certificate) = (Arc::new(block), Box::new(epoch.certificate().clone()));
+        self.cluster
+            .record_block(now, &block, message.start_position);
+        (self.statistics).record_skip(
+            message.dropped_byte_count,
+            self.cluster.takeover_count() > 0,
+        );
+        let viewer_count = self.create_view(now).count_audience();
+        self.statistics
+            .record_block(now, block.media.len(), viewer_count);
+        self.outbox.push_event(SplitterEvent::BlockSealed {
+            block: block.header.block,
+            manifest: block.manifest.clone(),
+        });
+        self.update_admission(now, AdmissionInput::MediaSealed(block.media.clone()));
+        self.blocks.insert_block(block.clone(), now);
+        if self.has_origin {
+            // For one cache's fetch of the block.
+            self.outbox.charge_uplink(block.media.len());
+        }
+        let lineage = certificate.lineage;
+        if message.is_published {
+            let block = block.clone();
+            self.send_publication(Publication::Block { certificate, block });
+        }
+        if let Some(document) = message.live_document {
+            let accepts_viewers = self.admission.directory().accepts_cache_viewers(now);
+            self.send_publication(Publication::LiveDocument {
+                lineage,
+                next_block: document.next_block,
+                // The last document starts no playback, and ends the viewers of a lineage that has died.
+                serves_any_lineage: document.next_block.is_none()
+                    || (document.is_running && accepts_viewers),
+                body: document.body,
+            });
+        }
+        let stream_kbps = message.stream_kbps;
+        self.outbox
+            .send_to_shard(ShardInput::DispatchBlock { block, stream_kbps });
+        self.cluster.send_updates(&mut self.outbox);
+    }
+
+    fn send_publication(&mut self, publication: Publication) {
+        self.outbox.push_event(SplitterEvent::Publish(publication));
+    }
+}
