@@ -41,6 +41,8 @@ splitter's input only to stay within the 10 s. Its unit test went with it; `stan
 - I expected another encoder to be recognized once it had run for half of its offset. Samples can be three quarters of the offset apart, so the test uses the whole offset.
 - The history left the splitter before the first block of a new source, and still arrived after it, so viewers skipped that block and its keyframe. A block that is far behind and marked
   as discontinuous now waits 400 ms for a history. The first version held every such block, which delayed lossy feeds with a small lag.
+- Without timestamps I counted packets since the newest shared sample. A feed that had been out for 15 s then seemed 15 s behind, and partition seed 1059 stalled for that long.
+  The count is now discarded once 12 samples after a gap are missing from the played history.
 
 ## What no evidence decides
 

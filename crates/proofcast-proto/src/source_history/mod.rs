@@ -121,11 +121,11 @@ impl SourceHistory {
         } else if index < self.end_index {
             return;
         } else if index > self.end_index {
-            self.record_gap();
+            self.record_gap(index);
         }
         self.end_index = index + 1;
         if !self.recorder.check_continuity(packet) {
-            self.record_gap();
+            self.record_gap(index);
         }
         let timestamp = Timestamp::parse(packet);
         if self
@@ -240,7 +240,7 @@ impl SourceHistory {
     /// Orders the packet of `offered` that has `index` by the count of packets since the newest
     /// payload that both histories have.
     pub fn order_payload(&self, offered: &Self, index: u64) -> SourceOrder {
-        match self.payloads.find_offset(&offered.payloads) {
+        match self.payloads.find_offset(&offered.payloads, self.end_index) {
             None => SourceOrder::Unknown,
             Some(offset) if (index.min(MAX_MAGNITUDE) as i64) + offset < self.end_index => {
                 SourceOrder::Earlier
@@ -285,7 +285,8 @@ impl SourceHistory {
         self.recorder.untimed_packet_count = 0;
     }
 
-    fn record_gap(&mut self) {
+    fn record_gap(&mut self, index: i64) {
+        self.payloads.record_gap(index);
         self.recorder.initial_table_count = None;
         (self.get_current_run().clocks.iter_mut()).for_each(ClockSamples::record_gap);
     }

@@ -205,6 +205,26 @@ fn copy_without_timestamps_is_ordered_by_a_shared_payload() {
 }
 
 #[test]
+fn outage_of_a_copy_without_timestamps_is_no_lag() {
+    let encoder = Encoder {
+        id: 1,
+        first_ticks: None,
+    };
+    let played = encoder.create_history(0..20_000);
+    for (resumed_number, expected) in [
+        (15_001, SourceOrder::Earlier),
+        (20_001, SourceOrder::Unknown),
+    ] {
+        let mut offered = encoder.create_history(0..10_000);
+        encoder.record_packets(&mut offered, resumed_number..resumed_number + 1_000);
+        assert_eq!(
+            played.order_payload(&offered, offered.end_index()),
+            expected
+        );
+    }
+}
+
+#[test]
 fn summary_of_a_clock_that_has_run_for_two_hours_has_under_1_kb() {
     let history = Encoder::new(1, 0).create_history(0..2 * HOUR);
     assert!(encode_message(&history.summarize()).len() < 1_024);
