@@ -146,7 +146,18 @@ impl Pacer {
     }
 
     pub fn record_send(&mut self, now: Time, byte_count: usize, rate_kbps: u32) {
-        let earliest_start = now - TIMER_SLACK;
+        self.record_late_send(now, now, byte_count, rate_kbps);
+    }
+
+    /// Makes up for the time since `ready_at`, in which the sender had a backlog and did not run.
+    pub fn record_late_send(
+        &mut self,
+        now: Time,
+        ready_at: Time,
+        byte_count: usize,
+        rate_kbps: u32,
+    ) {
+        let earliest_start = ready_at.min(now - TIMER_SLACK);
         let start = self
             .idle_at
             .map_or(earliest_start, |idle_at| idle_at.max(earliest_start));

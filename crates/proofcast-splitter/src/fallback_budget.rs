@@ -75,8 +75,11 @@ pub struct FallbackBudget {
     /// The same as `stream_demand`, from the feed's mean rate. The backlog of a takeover does not inflate it.
     mean_stream_demand: f64,
     turn_headroom: f64,
-    /// The demand of members with UDP that the load budget allows, beside their established reservations.
+    /// The demand that the load budget allows beside the established reservations.
     max_optional_demand: f64,
+    /// Whether that limit applies to members without UDP too. They have no other source, so it does only
+    /// where the load has caused a queue.
+    limits_all_members: bool,
     is_rate_unconfirmed: bool,
     reservation_count: usize,
     takeover: Option<Takeover>,
@@ -151,6 +154,7 @@ impl FallbackBudget {
             mean_stream_demand: 0.0,
             turn_headroom: 0.0,
             max_optional_demand: f64::INFINITY,
+            limits_all_members: false,
             is_rate_unconfirmed: false,
             reservation_count: 0,
             takeover: None,
@@ -215,8 +219,14 @@ impl FallbackBudget {
         self.turn_headroom = convert_to_chunk_rate(headroom_kbps) * DEMAND_DECAY_SECONDS;
     }
 
-    pub fn set_packet_rate(&mut self, packets_per_second: f64) {
+    pub fn set_packet_rate(&mut self, packets_per_second: f64, limits_all_members: bool) {
+        self.limits_all_members = limits_all_members;
         self.max_optional_demand = packets_per_second * DEMAND_DECAY_SECONDS * HEAVY_DEMAND_SHARE;
+    }
+
+    /// Returns whether the load budget limits `requester` until it has an established reservation.
+    pub fn is_packet_limited(&self, requester: Requester) -> bool {
+        requester.has_udp || self.limits_all_members
     }
 
     /// While `is_unconfirmed`, a lower rate starts no reservation but ends no established one.
@@ -345,8 +355,14 @@ impl FallbackBudget {
                         <= admission_capacity
                 }
             };
-            let is_optional = demand.requester.has_udp && is_newcomer(demand);
-            let added_amount = demand.amount.min(whole_amount) * f64::from(is_optional);
+            let is_optional =
+                (demand.requester.has_udp || self.limits_all_members) && is_newcomer(demand);
+            let added_amount = f64::from(is_optional)
+                * if is_whole {
+                    whole_amount
+                } else {
+                    demand.amount
+                };
             demand.is_refused = !fits
                 || (demand.amount > flood_demand && is_newcomer(demand))
                 || (is_optional && optional_amount + added_amount > self.max_optional_demand);

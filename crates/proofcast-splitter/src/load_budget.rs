@@ -11,6 +11,8 @@ use std::time::Duration;
 
 use proofcast_proto::{Time, millis};
 
+use crate::tick::TICK_INTERVAL;
+
 /// A common excess of the round trip above the first value is a queue, which has drained below the second.
 /// The first exceeds a viewer's tick and ordinary jitter together.
 const QUEUE_DELAY: Duration = millis(80);
@@ -21,7 +23,7 @@ const INITIAL_STREAMS_PER_TEAM: f64 = 5.0;
 
 /// Bounds on the initial packet rate for slow streams, whose control traffic exceeds their media.
 const MIN_INITIAL_RATE_PER_MEMBER: f64 = 3.0;
-const MIN_INITIAL_RATE: f64 = 1_000.0;
+const MIN_INITIAL_RATE: f64 = 400.0;
 
 /// The part of the initial rate that no queue takes away. Otherwise a false alarm would stop all repairs.
 const MIN_RATE_RATIO: f64 = 0.1;
@@ -45,6 +47,10 @@ const BURST_DURATION: Duration = millis(200);
 /// Exceeds the longest backlog at which any work is granted.
 const MAX_BACKLOG: Duration = millis(1_000);
 
+/// The lag of ticks is averaged over this time. One pause counts up to the second, so it alone is no overload.
+const LAG_TIME_CONSTANT: Duration = millis(300);
+const MAX_COUNTED_LAG: Duration = millis(100);
+
 /// Covers the probes of a queue of several seconds.
 const MAX_ROUND_COUNT: usize = 32;
 
@@ -52,7 +58,7 @@ const MAX_ROUND_COUNT: usize = 32;
 pub enum LoadState {
     #[default]
     Normal,
-    /// A queue has stood within [`RECOVERY_DURATION`].
+    /// The queue has drained, and the budget is still below its initial rate.
     Recovering,
     /// A queue stands on the splitter's link, in either direction, or before its CPU.
     Congested,
@@ -100,6 +106,8 @@ pub struct LoadBudget {
     debt: f64,
     drained_at: Time,
     cut_at: Time,
+    /// The lag of the shard's ticks, averaged over time.
+    mean_lag: Duration,
     usage: Usage,
     /// The start of each round of probes since the last one without a queue, oldest first.
     rounds: VecDeque<(Time, Usage)>,
@@ -177,6 +185,7 @@ impl Default for LoadBudget {
             debt: 0.0,
             drained_at: Time::MIN,
             cut_at: Time::MIN,
+            mean_lag: Duration::ZERO,
             usage: Usage::default(),
             rounds: VecDeque::new(),
         }
@@ -193,6 +202,11 @@ impl LoadBudget {
         (self.queue_delay)
             .filter(|_| self.state == LoadState::Congested)
             .unwrap_or_default()
+    }
+
+    /// Returns whether a queue has stood within [`RECOVERY_DURATION`].
+    pub fn has_met_queue(&self) -> bool {
+        self.slow_growth_rate.is_finite()
     }
 
     /// Returns the packets a second that may be granted.
@@ -257,10 +271,18 @@ impl LoadBudget {
         self.rounds.push_back((now, self.usage));
     }
 
+    /// Records a tick that has run `lag` after its deadline.
+    pub fn record_tick(&mut self, lag: Duration) {
+        let lag = lag.min(MAX_COUNTED_LAG);
+        let gain = (lag + TICK_INTERVAL).div_duration_f64(LAG_TIME_CONSTANT);
+        self.mean_lag = self.mean_lag.mul_f64(1.0 - gain) + lag.mul_f64(gain);
+    }
+
     /// Call it on every tick.
     pub fn handle_sample(&mut self, now: Time, sample: Option<QueueSample>) {
         (self.debt, self.drained_at) = (self.get_debt(now), now);
-        self.queue_delay = sample.map(|sample| sample.delay);
+        // A probe that leaves while the thread runs misses the wait that the turns and the requests have.
+        self.queue_delay = sample.map(|sample| sample.delay.max(self.mean_lag * 2));
         let was_congested = self.state == LoadState::Congested;
         let min_delay = if was_congested {
             DRAINED_DELAY
@@ -280,10 +302,13 @@ impl LoadBudget {
             self.state = LoadState::Congested;
             return;
         }
-        if now - self.cut_at < RECOVERY_DURATION {
-            self.state = LoadState::Recovering;
-        } else {
+        if now - self.cut_at >= RECOVERY_DURATION {
             (self.state, self.slow_growth_rate) = (LoadState::Normal, f64::INFINITY);
+        } else if self.state != LoadState::Normal {
+            self.state = match self.rate < self.initial_rate {
+                true => LoadState::Recovering,
+                false => LoadState::Normal,
+            };
         }
         if let Some(used_rate) = sample.and_then(|sample| self.take_proven_rate(sample.idle_at)) {
             let max_rate = (self.rate * FAST_GAIN)

@@ -134,6 +134,16 @@ pub(crate) struct PathStatus {
     pub is_address_proven: bool,
     /// `None` until the first pong.
     pub mode: Option<DeliveryMode>,
+    /// The queue that all members have in common at the splitter, or zero.
+    pub queue_delay: Duration,
+    /// Whether the splitter has said that it serves none of the viewer's larger requests.
+    pub is_refused: bool,
+    /// When the last pong arrived, if it reported neither of the two.
+    pub unqueued_pong_at: Option<Time>,
+    /// When the splitter became the viewer's active one.
+    pub selected_at: Option<Time>,
+    /// Whether the viewer's own process has recently paused again and again.
+    pub lacks_cpu: bool,
 }
 
 /// How soon after the previous ping a requested ping may be sent.
@@ -143,6 +153,13 @@ pub(crate) enum PingUrgency {
     Retry,
     /// After a quarter of the retry interval.
     Immediate,
+}
+
+impl PathStatus {
+    /// Returns whether lateness has a known cause that no source and no other path would mend.
+    pub fn is_overloaded(self) -> bool {
+        self.lacks_cpu || !self.queue_delay.is_zero()
+    }
 }
 
 impl Recipient {

@@ -83,7 +83,7 @@ impl Viewer {
             media: MediaPipeline::new(now, &config),
             reporter: ForgeryReporter::default(),
             cache: config.has_cache.then(|| CacheClient::new(config.stream)),
-            egress: EgressScheduler::new(now, config.get_upload_limit_kbps()),
+            egress: EgressScheduler::new(now, config.get_upload_limit_kbps(), random.random()),
             second_fragment: PendingFragment::default(),
             random,
             timers,
@@ -155,7 +155,7 @@ impl Viewer {
     /// Discards what is known of the uplink, as after a move to another network.
     pub fn reset_uplink(&mut self, now: Time) {
         let limit_kbps = self.config.get_upload_limit_kbps();
-        self.egress = EgressScheduler::new(now, limit_kbps);
+        self.egress = EgressScheduler::new(now, limit_kbps, self.random.random());
         while limit_kbps == Some(0) && self.media.poll_media(now, MediaClass::Burst).is_some() {}
     }
 

@@ -56,13 +56,11 @@ fn schedules_pass_without_their_triggers() {
 }
 
 #[test]
-#[should_panic(expected = "the schedule fails")]
 fn bounded_team_recovers_from_slow_viewers() {
     assert_passes(create_overload_scenario(6));
 }
 
 #[test]
-#[should_panic(expected = "the schedule fails")]
 fn mesh_recovers_from_an_outage_between_peers() {
     assert_passes(create_overload_scenario(1));
 }

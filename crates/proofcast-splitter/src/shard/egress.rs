@@ -35,7 +35,17 @@ const REFUSAL_SHARE: f64 = 0.05;
 const SHARE_BURST: Duration = millis(400);
 
 /// Exceeds a block interval, because the padding of a block is queued at once.
-pub const PADDING_LIFETIME: Duration = millis(250);
+const PADDING_LIFETIME: Duration = millis(250);
+
+/// The pacer makes up for a pause of the process up to this long, the period of a control group's CPU quota.
+const MAX_CATCH_UP: Duration = millis(100);
+
+/// All members request a block at once. Their replies are spread over this time, or they would overflow a
+/// short queue without ever showing as a delay.
+const FALLBACK_SPREAD: Duration = millis(100);
+
+/// After this time the viewer has repeated its ping.
+const PONG_LIFETIME: Duration = millis(1_000);
 
 /// Exceeds the backlog of replies that fit the uplink.
 const CONGESTED_BACKLOG: Duration = millis(300);
@@ -46,13 +56,18 @@ pub struct EgressScheduler {
     /// Indexed by [`Class`].
     queues: [ClassQueue; Class::Padding as usize + 1],
     pacer: Pacer,
+    /// Since when the queues have not been empty.
+    backlogged_since: Option<Time>,
     /// Of the uplink, as of the last unpaced traffic.
     notice_share: f64,
     /// The shard's part of the configured uplink.
     uplink_kbps: u32,
     link: LinkControl,
-    /// Enforces [`LinkControl::throttle_kbps`].
+    /// Holds the fallback to [`LinkControl::throttle_kbps`], or else to `spread_kbps`.
     throttle: Pacer,
+    /// What sends the longest backlog since the queues were empty within [`FALLBACK_SPREAD`].
+    spread_kbps: u32,
+    min_spread_kbps: u32,
     /// What may be planned for.
     rate_kbps: u32,
     max_queue_length: usize,
@@ -118,10 +133,13 @@ impl EgressScheduler {
         Self {
             queues: Default::default(),
             pacer: Pacer::new(),
+            backlogged_since: None,
             notice_share: CONTROL_SHARE,
             uplink_kbps,
             link: LinkControl::default(),
             throttle: Pacer::new(),
+            spread_kbps: 0,
+            min_spread_kbps: u32::MAX,
             rate_kbps: compute_paced_kbps(uplink_kbps),
             max_queue_length: chunks_per_second.clamp(MIN_QUEUE_LENGTH, MAX_QUEUE_LENGTH),
             essential_meter: RateMeter::default(),
@@ -142,12 +160,17 @@ impl EgressScheduler {
     }
 
     pub fn set_link_control(&mut self, link: LinkControl) {
-        if link.throttle_kbps.is_none() {
+        if link.throttle_kbps.is_none() && self.link.throttle_kbps.is_some() {
             self.throttle = Pacer::new();
         }
         self.link = link;
         self.rate_kbps =
             compute_paced_kbps(self.uplink_kbps.min(link.limit_kbps.unwrap_or(u32::MAX)));
+    }
+
+    /// Sets the rate that every link carries, up to which replies are not spread.
+    pub fn set_min_spread_rate(&mut self, rate_kbps: u32) {
+        self.min_spread_kbps = rate_kbps;
     }
 
     pub fn uplink_kbps(&self) -> u32 {
@@ -229,7 +252,11 @@ impl EgressScheduler {
             Message::Direct { .. } => Class::Fallback,
             _ => Class::Signal,
         };
-        self.push_entry(class, (session, message, path), Time::MAX);
+        let expires_at = match &message {
+            Message::Signal(Signal::Pong(pong)) => pong.received_at + PONG_LIFETIME,
+            _ => Time::MAX,
+        };
+        self.push_entry(class, (session, message, path), expires_at);
     }
 
     /// Drops `transmit` if the queue of `class` is full, or if it has not left within `lifetime`.
@@ -264,15 +291,15 @@ impl EgressScheduler {
     pub fn push_padding(
         &mut self,
         now: Time,
-        members: impl Iterator<Item = SessionId>,
+        members: impl Iterator<Item = (SessionId, Option<Path>)>,
         max_count: usize,
     ) {
         let byte_count =
             f64::from(self.link.probe_kbps.unwrap_or(0)) * 125.0 * PADDING_LIFETIME.as_secs_f64();
         let members = Vec::from_iter(members);
         let count = (byte_count as usize / CHUNK_WIRE_SIZE).min(members.len() * max_count);
-        for session in members.into_iter().cycle().take(count) {
-            let transmit = (session, Message::Signal(Signal::Padding), None);
+        for (session, path) in members.into_iter().cycle().take(count) {
+            let transmit = (session, Message::Signal(Signal::Padding), path);
             self.push_expiring(now, Class::Padding, transmit, PADDING_LIFETIME);
         }
     }
@@ -298,6 +325,12 @@ impl EgressScheduler {
                 queue.pop_entry();
             }
         }
+        self.backlogged_since =
+            (self.find_first_queue()).map(|_| self.backlogged_since.unwrap_or(now));
+        let queues = self.queues[..=Class::Fallback as usize].iter();
+        let byte_count: usize = queues.map(|queue| queue.byte_count).sum();
+        self.spread_kbps = ((byte_count * 8 / FALLBACK_SPREAD.as_millis() as usize) as u32)
+            .max(self.spread_kbps * u32::from(byte_count > 0));
         if !self.pacer.can_send(now) {
             return None;
         }
@@ -336,10 +369,19 @@ impl EgressScheduler {
         let rate_kbps = self.link.probe_kbps.map_or(self.rate_kbps, |probe_kbps| {
             compute_paced_kbps(probe_kbps.min(self.uplink_kbps))
         });
-        self.pacer.record_send(now, byte_count, rate_kbps);
-        if let Some(throttle_kbps) = self.link.throttle_kbps {
-            self.throttle.record_send(now, byte_count, throttle_kbps);
-        }
+        // The throttle holds a backlog back on purpose.
+        let ready_at = (self
+            .backlogged_since
+            .filter(|_| self.link.throttle_kbps.is_none()))
+        .map_or(now, |since| since.max(now - MAX_CATCH_UP));
+        (self.pacer).record_late_send(now, ready_at, byte_count, rate_kbps);
+        // A link whose limit is known has its queue here already.
+        let spread_kbps = match self.link.limit_kbps {
+            Some(_) => u32::MAX,
+            None => self.spread_kbps.max(self.min_spread_kbps),
+        };
+        let throttle_kbps = self.link.throttle_kbps.unwrap_or(spread_kbps);
+        (self.throttle).record_late_send(now, ready_at, byte_count, throttle_kbps);
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use proofcast_proto::wire::{BlockSignal, Message, Signal};
+use proofcast_proto::wire::{BlockSignal, Message};
 use proofcast_proto::{BlockId, ContentSet, SealedBlock, SessionId, StreamId, Time, millis};
 
-use super::egress::{Class, EgressScheduler, PADDING_LIFETIME, Path};
+use super::egress::{Class, EgressScheduler, Path};
 use crate::block_archive::BlockArchive;
 use crate::config::SplitterConfig;
 use crate::fallback_budget::{FallbackBudget, Requester};
@@ -27,6 +27,8 @@ pub struct FallbackServer {
     play_deadline: Duration,
     block_interval: Duration,
     refusals: BTreeMap<(SessionId, BlockId), Refusals>,
+    /// The path of each refused member's last request.
+    refused_paths: BTreeMap<SessionId, Option<Path>>,
 }
 
 /// The parts of a shard that one request reads or charges.
@@ -53,6 +55,7 @@ impl FallbackServer {
             play_deadline: config.delivery.parameters().play_deadline(),
             block_interval: config.delivery.parameters().block_interval(),
             refusals: BTreeMap::new(),
+            refused_paths: BTreeMap::new(),
         }
     }
 
@@ -75,9 +78,14 @@ impl FallbackServer {
         self.budget.remove_member(session);
     }
 
-    /// Sets what members with UDP may be sent beside their established reservations.
-    pub fn set_packet_rate(&mut self, packets_per_second: f64) {
-        self.budget.set_packet_rate(packets_per_second);
+    /// Sets what members may be sent beside their established reservations.
+    pub fn set_load_budget(&mut self, load_budget: &LoadBudget) {
+        (self.budget).set_packet_rate(load_budget.get_packet_rate(), load_budget.has_met_queue());
+    }
+
+    /// Yields the members that are refused, each with the path on which it would be served.
+    pub fn list_refused_members(&self) -> impl Iterator<Item = (SessionId, Option<Path>)> {
+        (self.refused_paths.iter()).map(|(session, path)| (*session, *path))
     }
 
     /// Decides who is served from what `egress` has to spare. `share` is the shard's part of the configured
@@ -102,6 +110,7 @@ impl FallbackServer {
         if egress.is_fallback_congested() {
             egress.retain_fallback(|session| !self.budget.is_refused(session));
         }
+        (self.refused_paths).retain(|session, _| self.budget.is_refused(*session));
         (self.refusals).retain(|_, refusals| now - refusals.round_started_at < self.play_deadline);
     }
 
@@ -133,16 +142,19 @@ impl FallbackServer {
             true => Class::Reserved,
             false => Class::Fallback,
         };
-        // The demand of a member without UDP, or within an established reservation, does not rise with failure.
-        let is_optional = requester.has_udp && matches!(media_class, Class::Fallback);
-        let is_newcomer = now - requester.entered_team_at < NEWCOMER_DURATION;
+        let is_optional =
+            matches!(media_class, Class::Fallback) && self.budget.is_packet_limited(requester);
+        let is_newcomer = requester.has_udp && now - requester.entered_team_at < NEWCOMER_DURATION;
         let load_backlog = match load_budget.get_backlog(now) {
             _ if !is_optional => Duration::ZERO,
             backlog if is_newcomer && !backlog.is_zero() => self.play_deadline,
             backlog => backlog,
         };
         let backlog = egress.get_backlog(media_class).max(load_backlog);
-        let (is_refused, is_probing) = (self.budget.is_refused(session), egress.is_probing());
+        let is_refused = self.budget.is_refused(session);
+        if is_refused {
+            self.refused_paths.insert(session, path);
+        }
         // After this time the viewer has repeated its request.
         let reply_lifetime = self.play_deadline.mul_f64(0.3);
         let mut push_message = |class, message, lifetime| {
@@ -173,16 +185,6 @@ impl FallbackServer {
             for index in served.iter() {
                 let content = block.create_content(self.stream, index);
                 push_message(media_class, Message::Direct { content }, reply_lifetime);
-            }
-            // The link is probed with what the member would get, without serving it only in part.
-            if is_refused && is_probing {
-                for _ in retry_count..available.len() {
-                    push_message(
-                        Class::Padding,
-                        Message::Signal(Signal::Padding),
-                        PADDING_LIFETIME,
-                    );
-                }
             }
         }
         if let Some(refusal) = request.create_refusal(held, served) {

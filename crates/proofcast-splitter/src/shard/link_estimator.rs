@@ -110,6 +110,8 @@ pub struct LinkLoad {
     /// The configured uplink.
     pub max_kbps: f64,
     pub has_refused_members: bool,
+    /// Whether the load budget is reduced, so that a probe would only add to a queue.
+    pub is_overloaded: bool,
 }
 
 /// What the egress scheduler applies.
@@ -428,6 +430,9 @@ impl LinkEstimator {
             true => f64::MAX,
             false => self.compute_mean_kbps().max(load.min_kbps) * MAX_HEADROOM_FACTOR,
         };
+        if load.is_overloaded {
+            return;
+        }
         if self.loss_check.is_none() && self.limit_kbps.is_some_and(|limit| limit < needed_kbps) {
             self.state = State::Probing { started_at: now };
         } else if now - self.congested_at >= LIMIT_RETENTION && self.limit_kbps >= Some(needed_kbps)
@@ -481,6 +486,7 @@ mod tests {
             min_kbps: 1_000.0,
             max_kbps: 100_000.0,
             has_refused_members: false,
+            is_overloaded: false,
         };
         for (index, delay_ms) in (0..).zip([0; 30].iter().chain(delays_ms)) {
             now = now + millis(if index == 30 { pause_ms } else { 170 });

@@ -7,6 +7,7 @@ mod epoch_state;
 mod fallback_server;
 mod follower_counter;
 mod link_estimator;
+mod load_control;
 mod member_table;
 mod path_sampler;
 mod ping_responder;
@@ -27,8 +28,8 @@ use proofcast_proto::wire::{
     SplitterMessage, encode_message,
 };
 use proofcast_proto::{
-    CHUNK_SIZE, ConnectionId, ControlStreamId, DatagramOutcome, PeerId, Revocation, SealedBlock,
-    SessionId, StreamId, Time, TimerTable, millis,
+    ConnectionId, ControlStreamId, DatagramOutcome, PeerId, Revocation, SessionId, StreamId, Time,
+    TimerTable, millis,
 };
 use rand::Rng;
 
@@ -36,7 +37,7 @@ use self::egress::{Class, Path};
 use self::epoch_state::{EpochState, ShardRole};
 use self::fallback_server::{FallbackServer, RequestContext};
 use self::follower_counter::FollowerCounter;
-use self::link_estimator::{LinkEstimator, LinkLoad};
+use self::link_estimator::LinkEstimator;
 use self::member_table::MemberTable;
 use self::ping_responder::{PingContext, PingResponder};
 use self::playback_ledger::LedgerEntry;
@@ -48,7 +49,7 @@ use crate::cluster::{Beacon, RivalEvidence};
 use crate::config::SplitterConfig;
 use crate::event::SplitterEvent;
 use crate::fallback_budget::Requester;
-use crate::load_budget::{Cost, LoadBudget, SpareLoad};
+use crate::load_budget::{Cost, LoadBudget};
 use crate::message::{
     Activation, MemberInput, Report, ShardCounters, ShardInput, ShardOutput, ShardStatus,
 };
@@ -259,12 +260,14 @@ impl Shard {
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
-        if was_paused(now, self.timers.get_deadline(Timer::Tick)) {
+        let tick_deadline = self.timers.get_deadline(Timer::Tick);
+        if was_paused(now, tick_deadline) {
             self.resumed_at = now;
         }
         if !self.timers.poll_periodic(Timer::Tick, now, TICK_INTERVAL) {
             return;
         }
+        self.budget.record_tick(now - tick_deadline.unwrap_or(now));
         self.followers.expire_leases(now);
         if self.epoch.is_active() {
             self.members.visit_members(now, self.resumed_at);
@@ -303,84 +306,6 @@ impl Shard {
         for team in self.members.teams.iter_mut() {
             team.plan_block(now, self.load);
         }
-    }
-
-    /// `pushed_count` contents of `block` went to members of direct teams.
-    fn allocate_fallback(&mut self, now: Time, block: &SealedBlock, pushed_count: u64) {
-        let assured_kbps =
-            self.load.compute_assured_kbps() * self.members.teams.team_count() as f64;
-        // The egress scheduler takes seconds to measure them, as after a takeover.
-        let pushed_kbps =
-            self.load.stream_kbps * pushed_count as f64 / block.data_count().max(1) as f64;
-        self.fallback.set_packet_rate(self.budget.get_packet_rate());
-        self.fallback.allocate_rate(
-            now,
-            block,
-            &mut self.transmitter.egress,
-            self.members.teams.get_share(),
-            self.load.stream_kbps,
-            assured_kbps.max(pushed_kbps) as u32,
-        );
-    }
-
-    /// Call it before a block's turns are queued, so that the probes meet only a queue that stands.
-    fn probe_paths(&mut self, now: Time, data_count: usize) {
-        let MemberTable {
-            teams,
-            sessions,
-            random,
-            ..
-        } = &mut self.members;
-        let members = teams.iter().flat_map(|team| team.members().values());
-        let Transmitter { paths, egress, .. } = &mut self.transmitter;
-        let member_count = sessions.session_count();
-        let probed = paths.start_round(
-            now,
-            members.map(Member::session),
-            member_count,
-            egress.rate_kbps(),
-            random,
-        );
-        if !probed.is_empty() {
-            let packet_rate = self.load.stream_kbps * 125.0 / CHUNK_SIZE as f64;
-            (self.budget).start_round(now, packet_rate, teams.team_count(), member_count);
-        }
-        for id in probed {
-            egress.push_signal(id, Signal::PathProbe { sent_at: now });
-        }
-        // Refused members get the padding if there are any. A quarter of a stream fits every other downlink.
-        if egress.is_probing() && !self.fallback.budget().has_refused_members() {
-            let members = teams.iter().flat_map(|team| team.members().values());
-            let reachable = members.filter(|member| member.is_reachable(now));
-            egress.push_padding(now, reachable.map(Member::session), data_count.div_ceil(4));
-        }
-    }
-
-    fn update_link(&mut self, now: Time) {
-        let Transmitter { paths, egress, .. } = &mut self.transmitter;
-        if let Some(sample) = paths.poll_sample(now) {
-            let team_count = self.members.teams.team_count() as f64;
-            let load = LinkLoad {
-                min_kbps: self.load.compute_min_uplink_kbps() * team_count,
-                max_kbps: egress.uplink_kbps().into(),
-                has_refused_members: self.fallback.budget().has_refused_members(),
-            };
-            if let Some(reset) = self.link.handle_sample(now, sample, load) {
-                paths.reset_measurement(now, reset);
-            }
-        }
-        egress.set_link_control(self.link.poll_control(now));
-        self.budget
-            .record_spare_usage(egress.take_notice_count() as f64);
-        self.budget.handle_sample(now, paths.sample_queue(now));
-    }
-
-    fn get_spare_load(&self) -> SpareLoad {
-        let reserved_kbps = self.load.reserved_kbps * self.members.teams.team_count() as f64;
-        let turn_kbps = self.load.compute_assured_kbps() * self.members.teams.team_count() as f64;
-        let rate_kbps = f64::from(self.transmitter.egress.rate_kbps());
-        // A tenth is left in any case, or reservations would keep every newcomer out.
-        (self.budget).get_spare_load((rate_kbps - turn_kbps - reserved_kbps).max(rate_kbps / 10.0))
     }
 
     /// A shard without teams needs no tick.

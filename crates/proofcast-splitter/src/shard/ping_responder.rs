@@ -19,6 +19,9 @@ use crate::team::Team;
 /// With a longer backlog, a member gets no replies beyond its budget.
 const MAX_IDLE_BACKLOG: Duration = millis(20);
 
+/// A viewer's request times out before a refusal that waits longer.
+const MAX_REFUSAL_DELAY: Duration = millis(100);
+
 pub struct PingResponder {
     cookie_secret: [u8; 32],
     key_schedule: Option<BlockKeySchedule>,
@@ -100,6 +103,9 @@ impl PingResponder {
         let is_path_proven = cookie.is_none_or(|cookie| cookie == ping.cookie);
         let mut acknowledged_report = None;
         let is_uplink_idle = egress.get_backlog(Class::Fallback) <= MAX_IDLE_BACKLOG;
+        // The refusals themselves no longer get through, and silence would pass for a loss on the member's path.
+        let is_fallback_refused = is_fallback_refused
+            || (address.is_some() && egress.get_backlog(Class::Reply) > MAX_REFUSAL_DELAY);
         let mut send_reply = |session: &mut Session, signal| {
             let message = Message::Signal(signal);
             if session.take_pong_tokens(now, &message) || is_uplink_idle {

@@ -26,6 +26,9 @@ const MIN_CAPACITY_FACTOR: f64 = 1.7;
 /// A team returns from stripes to the mesh once it exceeds both minima by this factor.
 const MESH_RETURN_MARGIN: f64 = 1.15;
 
+/// Stripes take more turns, so an overloaded splitter keeps a mesh down to this part of both minima.
+const OVERLOADED_MESH_MARGIN: f64 = 0.6;
+
 /// The part of a team's share of the splitter's uplink that its turns may take.
 const MAX_TURN_UPLINK_RATIO: f64 = 0.65;
 
@@ -85,13 +88,15 @@ pub struct PlanInput<'a> {
     pub stream_kbps: f64,
     /// How many copies of the stream the splitter's uplink can carry for the team.
     pub max_copy_count: usize,
-    /// How many members the splitter can feed directly without displacing those that it serves already.
+    /// How many copies of the stream, direct or as turns, displace no member that the splitter serves already.
     pub max_direct_count: usize,
     pub previous_mode: DeliveryMode,
     /// The share of a block's bursts that a typical member misses.
     pub loss_ratio: f64,
     /// Whether much of the team has recently lacked a block long after its turns.
     pub is_falling_short: bool,
+    /// Whether the splitter's load budget is reduced. The plan then adds no turns.
+    pub is_overloaded: bool,
 }
 
 /// The stream, and one team's share of the splitter's uplink.
@@ -199,10 +204,10 @@ pub fn plan_block(input: PlanInput) -> BlockPlan {
     let mesh_size = members
         .filter(|member| member.is_in_mesh && member.accepts_bursts)
         .count();
-    let margin = if input.previous_mode == DeliveryMode::Stripes {
-        MESH_RETURN_MARGIN
-    } else {
-        1.0
+    let margin = match input.previous_mode {
+        DeliveryMode::Stripes => MESH_RETURN_MARGIN,
+        DeliveryMode::Mesh if input.is_overloaded => OVERLOADED_MESH_MARGIN,
+        _ => 1.0,
     };
     // A direct feed needs no fallback, so it may take all of the uplink that is not reserved.
     let fits_uplink = round_trips.len() as f64 * MAX_TURN_UPLINK_RATIO

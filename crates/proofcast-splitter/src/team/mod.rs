@@ -83,8 +83,11 @@ pub struct Team {
     forger_neighbors: BTreeSet<Slot>,
     deficit_monitor: DeficitMonitor,
     failures: FailureLog,
+    /// Of the queue at the splitter, as of the last tick.
+    queue_delay: Duration,
     /// When a queue last stood at the splitter.
     congested_at: Option<Time>,
+    common_failure_at: Option<Time>,
     timers: TimerTable<Timer>,
     counts: MemberCounts,
 
@@ -120,7 +123,9 @@ impl Team {
             forger_neighbors: BTreeSet::new(),
             deficit_monitor: DeficitMonitor::default(),
             failures: FailureLog::default(),
+            queue_delay: Duration::ZERO,
             congested_at: None,
+            common_failure_at: None,
             timers: TimerTable::default(),
             counts: MemberCounts::default(),
 
@@ -259,8 +264,8 @@ impl Team {
 
     /// Replaces the `neighbors` that the member in `slot` cannot reach.
     pub fn handle_unreachable(&mut self, now: Time, slot: Slot, neighbors: &[Slot]) {
-        // The member repeats its report, and new edges would add to the queue.
-        if self.was_congested(now) {
+        // New edges would mend nothing and only add load. The member repeats its report.
+        if self.was_congested(now) || self.common_failure_at > Some(now - VERDICT_DELAY) {
             return;
         }
         self.update_graph(|graph| {
@@ -294,8 +299,11 @@ impl Team {
         let reporter = (self.members.get(slot))
             .filter(|member| member.is_sampled() && !member.liveness().is_silent(now));
         if let Some(member) = reporter {
-            self.turns
-                .add_receipts(slot, receipts, now - member.round_trip());
+            self.turns.add_receipts(
+                slot,
+                receipts,
+                now - (member.round_trip() + self.queue_delay),
+            );
         }
         reporter.is_some()
     }
@@ -367,6 +375,7 @@ impl Team {
 
     /// Runs the timers, demotes the relays that failed, and sends their chunks through others.
     pub fn handle_tick(&mut self, now: Time, blocks: &BlockArchive, budget: &mut LoadBudget) {
+        self.queue_delay = budget.get_queue_delay();
         if budget.state() == LoadState::Congested {
             self.congested_at = Some(now);
             let duration = TICK_INTERVAL.mul_f64(SILENCE_DISCOUNT_RATIO);
@@ -382,7 +391,10 @@ impl Team {
                 .filter(|member| member.liveness().is_absent(now))
                 .count();
         }
-        for evaluation in self.turns.evaluate_blocks(now, &self.graph) {
+        for evaluation in self
+            .turns
+            .evaluate_blocks(now, self.queue_delay, &self.graph)
+        {
             self.score_relays(now, &evaluation);
             let block = (blocks.get_block(evaluation.block))
                 .filter(|_| self.config.delivery.experiments.redispatch);
@@ -529,6 +541,7 @@ impl Team {
         else {
             return false;
         };
+        self.common_failure_at = Some(now);
         for Reversal {
             slot,
             session,

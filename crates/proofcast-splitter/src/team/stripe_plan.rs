@@ -34,8 +34,12 @@ pub fn plan_stripes(input: PlanInput) -> BlockPlan {
     let degrees = Vec::from_iter(members.clone().map(|member| member.neighbor_count));
     let (member_count, median_degree) = (degrees.len(), find_median(degrees, usize::cmp));
     // In a partition, each side gets a stripe only if one of its relays is on that side.
-    let copy_count =
-        (RELAYS_PER_STRIPE + usize::from(input.is_falling_short)).min(input.max_copy_count);
+    let copy_count = match input.is_overloaded {
+        true => 1,
+        false => (RELAYS_PER_STRIPE + usize::from(input.is_falling_short))
+            .min(input.max_copy_count)
+            .min(input.max_direct_count),
+    };
     let slice_count = (copy_count * median_degree * BURST_COVERAGE_DIVISOR)
         .div_ceil(member_count)
         .max(1);

@@ -140,7 +140,7 @@ fn judge_block(failed_count: u64, budget: &mut LoadBudget) -> (u64, Vec<u16>, Ve
         held: ContentSet::from_chunks(chunk_mask) | ContentSet::MANIFEST,
         is_incomplete: true,
     };
-    let now = START + millis(600);
+    let now = START + millis(600) + budget.get_queue_delay();
     assert!((8..20).all(|slot| team.handle_receipts(now, Slot(slot), &[receipt])));
     blocks.insert_block(block.into(), START);
     team.handle_tick(now, &blocks, budget);

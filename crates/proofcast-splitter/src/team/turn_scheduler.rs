@@ -28,6 +28,9 @@ const PATH_ALLOWANCE: Duration = millis(100);
 /// request, because a redispatch serves the whole team.
 const MAX_REDISPATCH_BACKLOG: Duration = millis(600);
 
+/// Behind a longer queue, a redispatch and the receipts that cause it take too much of the play deadline.
+const MAX_REDISPATCH_QUEUE_DELAY: Duration = millis(190);
+
 #[derive(Default)]
 pub struct TurnScheduler {
     planner: RelayPlanner,
@@ -81,10 +84,19 @@ impl TurnScheduler {
     }
 
     /// Pass each outcome to [`Self::redispatch_contents`] before the next call.
-    pub fn evaluate_blocks(&mut self, now: Time, graph: &NeighborGraph) -> Vec<Evaluation> {
+    /// The turns and the receipts wait for `queue_delay` at the splitter.
+    pub fn evaluate_blocks(
+        &mut self,
+        now: Time,
+        queue_delay: Duration,
+        graph: &NeighborGraph,
+    ) -> Vec<Evaluation> {
         self.tracker.remove_finished(now);
-        self.tracker
-            .evaluate_blocks(now, self.planner.plan().median_round_trip, graph)
+        self.tracker.evaluate_blocks(
+            now - queue_delay,
+            self.planner.plan().median_round_trip,
+            graph,
+        )
     }
 
     pub fn update_plan(&mut self, context: &TurnContext, random: &mut impl Rng) {
@@ -104,9 +116,8 @@ impl TurnScheduler {
             max_copy_count: self.load.get_max_copy_count(),
             max_direct_count: self.load.get_max_direct_count(),
             loss_ratio: self.tracker.loss_ratio(),
-            is_falling_short: self.tracker.is_falling_short(context.now)
-                && self.load.spare_load.state == LoadState::Normal,
-
+            is_falling_short: self.tracker.is_falling_short(context.now),
+            is_overloaded: self.load.spare_load.state != LoadState::Normal,
             previous_mode: previous.mode,
         };
         // A running mesh leaves out the newcomers that cannot serve it yet, so that they cannot end it.
@@ -211,7 +222,7 @@ impl TurnScheduler {
         } = outcome;
         // More turns would only lengthen the queue that has made these late.
         if self.is_backlogged(context.config)
-            || budget.state() == LoadState::Congested
+            || budget.get_queue_delay() > MAX_REDISPATCH_QUEUE_DELAY
             || budget.get_backlog(context.now) > MAX_REDISPATCH_BACKLOG
         {
             return;

@@ -1,5 +1,6 @@
 //! Orders and paces everything that the viewer sends as datagrams.
 
+mod report_batcher;
 mod uplink_estimator;
 
 use std::collections::VecDeque;
@@ -8,6 +9,7 @@ use proofcast_proto::wire::{CHUNK_WIRE_SIZE, Message, Signal};
 use proofcast_proto::{Slot, Time};
 
 use crate::messages::{OutgoingSignal, Recipient};
+use report_batcher::ReportBatcher;
 pub(crate) use uplink_estimator::{Train, UplinkEstimator, UplinkSample};
 
 /// While bursts wait, one in this many media datagrams may be a reply.
@@ -18,6 +20,7 @@ pub(crate) struct EgressScheduler {
     uplink: UplinkEstimator,
     /// Not paced. The budgets of the parts that produce them bound their rate.
     signals: VecDeque<OutgoingSignal>,
+    reports: ReportBatcher,
     padding_count: usize,
     media_poll_count: usize,
 }
@@ -38,10 +41,11 @@ pub(crate) enum MediaClass {
 }
 
 impl EgressScheduler {
-    pub fn new(now: Time, max_upload_kbps: Option<u32>) -> Self {
+    pub fn new(now: Time, max_upload_kbps: Option<u32>, seed: u64) -> Self {
         Self {
             uplink: UplinkEstimator::new(now, max_upload_kbps),
             signals: VecDeque::new(),
+            reports: ReportBatcher::new(seed),
             padding_count: 0,
             media_poll_count: 0,
         }
@@ -52,7 +56,14 @@ impl EgressScheduler {
     }
 
     pub fn push_signals(&mut self, signals: impl IntoIterator<Item = OutgoingSignal>) {
-        self.signals.extend(signals);
+        for signal in signals {
+            match signal {
+                (Recipient::Splitter, Signal::Unreachable(slots)) => {
+                    self.reports.add_neighbors(slots)
+                }
+                signal => self.signals.push_back(signal),
+            }
+        }
     }
 
     /// Queues a train of padding if a calibration is due.
@@ -82,7 +93,13 @@ impl EgressScheduler {
         has_media: bool,
         pop_media: impl FnOnce(MediaClass) -> Option<(Slot, Message)>,
     ) -> Option<Transmit> {
-        if let Some((recipient, signal)) = self.signals.pop_front() {
+        let poll_report = || {
+            Some((
+                Recipient::Splitter,
+                Signal::Unreachable(self.reports.poll_report(now)?),
+            ))
+        };
+        if let Some((recipient, signal)) = self.signals.pop_front().or_else(poll_report) {
             let message = Message::Signal(signal);
             self.uplink.record_signal(now, message.estimate_wire_size());
             return Some(Transmit::Message(recipient, message));

@@ -7,7 +7,7 @@ fn pop_full_size_message(_: MediaClass) -> Option<(Slot, Message)> {
 
 #[test]
 fn media_is_paced_to_the_upload_limit_and_signals_are_not_delayed() {
-    let mut egress = EgressScheduler::new(Time::ZERO, Some(1_000));
+    let mut egress = EgressScheduler::new(Time::ZERO, Some(1_000), 1);
     let mut byte_count = 0;
     for now in (0..=1_000).map(get_time) {
         while egress
@@ -30,7 +30,7 @@ fn media_is_paced_to_the_upload_limit_and_signals_are_not_delayed() {
 
 #[test]
 fn calibration_sends_padding_to_teammates_and_then_a_ping() {
-    let mut egress = EgressScheduler::new(Time::ZERO, None);
+    let mut egress = EgressScheduler::new(Time::ZERO, None, 1);
     egress.calibrate_uplink(Time::ZERO);
     let mut transmits: Vec<_> =
         std::iter::from_fn(|| egress.poll_transmit(Time::ZERO, |_| Some(Slot(3)), false, |_| None))

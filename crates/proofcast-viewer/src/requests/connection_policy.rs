@@ -1,11 +1,16 @@
 //! Decides how many media connections to the splitter a viewer needs.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use proofcast_proto::wire::MAX_MEDIA_CONNECTION_COUNT;
 use proofcast_proto::{Time, millis};
 
-const MIN_CONNECTION_COUNT: usize = MAX_MEDIA_CONNECTION_COUNT / 2;
+/// One connection carries this many contents a second, about 500 kb/s, on a lossy link.
+const CONTENT_RATE_PER_CONNECTION: f64 = 50.0;
+
+/// The count before any timeout. One connection alone would stall the stream at each loss.
+const INITIAL_COUNTS: RangeInclusive<usize> = 2..=MAX_MEDIA_CONNECTION_COUNT / 2;
 
 /// The count falls by one for each such interval without a timeout.
 const DECAY_INTERVAL: Duration = millis(5_000);
@@ -27,6 +32,8 @@ const THROTTLE_TIMEOUT: Duration = millis(20_000);
 
 #[derive(Default)]
 pub(super) struct ConnectionPolicy {
+    /// The highest so far, in contents a second.
+    stream_rate: f64,
     /// The count that the last timeout has set, and its time.
     raised_count: Option<(usize, Time)>,
     replied_at: Option<Time>,
@@ -48,11 +55,16 @@ struct LossRun {
 impl ConnectionPolicy {
     /// Returns the count for a viewer that takes the stream from its connections.
     pub fn count_connections(&self, now: Time) -> usize {
+        let needed_count = (self.stream_rate / CONTENT_RATE_PER_CONNECTION).ceil() as usize;
         (self.raised_count)
             .map_or(0, |(count, raised_at)| {
                 count.saturating_sub((now - raised_at).div_duration_f64(DECAY_INTERVAL) as usize)
             })
-            .max(MIN_CONNECTION_COUNT)
+            .max(needed_count.clamp(*INITIAL_COUNTS.start(), *INITIAL_COUNTS.end()))
+    }
+
+    pub fn record_stream_rate(&mut self, contents_per_second: f64) {
+        self.stream_rate = self.stream_rate.max(contents_per_second);
     }
 
     pub fn has_recent_reply(&self, now: Time) -> bool {
@@ -111,6 +123,7 @@ mod tests {
     fn count_rises_only_while_a_connection_delivers_and_falls_again() {
         for (replied_at_ms, expected) in [(900, [6, 6, 6]), (1_100, [12, 9, 6])] {
             let mut policy = ConnectionPolicy::default();
+            policy.record_stream_rate(285.0);
             policy.record_reply(get_time(replied_at_ms));
             (0..20)
                 .for_each(|_| policy.record_connection_timeout(get_time(2_000), get_time(1_000)));

@@ -54,6 +54,14 @@ impl RequestView<'_> {
         self.path.is_some_and(|path| path.is_tunneled)
     }
 
+    pub(super) fn is_overloaded(&self) -> bool {
+        self.path.is_some_and(PathStatus::is_overloaded)
+    }
+
+    pub(super) fn lacks_cpu(&self) -> bool {
+        self.path.is_some_and(|path| path.lacks_cpu)
+    }
+
     /// Returns whether the play deadline leaves a block's requests fewer than four round trips.
     pub(super) fn is_path_long(&self) -> bool {
         !self.is_tunneled()

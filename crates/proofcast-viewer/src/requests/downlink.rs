@@ -5,7 +5,8 @@
 
 use std::time::Duration;
 
-use proofcast_proto::{Time, millis};
+use proofcast_proto::{Backoff, Time, millis};
+use rand::Rng;
 
 /// The rate is measured over two such periods, which outlast jitter and the gap between blocks.
 const PERIOD: Duration = millis(100);
@@ -18,6 +19,9 @@ const MIN_QUEUE_DELAY: Duration = millis(60);
 
 /// A sample of the queue is valid for this long; exceeds the interval between repeated pings.
 const SAMPLE_LIFETIME: Duration = millis(500);
+
+/// While blocks are late and the pongs show no queue, the interval between those grows to this.
+const MAX_SAMPLE_INTERVAL: Duration = millis(2_000);
 
 /// In streams. The window always allows this rate, so an underestimate cannot sustain itself.
 const MIN_CAPACITY: f64 = 1.5;
@@ -46,6 +50,7 @@ pub(super) struct DownlinkEstimator {
     /// The last sample, and when it was taken.
     queue_delay: Option<(Duration, Time)>,
     bursts_refused_at: Option<Time>,
+    sample_backoff: Backoff,
 }
 
 #[derive(Clone, Copy)]
@@ -65,6 +70,7 @@ impl DownlinkEstimator {
             request_yield: 1.0,
             queue_delay: None,
             bursts_refused_at: None,
+            sample_backoff: Backoff::new(SAMPLE_LIFETIME / 2, MAX_SAMPLE_INTERVAL),
         }
     }
 
@@ -82,11 +88,18 @@ impl DownlinkEstimator {
     }
 
     /// Returns whether a pong is needed: to follow a queue, or to explain why a block `is_late`.
-    pub fn needs_sample(&self, now: Time, is_late: bool) -> bool {
+    pub fn poll_sample(&mut self, now: Time, is_late: bool, random: &mut impl Rng) -> bool {
+        if self.is_congested(now) || now - self.sample_backoff.retry_at() > SAMPLE_LIFETIME {
+            self.sample_backoff.reset();
+        }
         let is_stale = self
             .queue_delay
             .is_none_or(|(_, sampled_at)| now - sampled_at >= SAMPLE_LIFETIME);
-        (is_late && is_stale) || self.is_congested(now)
+        let is_due = is_late && is_stale && self.sample_backoff.is_ready(now);
+        if is_due {
+            self.sample_backoff.record_failure(now, random);
+        }
+        is_due || self.is_congested(now)
     }
 
     /// Returns whether lateness is explained by a full downlink, and so is no sign of loss.

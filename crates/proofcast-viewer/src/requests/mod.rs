@@ -72,7 +72,9 @@ pub(crate) struct RequestScheduler {
     supplier_reporter: SupplierReporter,
     /// As of the last poll.
     has_late_block: bool,
-
+    is_overloaded: bool,
+    /// The last poll that found a sample of the downlink's queue to be due.
+    sample_due_at: Option<Time>,
     splitter_budget: RequestBudget,
     connection_policy: ConnectionPolicy,
     /// The deadline of the latest block that the cache has failed or delayed.
@@ -100,7 +102,8 @@ impl RequestScheduler {
             policies: PolicySelector::new(has_cache),
             supplier_reporter: SupplierReporter::default(),
             has_late_block: false,
-
+            is_overloaded: false,
+            sample_due_at: None,
             splitter_budget: RequestBudget::new(now),
             connection_policy: ConnectionPolicy::default(),
             cache_failure_deadline: None,
@@ -160,7 +163,7 @@ impl RequestScheduler {
     /// Returns the suppliers that the splitter should replace.
     pub fn poll_failed_suppliers(&mut self, view: StreamView) -> Vec<Slot> {
         // A full downlink drops the replies of honest suppliers too.
-        match self.downlink.is_congested(view.now) {
+        match self.downlink.is_congested(view.now) || self.is_overloaded {
             true => Vec::new(),
             false => self.supplier_reporter.poll_report(view, &self.sources),
         }
@@ -173,7 +176,7 @@ impl RequestScheduler {
 
     /// Returns whether a pong is needed to measure the downlink's queue.
     pub fn needs_queue_sample(&self, now: Time) -> bool {
-        self.downlink.needs_sample(now, self.has_late_block)
+        self.sample_due_at == Some(now)
     }
 
     pub fn record_queue_delay(&mut self, now: Time, delay: Duration, blocks: &BlockBuffer) {
@@ -217,6 +220,12 @@ impl RequestScheduler {
         let request = (sender.zip(self.requests.find_block_mut(id)))
             .and_then(|(sender, block)| block.resolve_contents(sender, content, Some(received_at)));
         self.downlink.record_content(request.is_some());
+        if let Some((request, count)) = request
+            && request.source.is_splitter()
+            && request.pending.len() + count == request.accepted_count
+        {
+            self.splitter_budget.record_reply();
+        }
         if let Some((request, _)) = request
             && received_at - request.sent_at < request.timeout + MAX_USEFUL_DELAY
         {
@@ -273,6 +282,8 @@ impl RequestScheduler {
         self.failed_request_count += u64::from(!is_estimate);
         if !is_estimate {
             self.downlink.record_unanswered(refused_count);
+        } else if request.source == Source::Splitter && request.accepted_count == 0 {
+            self.splitter_budget.refund_credit();
         }
     }
 
@@ -323,6 +334,15 @@ impl RequestScheduler {
 
         let stream_rate = view.blocks.estimate_content_rate();
         self.expire_requests(view, stream_rate);
+        (self.splitter_budget).update_credit(now, view.path.unwrap_or_default());
+        // Before the first manifest, the estimate is a default.
+        if view.blocks.content_count() > 0 {
+            self.connection_policy.record_stream_rate(stream_rate);
+        }
+        self.is_overloaded = view.is_overloaded();
+        if self.is_overloaded {
+            self.sources.excuse_relapses();
+        }
         (self.sources).retain_sources(
             |source| !matches!(source, Source::Connection(id) if !view.connections.contains(&id)),
         );
@@ -345,6 +365,7 @@ impl RequestScheduler {
         let mut window = self.compute_window(view, &demands, stream_rate);
 
         let mut is_stream_stalled = false;
+        let is_refused = view.path.is_some_and(|path| path.is_refused);
         self.has_late_block = false;
         for demand in demands {
             // What is left of the window is for the next live block, unless the downlink has room for both.
@@ -399,6 +420,7 @@ impl RequestScheduler {
                 requests: &self.requests,
                 has_cache: self.has_cache,
                 splitter_request_count: self.splitter_budget.count_available(now),
+                has_credit: self.splitter_budget.has_credit(now),
             };
             let selection = selector.select_requests(&demand, policy, window, random);
             let signal = BlockSignal {
@@ -406,6 +428,9 @@ impl RequestScheduler {
                 ..BlockSignal::create_announcement(demand.id, view.blocks.get_held(demand.id))
             };
             for (source, contents, is_probe) in selection.requests {
+                if source == Source::Splitter || (source.is_splitter() && is_refused) {
+                    self.splitter_budget.spend_credit(now, random);
+                }
                 outgoing.push(self.start_request(
                     view,
                     source,
@@ -428,6 +453,9 @@ impl RequestScheduler {
                 );
             }
             window = window.saturating_sub(selection.chunk_count);
+        }
+        if !self.is_overloaded && self.downlink.poll_sample(now, self.has_late_block, random) {
+            self.sample_due_at = Some(now);
         }
         outgoing
     }
@@ -492,8 +520,10 @@ impl RequestScheduler {
             .requests
             .get_block(demand.id)
             .and_then(|block| block.polled_at());
-        let is_due =
-            is_announced && is_known && now - polled_at.unwrap_or(known_at) >= POLL_INTERVAL;
+        let is_due = is_announced
+            && is_known
+            && !view.lacks_cpu()
+            && now - polled_at.unwrap_or(known_at) >= POLL_INTERVAL;
         if is_due {
             self.requests
                 .get_or_insert_block(demand.id)
@@ -593,7 +623,9 @@ impl RequestScheduler {
                     Some(progressed_at) => progressed_at + SOURCE_DELAY,
                     None => started_at + request.timeout.max(min_timeout),
                 };
-                now >= timeout_at + queue_delay
+                let splitter_delay = (view.path.filter(|_| request.source == Source::Splitter))
+                    .map_or(Duration::ZERO, |path| path.queue_delay);
+                now >= timeout_at + queue_delay + splitter_delay
             });
             for request in expired {
                 // Chunks that await their manifest have arrived, and are judged when it does.
@@ -613,6 +645,8 @@ impl RequestScheduler {
                         }
                         Source::Splitter
                             if !self.sources.is_reliable(Source::Splitter)
+                                && !view.is_overloaded()
+                                && view.path.is_some_and(|path| !path.is_refused)
                                 && !self.downlink.has_surplus(stream_rate) =>
                         {
                             policy.record_udp_loss(
@@ -627,6 +661,9 @@ impl RequestScheduler {
                 // A full downlink loses parts of a reply, and a dead source all of it.
                 if request.progressed_at.is_none() && !request.source.uses_tcp() {
                     self.downlink.record_unanswered(missing_count);
+                    if request.source == Source::Splitter {
+                        self.splitter_budget.record_timeout();
+                    }
                 }
                 // A neighbor that fails a block is not asked for it again, whatever its record.
                 if delivered_ratio < 0.5 && request.source.is_neighbor() {

@@ -145,8 +145,10 @@ impl PolicySelector {
                 _ => {
                     is_last_resort
                         || now - demand.sealed_at
-                            >= delivery.play_deadline().mul_f64(1.0 - LATE_DEADLINE_RATIO)
-                                - delivery.block_interval()
+                            >= delivery
+                                .play_deadline()
+                                .mul_f64(1.0 - LATE_DEADLINE_RATIO)
+                                .saturating_sub(delivery.block_interval())
                 }
             },
             uses_cache: is_last_resort
@@ -166,6 +168,7 @@ impl PolicySelector {
                 && has_neighbors
                 && (is_deficit_small || (is_last_request && are_bursts_over && !is_congested))
                 && !demand.is_backlog
+                && !view.lacks_cpu()
                 && demand.is_sealed,
         };
         let is_near_miss = remaining_time

@@ -30,6 +30,8 @@ pub(super) struct Selector<'a> {
     pub has_cache: bool,
     /// How many more requests the splitter may be sent now.
     pub splitter_request_count: usize,
+    /// Whether one of them may be of those that cost credit.
+    pub has_credit: bool,
 }
 
 pub(super) struct Selection {
@@ -214,7 +216,7 @@ impl Selector<'_> {
                 let has_failed = !source.is_neighbor()
                     && block.is_some_and(|block| block.get_retry_time(source).is_some());
                 let tier = tier + if has_failed { 4 } else { 0 };
-                // The splitter is the last resort, so it is asked whatever its record.
+                // The splitter is the last resort, so only its budget limits it.
                 let is_probe = !record.is_reliable() && source.is_neighbor();
                 if !is_probe || (demand.is_sealed && record.is_probe_due(now)) {
                     // The random factor spreads the load over similar sources.
@@ -288,10 +290,10 @@ impl Selector<'_> {
                 && demand.count_missing_chunks() <= CHUNKS_PER_REQUEST;
             let tier = if is_small && !path.is_tunneled { 0 } else { 2 };
             if self.selects_udp(demand) {
-                if path.is_address_proven {
+                if path.is_address_proven && self.has_credit {
                     add_candidate(Source::Splitter, data, MAX_BLOCK_CHUNKS, tier, 1.0);
                 }
-            } else {
+            } else if self.has_credit || !path.is_refused {
                 let sent_after = now - view.stream.delivery.play_deadline();
                 let is_repetition = block.is_some_and(BlockRequests::has_expired_tcp_request);
                 for source in view.connections.iter().copied().map(Source::Connection) {
@@ -302,7 +304,10 @@ impl Selector<'_> {
                     let is_late = queued.clone().any(|request| request.is_expired);
                     if backlog + data.len() <= MAX_CONNECTION_BACKLOG && !(is_repetition && is_late)
                     {
-                        let chunk_count = MAX_BLOCK_CHUNKS / view.connections.len();
+                        let chunk_count = match path.is_refused {
+                            true => MAX_BLOCK_CHUNKS,
+                            false => MAX_BLOCK_CHUNKS / view.connections.len(),
+                        };
                         add_candidate(source, data, chunk_count, tier, (1 + queued.count()) as f64);
                     }
                 }

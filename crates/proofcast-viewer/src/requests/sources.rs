@@ -95,6 +95,11 @@ impl SourceTable {
         self.records.entry(source).or_default()
     }
 
+    /// Probes every unreliable source at the shortest interval, because its failures had a common cause.
+    pub fn excuse_relapses(&mut self) {
+        (self.records.values_mut()).for_each(|record| record.relapse_count = 0);
+    }
+
     pub fn retain_sources(&mut self, is_retained: impl Fn(Source) -> bool) {
         self.records.retain(|source, _| is_retained(*source));
     }

@@ -35,6 +35,7 @@ impl Harness {
                 is_tunneled: false,
                 is_address_proven: true,
                 mode: Some(mode),
+                ..PathStatus::default()
             },
             connections: Vec::new(),
             random: create_random(1),

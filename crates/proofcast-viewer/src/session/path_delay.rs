@@ -10,7 +10,7 @@ use std::time::Duration;
 use proofcast_proto::{ClockOffset, Time, millis};
 
 /// The estimators of both links take a smaller excess for jitter.
-const MIN_ROUTE_STEP: Duration = millis(30);
+pub(super) const MIN_ROUTE_STEP: Duration = millis(30);
 
 /// Samples are equal if they differ by at most this plus an eighth of the smallest.
 const JITTER_TOLERANCE: Duration = millis(20);

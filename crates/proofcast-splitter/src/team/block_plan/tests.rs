@@ -38,6 +38,7 @@ fn create_plan(members: &[RelayProfile], loss_ratio: f64) -> BlockPlan {
         max_copy_count: 5,
         max_direct_count: usize::MAX,
         is_falling_short: false,
+        is_overloaded: false,
         previous_mode: DeliveryMode::Mesh,
         loss_ratio,
     })

@@ -95,6 +95,8 @@ pub(crate) struct Train {
 pub(crate) struct UplinkSample {
     /// The ping's one-way delay in excess of that of an empty path.
     pub queue_delay: Duration,
+    /// Whether a queue at the splitter or a pause of the viewer is part of that delay.
+    pub is_disturbed: bool,
     /// The train that the ping followed.
     pub train: Option<Train>,
     /// The interval between regular pings.
@@ -281,9 +283,13 @@ impl UplinkEstimator {
     pub fn handle_sample(&mut self, now: Time, sample: UplinkSample) {
         let UplinkSample {
             queue_delay,
+            is_disturbed,
             train,
             ping_interval,
         } = sample;
+        if is_disturbed {
+            return self.postpone_samples(now + ping_interval);
+        }
         let Some(train) = train else {
             if self.media_sent_at <= Some(now - IDLE_THRESHOLD) {
                 self.idle_delay = (self.idle_delay * 3 + queue_delay.min(MAX_IDLE_DELAY)) / 4;
@@ -327,6 +333,16 @@ impl UplinkEstimator {
             now,
             target_kbps.clamp(self.rate_kbps / 3 * 2, self.rate_kbps + self.rate_kbps / 4),
         );
+    }
+
+    /// Takes no sample before `time`, and draws no conclusion from those that are unanswered.
+    fn postpone_samples(&mut self, time: Time) {
+        (self.is_sample_unanswered, self.is_calibration_unanswered) = (false, false);
+        for timer in [Timer::Sample, Timer::Calibration] {
+            if let Some(deadline) = self.timers.get_deadline(timer) {
+                self.timers.set_deadline(timer, deadline.max(time));
+            }
+        }
     }
 
     fn handle_calibration(&mut self, now: Time, byte_count: usize, duration: Duration) {

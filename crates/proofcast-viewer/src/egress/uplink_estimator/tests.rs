@@ -45,6 +45,7 @@ impl LinkModel {
         let train = Some(self.send_train(chunk_count));
         let sample = UplinkSample {
             queue_delay: drained_at - self.now,
+            is_disturbed: false,
             train,
             ping_interval: millis(800),
         };

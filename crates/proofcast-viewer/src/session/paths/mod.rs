@@ -1,5 +1,8 @@
 //! The viewer's datagram paths to its splitters: pings, address proof, MTU probing, TLS fallback.
 
+mod pause_detector;
+mod pong;
+
 use proofcast_proto::Route;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -7,22 +10,35 @@ use std::time::Duration;
 
 use proofcast_proto::wire::{
     Datagram, DeliveryMode, Link, MIN_PING_INTERVAL, MeshRole, Message, NatBehavior, Origin, Ping,
-    PlaybackReport, Pong, RECEIPT_INTERVAL, Resume, Signal, Welcome,
+    PlaybackReport, RECEIPT_INTERVAL, Resume, Signal, Welcome,
 };
 use proofcast_proto::{
-    Acknowledgement, ControlStreamId, DatagramOutcome, Epoch, Generation, MatchNumber, SessionId,
-    StreamId, Time, TimerTable, millis,
+    Acknowledgement, Backoff, ControlStreamId, DatagramOutcome, Epoch, Generation, MatchNumber,
+    SessionId, StreamId, Time, TimerTable, millis,
 };
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 
+use self::pause_detector::PauseDetector;
+pub(crate) use self::pong::PongResult;
 use super::events::ResumeState;
 use super::mtu_probe::MtuProbe;
-use super::path_delay::{PathDelayEstimator, PingTimes};
-use crate::egress::{Train, UplinkSample};
+use super::path_delay::PathDelayEstimator;
+use crate::egress::Train;
 use crate::messages::{OutgoingSignal, PathStatus, PingUrgency, Recipient};
 use crate::sealing::{SealedDatagram, seal_datagram};
 
-/// The interval between unanswered pings; exceeds the round trip of most paths.
+/// The interval between the first unanswered pings; exceeds the round trip of most paths.
 const PING_RETRY_INTERVAL: Duration = millis(200);
+
+/// After this many, which outlast a burst of loss, the interval to the active splitter grows.
+const MAX_STEADY_RETRY_COUNT: u32 = 2;
+
+/// With its jitter, this delay between unanswered pings averages [`MIN_PING_INTERVAL`].
+const MAX_PING_RETRY_DELAY: Duration = millis(640);
+
+/// A queue at the splitter counts as standing for this long after a pong has reported it.
+const QUEUE_REPORT_LIFETIME: Duration = millis(2_000);
 
 /// Without a new manifest for this long, the splitter or the path to it may have failed.
 const STALL_THRESHOLD: Duration = millis(300);
@@ -39,7 +55,8 @@ const MAX_QUICK_RETRY_COUNT: u32 = 4;
 /// UDP counts as blocked when a fresh control connection works and no pong came for this long.
 const UDP_TIMEOUT: Duration = millis(700);
 
-/// Without a pong for this long, which is six pings, the viewer searches for another splitter.
+/// Without a pong for this long, the viewer searches for another splitter. While it gets media, or knows
+/// of a queue at the splitter, a join would only add load, and it waits for [`MAX_TAKEOVER_DELAY`].
 const PONG_TIMEOUT: Duration = millis(1_200);
 
 /// If no datagram has followed a ping for this long plus a round trip, the standbys are pinged too.
@@ -52,9 +69,6 @@ const TUNNEL_SILENCE_TIMEOUT: Duration = millis(400);
 
 /// Less than `TUNNEL_SILENCE_TIMEOUT`, so that pongs keep a tunnel without media healthy.
 const TUNNEL_PING_INTERVAL: Duration = millis(300);
-
-/// The first address proof waits this long for a standby's pong, which may reveal a symmetric NAT.
-const STANDBY_PONG_DELAY: Duration = millis(40);
 
 /// The pong of an older ping than the last 32 is ignored.
 const MAX_PENDING_PINGS: usize = 32;
@@ -92,6 +106,16 @@ pub(crate) struct SplitterPaths {
     /// The report as the active splitter was last sent it.
     last_report: Ping,
     mtu: MtuProbe,
+    ping_backoff: Backoff,
+    /// For the jitter of `ping_backoff`.
+    random: Box<StdRng>,
+    /// The queue at the active splitter according to its last pong, and when that arrived.
+    queue_report: Option<(Duration, Time)>,
+    is_stream_unknown: bool,
+    is_refused: bool,
+    selected_at: Time,
+    block_interval: Duration,
+    pauses: PauseDetector,
 }
 
 /// The state of other parts that each ping reports.
@@ -111,21 +135,6 @@ enum Timer {
     /// Runs exactly while the viewer is tunneled.
     TunnelPing,
     Receipt,
-}
-
-/// The result of matching a pong with its ping.
-pub(crate) struct PongResult {
-    pub address: SocketAddr,
-    pub is_from_active: bool,
-    pub ping_sent_at: Time,
-    pub uplink_sample: Option<UplinkSample>,
-    /// The pong's one-way delay in excess of that of an empty path.
-    pub downlink_delay: Option<Duration>,
-    pub has_address_changed: bool,
-    /// Whether the delays of earlier samples have turned out to be a longer route.
-    pub has_route_grown: bool,
-    /// Whether the active splitter has proven the address and opened the control stream.
-    pub is_path_complete: bool,
 }
 
 struct Path {
@@ -174,6 +183,14 @@ impl SplitterPaths {
             round_trip: None,
             manifest_received_at: now,
             mtu: MtuProbe::new(now),
+            ping_backoff: Backoff::new(PING_RETRY_INTERVAL, MAX_PING_RETRY_DELAY),
+            random: Box::new(StdRng::seed_from_u64(welcome.session.0)),
+            queue_report: None,
+            is_stream_unknown: false,
+            is_refused: false,
+            selected_at: now,
+            block_interval: welcome.delivery.block_interval(),
+            pauses: PauseDetector::new(now),
         }
     }
 
@@ -210,7 +227,10 @@ impl SplitterPaths {
             self.paths[0].cookie = None;
             self.paths[..=index].rotate_right(1);
             self.delays = PathDelayEstimator::default();
+            (self.queue_report, self.is_refused, self.selected_at) = (None, false, now);
+            self.paths[0].unanswered_count = 0;
         }
+        self.ping_backoff.reset();
         self.paths[0].next_ping_at = now;
         self.report.generation = generation;
         self.last_received_at = now;
@@ -253,6 +273,12 @@ impl SplitterPaths {
             is_tunneled: self.is_tunneled(),
             is_address_proven: self.is_address_proven,
             mode: self.mode,
+            queue_delay: self.get_queue_delay(),
+            is_refused: self.is_refused,
+            unqueued_pong_at: (self.queue_report.filter(|_| !self.is_splitter_busy()))
+                .map(|(_, received_at)| received_at),
+            selected_at: Some(self.selected_at),
+            lacks_cpu: self.pauses.lacks_cpu(),
         }
     }
 
@@ -300,9 +326,16 @@ impl SplitterPaths {
     /// Returns whether the active splitter answers, and knows the viewer's control stream.
     pub fn is_healthy(&self, now: Time) -> bool {
         if self.is_tunneled() {
-            now - self.last_received_at < TUNNEL_SILENCE_TIMEOUT
+            now - self.last_received_at
+                < TUNNEL_SILENCE_TIMEOUT + PONG_TIMEOUT * u32::from(self.is_splitter_busy())
         } else {
-            self.get_pong_delay(now) < PONG_TIMEOUT
+            let is_alive = now - self.manifest_received_at < PONG_TIMEOUT / 2
+                || !self.get_queue_delay().is_zero();
+            self.get_pong_delay(now)
+                < match is_alive && !self.is_stream_unknown {
+                    true => MAX_TAKEOVER_DELAY,
+                    false => PONG_TIMEOUT,
+                }
         }
     }
 
@@ -382,10 +415,13 @@ impl SplitterPaths {
     }
 
     pub fn request_ping(&mut self, urgency: PingUrgency) {
-        self.paths[0].advance_ping(match urgency {
-            PingUrgency::Retry => PING_RETRY_INTERVAL,
-            PingUrgency::Immediate => PING_RETRY_INTERVAL / 4,
-        });
+        let is_backing_off =
+            self.ping_backoff.failure_count() > 0 || !self.get_queue_delay().is_zero();
+        match urgency {
+            PingUrgency::Retry if is_backing_off => {}
+            PingUrgency::Retry => self.paths[0].advance_ping(PING_RETRY_INTERVAL),
+            PingUrgency::Immediate => self.paths[0].advance_ping(PING_RETRY_INTERVAL / 4),
+        }
     }
 
     /// Returns the earliest time at which a ping can be due.
@@ -418,6 +454,8 @@ impl SplitterPaths {
 
     /// Returns the pings that are due. They and all later pings carry `report`.
     pub fn poll_pings(&mut self, now: Time, report: PingReport) -> Vec<OutgoingSignal> {
+        self.record_activity(now);
+        (self.queue_report).take_if(|(_, received_at)| now - *received_at > QUEUE_REPORT_LIFETIME);
         self.report.uplink_kbps = report.uplink_kbps;
         (self.report.mesh_role, self.report.nat) = (report.mesh_role, report.nat);
         if self.has_symmetric_nat() {
@@ -430,24 +468,35 @@ impl SplitterPaths {
             self.start_tunnel(now);
         }
         let mut pings = Vec::new();
+        let tunnel_interval = match self.is_splitter_busy() {
+            true => MIN_PING_INTERVAL,
+            false => TUNNEL_PING_INTERVAL,
+        };
         if self
             .timers
-            .poll_periodic(Timer::TunnelPing, now, TUNNEL_PING_INTERVAL)
+            .poll_periodic(Timer::TunnelPing, now, tunnel_interval)
         {
             let ping = self.create_ping(now, 0, None);
             pings.push((Recipient::Splitter, Signal::Ping(ping)));
         }
+        let queue_delay = self.get_queue_delay();
         for index in 0..self.paths.len() {
             let is_in_use = index == 0 && !self.is_tunneled();
             let path = &mut self.paths[index];
             if now >= path.next_ping_at {
                 path.unanswered_count += 1;
-                let is_quick = is_in_use || path.unanswered_count <= MAX_QUICK_RETRY_COUNT;
+                let is_steady =
+                    path.unanswered_count <= MAX_STEADY_RETRY_COUNT && queue_delay.is_zero();
+                let retry_after = (PING_RETRY_INTERVAL + queue_delay).min(MAX_PING_RETRY_DELAY);
                 path.next_ping_at = now
-                    + if is_quick {
-                        PING_RETRY_INTERVAL
-                    } else {
-                        STANDBY_PING_INTERVAL
+                    + match is_in_use {
+                        true if !is_steady => {
+                            (self.ping_backoff).record_refusal(now, retry_after, &mut self.random)
+                        }
+                        false if path.unanswered_count > MAX_QUICK_RETRY_COUNT => {
+                            STANDBY_PING_INTERVAL
+                        }
+                        _ => PING_RETRY_INTERVAL,
                     };
                 pings.push((
                     Recipient::SplitterAt(path.address),
@@ -456,7 +505,10 @@ impl SplitterPaths {
             }
         }
         // An outage must not read as a small MTU, so probes wait while plain pings go unanswered.
-        if self.mtu.is_probe_due(now) && self.paths[0].unanswered_count == 0 {
+        if self.mtu.is_probe_due(now)
+            && self.paths[0].unanswered_count == 0
+            && queue_delay.is_zero()
+        {
             pings.push(self.create_mtu_probe(now));
         }
         pings
@@ -471,99 +523,18 @@ impl SplitterPaths {
         })
     }
 
-    /// Returns `None` unless `pong` answers a pending ping, which makes a replay useless.
-    pub fn handle_pong(&mut self, now: Time, is_tunneled: bool, pong: &Pong) -> Option<PongResult> {
-        let ping = self.pending_pings.remove(
-            self.pending_pings
-                .iter()
-                .position(|ping| ping.id == pong.ping_id)?,
-        )?;
-        let index = self
-            .paths
-            .iter()
-            .position(|path| path.address == ping.address)?;
-        if index == 0 {
-            self.round_trip = (self.round_trip.into_iter().chain([now - ping.sent_at])).min();
-        }
-        let is_from_active = index == 0 && pong.generation == Some(self.report.generation);
-        let mut result = PongResult {
-            address: ping.address,
-            is_from_active,
-            ping_sent_at: ping.sent_at,
-            uplink_sample: None,
-            downlink_delay: None,
-            has_address_changed: false,
-            has_route_grown: false,
-            is_path_complete: false,
-        };
-        if is_from_active {
-            self.apply_active_state(now, pong);
-        } else if index == 0
-            && pong.next_block.is_none()
-            && now - self.manifest_received_at >= STALL_THRESHOLD
-        {
-            // The splitter has become a standby, and its successor does not know the session.
-            self.pong_awaited_since = Some(now - PONG_TIMEOUT);
-        }
-        if is_tunneled {
-            return Some(result);
-        }
-        let awaits_standby = self.paths[1..]
-            .iter()
-            .any(|path| !path.has_answered && path.unanswered_count == 1);
-        let path = &mut self.paths[index];
-        let previous_cookie = path.cookie.replace(pong.cookie);
-        let interval = match index {
-            0 if pong.is_stream_unknown => PING_RETRY_INTERVAL,
-            0 => self.ping_interval,
-            _ => STANDBY_PING_INTERVAL,
-        };
-        result.is_path_complete =
-            is_from_active && ping.cookie == path.cookie && !pong.is_stream_unknown;
-        path.next_ping_at = if ping.cookie == path.cookie {
-            ping.sent_at + interval
-        } else {
-            now + STANDBY_PONG_DELAY * u32::from(index == 0 && awaits_standby)
-        };
-        (path.unanswered_count, path.has_answered) = (0, true);
+    fn is_splitter_busy(&self) -> bool {
+        self.is_refused || !self.get_queue_delay().is_zero()
+    }
 
-        if index == 0 {
-            self.timers.stop_timer(Timer::UdpTimeout);
-            self.timers.stop_timer(Timer::TunnelPing);
-            let delays = self.delays.add_sample(PingTimes {
-                ping_sent_at: ping.sent_at,
-                ping_received_at: pong.received_at,
-                pong_sent_at: pong.received_at + millis(pong.hold_time_ms.into()),
-                pong_received_at: now,
-                lost_ping_sent_at: (self.pending_pings.iter())
-                    .find(|other| other.address == ping.address && other.sent_at < ping.sent_at)
-                    .map(|other| other.sent_at),
-            });
-            self.round_trip = Some(delays.round_trip);
-            result.has_route_grown = delays.has_route_grown;
-            result.downlink_delay = Some(delays.downlink);
-            result.uplink_sample = Some(UplinkSample {
-                queue_delay: delays.uplink,
-                train: ping.train,
-                ping_interval: self.ping_interval,
-            });
-            result.has_address_changed =
-                previous_cookie.is_some_and(|cookie| cookie != pong.cookie);
-            if result.has_address_changed {
-                self.delays = PathDelayEstimator::default();
-                self.mtu.schedule_probe(now);
-                // A standby that is down now must not report the same rebinding when it takes over.
-                self.paths[1..]
-                    .iter_mut()
-                    .for_each(|path| path.cookie = None);
-                self.paths
-                    .iter_mut()
-                    .for_each(|path| path.next_ping_at = now);
-            } else if pong.is_padded {
-                self.mtu.record_padded_pong();
-            }
-        }
-        Some(result)
+    fn get_queue_delay(&self) -> Duration {
+        self.queue_report.map_or(Duration::ZERO, |(delay, _)| delay)
+    }
+
+    /// A driver skips the ticks between two blocks while those are pushed.
+    fn record_activity(&mut self, now: Time) {
+        let is_pushed = self.mode != Some(DeliveryMode::Stripes);
+        (self.pauses).record_activity(now, self.block_interval * u32::from(is_pushed));
     }
 
     /// Two splitters that see different addresses reveal the NAT before the first neighbors are drawn.
@@ -585,7 +556,9 @@ impl SplitterPaths {
         {
             self.request_ping(PingUrgency::Immediate);
         }
-        if stall_duration >= STALL_THRESHOLD || is_report_changed {
+        if (stall_duration >= STALL_THRESHOLD || is_report_changed)
+            && self.get_queue_delay().is_zero()
+        {
             self.paths[0].advance_ping(MIN_PING_INTERVAL);
         }
         if (STALL_THRESHOLD..MAX_TAKEOVER_DELAY).contains(&stall_duration) && !self.is_tunneled() {
@@ -618,16 +591,6 @@ impl SplitterPaths {
         if now >= check_at + PING_RETRY_INTERVAL + round_trip {
             self.silent_since = Some(now);
         }
-    }
-
-    fn apply_active_state(&mut self, now: Time, pong: &Pong) {
-        self.pong_awaited_since.take_if(|_| !pong.is_stream_unknown);
-        self.ping_interval =
-            millis(pong.ping_interval_ms.into()).clamp(MIN_PING_INTERVAL, STANDBY_PING_INTERVAL);
-        self.last_received_at = now;
-        self.mode = Some(pong.mode);
-        self.is_sampled = pong.is_sampled;
-        self.max_burst_delay = millis(pong.max_burst_delay_ms.into());
     }
 
     /// Returns the age of the oldest ping that the active splitter has not answered.

@@ -1,0 +1,80 @@
+//! Notices when the viewer's own process does not run, so that it blames no link and no source for that.
+
+use std::time::Duration;
+
+use proofcast_proto::{Time, millis};
+
+/// A longer gap between two ticks is a pause. It is three ticks.
+const MAX_TICK_GAP: Duration = millis(60);
+
+/// The viewer lacks CPU while its recent pauses add up to more than this.
+const MAX_PAUSED_SECONDS: f64 = 0.3;
+
+/// One pause counts as at most this long, because a single suspension is no lack of CPU.
+const MAX_COUNTED_PAUSE: Duration = millis(200);
+
+/// The time constant with which pauses are forgotten.
+const DECAY_SECONDS: f64 = 1.0;
+
+pub(super) struct PauseDetector {
+    active_at: Time,
+    resumed_at: Time,
+    /// As of `resumed_at`.
+    paused_seconds: f64,
+}
+
+impl PauseDetector {
+    pub fn new(now: Time) -> Self {
+        Self {
+            active_at: now,
+            resumed_at: Time::MIN,
+            paused_seconds: 0.0,
+        }
+    }
+
+    /// Records that the process runs. Its driver may skip the ticks of `max_idle_duration` on purpose.
+    pub fn record_activity(&mut self, now: Time, max_idle_duration: Duration) {
+        let gap = now - std::mem::replace(&mut self.active_at, now);
+        if gap > MAX_TICK_GAP + max_idle_duration {
+            self.paused_seconds =
+                self.get_paused_seconds() + gap.min(MAX_COUNTED_PAUSE).as_secs_f64();
+            self.resumed_at = now;
+        }
+    }
+
+    pub fn has_paused_since(&self, time: Time) -> bool {
+        self.resumed_at > time
+    }
+
+    pub fn lacks_cpu(&self) -> bool {
+        self.get_paused_seconds() > MAX_PAUSED_SECONDS
+    }
+
+    fn get_paused_seconds(&self) -> f64 {
+        let elapsed = (self.active_at - self.resumed_at).as_secs_f64();
+        self.paused_seconds * (-elapsed / DECAY_SECONDS).exp()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_repeated_pauses_are_a_lack_of_cpu_and_it_ends_with_them() {
+        for (gaps_ms, idle_ms, expected) in [
+            (vec![20; 100], 0, false),
+            (vec![5_000], 0, false),
+            (vec![180; 20], 160, false),
+            (vec![240; 2], 0, true),
+            ([vec![240; 20], vec![20; 60]].concat(), 0, false),
+        ] {
+            let (mut detector, mut now) = (PauseDetector::new(Time::ZERO), Time::ZERO);
+            for gap_ms in &gaps_ms {
+                now = now + millis(*gap_ms);
+                detector.record_activity(now, millis(idle_ms));
+            }
+            assert_eq!(detector.lacks_cpu(), expected, "gaps_ms={gaps_ms:?}");
+        }
+    }
+}
