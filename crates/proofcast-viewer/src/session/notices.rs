@@ -131,6 +131,13 @@ impl SplitterSession {
         random: &mut StdRng,
     ) {
         let predecessor_address = self.predecessor_address.take();
+        // A stream that a welcome has resumed can still hold the start of an epoch before the welcome's.
+        if !self.is_ahead_of_session()
+            && self.follower.is_current_lineage(&start.certificate)
+            && (self.paths()).is_some_and(|paths| start.certificate.epoch < paths.epoch())
+        {
+            return;
+        }
         let events = self.follower.follow_epoch(now, start);
         let current = self.follower.epochs().current();
         let Some(paths) = &mut self.paths else { return };

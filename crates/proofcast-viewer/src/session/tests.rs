@@ -216,6 +216,23 @@ fn takeover_needs_a_certified_later_generation_and_is_never_undone() {
 }
 
 #[test]
+fn start_of_an_epoch_before_the_welcome_causes_no_join() {
+    let mut session = create_joining_session();
+    send_control(&mut session, CONNECTION, create_welcome(2));
+    let mut stream = open_stream(&mut session);
+    for number in [1, 2] {
+        send_notice(
+            &mut session,
+            0,
+            &mut stream,
+            Notice::EpochStart(create_epoch_start(number).into()),
+        );
+        assert_eq!(drain_events(&mut session), []);
+        assert!(!session.is_searching());
+    }
+}
+
+#[test]
 fn roster_changes_are_delivered_once_in_order() {
     let mut session = create_admitted_session();
     let (mut stream, updates) = (open_stream(&mut session), [1, 2].map(create_snapshot));
