@@ -29,6 +29,7 @@ announced epoch each play every byte, with no new join. The last found a bug: a 
 | `NextEpoch` | Viewers handle it, and no splitter sends it yet. Manifests of such an epoch are dropped until its start, and then requested. |
 | Telling a replaced splitter | `Superseded` and the standby's probes still name epochs. A takeover without an epoch tells the predecessor nothing, and its turns are merely duplicates. |
 | `Welcome::position_offset`, the delivery settings, `MatchTimes`, refusals such as `Banned` | On the splitter's word. A lie costs that viewer media, and plays no foreign byte. |
+| Freshness | No statement in a welcome has a wall time, so a splitter can replay a recorded epoch with its genuine blocks. The live document's 30 s rule would fit. |
 | The account seal | Any splitter can make one, so it is no evidence against an account |
 
 ## Renditions
