@@ -30,5 +30,5 @@ Marking a signature as valid when the simulator *makes* it would remove most of 
 
 ## What stands in the way
 
-The profile is flat. In a bounded team of 100, signing takes about 15%, the rest of the viewer's logic about 45%, hashes and MACs about 12%, and the simulator's own
+The profile is flat. In a bounded team of 100, signing takes about 15%, the rest of the viewer's logic about 45%, hashes and MACs about 10%, and the simulator's own
 queues and links about 12%. So the simulator becomes much cheaper only with the viewer: fewer `Block` signals, and fewer signatures.

@@ -46,11 +46,11 @@ DELIVERY_RATIOS = frozenset(
         "viewer_on_time_ratio_p05",
     }
 )
-HIGHER_IS_BETTER = DELIVERY_RATIOS | {"offload_ratio"}
+HIGHER_IS_BETTER = DELIVERY_RATIOS | {"offload_ratio", "local_peer_traffic_ratio"}
 
 # The medians must differ by this many times the better build's range over the seeds.
 RANGE_FACTOR = 3.0
-# One-sided significance level of the sign test over all scenarios; 14 metrics take the test.
+# One-sided significance level of the sign test over all scenarios; about 15 metrics take the test.
 SIGN_TEST_LEVEL = 0.001
 
 

@@ -13,7 +13,7 @@ function createCriterionRow(criterion) {
     violated: criterion.required ? ["fail", "FAIL"] : ["partial", "missed"],
   }[criterion.outcome] ?? ["partial", criterion.outcome.replace("_", " ")];
   const bounds = [["≥", criterion.min], ["≤", criterion.max]].filter(([, bound]) => bound !== undefined);
-  const scope = ["promise", "viewers", "exclude_classes", "group_by", "start_s", "end_s"]
+  const scope = ["promise", "viewers", "exclude_classes", "is_unaffected", "group_by", "start_s", "end_s"]
     .filter(key => key in criterion && criterion[key] !== "all")
     .map(key => `${key} ${criterion[key]}`)
     .concat(criterion.required ? [] : "advisory");
