@@ -131,6 +131,12 @@ fn run_scale_test(extra_arguments: &str) -> TempDir {
     // The splitter sends each chunk at least once, to a team of fewer than 20.
     let offload_ratio = team_report["metrics"]["offload_ratio"].as_f64().unwrap();
     assert!(offload_ratio < 0.95, "offload_ratio is {offload_ratio}");
+    assert_eq!(team_report["shares_signature_checks"], true);
+    let swarm = &team_report["machines"][1]["swarm"];
+    assert_eq!(swarm["chosen_team_index"], 0);
+    for key in ["memory_datagram_count", "socket_datagram_count"] {
+        assert!(swarm[key].as_u64().unwrap() > 100, "{swarm}");
+    }
     let load = read_json(&run_directory.join("load1.json"));
     assert_eq!(load["peak_viewer_count"], 60);
     assert_eq!(load["served_team_count"], 2);

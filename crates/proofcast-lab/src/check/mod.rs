@@ -62,6 +62,7 @@ pub fn check_history(plan: &Plan, source: &Source, mut records: Vec<Record>, mod
         },
         metrics,
         criteria,
+        machines: Vec::new(),
         unsupported: Vec::new(),
         partial_reasons: Vec::new(),
         diagnostics: checker.create_diagnostics(),

@@ -15,25 +15,20 @@ use serde::{Deserialize, Serialize};
 use tokio::io::AsyncRead;
 
 use super::clock::StreamClock;
+use super::machines::MachineLog;
 use super::usage::measure_scheduling_lag;
 use crate::attack::SharedCapture;
 use crate::authentication::Scheme;
 use crate::check::check_history;
 use crate::history::{Event, Record};
 use crate::plan::{Node, Plan};
-use crate::report::{Mode, Report, Verdict};
+use crate::report::{Mode, Report, SwarmUsage, Verdict};
 use crate::scenario::Metric;
 use crate::source::Source;
 use crate::sync::lock_mutex;
 
 /// Far above one second of one viewer's latencies, which is the largest entry.
 const MAX_ENTRY_SIZE: usize = 1024 * 1024;
-
-/// A viewer's own timer period. A machine that is later than this changes the result.
-const MAX_LAG_P99: Duration = Duration::from_millis(20);
-
-/// One stall of this length makes a standby take over.
-const MAX_LAG: Duration = Duration::from_millis(350);
 
 /// One second of samples.
 const LAG_BATCH_LENGTH: usize = 10;
@@ -51,6 +46,8 @@ pub enum Entry {
     End,
     /// For the parent process to pass to other attackers.
     Capture(SharedCapture),
+    /// Replaces the writer's previous one.
+    SwarmUsage(SwarmUsage),
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -59,6 +56,7 @@ pub struct Header {
     pub scenario_hash: [u8; 32],
     pub stream_start: SystemTime,
     pub writer: Writer,
+    pub host_name: String,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -79,7 +77,7 @@ pub struct HistoryWriter(Arc<Mutex<Result<Box<dyn Write + Send>, String>>>);
 #[derive(Default)]
 pub struct MergedHistory {
     pub records: Vec<Record>,
-    lags: Vec<Duration>,
+    machines: Vec<MachineLog>,
     unsupported: std::collections::BTreeSet<String>,
 }
 
@@ -143,16 +141,23 @@ pub async fn read_entry(input: &mut (impl AsyncRead + Unpin)) -> anyhow::Result<
 }
 
 impl MergedHistory {
+    /// The scheduling lags and the usage in the following entries belong to `name`.
+    pub fn start_machine(&mut self, name: String) {
+        self.machines.push(MachineLog::new(name));
+    }
+
+    /// Call [`Self::start_machine`] before the first entry of a writer.
     pub fn add_entry(&mut self, entry: Entry) {
         match entry {
             Entry::Record(record) => self.records.push(record),
-            Entry::SchedulingLags(lags) => self.lags.extend(lags),
+            Entry::SchedulingLags(lags) => self.get_machine().lags.extend(lags),
+            Entry::SwarmUsage(usage) => self.get_machine().swarm = Some(usage),
             Entry::Unsupported(field) => self.unsupported.extend([field]),
             Entry::Header(_) | Entry::End | Entry::Capture(_) => {}
         }
     }
 
-    pub fn create_report(mut self, plan: &Plan) -> Report {
+    pub fn create_report(self, plan: &Plan) -> Report {
         let source = Source::new(&plan.scenario, plan.end_at);
         let mut report = check_history(plan, &source, self.records, Mode::Net);
         self.unsupported
@@ -162,30 +167,41 @@ impl MergedHistory {
         if plan.scenario.authentication.scheme != Scheme::Manifest {
             report.mark_unsupported("authentication.scheme");
         }
-        self.lags.sort_unstable();
-        let [p99, max] = [99, 100].map(|percent| super::usage::get_percentile(&self.lags, percent));
-        report.diagnostics.counters.extend([
-            (
-                "machine.scheduling_lag_p99_us".into(),
-                p99.as_micros() as u64,
-            ),
-            (
-                "machine.scheduling_lag_max_us".into(),
-                max.as_micros() as u64,
-            ),
-        ]);
-        if p99 > MAX_LAG_P99 || max > MAX_LAG {
+        let machines = Vec::from_iter(self.machines.into_iter().map(MachineLog::create_report));
+        for machine in &machines {
+            for (name, lag_us) in [
+                (
+                    "machine.scheduling_lag_p99_us",
+                    machine.scheduling_lag_p99_us,
+                ),
+                (
+                    "machine.scheduling_lag_max_us",
+                    machine.scheduling_lag_max_us,
+                ),
+            ] {
+                let maximum = report.diagnostics.counters.entry(name.into()).or_default();
+                *maximum = lag_us.max(*maximum);
+            }
+        }
+        for machine in machines.iter().filter(|machine| machine.lacked_cpu) {
             report.mark_partial(format!(
-                "the machine lacked the CPU: timers fired {} ms late at p99 and {} ms at most",
-                p99.as_millis(),
-                max.as_millis()
+                "{} lacked the CPU: timers fired {} ms late at p99 and {} ms at most",
+                machine.name,
+                machine.scheduling_lag_p99_us / 1000,
+                machine.scheduling_lag_max_us / 1000
             ));
             let mut failures = report.criteria.iter().filter(|result| result.fails_run());
             if failures.all(|result| depends_on_timing(result.criterion.metric)) {
                 report.verdict = Verdict::Partial;
             }
         }
+        report.shares_signature_checks = machines.iter().any(|machine| machine.swarm.is_some());
+        report.machines = machines;
         report
+    }
+
+    fn get_machine(&mut self) -> &mut MachineLog {
+        (self.machines.last_mut()).expect("`start_machine` precedes a writer's entries")
     }
 }
 
@@ -201,4 +217,29 @@ fn depends_on_timing(metric: Metric) -> bool {
             | Metric::LostBanCount
             | Metric::LostRecordCount
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::Scenario;
+
+    #[test]
+    fn slow_machine_is_named_however_many_others_keep_up() {
+        let mut history = MergedHistory::default();
+        for index in 0..200 {
+            history.start_machine(format!("machine {index}"));
+            let lag = Duration::from_millis(if index == 7 { 30 } else { 1 });
+            history.add_entry(Entry::SchedulingLags(vec![lag; 100]));
+        }
+        let scenario = Scenario::parse(include_str!("../../../../scenarios/net_smoke.toml"));
+        let report = history.create_report(&Plan::new(scenario.unwrap()));
+        let reasons =
+            Vec::from_iter((report.partial_reasons.iter()).filter(|reason| reason.contains("CPU")));
+        assert_eq!(
+            reasons,
+            ["machine 7 lacked the CPU: timers fired 30 ms late at p99 and 30 ms at most"]
+        );
+        assert_eq!(report.machines.len(), 200);
+    }
 }

@@ -5,6 +5,7 @@ mod history_file;
 mod joins;
 pub mod load;
 mod local;
+mod machines;
 mod peer;
 mod peer_protocol;
 mod placement;

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 pub use progress::Progress;
 pub use timeline_table::TimelineTable;
@@ -33,6 +33,8 @@ pub struct Report {
     /// The scenario fields that the run ignored.
     pub unsupported: Vec<String>,
     pub partial_reasons: Vec<String>,
+    /// One for each history of a run on real sockets. Their viewers count whether or not they lacked CPU.
+    pub machines: Vec<MachineReport>,
     pub diagnostics: Diagnostics,
     pub timeline: Vec<TimelineEntry>,
 }
@@ -84,6 +86,29 @@ impl CriterionResult {
     pub fn fails_run(&self) -> bool {
         self.required && self.outcome == Outcome::Violated
     }
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct MachineReport {
+    pub name: String,
+    pub lacked_cpu: bool,
+    /// How late its timers fired.
+    pub scheduling_lag_p99_us: u64,
+    pub scheduling_lag_max_us: u64,
+    pub swarm: Option<SwarmUsage>,
+}
+
+/// What one `lab swarm` process has used since the start of the stream.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SwarmUsage {
+    /// Set if every identity was chosen to belong in this team.
+    pub chosen_team_index: Option<usize>,
+    pub thread_count: usize,
+    pub mean_cpu_cores: f64,
+    pub peak_memory_mib: Option<f64>,
+    /// Sent to a viewer of the same process.
+    pub memory_datagram_count: u64,
+    pub socket_datagram_count: u64,
 }
 
 /// Byte counts cover the default measurement interval.

@@ -2,7 +2,7 @@
 
 use std::fmt::{Display, Formatter, Result};
 
-use super::{CriterionResult, Diagnostics, INFINITE, Outcome, Report};
+use super::{CriterionResult, Diagnostics, INFINITE, MachineReport, Outcome, Report};
 use crate::scenario::Selector;
 
 /// The alternate form (`{:#}`) adds the nodes' counters.
@@ -18,6 +18,10 @@ impl Display for Report {
             )?;
         }
         self.diagnostics.fmt(output)?;
+        if !self.machines.is_empty() {
+            writeln!(output, "\nMachines")?;
+        }
+        (self.machines.iter()).try_for_each(|machine| writeln!(output, "  {machine}"))?;
         if self.shares_signature_checks {
             writeln!(
                 output,
@@ -79,6 +83,27 @@ impl Display for CriterionResult {
             criterion.metric.get_name(),
             notes.escape_debug()
         )
+    }
+}
+
+impl Display for MachineReport {
+    fn fmt(&self, output: &mut Formatter<'_>) -> Result {
+        let (name, lag_ms) = (self.name.escape_debug(), self.scheduling_lag_p99_us / 1000);
+        write!(output, "{name}: timers {lag_ms} ms late at p99")?;
+        let Some(swarm) = &self.swarm else {
+            return Ok(());
+        };
+        write!(
+            output,
+            ", {:.2} cores on {} threads, {} datagrams in memory and {} through sockets",
+            swarm.mean_cpu_cores,
+            swarm.thread_count,
+            swarm.memory_datagram_count,
+            swarm.socket_datagram_count
+        )?;
+        (swarm.chosen_team_index).map_or(Ok(()), |index| {
+            write!(output, ", identities chosen for team {index}")
+        })
     }
 }
 

@@ -66,6 +66,7 @@ pub async fn run_scenario(
     let mut children = Children::new(plan, settings, &create_command);
     let mut faults = ServerFaults::new(plan, store_files);
     let mut history = MergedHistory::default();
+    history.start_machine("the machine".into());
 
     for (index, host) in plan.hosts.iter().enumerate() {
         children.schedule_start(start_at + host.get_start_delay(), Node::Host(index));

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use proofcast_node::network::Transmit;
 use proofcast_proto::{ChunkNumber, PeerId, Time};
 
+use super::payload_pool::copy_payload;
 use super::{Packet, PacketHeader};
 use crate::history::{Event, Record, Traffic};
 use crate::link::{Link, UDP_HEADER_SIZE, get_link_class};
@@ -185,10 +186,7 @@ impl LinkState {
             spoofed_source,
             forgery,
         } = self.annotations.pop_front().unwrap_or_default();
-        let Transmit {
-            destination,
-            mut payload,
-        } = transmit.clone();
+        let (destination, mut payload) = (transmit.destination, copy_payload(&transmit.payload));
         let Some(source) =
             spoofed_source.or_else(|| self.link.nat.translate_outbound(now, destination))
         else {

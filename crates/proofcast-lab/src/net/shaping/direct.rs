@@ -1,58 +1,123 @@
 //! Real addresses and unmodified datagrams, for viewers of a broadcast that the lab does not run.
 //!
-//! With no header to carry times, a task holds each outbound datagram until it leaves the uplink
-//! and stamps each inbound one on arrival.
+//! Each viewer has a real socket. A datagram to the socket of another viewer of this process passes
+//! in memory, with the time at which it leaves the uplink. For all others, a task holds each outbound
+//! datagram until that time, and stamps each inbound one on arrival.
 
+use std::collections::HashMap;
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, RwLock};
 
 use proofcast_node::network::{
     BATCH_SIZE, DatagramSocket, Network, SystemNetwork, SystemSocket, Transmit,
 };
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 
+use super::payload_pool::copy_payload;
 use super::{DelayQueue, Packet, PacketHeader, PacketSocket, Transport, wait_until};
 use crate::net::clock::StreamClock;
+use crate::sync::lock_mutex;
 
 /// As many as a viewer's socket buffer holds.
 const MAX_UNREAD_PACKET_COUNT: usize = 1_024;
 
+/// Clones share the table of the process's sockets.
 #[derive(Clone)]
-pub struct DirectTransport {
-    pub clock: StreamClock,
-    pub local_ip: Ipv4Addr,
+pub struct DirectTransport(Arc<SharedState>);
+
+struct SharedState {
+    clock: StreamClock,
+    bind_ip: Ipv4Addr,
+    /// The addresses under which the splitters see this machine, unless a NAT translates them.
+    own_ips: Vec<IpAddr>,
+    /// By port.
+    mailboxes: RwLock<HashMap<u16, Arc<Mailbox>>>,
+    memory_datagram_count: AtomicU64,
+    socket_datagram_count: AtomicU64,
 }
 
 pub struct DirectSocket {
+    shared: Arc<SharedState>,
+    port: u16,
     /// Bounded by the uplink's queue, which every packet has passed.
     outbound: mpsc::UnboundedSender<Vec<Packet>>,
-    inbound: mpsc::Receiver<Packet>,
-    next_packet: Option<Packet>,
+    mailbox: Arc<Mailbox>,
+    /// Exchanged with the mailbox's list, so that neither is allocated again.
+    spare_packets: Vec<Packet>,
+    /// The real port stands for the NAT's latest mapping, so the NAT filters but does not translate.
+    mapped_address: Option<SocketAddr>,
+}
+
+#[derive(Default)]
+struct Mailbox {
+    packets: Mutex<Vec<Packet>>,
+    arrival: Notify,
+}
+
+impl DirectTransport {
+    /// `splitters` must be IPv4 addresses.
+    pub fn new(clock: StreamClock, splitters: &[SocketAddr]) -> Self {
+        let bind_ip = match splitters.iter().all(|address| address.ip().is_loopback()) {
+            true => Ipv4Addr::LOCALHOST,
+            false => Ipv4Addr::UNSPECIFIED,
+        };
+        // Connecting a UDP socket sends nothing. It only selects the route's source address.
+        let find_own_ip = |splitter: &SocketAddr| {
+            let socket = UdpSocket::bind((bind_ip, 0)).ok()?;
+            socket.connect(splitter).ok()?;
+            Some(socket.local_addr().ok()?.ip())
+        };
+        Self(Arc::new(SharedState {
+            clock,
+            bind_ip,
+            own_ips: splitters.iter().filter_map(find_own_ip).collect(),
+            mailboxes: RwLock::default(),
+            memory_datagram_count: AtomicU64::new(0),
+            socket_datagram_count: AtomicU64::new(0),
+        }))
+    }
+
+    /// Returns how many datagrams have left an uplink: in memory, and through a socket.
+    pub fn count_datagrams(&self) -> [u64; 2] {
+        [&self.0.memory_datagram_count, &self.0.socket_datagram_count]
+            .map(|count| count.load(Ordering::Relaxed))
+    }
 }
 
 impl Transport for DirectTransport {
     type Socket = DirectSocket;
 
     fn bind_socket(&self, buffer_size: usize) -> io::Result<DirectSocket> {
-        let socket = SystemNetwork.bind_socket((self.local_ip, 0).into(), buffer_size)?;
+        let socket = SystemNetwork.bind_socket((self.0.bind_ip, 0).into(), buffer_size)?;
+        let (port, mailbox) = (socket.local_addr()?.port(), Arc::<Mailbox>::default());
         let (outbound, outbound_receiver) = mpsc::unbounded_channel();
-        let (inbound_sender, inbound) = mpsc::channel(MAX_UNREAD_PACKET_COUNT);
+        (self
+            .0
+            .mailboxes
+            .write()
+            .expect("no holder of the lock panics"))
+        .insert(port, mailbox.clone());
         tokio::spawn(exchange_packets(
-            self.clock,
+            self.0.clock,
             socket,
             outbound_receiver,
-            inbound_sender,
+            mailbox.clone(),
         ));
         Ok(DirectSocket {
+            shared: self.0.clone(),
+            port,
             outbound,
-            inbound,
-            next_packet: None,
+            mailbox,
+            spare_packets: Vec::new(),
+            mapped_address: None,
         })
     }
 
     fn bind_listener(&self) -> io::Result<TcpListener> {
-        SystemNetwork.bind_listener((self.local_ip, 0).into())
+        SystemNetwork.bind_listener((self.0.bind_ip, 0).into())
     }
 
     async fn connect_stream(&self, address: SocketAddr) -> io::Result<TcpStream> {
@@ -66,23 +131,73 @@ impl Transport for DirectTransport {
 
 impl PacketSocket for DirectSocket {
     fn send_packets(&mut self, packets: Vec<Packet>) {
-        // The task ends only with this socket.
-        let _ = self.outbound.send(packets);
+        let (shared, packet_count, mut remote_packets) = (&self.shared, packets.len(), Vec::new());
+        let mailboxes = shared
+            .mailboxes
+            .read()
+            .expect("no holder of the lock panics");
+        for mut packet in packets {
+            self.mapped_address = Some(packet.header.source);
+            let destination = packet.header.destination;
+            if shared.own_ips.contains(&destination.ip())
+                && let Some(mailbox) = mailboxes.get(&destination.port())
+            {
+                // The kernel too sends to a local address from that address.
+                packet.header.source = (destination.ip(), self.port).into();
+                mailbox.push_packet(packet);
+            } else {
+                remote_packets.push(packet);
+            }
+        }
+        let memory_count = (packet_count - remote_packets.len()) as u64;
+        (shared.memory_datagram_count).fetch_add(memory_count, Ordering::Relaxed);
+        if !remote_packets.is_empty() {
+            (shared.socket_datagram_count)
+                .fetch_add(remote_packets.len() as u64, Ordering::Relaxed);
+            // The task ends only with this socket.
+            let _ = self.outbound.send(remote_packets);
+        }
     }
 
-    fn receive_packets(&mut self, handle_packet: impl FnMut(Packet)) -> bool {
-        let queued = std::iter::from_fn(|| self.inbound.try_recv().ok());
-        self.next_packet
-            .take()
-            .into_iter()
-            .chain(queued)
-            .for_each(handle_packet);
+    fn receive_packets(&mut self, mut handle_packet: impl FnMut(Packet)) -> bool {
+        std::mem::swap(
+            &mut self.spare_packets,
+            &mut lock_mutex(&self.mailbox.packets),
+        );
+        for mut packet in self.spare_packets.drain(..) {
+            if let Some(address) = self.mapped_address {
+                packet.header.destination = address;
+                handle_packet(packet);
+            }
+        }
         false
     }
 
     async fn wait_readable(&mut self) {
-        if self.next_packet.is_none() {
-            self.next_packet = self.inbound.recv().await;
+        self.mailbox.arrival.notified().await;
+    }
+}
+
+impl Drop for DirectSocket {
+    /// The task closes the real socket afterwards, so no other viewer can have the port yet.
+    fn drop(&mut self) {
+        (self
+            .shared
+            .mailboxes
+            .write()
+            .expect("no holder of the lock panics"))
+        .remove(&self.port);
+    }
+}
+
+impl Mailbox {
+    fn push_packet(&self, packet: Packet) {
+        let mut packets = lock_mutex(&self.packets);
+        if packets.len() < MAX_UNREAD_PACKET_COUNT {
+            packets.push(packet);
+        }
+        if packets.len() == 1 {
+            self.arrival.notify_one();
         }
     }
 }
@@ -91,18 +206,15 @@ async fn exchange_packets(
     clock: StreamClock,
     mut socket: SystemSocket,
     mut outbound: mpsc::UnboundedReceiver<Vec<Packet>>,
-    inbound: mpsc::Sender<Packet>,
+    mailbox: Arc<Mailbox>,
 ) {
     let mut in_uplink = DelayQueue::new();
-    // The real port stands for the NAT's latest mapping, so the NAT filters but does not translate.
-    let mut mapped_address = None;
     let mut has_unread = false;
     loop {
         tokio::select! {
             packets = outbound.recv() => {
                 let Some(packets) = packets else { return };
                 for Packet { header, payload } in packets {
-                    mapped_address = Some(header.source);
                     in_uplink.insert_item(header.transit_at, Transmit { destination: header.destination, payload });
                 }
             }
@@ -116,20 +228,61 @@ async fn exchange_packets(
         socket.send_batch(&transmits);
         if has_unread {
             let count = socket.receive_batch(|source, payload| {
-                if let Some(destination) = mapped_address {
-                    let header = PacketHeader {
-                        transit_at: now,
-                        source,
-                        destination,
-                        forgery: None,
-                    };
-                    let _ = inbound.try_send(Packet {
-                        header,
-                        payload: payload.to_vec(),
-                    });
-                }
+                let header = PacketHeader {
+                    transit_at: now,
+                    source,
+                    // The reader replaces it.
+                    destination: source,
+                    forgery: None,
+                };
+                let payload = copy_payload(payload);
+                mailbox.push_packet(Packet { header, payload });
             });
             has_unread = count == BATCH_SIZE;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proofcast_proto::{Time, millis};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn datagram_passes_in_memory_only_within_one_transport_and_looks_the_same() {
+        let clock = StreamClock::new(Time::ZERO);
+        let get_address = |port| SocketAddr::from((Ipv4Addr::LOCALHOST, port));
+        let mapped_address = SocketAddr::from(([10, 0, 0, 1], 1024));
+        let [own, other] = [(); 2].map(|()| DirectTransport::new(clock, &[get_address(1)]));
+        let mut sender = own.bind_socket(1 << 16).unwrap();
+        for (transport, expected_counts) in [(&own, [1, 0]), (&other, [1, 1])] {
+            let mut receiver = transport.bind_socket(1 << 16).unwrap();
+            receiver.mapped_address = Some(mapped_address);
+            let transit_at = clock.now() + millis(50);
+            let header = PacketHeader {
+                transit_at,
+                source: ([10, 0, 1, 1], 1024).into(),
+                destination: get_address(receiver.port),
+                forgery: None,
+            };
+            sender.send_packets(vec![Packet {
+                header,
+                payload: vec![7; 100],
+            }]);
+            receiver.wait_readable().await;
+            let mut packets = Vec::new();
+            receiver.receive_packets(|packet| packets.push(packet));
+            let [Packet { header, payload }] = &packets[..] else {
+                panic!("{} packets arrived, expected 1", packets.len());
+            };
+            assert_eq!(
+                (header.source, header.destination),
+                (get_address(sender.port), mapped_address)
+            );
+            assert!(header.transit_at >= transit_at && *payload == [7; 100]);
+            assert_eq!(own.count_datagrams(), expected_counts);
+        }
+        assert_eq!(own.0.mailboxes.read().unwrap().len(), 1);
     }
 }

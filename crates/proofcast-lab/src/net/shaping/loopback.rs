@@ -13,6 +13,7 @@ use proofcast_node::network::{
 };
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
+use super::payload_pool::{copy_payload, recycle_payload};
 use super::{Packet, PacketSocket, Transport};
 use crate::plan::{Node, Plan};
 
@@ -117,6 +118,7 @@ impl PacketSocket for LoopbackSocket {
             let buffer = Vec::with_capacity(size_of_val(&packet.header) + packet.payload.len());
             let mut payload = postcard::to_extend(&packet.header, buffer).ok()?;
             payload.extend_from_slice(&packet.payload);
+            recycle_payload(packet.payload);
             Some(Transmit {
                 destination: self.transport.get_real_address(node),
                 payload,
@@ -134,7 +136,7 @@ impl PacketSocket for LoopbackSocket {
             {
                 handle_packet(Packet {
                     header,
-                    payload: payload.to_vec(),
+                    payload: copy_payload(payload),
                 });
             }
         });

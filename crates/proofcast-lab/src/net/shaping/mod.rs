@@ -2,8 +2,10 @@
 
 mod access_link;
 mod cache_proxy;
+mod delay_queue;
 mod direct;
 mod loopback;
+mod payload_pool;
 mod socket;
 mod stream;
 #[cfg(test)]
@@ -21,6 +23,7 @@ use super::clock::StreamClock;
 
 pub use access_link::{AccessLink, Annotation, ExternalServers};
 pub use cache_proxy::{Cache, CacheProxy};
+use delay_queue::DelayQueue;
 pub use direct::DirectTransport;
 pub use loopback::{LoopbackTransport, PortReservation};
 
@@ -104,38 +107,5 @@ async fn wait_until(clock: StreamClock, deadline: Option<Time>) {
     match deadline {
         Some(deadline) => clock.sleep_until(deadline).await,
         None => std::future::pending().await,
-    }
-}
-
-/// Items in time order, and in insertion order at equal times.
-struct DelayQueue<T> {
-    items: std::collections::BTreeMap<(Time, u64), T>,
-    insertion_count: u64,
-}
-
-impl<T> DelayQueue<T> {
-    fn new() -> Self {
-        Self {
-            items: Default::default(),
-            insertion_count: 0,
-        }
-    }
-
-    fn insert_item(&mut self, due_at: Time, item: T) {
-        self.insertion_count += 1;
-        self.items.insert((due_at, self.insertion_count), item);
-    }
-
-    fn get_due_time(&self) -> Option<Time> {
-        self.items.keys().next().map(|(due_at, _)| *due_at)
-    }
-
-    fn pop_due_item(&mut self, now: Time) -> Option<(Time, T)> {
-        let ((due_at, _), item) = self
-            .items
-            .first_entry()
-            .filter(|entry| entry.key().0 <= now)?
-            .remove_entry();
-        Some((due_at, item))
     }
 }

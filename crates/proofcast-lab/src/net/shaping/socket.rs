@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 
 use proofcast_node::network::{BATCH_SIZE, DatagramSocket, Transmit};
 
+use super::payload_pool::recycle_payload;
 use super::{AccessLink, DelayQueue, Packet, PacketSocket, wait_until};
 use crate::link::UDP_HEADER_SIZE;
 
@@ -34,7 +35,7 @@ impl<S> ShapedSocket<S> {
 
 impl<S: PacketSocket> DatagramSocket for ShapedSocket<S> {
     fn receive_batch(&mut self, mut handle_datagram: impl FnMut(SocketAddr, &[u8])) -> usize {
-        while self.before_downlink.items.len() + self.in_downlink.items.len()
+        while self.before_downlink.count_items() + self.in_downlink.count_items()
             < MAX_QUEUED_PACKET_COUNT
             && self.socket.receive_packets(|packet| {
                 self.before_downlink
@@ -64,6 +65,7 @@ impl<S: PacketSocket> DatagramSocket for ShapedSocket<S> {
                 handle_datagram(packet.header.source, &packet.payload);
                 count += 1;
             }
+            recycle_payload(packet.payload);
         }
         count
     }

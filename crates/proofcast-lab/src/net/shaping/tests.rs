@@ -187,10 +187,7 @@ async fn cache_proxy_applies_the_downlink_and_counts_the_cache_bytes() {
     link.lock_state().external_servers.cache = Some(cache.address);
     let network = ShapedNetwork {
         link: link.clone(),
-        transport: DirectTransport {
-            clock: link.clock,
-            local_ip: std::net::Ipv4Addr::LOCALHOST,
-        },
+        transport: DirectTransport::new(link.clock, &[]),
     };
     let proxy = cache.start_proxy(network).unwrap();
     let proxy_url = proxy.url.to_string();

@@ -178,6 +178,7 @@ async fn read_history(
         header.scenario_hash == hash_scenario(&plan.scenario, header.writer)?,
         "recorded with another scenario, seed or --set"
     );
+    history.start_machine(format!("{} ({})", header.host_name, path.display()));
     let mut is_complete = false;
     while let Some(entry) = read_entry(input).await? {
         if let Entry::Record(Record { node, event, .. }) = &entry {

@@ -8,7 +8,6 @@ mod check;
 mod source;
 
 use std::fs::File;
-use std::net::Ipv4Addr;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +15,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
 use proofcast_proto::wire::encode_message;
-use proofcast_proto::{SecretKey, StreamLink};
+use proofcast_proto::{SecretKey, SharedResults, StreamLink};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -29,16 +28,17 @@ use super::history_file::{Entry, Header, HistoryWriter, Writer};
 use super::peer::PeerContext;
 use super::shaping::{Cache, DirectTransport};
 use super::system::{Workers, reserve_descriptors, resolve_link};
+use super::usage::{get_cpu_time, read_peak_memory_mib};
 use super::{Placement, TicketIssuer};
 use crate::attack::{BehaviorKind, SenderAuth};
 use crate::plan::Plan;
-use crate::report::Progress;
+use crate::report::{Progress, SwarmUsage};
 use crate::scenario::{FaultKind, NatKind, Scenario};
 use crate::source::Source;
 use crate::time::{SECOND, convert_to_time};
 
 /// Raised with every change to the encoding of a history entry.
-const FORMAT_VERSION: u8 = 4;
+const FORMAT_VERSION: u8 = 5;
 
 pub struct SwarmOptions<'a> {
     pub link: StreamLink,
@@ -79,7 +79,6 @@ pub async fn run_swarm(scenario: Scenario, options: SwarmOptions<'_>) -> anyhow:
         !splitters.is_empty(),
         "the link model needs a splitter with an IPv4 address"
     );
-    let is_local = splitters.iter().all(|address| address.ip().is_loopback());
     let cache = match &options.link.cdn_url {
         Some(url) if scenario.deployment.cdn_delay_ms.is_some() && !url.is_https() => {
             Some(Cache::resolve_url(url).await?)
@@ -107,6 +106,7 @@ pub async fn run_swarm(scenario: Scenario, options: SwarmOptions<'_>) -> anyhow:
             .into_iter()
             .map(Entry::Unsupported),
     );
+    let transport = DirectTransport::new(clock, &splitters);
     let broadcast = Broadcast {
         splitters,
         cache,
@@ -136,18 +136,32 @@ pub async fn run_swarm(scenario: Scenario, options: SwarmOptions<'_>) -> anyhow:
     context.share_replacement_identities();
 
     let workers = Workers::spawn(options.thread_count, Duration::ZERO)?;
-    let transport = DirectTransport {
-        clock,
-        local_ip: if is_local {
-            Ipv4Addr::LOCALHOST
-        } else {
-            Ipv4Addr::UNSPECIFIED
-        },
-    };
     history
         .wait_for_start(clock, proofcast_proto::Time::ZERO)
         .await;
     let mut progress = Progress::new(&context.plan);
+    let (started_at, initial_cpu_time) = (clock.now(), get_cpu_time());
+    let record_usage = || {
+        let [memory_datagram_count, socket_datagram_count] = transport.count_datagrams();
+        let elapsed = (clock.now() - started_at).max(SECOND);
+        history.write_entries([Entry::SwarmUsage(SwarmUsage {
+            chosen_team_index: (options.placement.team_count > 1).then_some(options.team_index),
+            thread_count: options.thread_count,
+            mean_cpu_cores: (get_cpu_time() - initial_cpu_time).div_duration_f64(elapsed),
+            peak_memory_mib: read_peak_memory_mib(),
+            memory_datagram_count,
+            socket_datagram_count,
+        })]);
+    };
+    let shared_results = SharedResults::default();
+    for runtime in &workers.runtimes {
+        let (history, shared_results) = (history.clone(), shared_results.clone());
+        runtime.spawn(async move {
+            // Each runtime has one thread, and this task lasts as long as it does.
+            let _guard = shared_results.attach_thread();
+            history.record_lags().await
+        });
+    }
     let mut peers = JoinSet::new();
     for (index, runtime) in (shard_index..context.plan.peers.len())
         .step_by(shard_count)
@@ -160,13 +174,11 @@ pub async fn run_swarm(scenario: Scenario, options: SwarmOptions<'_>) -> anyhow:
             runtime,
         );
     }
-    for runtime in &workers.runtimes {
-        runtime.spawn(history.clone().record_lags());
-    }
     while !peers.is_empty() {
         if let Ok(Some(result)) = tokio::time::timeout(SECOND, peers.join_next()).await {
             result?.context("cannot open a viewer's socket")?;
         }
+        record_usage();
         progress.update(clock.now());
         history.check_output()?;
     }
@@ -191,6 +203,7 @@ fn create_history(
         scenario_hash: hash_scenario(scenario, writer)?,
         stream_start,
         writer,
+        host_name: nix::unistd::gethostname()?.to_string_lossy().into_owned(),
     })]);
     history.check_output().map(|()| history)
 }
