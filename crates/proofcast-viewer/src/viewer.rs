@@ -614,6 +614,12 @@ impl Viewer {
                 self.media = MediaPipeline::new(now, &self.config);
                 self.cache.iter_mut().for_each(CacheClient::discard_blocks);
             }
+            // A pong waits in the gateway's connection, which neither the neighbors nor the cache share.
+            SessionEvent::DownlinkSample(_)
+                if self.config.peer_transport == PeerTransport::DataChannels =>
+            {
+                self.media.record_queue_delay(now, Duration::ZERO)
+            }
             SessionEvent::DownlinkSample(delay) => self.media.record_queue_delay(now, delay),
             SessionEvent::SplitterChanged => self.reporter.schedule_resubmission(now),
             SessionEvent::AddressChanged => self.peers.reset_reachability(now),

@@ -328,6 +328,11 @@ impl PeerTable {
             .seal_message(origin, address, has_small_mtu, message, datagram)
     }
 
+    /// Returns whether the viewer is a tab with data channels, which reaches the splitter through a gateway.
+    pub fn has_channels(&self) -> bool {
+        self.has_channels
+    }
+
     /// Marks every teammate as unreachable, because the viewer's public address has changed. A
     /// data channel does not depend on the address that the splitter sees, which is a gateway's.
     pub fn reset_reachability(&mut self, now: Time) {

@@ -285,10 +285,11 @@ impl Selector<'_> {
             add_candidate(Source::Cache, data, cache.fetch_size(), 1, 1.0);
         }
         if let Some(path) = view.path.filter(|_| policy.uses_splitter) {
-            // A few datagrams are faster and cheaper than a new HTTPS connection.
+            // A few datagrams are faster and cheaper than a new HTTPS connection, unless they would share a gateway's with the turns.
             let is_small = demand.expected.has_manifest()
                 && demand.count_missing_chunks() <= CHUNKS_PER_REQUEST;
-            let tier = if is_small && !path.is_tunneled { 0 } else { 2 };
+            let uses_tcp = path.is_tunneled || (self.has_cache && view.stream.peers.has_channels());
+            let tier = if is_small && !uses_tcp { 0 } else { 2 };
             if self.selects_udp(demand) {
                 if path.is_address_proven && self.has_credit {
                     add_candidate(Source::Splitter, data, MAX_BLOCK_CHUNKS, tier, 1.0);
