@@ -14,7 +14,7 @@ frame to the decoder, and the restarted player began at a keyframe that it had s
 | hls.js on segments from memory | 1.5 s behind in an earlier trial, and a larger download. |
 | WebCodecs | 0.1 to 0.25 s less than MSE in an earlier trial without audio. It loses the element's controls, and needs its own synchronization. |
 | A demuxer in JavaScript | The smallest download, but HLS needs the same logic in Rust. |
-| `proofcast-remux`, with one MSE fragment per frame | Chosen. A tab runs it in the worker, and `proofcast watch` in its own process, so `cargo build` still needs no wasm. |
+| `proofcast-remux`, with one MSE fragment per frame | Chosen. A tab runs it in the page, where the HLS segmenter also takes the worker's packets, and `proofcast watch` in its own process, so `cargo build` still needs no wasm. |
 
 ## Design
 

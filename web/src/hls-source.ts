@@ -54,7 +54,7 @@ class BrowserHlsSource extends BrowserViewer implements HlsSource {
 
   constructor(startedWorker: StartedWorker) {
     super(startedWorker);
-    this.setOutput({ form: "packets" });
+    this.setOutput({ skipsBuffer: false });
   }
 
   createLoader<Base extends HlsLoader>(BaseLoader: Base): Base {
@@ -97,8 +97,8 @@ class BrowserHlsSource extends BrowserViewer implements HlsSource {
     } as unknown as Base;
   }
 
-  protected handleMedia({ bytes, followsGap }: MediaMessage): void {
-    this.#packager?.push(bytes, followsGap, Date.now());
+  protected handleMedia({ packets, followsGap }: MediaMessage): void {
+    this.#packager?.push(packets, followsGap, Date.now());
     this.#wakeWaiters();
   }
 
@@ -120,7 +120,7 @@ class BrowserHlsSource extends BrowserViewer implements HlsSource {
     if (pathname === MULTIVARIANT_PATH && this.#packager && this.#isFinished && this.status.state !== "ended") {
       this.#packager.free();
       [this.#packager, this.#isFinished] = [new HlsPackager(), false];
-      this.setOutput({ form: "packets" });
+      this.setOutput({ skipsBuffer: false });
     }
     while (this.#packager && !signal.aborted) {
       try {

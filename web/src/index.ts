@@ -2,6 +2,7 @@
 
 import { LivePlayer } from "../../crates/proofcast-node/assets/player/player.js";
 import { normalizeLanguage } from "../../crates/proofcast-node/assets/player/tracks.js";
+import { Remuxer } from "../generated/client.js";
 import type { AttachOptions, AudioPreference, Cue, Playback, Player } from "../package/proofcast.js";
 import type { MediaMessage } from "./messages.js";
 import { BrowserViewer, type StartedWorker, startViewer } from "./viewer.js";
@@ -45,7 +46,7 @@ function checkAudioPreference(audio: AudioPreference): void {
 
 class BrowserPlayer extends BrowserViewer implements Player {
   #player: LivePlayer;
-  #output: ReadableStreamDefaultController<Uint8Array> | null = null;
+  #output: { controller: ReadableStreamDefaultController<Uint8Array>; remuxer: Remuxer } | null = null;
 
   constructor(video: HTMLVideoElement, startedWorker: StartedWorker) {
     super(startedWorker);
@@ -73,15 +74,12 @@ class BrowserPlayer extends BrowserViewer implements Player {
     this.#player.returnToLive();
   }
 
-  protected handleMedia({ bytes }: MediaMessage): void {
-    this.#output?.enqueue(bytes);
+  protected handleMedia({ packets, followsGap }: MediaMessage): void {
+    this.#output?.controller.enqueue(this.#output.remuxer.push(packets, followsGap));
   }
 
   protected setMatchEnded(hasMatchEnded: boolean): void {
-    if (hasMatchEnded) {
-      this.#output?.close();
-      this.#output = null;
-    }
+    if (hasMatchEnded) this.#takeOutput()?.close();
     this.#player.setMatchEnded(hasMatchEnded);
   }
 
@@ -91,12 +89,18 @@ class BrowserPlayer extends BrowserViewer implements Player {
 
   /** The player aborts each stream before it opens the next. */
   #openOutput(signal: AbortSignal, skipsBuffer: boolean): ReadableStream<Uint8Array> {
-    this.setOutput({ form: "records", skipsBuffer });
+    this.setOutput({ skipsBuffer });
     signal.addEventListener("abort", () => {
-      this.#output?.error(signal.reason);
-      this.#output = null;
+      this.#takeOutput()?.error(signal.reason);
       this.setOutput(null);
     });
-    return new ReadableStream({ start: (controller) => (this.#output = controller as ReadableStreamDefaultController) });
+    return new ReadableStream({ start: (controller) => (this.#output = { controller: controller as ReadableStreamDefaultController, remuxer: new Remuxer() }) });
+  }
+
+  #takeOutput(): ReadableStreamDefaultController | undefined {
+    const output = this.#output;
+    this.#output = null;
+    output?.remuxer.free();
+    return output?.controller;
   }
 }

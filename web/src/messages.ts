@@ -4,16 +4,14 @@ import type { ViewerOptions, ViewerStatus } from "../package/proofcast.js";
 
 export interface Output {
   id: number;
-  /** MPEG-TS, or the records of the package's player. */
-  form: "packets" | "records";
   /** Whether it begins at the next start point, instead of the latest. */
-  skipsBuffer?: boolean;
+  skipsBuffer: boolean;
 }
 
 export interface MediaMessage {
-  kind: "media";
+  kind: "packets";
   outputId: number;
-  bytes: Uint8Array;
+  packets: Uint8Array;
   followsGap: boolean;
 }
 
@@ -23,7 +21,7 @@ export type PageMessage =
   | { kind: "ticket"; ticket: string }
   | { kind: "channel"; channelId: number; channel: RTCDataChannel | MessagePort }
   | { kind: "signalling"; channelId: number; text: string }
-  /** Replaces the output. With `null` the worker sends no media. */
+  /** Replaces the output. With `null` the worker sends no packets. */
   | { kind: "output"; output: Output | null }
   | { kind: "leave" }
   /** After "leave", starts a viewer with the previous options. */

@@ -2,7 +2,7 @@
 // crates/proofcast-web/src/host.rs, and must not call it back.
 
 import { createTimeoutSignal } from "../../crates/proofcast-node/assets/player/timeout.js";
-import { Client, Remuxer } from "../generated/client.js";
+import { Client } from "../generated/client.js";
 import type { ViewerOptions, ViewerStatus } from "../package/proofcast.js";
 import { type Channel, connectChannel } from "./channel.js";
 import { GatewaySocket } from "./gateway-socket.js";
@@ -19,7 +19,7 @@ export class ViewerHost {
   #stunServers: string[];
   /** `null` until the page has sent the channel. */
   #channels = new Map<number, Channel | null>();
-  #output: { id: number; remuxer: Remuxer | null } | null = null;
+  #output: Output | null = null;
   #timer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(options: ViewerOptions, postMessage: (message: WorkerMessage, transfer?: Transferable[]) => void) {
@@ -36,8 +36,7 @@ export class ViewerHost {
   }
 
   setOutput(output: Output | null): void {
-    this.#output?.remuxer?.free();
-    this.#output = output && { id: output.id, remuxer: output.form === "records" ? new Remuxer() : null };
+    this.#output = output;
     this.client.resetOutput(output !== null, output?.skipsBuffer ?? false);
   }
 
@@ -94,12 +93,9 @@ export class ViewerHost {
       .then((body) => this.client.handleFetch(requestId, body));
   }
 
-  playPackets(packets: Uint8Array, followsGap: boolean): void {
-    if (!this.#output) return;
-    // `packets` is a view of the wasm memory, which the remuxer may grow.
-    const copy = packets.slice();
-    const bytes = this.#output.remuxer?.push(copy, followsGap) ?? copy;
-    if (bytes.length > 0) this.#postMessage({ kind: "media", outputId: this.#output.id, bytes, followsGap }, [bytes.buffer]);
+  playPackets(bytes: Uint8Array, followsGap: boolean): void {
+    const packets = bytes.slice();
+    if (this.#output) this.#postMessage({ kind: "packets", outputId: this.#output.id, packets, followsGap }, [packets.buffer]);
   }
 
   #advanceProtocol(): void {

@@ -10,6 +10,8 @@ import { releaseWorker, startWorker } from "./worker-pool.js";
 const MAX_UPLOAD_KBPS = 1e9;
 // The limit of the protocol.
 const MAX_TICKET_SIZE = 8192;
+// A browser closes an unused connection after about this long.
+const PRECONNECT_DURATION_MS = 10_000;
 
 export interface StartedWorker {
   worker: Worker;
@@ -27,8 +29,17 @@ export async function startViewer(options: ViewerOptions): Promise<StartedWorker
     throw new RangeError(`maxUploadKbps is ${maxUploadKbps}, expected 0 to ${MAX_UPLOAD_KBPS}`);
   }
   const usesPeers = usePeers && supportsPeers();
+  preconnectToCache(link);
   const [worker, status] = await startWorker({ link, ticket: ticket?.trim(), maxUploadKbps, usePeers: usesPeers });
   return { worker, status, usesPeers };
+}
+
+/** The first picture comes from the cache, so its handshakes run while the module loads. The module then validates the link. */
+function preconnectToCache(link: string): void {
+  const href = /#cdn=(https?:\S+)/.exec(link)?.[1];
+  if (!href) return;
+  const element = document.head.appendChild(Object.assign(document.createElement("link"), { rel: "preconnect", crossOrigin: "anonymous", href }));
+  setTimeout(() => element.remove(), PRECONNECT_DURATION_MS);
 }
 
 function checkTicket(ticket: unknown): void {
@@ -96,7 +107,7 @@ export abstract class BrowserViewer extends EventTarget implements Viewer {
         this.status = message.status;
         this.setMatchEnded(message.status.state === "ended");
         return void this.dispatchEvent(new CustomEvent("status", { detail: message.status }));
-      case "media":
+      case "packets":
         if (message.outputId === this.#outputId) this.handleMedia(message);
         return;
       case "open-channel":

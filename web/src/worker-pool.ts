@@ -1,6 +1,7 @@
 // Starts viewers in workers. A released worker serves the next start, which then needs nothing from
 // the page's server, so an option can be changed while that server is down.
 
+import initializeModule from "../generated/client.js";
 import type { ViewerOptions, ViewerStatus } from "../package/proofcast.js";
 import type { PageMessage, WorkerMessage } from "./messages.js";
 
@@ -24,7 +25,13 @@ export async function startWorker(options: ViewerOptions): Promise<[Worker, View
       };
     });
     const postStart = (module?: WebAssembly.Module) => worker.postMessage({ kind: "start", module, options } satisfies PageMessage);
-    const [status] = await Promise.all([firstStatus, hasModule ? postStart() : compileModule(new URL("./proofcast.wasm", import.meta.url)).then(postStart)]);
+    const loadModule = async () => {
+      const module = await compileModule(new URL("./proofcast.wasm", import.meta.url));
+      postStart(module);
+      // The page has an instance too, for the player's remuxer.
+      await initializeModule({ module_or_path: module });
+    };
+    const [status] = await Promise.all([firstStatus, hasModule ? postStart() : loadModule()]);
     return [worker, status];
   } catch (error) {
     worker.terminate();

@@ -19,7 +19,7 @@ export function createIndexedClip(outputDirectory, { durationSeconds, gopSeconds
 /** Runs in the page. `window.frameIndices` lists the displayed frames, with `null` for one whose checksum is wrong. */
 export function recordFrames() {
   const video = document.querySelector("video");
-  const context = new OffscreenCanvas(16, 2).getContext("2d", { willReadFrequently: true });
+  const context = Object.assign(document.createElement("canvas"), { width: 16, height: 2 }).getContext("2d", { willReadFrequently: true });
   context.imageSmoothingEnabled = false;
   window.frameIndices = [];
   const recordFrame = () => {

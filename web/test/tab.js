@@ -1,6 +1,7 @@
 // Chromium tabs that embed the package as a broadcaster's page does.
 
 import { execFileSync } from "node:child_process";
+import { once } from "node:events";
 import { mkdtempSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 
@@ -57,15 +58,19 @@ export function getStatus(page) {
   }));
 }
 
-/** Returns the URL of a page that runs `script` and reports to the site, and a function that gives its latest status and `isHidden`. */
+/**
+ * Returns the URL of a page that runs `script` and reports to the site, and a function that gives its latest status.
+ * That includes `isHidden`, the `playback` and any fields that `script` adds to `window.fields`.
+ */
 function createReportingPage(broadcast, name, script = "") {
-  const page = `<video muted></video><script src="/web/proofcast.js"></script><script type="module">
+  const page = `<video muted width=320></video><script>window.fields = {}; ${script}</script><script src="/web/proofcast.js"></script><script type="module">
     const video = document.querySelector("video");
     const player = await Proofcast.attach(video, { link: ${JSON.stringify(broadcast.link)} });
-    const getFields = () => ({ isHidden: document.hidden, frameCount: video.getVideoPlaybackQuality().totalVideoFrames });
+    const getFields = () => ({ isHidden: document.hidden, frameCount: video.getVideoPlaybackQuality().totalVideoFrames, ...window.fields });
     const report = ({ detail }) => fetch("/?" + new URLSearchParams({ ${name}: JSON.stringify({ ...detail, ...getFields() }) }));
     player.addEventListener("status", report);
-    ${script}
+    player.addEventListener("playback", ({ detail }) => (window.fields.playback = detail));
+    window.onAttached?.();
   </script>`;
   writeFileSync(join(broadcast.directory, `${name}.html`), page);
   broadcast.siteDirectories.files = broadcast.directory;
@@ -75,17 +80,29 @@ function createReportingPage(broadcast, name, script = "") {
 }
 
 /** Playwright drives only its own build of Firefox. Returns the process, and a function that gives the tab's latest status. */
-export function openFirefoxTab(broadcast) {
-  const [url, getFirefoxStatus] = createReportingPage(broadcast, "firefox");
+export function openFirefoxTab(broadcast, script) {
+  const [url, getFirefoxStatus] = createReportingPage(broadcast, "firefox", script);
   const profileDirectory = mkdtempSync(join(broadcast.directory, "firefox-"));
   const preferences = Object.entries(FIREFOX_PREFERENCES).map(([name, value]) => `user_pref("${name}", ${value});`);
   writeFileSync(join(profileDirectory, "user.js"), preferences.join("\n"));
   return [broadcast.spawnProgram(FIREFOX, ["--headless", "--no-remote", "--profile", profileDirectory, url], "ignore"), getFirefoxStatus];
 }
 
+/** Opens WebKitGTK on a virtual display. Returns a function that closes both, and one that gives the tab's latest status. */
+export async function openWebKitTab(broadcast, name, script) {
+  const [url, getWebKitStatus] = createReportingPage(broadcast, name, script);
+  const server = broadcast.spawnProgram("Xvfb", ["-displayfd", "1", "-screen", "0", "640x480x24"], ["ignore", "pipe", "ignore"]);
+  const [displayNumber] = await once(server.stdout, "data");
+  const program = execFileSync("sh", ["-c", "ls /usr/lib/*/webkit2gtk-4.*/MiniBrowser | head -n 1"], { encoding: "utf8" }).trim();
+  const variables = [`DISPLAY=:${parseInt(displayNumber)}`, `HOME=${mkdtempSync(join(broadcast.directory, "webkit-"))}`, "NO_AT_BRIDGE=1"];
+  const browser = broadcast.spawnProgram("env", [...variables, program, "--autoplay-policy=allow", "--features=+ManagedMediaSource", url], ["ignore", "ignore", process.env.DEBUG ? "inherit" : "ignore"]);
+  const close = () => Promise.all([browser, server].map((child) => child.kill() && once(child, "exit")));
+  return [close, getWebKitStatus];
+}
+
 /** Opens a tab behind another one, and returns a function that gives its latest status. Playwright would keep it visible. */
 export function openHiddenTab(broadcast) {
-  const [url, getHiddenStatus] = createReportingPage(broadcast, "hidden", 'window.open("about:blank");');
+  const [url, getHiddenStatus] = createReportingPage(broadcast, "hidden", 'window.onAttached = () => window.open("about:blank");');
   const options = "--headless --no-first-run --disable-background-networking --disable-component-update --disable-sync --disable-popup-blocking --user-data-dir=profile";
   const rootOptions = process.getuid() === 0 ? ["--no-sandbox"] : [];
   // Without a debugging pipe, a headless browser exits once its page has loaded.

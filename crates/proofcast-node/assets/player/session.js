@@ -55,6 +55,8 @@ export class Session {
   #minTime = null;
   /** The source time minus the time of the newest frame, and of the frames before each change. */
   #sourceOffsets = [];
+  /** The time of the frame that follows the last gap's keyframe, and `Infinity` until it arrives. Chromium may show it long before that time. */
+  #gapEndTime = 0;
   #hasStarted = false;
   #hasStreamEnded = false;
   #suspensionTimeMs = null;
@@ -107,7 +109,7 @@ export class Session {
 
   /** Returns a source time that no picture has passed, or `undefined` before the first. */
   getShownSourceTime() {
-    const { currentTime } = this.#video;
+    const currentTime = Math.max(this.#video.currentTime, Number.isFinite(this.#gapEndTime) ? this.#gapEndTime : 0);
     const entry = this.#sourceOffsets.find(({ time }) => time <= currentTime) ?? this.#sourceOffsets.at(-1);
     return this.#hasStarted && entry ? currentTime + MAX_PICTURE_LEAD_SECONDS + entry.offset : undefined;
   }
@@ -140,7 +142,9 @@ export class Session {
   }
 
   seekToLiveEdge() {
-    if (this.#hasStarted && this.#buffers.every(({ isIdle }) => isIdle)) this.#seekForward(this.#getLiveTime());
+    if (!this.#hasStarted || !this.#buffers.every(({ isIdle }) => isIdle)) return;
+    const time = this.#getLiveTime();
+    if (time > Math.max(this.#gapEndTime, this.#video.currentTime + MAX_PICTURE_LEAD_SECONDS)) this.#seekForward(time);
   }
 
   /** Closes the connection and keeps the picture. */
@@ -242,7 +246,7 @@ export class Session {
   #bufferFrame(frame, format) {
     const buffer = this.#buffers.find(({ track }) => track.pid === frame.pid);
     if (!buffer || this.failure) return;
-    if (buffer === this.#buffers[0] && !frame.followsGap) this.#recordSourceOffset(frame);
+    if (buffer === this.#buffers[0]) this.#recordTimes(frame);
     if (!format.type.includes("avc1")) return buffer.pushFrame(frame, format);
 
     const sample = getSample(frame.payload);
@@ -255,7 +259,9 @@ export class Session {
     buffer.pushFrame(output === sample ? frame : { ...frame, payload: replaceSample(frame.payload, output) }, format);
   }
 
-  #recordSourceOffset({ time, sourceTime }) {
+  #recordTimes({ time, sourceTime, followsGap }) {
+    if (followsGap) return void (this.#gapEndTime = this.#hasStarted ? Infinity : 0);
+    if (this.#gapEndTime === Infinity) this.#gapEndTime = time;
     const [offset, latest] = [sourceTime - time, this.#sourceOffsets[0]];
     if (!(Math.abs(offset - latest?.offset) < SEEK_MARGIN_SECONDS)) this.#sourceOffsets = [{ time, offset }, ...this.#sourceOffsets.slice(0, 7)];
   }
