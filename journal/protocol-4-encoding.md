@@ -14,3 +14,7 @@ A viewer of 0.2.0 and a splitter of this version, and the reverse, were run agai
 - Six statements sign a postcard encoding, and four of them are verified by encoding the value again. Protocol Buffers has no canonical form, so they would have to travel as bytes.
 
 Decide again just before 0.3.0 fixes the wire. `Join`, `Welcome`, `Ping` and `Pong` had most of the additions.
+
+**Tests.** The outside reproduction `tab_chooses_its_address` writes a join of protocol 3, so it is now refused whatever the gateway does, and passes without showing anything.
+`web/test/gateway-address.test.js` replaces it with the same client on protocol 4, the same 40 joins and the same limit of 3. It is stricter in two ways: the client that writes its own
+introduction must get no admission at all, and an honest client must get one. The client's address comes from a proxy's header instead of a second interface.
