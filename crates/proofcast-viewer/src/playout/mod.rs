@@ -224,7 +224,10 @@ impl Playout {
             // An epoch whose feed has stopped seals empty blocks, so its next one is never overdue.
             let is_idle = (self.played_sealed_at)
                 .is_some_and(|sealed_at| now - sealed_at >= play_deadline + MAX_BLOCK_SPAN);
-            if self.enter_next_epoch(epochs, is_sealed, is_overdue || is_idle) {
+            // One of those whose manifest was lost would otherwise stall the successor for a play deadline.
+            let may_have_media = is_sealed
+                && !(is_idle && next.is_some_and(|(_, block)| block.manifest().is_none()));
+            if self.enter_next_epoch(epochs, may_have_media, is_overdue || is_idle) {
                 continue;
             }
             let Some((id, block)) = next.filter(|_| is_sealed) else {
@@ -250,12 +253,17 @@ impl Playout {
     }
 
     /// Moves to the succeeding epoch once it covers the position or this one has nothing left.
-    fn enter_next_epoch(&mut self, epochs: &EpochTable, is_sealed: bool, is_overdue: bool) -> bool {
+    fn enter_next_epoch(
+        &mut self,
+        epochs: &EpochTable,
+        may_have_media: bool,
+        is_overdue: bool,
+    ) -> bool {
         let Some(successor) = epochs.get_successor(self.block.epoch()) else {
             return false;
         };
-        let is_finished =
-            self.position.unwrap_or(0) >= successor.first_position || (!is_sealed && is_overdue);
+        let is_finished = self.position.unwrap_or(0) >= successor.first_position
+            || (!may_have_media && is_overdue);
         if is_finished {
             self.move_to(successor.first_block);
         }
