@@ -30,11 +30,13 @@ new keyframe, which has arrived during the wait. Synthetic silence was rejected,
 | One record of the last reload for all players | With three plain players and a 6 s GOP, mpv showed nothing in 60 s, because each of its reloads waited | One record for each `User-Agent` |
 | Dates follow the clock across a gap | After an 8 s outage, Shaka stalled for good when the language changed | Dates follow the media time |
 | HEVC resumes at a CRA picture | FFmpeg showed frames 903, 650, 906 and damaged ones, and mpv stopped | The remuxer marks it as a BLA picture |
+| One variant for each audio codec | With only MP2 or AC-3, hls.js and Shaka refused the whole stream | A last variant without audio. Shaka still refuses. |
 | Parts are listed for three target durations; version 6 | `hls-parser` counts three segments, and demands version 8 for a gap | Both are as it asks, which the specification allows |
 
 Wrong guess: that a segment without a keyframe is harmless, because the specification allows it.
 
-**Open.** Chromium's software decoder fails when H.264 starts at a recovery point of an open GOP, with every HLS player in it. The page rewrites such slices; the packager does not.
+**A limit.** Chromium's software decoder fails when H.264 starts at a recovery point of an open GOP, with every HLS player in it. The page rewrites the slices after its start. The packager cannot, because
+one segment serves both a player that starts there and one that continues.
 
 ## Delay and cost
 

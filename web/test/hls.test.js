@@ -13,7 +13,10 @@ import { launchBrowser } from "./tab.js";
 
 const VIDEO_PID = 0x100;
 const PACKET_SIZE = 188;
+const CHUNK_PACKET_COUNT = 7;
 const MAX_DELAY_MS = 2000;
+
+const readPid = (packet) => packet.readUInt16BE(1) & 0x1fff;
 
 /** Returns the path of an indexed clip with English and German audio. */
 function createClip(outputDirectory, { gopSeconds, isHevc }) {
@@ -29,7 +32,7 @@ function defineTests({ gopSeconds, isHevc = false }) {
   // It blocks the event loop, so it must precede the feeds of all suites.
   const clipPath = createClip(broadcast.directory, { gopSeconds, isHevc });
   let browser, url;
-  let editFeed = (bytes) => bytes;
+  let keepsPacket = () => true;
   /** The count of video frames that the encoder has begun to write. */
   let encodedFrameCount = 0;
   const findPage = (name) => clients.find((client) => client.name === name).page;
@@ -47,12 +50,16 @@ function defineTests({ gopSeconds, isHevc = false }) {
   }
 
   before(async () => {
+    let [packets, partialPacket] = [[], Buffer.alloc(0)];
     broadcast.on("packets", (bytes) => {
-      for (let offset = bytes.indexOf("\0\0\x01\xe0", 0, "latin1"); offset >= 0; offset = bytes.indexOf("\0\0\x01\xe0", offset + PACKET_SIZE / 2, "latin1")) encodedFrameCount++;
+      const input = Buffer.concat([partialPacket, bytes]);
+      packets = Array.from({ length: Math.floor(input.length / PACKET_SIZE) }, (_, index) => input.subarray(index * PACKET_SIZE, (index + 1) * PACKET_SIZE));
+      partialPacket = input.subarray(packets.length * PACKET_SIZE);
+      encodedFrameCount += packets.filter((packet) => readPid(packet) === VIDEO_PID && packet[1] & 0x40).length;
     });
     await broadcast.start(clipPath, { isNative: true });
     const sendPackets = broadcast.listeners("packets").at(-1);
-    broadcast.off("packets", sendPackets).on("packets", (bytes) => sendPackets(editFeed(bytes)));
+    broadcast.off("packets", sendPackets).on("packets", () => sendPackets(Buffer.concat(packets.filter(keepsPacket))));
     await broadcast.startViewer();
     url = `${broadcast.viewer.url}live.m3u8`;
     // Debian's Chromium has no HEVC decoder.
@@ -86,28 +93,24 @@ function defineTests({ gopSeconds, isHevc = false }) {
     });
   });
 
-  /** Leaves the next seven packets of `pid` out of the feed. */
-  function dropChunk(pid) {
-    let [remainingCount, partialPacket] = [7, Buffer.alloc(0)];
-    editFeed = (bytes) => {
-      const [input, packets] = [Buffer.concat([partialPacket, bytes]), []];
-      const end = input.length - (input.length % PACKET_SIZE);
-      for (let offset = 0; offset < end; offset += PACKET_SIZE) {
-        if ((input.readUInt16BE(offset + 1) & 0x1fff) !== pid || remainingCount-- <= 0) packets.push(input.subarray(offset, offset + PACKET_SIZE));
-      }
-      partialPacket = input.subarray(end);
-      return Buffer.concat(packets);
-    };
-  }
-
   test("a missing chunk of video is a discontinuity", async () => {
-    dropChunk(VIDEO_PID);
+    let remainingCount = CHUNK_PACKET_COUNT;
+    keepsPacket = (packet) => readPid(packet) !== VIDEO_PID || remainingCount-- <= 0;
     await waitUntil("each playlist has a discontinuity", () => checker.playlists.every(({ segments }) => segments.at(-1).discontinuitySequence));
     await waitForNewFrames();
   });
 
-  test("a missing chunk of audio is a gap", async () => {
-    dropChunk(VIDEO_PID + 1);
+  test("a pause of the audio is a gap", async () => {
+    // The encoder leaves out three whole PES packets, so no continuity counter shows a loss.
+    let [startCount, droppedCount] = [0, 0];
+    keepsPacket = (packet) => {
+      if (readPid(packet) !== VIDEO_PID + 1) return true;
+      if (packet[1] & 0x40) startCount++;
+      const isPaused = startCount >= 1 && startCount <= 3;
+      droppedCount += Number(isPaused);
+      packet[3] = (packet[3] & 0xf0) | ((packet[3] - droppedCount) & 0x0f);
+      return !isPaused;
+    };
     await waitUntil("the audio has a gap", () => checker.playlists[1].segments.some(({ gap }) => gap));
     await waitForNewFrames();
   });
@@ -128,9 +131,9 @@ function defineTests({ gopSeconds, isHevc = false }) {
   });
 
   test("every client plays after 8 s without a feed", async () => {
-    editFeed = () => Buffer.alloc(0);
+    keepsPacket = () => false;
     await sleep(8000);
-    editFeed = (bytes) => bytes;
+    keepsPacket = () => true;
     await waitForNewFrames();
   });
 

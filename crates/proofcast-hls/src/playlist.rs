@@ -64,14 +64,19 @@ impl Display for MultivariantPlaylist<'_> {
             }
         }
         // A player that takes the first variant gets the codec that all can decode.
-        groups.sort_by_key(|group| !group[0].1.codec.starts_with("mp4a.40.2"));
+        let is_aac = |group: &[FormattedTrack<'_>]| group[0].1.codec.starts_with("mp4a.40.");
+        groups.sort_by_key(|group| !is_aac(group));
         for group in &groups {
             write_audio_group(output, group, video.is_some())?;
         }
-        if groups.is_empty() {
-            return write_variant(output, video, &[]);
+        for group in &groups {
+            write_variant(output, video, group)?;
         }
-        (groups.iter()).try_for_each(|group| write_variant(output, video, group))
+        // A browser without a decoder for the audio still gets the picture.
+        match (groups.iter()).any(|group| is_aac(group) || group[0].1.codec == "opus") {
+            true => Ok(()),
+            false => write_variant(output, video, &[]),
+        }
     }
 }
 

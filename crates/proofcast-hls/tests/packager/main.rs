@@ -115,7 +115,16 @@ fn audio_tracks_are_listed_by_language_and_grouped_by_codec() {
     assert_eq!(lines[..3], expected.map(|rest| format!("{prefix}{rest}")));
     assert!(lines[3].contains(r#"GROUP-ID="ac-3",NAME="eng""#), "{text}");
     assert!(lines[4].ends_with(r#",mp4a.40.2",RESOLUTION=160x90,AUDIO="mp4a.40.2""#));
+    assert_eq!(lines.len(), 8);
     assert!(lines[6].ends_with(r#",ac-3",RESOLUTION=160x90,AUDIO="ac-3""#));
+}
+
+#[test]
+fn stream_without_aac_also_has_a_variant_without_audio() {
+    let text = play(&[&encode_clip(3, "-g 25 -c:a mp2")]).fetch_text("/live.m3u8");
+    let variants = text.lines().filter(|line| line.contains("STREAM-INF"));
+    let has_audio = variants.map(|line| line.contains("AUDIO="));
+    assert_eq!(Vec::from_iter(has_audio), [true, false]);
 }
 
 #[test]
