@@ -17,8 +17,8 @@ const VERSION: u8 = 6;
 const GAP_VERSION: u8 = 8;
 
 /// A low-latency player stays this many part targets behind the newest part. The specification
-/// recommends three, and the others cover the repair of a lost chunk.
-const HOLD_BACK_PART_COUNT: Ticks = 5;
+/// recommends three, and the fourth covers the uneven arrival of blocks.
+const HOLD_BACK_PART_COUNT: Ticks = 4;
 
 /// The complete segments whose parts are listed. With the open one, they span less than the three
 /// target durations of section 6.2.2.
@@ -229,8 +229,10 @@ impl MediaPlaylist<'_> {
     }
 
     fn write_segment(&self, output: &mut Formatter<'_>, segment: &Segment) -> fmt::Result {
-        let has_parts = segment.sequence_number + PARTED_SEGMENT_COUNT
-            >= self.rendition.get_incomplete_sequence_number();
+        // With parts in an ended playlist, hls.js never loads the last ones.
+        let has_parts = !self.is_finished
+            && segment.sequence_number + PARTED_SEGMENT_COUNT
+                >= self.rendition.get_incomplete_sequence_number();
         for part in segment.parts.iter().filter(|_| has_parts) {
             let (duration, number) = (Seconds(part.duration), part.number);
             write!(
