@@ -31,6 +31,7 @@ new keyframe, which has arrived during the wait. Synthetic silence was rejected,
 | Dates follow the clock across a gap | After an 8 s outage, Shaka stalled for good when the language changed | Dates follow the media time |
 | HEVC resumes at a CRA picture | FFmpeg showed frames 903, 650, 906 and damaged ones, and mpv stopped | The remuxer marks it as a BLA picture |
 | One variant for each audio codec | With only MP2 or AC-3, hls.js and Shaka refused the whole stream | A last variant without audio. Shaka still refuses. |
+| An ended playlist lists parts | hls.js stopped 0.5 s before the end, and never reported it | It lists only segments |
 | Parts are listed for three target durations; version 6 | `hls-parser` counts three segments, and demands version 8 for a gap | Both are as it asks, which the specification allows |
 
 Wrong guess: that a segment without a keyframe is harmless, because the specification allows it.
@@ -40,4 +41,20 @@ one segment serves both a player that starts there and one that continues.
 
 ## Delay and cost
 
-Parts are 0.2 s, about a block, and the hold-back is five parts. Three is the least that the specification recommends, but leaves 0.6 s for a repair.
+Parts are 0.2 s, about a block. In a team of ten at 2.7 Mb/s with B frames and a 2 s GOP, each hls.js player's median over 40 s was:
+
+| Hold-back | Behind the encoder, s | Stalls |
+|---|---|---|
+| Five parts | 1.68, 1.88, 1.96 | Not counted |
+| Four parts, **chosen** | 1.36, 1.56, 1.68, 1.84, 1.96, 2.08, 2.16, 2.40; one at 7.8 | Only the last, four times, during a build and two other browser runs. That did not recur, and its cause is unknown. |
+| Four, and `maxLiveSyncPlaybackRate: 1.1` | 1.68, 1.68, 1.68 | None |
+
+hls.js chooses its position from the first playlist and never catches up by default, so the spread is the time that its start takes on a busy machine.
+It hides the 0.21 s that one part saves. With four parts, five freezes of the viewer from 0.7 to 1.5 s stalled each of three players one to three times, for at most 0.6 s.
+
+| Release build | Cores | Resident memory |
+|---|---|---|
+| A viewer without an HLS player | 0.012 to 0.016 | 21 MB |
+| With hls.js | 0.018 to 0.019 | 33 MB, which glibc keeps after the segments are freed |
+
+The first playlist of a running viewer took 12 ms, because it is packaged from the hub's ring. The `remux` fuzz target found nothing in 200 s.
