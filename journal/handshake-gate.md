@@ -23,3 +23,26 @@ In a model of threads that serve 2,000 handshakes a second, 60,000 joins at thre
 
 A first schedule let refused viewers return at a quarter of the member count a second. That bounds their packets, but gave 4.5 refusals for each grant in the model.
 The return rate is now also limited to twice the recent peak of grants.
+
+## A shard that lacks CPU
+The first real runs offered 6,000 joins a second to a splitter on two cores, on a busy machine. The gate kept the threads' lag low, and the real team still lost half of its seconds.
+A shard's loop sends at most 512 datagrams an iteration, so its ticks stay punctual while its egress queues grow. Their backlog was computed from the configured
+10 Gb/s, and looked empty. Notices precede turns within a quarter of that uplink, which in effect was always. `DrainMeter` now measures how long the driver has been behind.
+
+| 15,000 load viewers, one run each | Before | With `DrainMeter` |
+|---|---|---|
+| The real team's error-free seconds | 48% and 59% | 100% |
+| Every team has turns after the takeover | 4.2 s, and not within 4 s | 0.8 s |
+| Members that had to join again | 1,076 and more | 0 |
+| Join p99 | 21 s | 14.5 s |
+| Peak memory | 435 and 480 MiB | 295 MiB |
+
+The later build also had the bound on a newcomer's own queue delay, below.
+
+## Wrong guesses
+- **A burst of 32 and a floor of 10 a second.** The campaign's hosts serve about 10 joins a second, so that burst was 3 s of their CPU, and it delayed heartbeats.
+  The burst is now 8 and the floor 2, and a request that has itself waited 100 ms is refused at once.
+- **Half of the spare packets and bytes.** The load budget grows only by what is used, so half made it grow too slowly for the viewers of a lost group.
+  With half of the bytes, `flash_join` had a startup p95 of 3.9 s instead of 2.4 s.
+- **Backing off from every silence.** A viewer behind an outage then returned up to 5 s late, and `fast_class_outage` failed. It now needs a refusal first.
+- **A priority that any handshake may use.** A member could have admitted 16 new identities with it, and each of those 16 more. The handshake must prove the session's identity.

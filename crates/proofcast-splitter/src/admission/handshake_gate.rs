@@ -29,20 +29,24 @@ const DOUBLING_TIME: Duration = millis(250);
 const RATE_SMOOTHING: Duration = millis(500);
 
 /// A lag, or a queue on the link, that joins do not cause must not stop them. In handshakes a second.
-const MIN_CPU_RATE: f64 = 10.0;
-const MIN_LINK_RATE: f64 = 2.0;
+const MIN_RATE: f64 = 2.0;
 
-/// The part of the spare packets for joins. Rosters get the rest.
-const PACKET_SHARE: f64 = 0.5;
+/// When a lag begins, the rate drops to that of the grants, but not below this: they may not be its cause.
+const MIN_RESTART_RATE: f64 = 40.0;
+
+/// With [`RATE_SMOOTHING`], this multiple of the granted rate lets a standby's rate double in about 100 ms.
+const STANDBY_GROWTH_FACTOR: f64 = 4.0;
+
+/// A newcomer whose own request has waited this long gets a handshake only within [`MIN_RATE`].
+const MAX_NEWCOMER_DELAY: Duration = millis(100);
 
 /// For this long after an empty splitter's first join, its members have only begun to play. So joins
 /// need not wait for the load budget to grow, unless a queue forms.
 const KICKOFF_DURATION: Duration = millis(3_000);
 
-/// The newcomers' bucket holds this much of their rate, and at least what the least CPU or link takes at once.
+/// The newcomers' bucket holds this much of their rate, and at least [`MIN_BURST`] handshakes.
 const BURST_DURATION: Duration = millis(400);
-const MIN_CPU_BURST: f64 = 32.0;
-const MIN_LINK_BURST: f64 = 6.0;
+const MIN_BURST: f64 = 8.0;
 
 /// Handshakes bypass the egress scheduler, so each class gets at most this share of the uplink.
 const UPLINK_SHARE: f64 = 0.25;
@@ -88,6 +92,7 @@ pub type HandshakeDecision = Result<Option<PeerId>, Duration>;
 #[derive(Clone, Copy)]
 pub struct JoinLoad {
     pub member_count: usize,
+    pub is_active: bool,
     pub has_vacancy: bool,
     /// How far the typical shard is behind.
     pub shard_lag: Duration,
@@ -104,6 +109,7 @@ pub struct HandshakeGate {
     cpu_rate: f64,
     /// The rate of `newcomer_budget`.
     rate: f64,
+    granted_at: Time,
     granted_rate: f64,
     peak_granted_rate: f64,
     /// What the load budget allowed when the link last had no queue.
@@ -130,6 +136,7 @@ impl HandshakeGate {
             newcomer_budget: PrefixBudget::new(max_rate, max_rate),
             cpu_rate: max_rate,
             rate: max_rate,
+            granted_at: Time::MIN,
             granted_rate: 0.0,
             peak_granted_rate: 0.0,
             normal_link_rate: max_rate,
@@ -164,8 +171,12 @@ impl HandshakeGate {
         if has_priority && self.member_budget.take_token(now, address).is_ok() {
             return Ok(owner);
         }
-        match self.newcomer_budget.take_token(now, address) {
+        let is_lagging = request.queue_delay > MAX_NEWCOMER_DELAY
+            && self.granted_at > now - Duration::from_secs_f64(1.0 / MIN_RATE);
+        let result = self.newcomer_budget.take_token(now, address);
+        match result.and(if is_lagging { Err(1.0) } else { Ok(()) }) {
             Ok(()) => {
+                self.granted_at = now;
                 self.granted_rate += 1.0 / RATE_SMOOTHING.as_secs_f64();
                 Ok(None)
             }
@@ -195,28 +206,25 @@ impl HandshakeGate {
 
         let headroom = (1.0 - self.delay.div_duration_f64(TARGET_DELAY)).max(-2.0);
         if headroom < 0.0 {
-            self.cpu_rate = self.cpu_rate.min(self.granted_rate);
+            self.cpu_rate = self.cpu_rate.min(self.granted_rate.max(MIN_RESTART_RATE));
         }
         let growth = (headroom * elapsed.div_duration_f64(DOUBLING_TIME)).exp2();
-        self.cpu_rate = (self.cpu_rate * growth)
-            .max(MIN_CPU_RATE)
-            .min(self.max_rate);
+        self.cpu_rate = (self.cpu_rate * growth).max(MIN_RATE).min(self.max_rate);
         if load.member_count == 0 {
             self.empty_at = now;
         }
-        let spare_load = SpareLoad {
-            packets_per_second: load.spare_load.packets_per_second * PACKET_SHARE,
-            ..load.spare_load
-        };
+        let spare_load = load.spare_load;
         let link_rate = match spare_load.state {
             LoadState::Normal if now - self.empty_at < KICKOFF_DURATION => f64::INFINITY,
-            _ => spare_load.compute_rate(Cost::JOIN).max(MIN_LINK_RATE),
+            // A standby cannot probe its link, so it only grows by steps. A full link would make it take over.
+            _ if !load.is_active => {
+                (self.granted_rate * STANDBY_GROWTH_FACTOR).max(MIN_RESTART_RATE)
+            }
+            _ => spare_load.compute_rate(Cost::JOIN).max(MIN_RATE),
         };
         self.rate = self.cpu_rate.min(link_rate);
-        let burst_seconds = BURST_DURATION.as_secs_f64();
         let capacity = match self.rate < self.max_rate {
-            true => ((self.cpu_rate * burst_seconds).max(MIN_CPU_BURST))
-                .min((link_rate * burst_seconds).max(MIN_LINK_BURST)),
+            true => (self.rate * BURST_DURATION.as_secs_f64()).max(MIN_BURST),
             false => self.max_rate,
         };
         self.newcomer_budget.set_rate(now, self.rate, capacity);

@@ -356,6 +356,7 @@ impl Admission {
             AdmissionInput::ShardLoad(lags, spare_load) => {
                 let load = JoinLoad {
                     member_count: membership.members().member_count(),
+                    is_active: self.is_active,
                     has_vacancy: membership.placement().has_vacancy(membership.members()),
                     shard_lag: lags.get_typical_lag(),
                     spare_load,

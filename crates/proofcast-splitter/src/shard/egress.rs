@@ -8,6 +8,7 @@ use proofcast_proto::rate_limit::{Pacer, compute_send_duration};
 use proofcast_proto::wire::{CHUNK_WIRE_SIZE, IP_AND_UDP_HEADER_SIZE, Message, Signal};
 use proofcast_proto::{ConnectionId, SessionId, Time, millis};
 
+use super::drain_meter::DrainMeter;
 use super::link_estimator::LinkControl;
 use proofcast_cluster::RateMeter;
 
@@ -56,6 +57,7 @@ pub struct EgressScheduler {
     /// Indexed by [`Class`].
     queues: [ClassQueue; Class::Padding as usize + 1],
     pacer: Pacer,
+    drain: DrainMeter,
     /// Since when the queues have not been empty.
     backlogged_since: Option<Time>,
     /// Of the uplink, as of the last unpaced traffic.
@@ -133,6 +135,7 @@ impl EgressScheduler {
         Self {
             queues: Default::default(),
             pacer: Pacer::new(),
+            drain: DrainMeter::default(),
             backlogged_since: None,
             notice_share: CONTROL_SHARE,
             uplink_kbps,
@@ -229,7 +232,14 @@ impl EgressScheduler {
     /// Returns how long the queues of `class` and the higher ones take to send.
     pub fn get_backlog(&self, class: Class) -> Duration {
         let queues = self.queues[..=class as usize].iter();
+        let datagram_count = queues.clone().map(|queue| queue.entries.len()).sum();
         compute_send_duration(queues.map(|queue| queue.byte_count).sum(), self.rate_kbps)
+            .max(self.drain.estimate_backlog(datagram_count))
+    }
+
+    /// Returns for how long the driver has taken less than the pacer allows.
+    pub fn get_driver_lag(&self) -> Duration {
+        self.drain.get_lag()
     }
 
     /// Returns the rate that the turns and the unpaced traffic leave.
@@ -314,6 +324,12 @@ impl EgressScheduler {
 
     /// Returns the next item that pacing allows. Record its bytes if it is sent.
     pub fn poll_transmit(&mut self, now: Time) -> Option<Transmit> {
+        let transmit = self.select_transmit(now);
+        (self.drain).record_poll(now, transmit.is_some());
+        transmit
+    }
+
+    fn select_transmit(&mut self, now: Time) -> Option<Transmit> {
         if let byte_count @ 1.. = std::mem::take(&mut self.uncharged_byte_count) {
             self.essential_meter.record_bytes(now, byte_count);
             self.record_wire_bytes(now, byte_count);
@@ -333,6 +349,12 @@ impl EgressScheduler {
             .max(self.spread_kbps * u32::from(byte_count > 0));
         if !self.pacer.can_send(now) {
             return None;
+        }
+        // The driver's cost is per datagram, so while it is the limit, the shares are of datagrams.
+        if let Some(index) = self.drain.get_cycle_index((1.0 / CONTROL_SHARE) as u32) {
+            let class = [Class::Signal, Class::Notice].get(index as usize);
+            return (class.and_then(|class| self.queues[*class as usize].pop_entry()))
+                .or_else(|| self.pop_by_priority(now));
         }
         let rate_kbps = f64::from(self.rate_kbps);
         [
@@ -488,6 +510,38 @@ mod tests {
             .position(|(session, ..)| session == SessionId(2));
         // The signals' burst is 100 ms of the uplink, which carries 1,484 of them.
         assert!((1_480..1_490).contains(&index.unwrap()), "{index:?}");
+    }
+
+    #[test]
+    fn turns_pass_a_backlog_of_notices_that_only_a_slow_driver_causes() {
+        let mut egress = EgressScheduler::new(10_000_000);
+        let content = create_block(0, 1, 0).chunks.remove(0);
+        (0..100_000).for_each(|_| push_notice(&mut egress, SessionId(u64::MAX)));
+        let mut max_wait_ms = 0;
+        // The driver sends ten datagrams a millisecond, of which the turns need five.
+        for time_ms in 0..3_000 {
+            let now = Time::ZERO + millis(time_ms);
+            for _ in 0..5 {
+                let message = Message::Direct {
+                    content: content.clone(),
+                };
+                egress.push_expiring(
+                    now,
+                    Class::Turn,
+                    (SessionId(time_ms), message, None),
+                    millis(9_000),
+                );
+            }
+            for _ in 0..10 {
+                let (session, message, _) = egress.poll_transmit(now).unwrap();
+                let size = message.estimate_wire_size() - IP_AND_UDP_HEADER_SIZE;
+                egress.record_message(now, &message, Path::Udp(([192, 0, 2, 1], 1).into()), size);
+                max_wait_ms = max_wait_ms.max(time_ms.saturating_sub(session.0));
+            }
+            assert!(time_ms < 500 || egress.queues[Class::Turn as usize].entries.len() < 2_500);
+        }
+        assert!((1..500).contains(&max_wait_ms), "{max_wait_ms}");
+        assert!(egress.get_backlog(Class::Notice) > millis(100));
     }
 
     #[test]

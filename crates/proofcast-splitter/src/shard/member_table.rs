@@ -208,7 +208,7 @@ impl MemberTable {
         for team in self.teams.iter_mut() {
             // The rest wait, and later changes join them.
             for _ in 0..max_urgent_count {
-                let Some((slot, id)) = team.poll_urgent_member() else {
+                let Some((slot, id)) = team.poll_urgent_member(now) else {
                     break;
                 };
                 delta_count += self

@@ -2,6 +2,7 @@
 //!
 //! A shard decides neither membership nor the role. It takes both from the coordinator's messages.
 
+mod drain_meter;
 mod egress;
 mod epoch_state;
 mod fallback_server;
@@ -267,7 +268,8 @@ impl Shard {
         if !self.timers.poll_periodic(Timer::Tick, now, TICK_INTERVAL) {
             return;
         }
-        self.budget.record_tick(now - tick_deadline.unwrap_or(now));
+        let lag = now - tick_deadline.unwrap_or(now);
+        (self.budget).record_tick(lag.max(self.transmitter.egress.get_driver_lag()));
         self.followers.expire_leases(now);
         if self.epoch.is_active() {
             self.members.visit_members(now, self.resumed_at);

@@ -340,9 +340,13 @@ impl Member {
     /// Draws whether the member sends receipts, if the last draw has expired.
     pub fn update_sample(&mut self, now: Time, probability: f64, random: &mut impl Rng) {
         if now >= self.sample_expires_at {
-            self.sample_expires_at = now + SAMPLE_PERIOD;
             // A pong reveals the draw, so a draw at join would let a liar rejoin until it is sampled.
             let is_eligible = probability >= 1.0 || now - self.entered_team_at >= SAMPLE_PERIOD;
+            self.sample_expires_at = if is_eligible {
+                now
+            } else {
+                self.entered_team_at
+            } + SAMPLE_PERIOD;
             self.is_sampled = self.is_monitor || (is_eligible && random.random_bool(probability));
         }
     }

@@ -9,7 +9,7 @@ use super::block_plan::{MAX_IDLE_BACKLOG, TeamLoad};
 const UPLINK_SHARE: f64 = 0.7;
 const BUSY_UPLINK_SHARE: f64 = 0.05;
 
-/// Its part of the spare packets. Joins get the rest.
+/// Its part of the spare packets. The joins that cause its entries take packets too.
 const PACKET_SHARE: f64 = 0.5;
 
 /// Stands for an unlimited packet rate, which a bucket cannot hold.

@@ -10,7 +10,10 @@ use proofcast_proto::{Slot, Time, millis};
 
 use crate::slot_map::SlotMap;
 
-/// Within this time of its entry, a member has exchanged hellos with the mesh and measured its uplink.
+/// Within this time of its entry, a member has exchanged hellos with the mesh.
+const GREETING_DURATION: Duration = millis(1_200);
+
+/// Within this time it has also measured its uplink.
 const ENTRY_DURATION: Duration = millis(3_000);
 
 #[derive(Default)]
@@ -37,12 +40,14 @@ impl MeshQueue {
         self.stages.get(slot) == Some(&Stage::Waiting)
     }
 
-    /// Returns whether the member in `slot` waits, or may not be known to every relay yet.
+    /// Returns whether the member in `slot` waits, or may be unable to relay yet.
     pub fn is_newcomer(&self, now: Time, slot: Slot) -> bool {
-        self.stages.get(slot).is_some_and(|stage| match stage {
-            Stage::Waiting => true,
-            Stage::EnteredAt(time) => now - *time < ENTRY_DURATION,
-        })
+        !self.has_entered_by(now - ENTRY_DURATION, slot)
+    }
+
+    /// Returns whether every relay should know the member in `slot`.
+    pub fn is_known(&self, now: Time, slot: Slot) -> bool {
+        self.has_entered_by(now - GREETING_DURATION, slot)
     }
 
     /// A member with a peer limit never waits, because the mesh does not learn of it.
@@ -77,5 +82,11 @@ impl MeshQueue {
             self.stages[*slot] = Stage::EnteredAt(now);
         }
         slots
+    }
+
+    fn has_entered_by(&self, time: Time, slot: Slot) -> bool {
+        (self.stages.get(slot)).is_none_or(
+            |stage| matches!(stage, Stage::EnteredAt(entered_at) if *entered_at <= time),
+        )
     }
 }

@@ -245,8 +245,7 @@ impl Team {
         let sample_probability =
             (reporter_count / (self.members.len() - queue.waiting_count()) as f64).min(1.0);
         // A newcomer would blame the relays that do not know it yet.
-        if let Some(member) = (self.members.get_mut(slot)).filter(|_| !queue.is_newcomer(now, slot))
-        {
+        if let Some(member) = (self.members.get_mut(slot)).filter(|_| queue.is_known(now, slot)) {
             member.update_sample(now, sample_probability, &mut self.random);
         }
 
@@ -329,8 +328,8 @@ impl Team {
     }
 
     /// Returns a member whose roster delta must not wait for its visit.
-    pub fn poll_urgent_member(&mut self) -> Option<(Slot, SessionId)> {
-        std::iter::from_fn(|| self.roster.poll_urgent_slot())
+    pub fn poll_urgent_member(&mut self, now: Time) -> Option<(Slot, SessionId)> {
+        std::iter::from_fn(|| self.roster.poll_urgent_slot(now))
             .find_map(|slot| Some((slot, self.members.get(slot)?.session())))
     }
 
@@ -338,7 +337,7 @@ impl Team {
         self.roster.poll_delta(now, slot, &self.graph)
     }
 
-    /// Checks the liveness of the next slot's member, and returns it unless it has timed out.
+    /// Checks the liveness of the next slot's member, and returns it if it may get a roster delta.
     /// Silence before `resumed_at` does not count.
     pub fn visit_next_slot(&mut self, now: Time, resumed_at: Time) -> Option<(Slot, SessionId)> {
         let slot = self.members.get_next_slot(self.last_visited_slot);
@@ -358,7 +357,7 @@ impl Team {
             graph.set_profile(now, slot, profile);
             graph.maintain_member(now, slot);
         });
-        Some((slot, session))
+        (self.roster.is_delta_allowed(now, slot)).then_some((slot, session))
     }
 
     /// Asks every member for a ping. Those that send none count as absent.

@@ -5,11 +5,12 @@
 //! and only while the team can use a mesh and the splitter's uplink can pay for it.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use proofcast_proto::wire::{
     AccountSeal, MAX_NEIGHBOR_COUNT, RosterEntry, RosterState, RosterUpdate,
 };
-use proofcast_proto::{ControlStream, Slot, Time, Urgency};
+use proofcast_proto::{ControlStream, Slot, Time, Urgency, millis};
 
 use super::block_plan::{MIN_MESH_RATIO, TeamLoad};
 use super::mesh_budget::MeshBudget;
@@ -27,6 +28,11 @@ const MAX_MESH_SECONDS: f64 = 10.0;
 
 /// The wire size of an entry with an IPv4 address.
 const ENTRY_SIZE: f64 = 57.0;
+
+/// The changes within these intervals share one delta, so that a wave of joins costs each member a few
+/// packets a second. The first is just below that of the visits of a full team, and the second is for new neighbors.
+const DELTA_INTERVAL: Duration = millis(400);
+const URGENT_DELTA_INTERVAL: Duration = millis(100);
 
 /// Newcomers enter a running mesh until its typical member lacks this part of what a relay may lack.
 /// The member whose visit is next lacks twice as much.
@@ -60,6 +66,7 @@ struct Cursor {
     /// The slots that the member lacks of the mesh, or still holds of a mesh that has ended.
     deferred_slots: Vec<Slot>,
     is_urgent: bool,
+    delta_sent_at: Time,
 }
 
 impl Default for RosterLog {
@@ -112,10 +119,8 @@ impl RosterLog {
             if mesh_size == 0 || self.mesh_budget.is_in_demand(now) {
                 return 0;
             }
-            // A relay must also reach most of the mesh that it knows of.
             let window = (compute_max_lag(mesh_size) as f64 * MAX_TYPICAL_LAG_RATIO) as usize;
-            (window.min(mesh_size / 4).max(1))
-                .saturating_sub(*lags.select_nth_unstable(mesh_size / 2).1)
+            window.saturating_sub(*lags.select_nth_unstable(mesh_size / 2).1)
         });
         for slot in self.queue.release_members(now, allowance) {
             if self.entries.get(slot).is_some() {
@@ -224,6 +229,7 @@ impl RosterLog {
             changed_neighbors: Vec::new(),
             deferred_slots: Vec::new(),
             is_urgent: false,
+            delta_sent_at: Time::MIN,
         };
         self.cursors.insert(own_entry.0, cursor);
         let revisions = resume.map_or(&[][..], |resume| &resume.revisions);
@@ -283,8 +289,23 @@ impl RosterLog {
     }
 
     /// Returns a member for which [`Self::poll_delta`] is due now.
-    pub fn poll_urgent_slot(&mut self) -> Option<Slot> {
-        self.urgent_slots.pop_first()
+    pub fn poll_urgent_slot(&mut self, now: Time) -> Option<Slot> {
+        let slot = *self
+            .urgent_slots
+            .iter()
+            .find(|slot| self.is_delta_allowed(now, **slot))?;
+        self.urgent_slots.take(&slot)
+    }
+
+    /// Returns whether the last delta to the member in `slot` is old enough for another.
+    pub fn is_delta_allowed(&self, now: Time, slot: Slot) -> bool {
+        self.cursors.get(slot).is_none_or(|cursor| {
+            let interval = match self.urgent_slots.contains(&slot) {
+                true => URGENT_DELTA_INTERVAL,
+                false => DELTA_INTERVAL,
+            };
+            cursor.delta_sent_at <= now - interval || !cursor.deferred_slots.is_empty()
+        })
     }
 
     /// Returns the next changes for the member in `slot`. However often a slot has changed, it
@@ -329,6 +350,8 @@ impl RosterLog {
         if slots.is_empty() {
             return None;
         }
+        cursor.delta_sent_at = now;
+        self.urgent_slots.remove(&slot);
         let delta = RosterUpdate {
             own_entry: None,
             is_snapshot: false,

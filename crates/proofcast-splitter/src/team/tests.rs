@@ -326,7 +326,7 @@ fn run_block_interval(team: &mut Team, now: Time, rosters: &mut [BTreeSet<Slot>]
     let visits = (0..17 * crate::tick::VISITS_PER_TEAM_AND_TICK)
         .filter_map(|_| Some(team.visit_next_slot(now, now)?.0));
     let mut slots = Vec::from_iter(visits);
-    slots.extend(std::iter::from_fn(|| Some(team.poll_urgent_member()?.0)));
+    slots.extend(std::iter::from_fn(|| Some(team.poll_urgent_member(now)?.0)));
     for slot in slots {
         send_ping(team, now, slot.0, true);
         while let Some((delta, _)) = team.poll_roster_delta(now, slot) {

@@ -257,6 +257,8 @@ impl PeerTable {
             }
             if let (Some(peer), Some(entry)) = (self.get_peer_mut(slot), entry)
                 && (peer.entry().peer_id, peer.entry().nonce) == (entry.peer_id, entry.nonce)
+                // The counts of the mesh depend on it, so a teammate that changes it is added anew.
+                && peer.entry().is_bounded == entry.is_bounded
             {
                 peer.update_entry(now, entry);
                 continue;
