@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use proofcast_proto::wire::{BrowserMessage, encode_message};
-use proofcast_proto::{ConnectionId, PublicKey};
+use proofcast_proto::{ConnectionId, PublicKey, SessionId};
 
 #[derive(Default)]
 pub struct GatewayLink {
@@ -29,9 +29,17 @@ impl GatewayLink {
         previous.connections.into_keys().collect()
     }
 
-    pub fn open_connection(&mut self, id: ConnectionId, address: SocketAddr) {
+    pub fn open_connection(
+        &mut self,
+        id: ConnectionId,
+        address: SocketAddr,
+        session: Option<SessionId>,
+    ) {
         self.connections.insert(id, None);
-        self.push_message(BrowserMessage::Connect(id, address));
+        self.push_message(match session {
+            Some(session) => BrowserMessage::ConnectAsMember(id, address, session),
+            None => BrowserMessage::Connect(id, address),
+        });
     }
 
     pub fn has_connection(&self, id: ConnectionId) -> bool {
@@ -87,7 +95,7 @@ mod tests {
         for is_first_gateway in [true, false] {
             link.reset_socket(true);
             for (id, key) in ids.into_iter().zip(keys) {
-                link.open_connection(id, ([192, 0, 2, 1], 1).into());
+                link.open_connection(id, ([192, 0, 2, 1], 1).into(), None);
                 link.record_key(id, key);
             }
             if is_first_gateway {

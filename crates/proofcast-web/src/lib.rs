@@ -206,6 +206,13 @@ impl Client {
                 GatewayMessage::Control(id, message) if self.gateway.has_connection(id) => self
                     .viewer
                     .handle_control(now, id, ControlEvent::Message(&message)),
+                GatewayMessage::Refused { id, retry_after_ms }
+                    if self.gateway.has_connection(id) =>
+                {
+                    self.gateway.remove_connection(id);
+                    let retry_after = proofcast_proto::millis(retry_after_ms.into());
+                    (self.viewer).handle_control(now, id, ControlEvent::Refused { retry_after });
+                }
                 GatewayMessage::Closed(id) if self.gateway.has_connection(id) => {
                     self.gateway.remove_connection(id);
                     self.viewer.handle_control(now, id, ControlEvent::Closed);
@@ -359,7 +366,10 @@ impl Client {
             ViewerEvent::Connect {
                 connection,
                 address,
-            } if self.gateway.is_open() => self.gateway.open_connection(connection, address),
+            } if self.gateway.is_open() => {
+                self.gateway
+                    .open_connection(connection, address, self.viewer.get_session_id())
+            }
             ViewerEvent::Connect { connection, .. } => {
                 self.viewer
                     .handle_control(now, connection, ControlEvent::Closed)

@@ -14,7 +14,7 @@ use proofcast_proto::wire::{
     BrowserMessage, GatewayMessage, Introduction, MAX_DATAGRAM_SIZE, MAX_SPLITTER_MESSAGE_SIZE,
     decode_message, encode_message,
 };
-use proofcast_proto::{ConnectionId, PublicKey};
+use proofcast_proto::{ConnectionId, PublicKey, SessionId};
 use tokio::net::UdpSocket;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -24,7 +24,7 @@ use super::Gateway;
 use super::outbox::Outbox;
 use crate::connection::{Connection, InboundMessage, LINGER_TIMEOUT, MessageSender};
 use crate::network::{SystemNetwork, canonicalize_address, create_socket};
-use crate::tls::export_challenge;
+use crate::tls::{HandshakeRefusal, export_challenge};
 
 /// A splitter answers a member's pings and a waiting viewer's joins several times in this time.
 const SPLITTER_SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -81,6 +81,7 @@ enum Update {
     Opened([u8; 32], PublicKey),
     Message(InboundMessage),
     Closed,
+    Refused(HandshakeRefusal),
 }
 
 impl BrowserRelay {
@@ -174,7 +175,11 @@ impl BrowserRelay {
                     }
                 }
                 BrowserMessage::Connect(id, address) => {
-                    self.open_connection(id, address);
+                    self.open_connection(id, address, None);
+                    self.update_join_addresses();
+                }
+                BrowserMessage::ConnectAsMember(id, address, session) => {
+                    self.open_connection(id, address, Some(session));
                     self.update_join_addresses();
                 }
                 BrowserMessage::Identify(id, proof) => {
@@ -248,7 +253,12 @@ impl BrowserRelay {
         }
     }
 
-    fn open_connection(&mut self, id: ConnectionId, address: SocketAddr) {
+    fn open_connection(
+        &mut self,
+        id: ConnectionId,
+        address: SocketAddr,
+        session: Option<SessionId>,
+    ) {
         while self.connection_tasks.try_join_next().is_some() {}
         if self.connection_tasks.len() >= MAX_CONNECTION_COUNT
             || !self.is_splitter(address)
@@ -269,10 +279,14 @@ impl BrowserRelay {
         (gateway.splitter_names).record_attempt(gateway.clock.now(), address);
         self.connection_tasks.spawn(async move {
             let send_update = |update| drop(updates.send((id, update)));
+            let tls = gateway.tls.clone().with_session(session);
             let result = tokio::select! {
-                result = gateway.tls.connect(&SystemNetwork, address) => result,
+                result = tls.connect(&SystemNetwork, address) => result,
                 () = connection.wait_closed() => return,
             };
+            if let Some(refusal) = result.as_ref().err().and_then(HandshakeRefusal::from_error) {
+                return send_update(Update::Refused(refusal));
+            }
             if let Ok((stream, key)) = result {
                 gateway.splitter_names.record_success(address);
                 send_update(Update::Opened(export_challenge(stream.get_ref().1), key));
@@ -301,6 +315,11 @@ impl BrowserRelay {
             Update::Closed => {
                 self.connections.remove(&id);
                 GatewayMessage::Closed(id)
+            }
+            Update::Refused(HandshakeRefusal { retry_after }) => {
+                self.connections.remove(&id);
+                let retry_after_ms = retry_after.as_millis() as u32;
+                GatewayMessage::Refused { id, retry_after_ms }
             }
         };
         self.push_message(message);

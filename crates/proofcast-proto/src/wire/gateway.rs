@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::keys::Domain;
-use crate::{ConnectionId, PeerId, PublicKey, SecretKey, Signature, StreamId};
+use crate::{ConnectionId, PeerId, PublicKey, SecretKey, SessionId, Signature, StreamId};
 
 /// Fits a session description without its fixed parts, or one ICE candidate.
 pub const MAX_SIGNALLING_SIZE: usize = 512;
@@ -26,6 +26,8 @@ pub enum BrowserMessage {
     Disconnect(ConnectionId),
     /// Asks for a [`GatewayMessage::ProbeReply`].
     Probe,
+    /// As `Connect`, and the gateway names this session in its ClientHello.
+    ConnectAsMember(ConnectionId, SocketAddr, SessionId),
 }
 
 /// From a gateway to a browser.
@@ -44,6 +46,11 @@ pub enum GatewayMessage {
     Control(ConnectionId, Bytes),
     Closed(ConnectionId),
     ProbeReply,
+    /// In place of `Closed`, if the splitter has refused the handshake.
+    Refused {
+        id: ConnectionId,
+        retry_after_ms: u32,
+    },
 }
 
 /// A gateway's first message on a connection. The browser's messages follow.

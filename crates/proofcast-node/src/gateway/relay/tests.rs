@@ -48,7 +48,7 @@ async fn relay_messages(
     let mut tasks = JoinSet::new();
     let gateway = Gateway::new(&link.parse().unwrap(), Vec::new(), &mut tasks);
     let mut relay = BrowserRelay::new(gateway.into(), BROWSER_ADDRESS).unwrap();
-    relay.open_connection(ID, address);
+    relay.open_connection(ID, address, None);
     let certificate = Certificate::issue(&key, Role::Splitter, key.public_key());
     let server = TlsServer::new(get_stream(), &key, &certificate, Default::default());
     let (mut stream, _) = server
@@ -172,4 +172,31 @@ async fn moved_name_is_followed_on_demand_and_its_old_address_stays_usable() {
         GatewayMessage::Splitters(vec![new]),
     ];
     assert_eq!(take_batch(&mut relay)[1..], expected);
+}
+
+#[tokio::test]
+async fn session_reaches_the_splitter_and_its_refusal_the_browser() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, key) = (listener.local_addr().unwrap(), create_key());
+    let link = format!("proofcast://{address}/{}", key.public_key());
+    let mut tasks = JoinSet::new();
+    let gateway = Gateway::new(&link.parse().unwrap(), Vec::new(), &mut tasks);
+    let mut relay = BrowserRelay::new(gateway.into(), BROWSER_ADDRESS).unwrap();
+    let batch = vec![BrowserMessage::ConnectAsMember(ID, address, SessionId(7))];
+    (relay
+        .handle_batch(Message::Binary(encode_message(&batch)))
+        .await)
+        .unwrap();
+    let certificate = Certificate::issue(&key, Role::Splitter, key.public_key());
+    let server = TlsServer::new(get_stream(), &key, &certificate, Default::default());
+    let pending = (server.read_hello(listener.accept().await.unwrap().0).await).unwrap();
+    assert_eq!(
+        pending.claim(),
+        crate::tls::ClientClaim::Viewer(Some(SessionId(7)))
+    );
+    pending.refuse(Duration::from_millis(400)).await.unwrap();
+    let (id, update) = relay.updates.recv().await.unwrap();
+    relay.handle_update(id, update);
+    let retry_after_ms = 400;
+    assert!(take_batch(&mut relay).contains(&GatewayMessage::Refused { id, retry_after_ms }));
 }
