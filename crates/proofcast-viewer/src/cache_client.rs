@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use proofcast_proto::cache::{BlockFetch, CachePath};
-use proofcast_proto::{BlockId, Content, Epoch, StreamId, Time, VerifiedManifest, millis};
+use proofcast_proto::{Backoff, BlockId, Content, Epoch, StreamId, Time, VerifiedManifest, millis};
+use rand::Rng;
 
 use crate::api::{FetchId, ViewerEvent};
 
@@ -18,6 +19,9 @@ const POLL_INTERVAL: Duration = millis(2_000);
 
 /// After this long without a block, the viewer accepts the live document of any lineage.
 const LINEAGE_TIMEOUT: Duration = millis(3_000);
+
+/// Until this long after its last block, a viewer may be in a takeover or a move, and does not back off.
+const RECOVERY_DURATION: Duration = millis(6_000);
 
 /// A request can wait for seconds at a paused origin, so a stalled viewer sends further ones meanwhile.
 const MAX_LIVE_REQUEST_COUNT: usize = 4;
@@ -36,6 +40,7 @@ pub(crate) struct CacheClient {
     /// Set after a failed request for the live document of the own lineage, and for that of any.
     live_retry_tokens: [Option<u32>; 2],
     last_live_request: Option<(Time, CachePath)>,
+    live_backoff: Backoff,
     /// Whether the last live document has asked the viewer to follow another group.
     is_evacuating: bool,
     /// A member's session decides when to leave a lineage, and needs an early document of any for that.
@@ -75,6 +80,7 @@ impl CacheClient {
             blocks: BTreeMap::new(),
             live_retry_tokens: [None; 2],
             last_live_request: None,
+            live_backoff: Backoff::new(STALLED_POLL_INTERVAL, POLL_INTERVAL),
             is_evacuating: false,
             has_session: false,
             block_received_at: None,
@@ -144,7 +150,9 @@ impl CacheClient {
             true => MAX_LIVE_REQUEST_COUNT,
             false => 1,
         };
-        if outstanding.len() >= max_count || requested_at > Some(now - interval) {
+        let is_backing_off =
+            !self.live_backoff.is_ready(now) && !has_block_within(RECOVERY_DURATION);
+        if outstanding.len() >= max_count || requested_at > Some(now - interval) || is_backing_off {
             return None;
         }
         self.last_live_request = Some((now, path));
@@ -159,9 +167,11 @@ impl CacheClient {
     /// Returns `None` if `request` is not outstanding, or was a failed one for the live document.
     pub fn handle_response(
         &mut self,
+        now: Time,
         request: FetchId,
         body: Option<Bytes>,
         unix_time_s: u64,
+        random: &mut impl Rng,
     ) -> Option<CacheResponse> {
         match self.requests.remove(&request)? {
             Request::Block {
@@ -180,6 +190,10 @@ impl CacheClient {
                 let index = retry_token.map_or(0, |token| token.wrapping_add(1) % LIVE_ALIAS_COUNT);
                 let token = (unix_time_s as u32).wrapping_mul(LIVE_ALIAS_COUNT) + index;
                 *retry_token = body.is_none().then_some(token);
+                match body {
+                    Some(_) => self.live_backoff.reset(),
+                    None => _ = self.live_backoff.record_failure(now, random),
+                }
                 Some(CacheResponse::LiveDocument(path, body?))
             }
         }
@@ -261,7 +275,13 @@ mod tests {
         };
         let (request, _, range) = send_request(&mut client, &fetch);
         assert_eq!(
-            client.handle_response(request, Some(body.slice(range.unwrap())), 0),
+            client.handle_response(
+                Time::ZERO,
+                request,
+                Some(body.slice(range.unwrap())),
+                0,
+                &mut create_random(0)
+            ),
             Some(CacheResponse::Block(
                 fetch,
                 Some(block.chunks[3..5].to_vec())
@@ -277,7 +297,7 @@ mod tests {
             [(); 3].map(|()| {
                 let fetch = BlockFetch::for_whole_block(get_block_id(5));
                 let (request, path, _) = send_request(&mut client, &fetch);
-                client.handle_response(request, None, 0);
+                client.handle_response(Time::ZERO, request, None, 0, &mut create_random(0));
                 path
             })
         };
@@ -299,6 +319,23 @@ mod tests {
     }
 
     #[test]
+    fn waiting_viewers_back_off_from_a_failing_cache_at_different_times() {
+        let [first, second] = [1, 2].map(|seed| {
+            let (mut client, mut random) = (CacheClient::new(get_stream()), create_random(seed));
+            Vec::from_iter((0..60_000).step_by(10).filter(|time_ms| {
+                let now = get_time(*time_ms);
+                let event = client.poll_live_request(now, None);
+                if let Some(ViewerEvent::Fetch { request, .. }) = event {
+                    client.handle_response(now, request, None, 0, &mut random);
+                }
+                event.is_some()
+            }))
+        });
+        assert!(first[1] <= 610 && first != second);
+        assert!((first[3..].windows(2)).all(|pair| (2_000..=3_010).contains(&(pair[1] - pair[0]))));
+    }
+
+    #[test]
     fn stall_shortens_the_poll_interval_and_then_abandons_the_lineage() {
         let (mut client, mut polls) = (
             CacheClient::new(StreamId::from_root_key(PublicKey([1; 32]))),
@@ -310,7 +347,7 @@ mod tests {
                 client.poll_live_request(now, Some(Epoch(7)))
             {
                 assert_eq!(client.poll_live_request(now + POLL_INTERVAL, None), None);
-                client.handle_response(request, None, 0);
+                client.handle_response(now, request, None, 0, &mut create_random(0));
                 polls.push((time_ms, path.contains("/any")));
             }
             if time_ms <= 2_500 {

@@ -682,8 +682,9 @@ impl ViewerProtocol for Viewer {
 
     fn handle_fetch(&mut self, now: Time, request: FetchId, body: Option<Bytes>, unix_time_s: u64) {
         self.counters.cache_byte_count += body.as_ref().map_or(0, Bytes::len) as u64;
-        let response = (self.cache.as_mut())
-            .and_then(|cache| cache.handle_response(request, body, unix_time_s));
+        let response = (self.cache.as_mut()).and_then(|cache| {
+            cache.handle_response(now, request, body, unix_time_s, &mut self.random)
+        });
         match response.filter(|_| !self.is_stopped()) {
             Some(CacheResponse::Block(fetch, contents)) => self
                 .run_pipeline(now, |media, view, _| {

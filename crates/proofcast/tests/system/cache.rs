@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use nix::sys::signal::Signal;
@@ -21,10 +21,10 @@ const CLIENT_COUNT: usize = 16;
 /// More than the age of a live document, so the clients reach the live edge and wait there.
 const BLOCK_COUNT: u64 = 16;
 
-fn count_served_bodies(splitter: &LocalSplitter) -> Result<u64> {
+fn count_responses(splitter: &LocalSplitter, status: u16) -> Result<u64> {
     let metrics = splitter.fetch_metrics()?;
-    let value = (metrics.lines())
-        .find_map(|line| line.strip_prefix("proofcast_origin_requests_total{code=\"200\"} "));
+    let prefix = format!("proofcast_origin_requests_total{{code=\"{status}\"}} ");
+    let value = metrics.lines().find_map(|line| line.strip_prefix(&prefix));
     Ok(value.context("the metric is missing")?.parse()?)
 }
 
@@ -60,7 +60,7 @@ fn nginx_fetches_each_block_once_and_follows_a_failover() -> Result<()> {
     let nginx = Nginx::start(&mut harness)?;
     harness.start_nodes(0)?;
     let live = nginx.wait_for_live_document(CachePath::Live, |_| true)?;
-    let initial_count = count_served_bodies(&harness.splitters[0])?;
+    let initial_count = count_responses(&harness.splitters[0], 200)?;
     std::thread::scope(|scope| {
         for _ in 0..CLIENT_COUNT {
             scope.spawn(|| wait_for_blocks(&nginx, live.next_block).unwrap());
@@ -84,7 +84,7 @@ fn nginx_fetches_each_block_once_and_follows_a_failover() -> Result<()> {
     assert_eq!(response.status(), 416);
     assert!((response.headers().get_all("cache-control").iter()).any(|value| value == "no-store"));
     assert_eq!(
-        count_served_bodies(&harness.splitters[0])? - initial_count,
+        count_responses(&harness.splitters[0], 200)? - initial_count,
         BLOCK_COUNT
     );
 
@@ -150,6 +150,42 @@ fn nginx_skips_a_silent_standby_but_never_a_slow_active_origin() -> Result<()> {
         request.join().unwrap()
     })?;
     nginx.verify_block(unread_block.get_next())
+}
+
+#[test]
+fn requests_for_what_no_origin_has_reach_the_origins_at_a_fixed_rate() -> Result<()> {
+    let mut harness = Harness::new(1)?;
+    let nginx = Nginx::start(&mut harness)?;
+    harness.start_nodes(0)?;
+    let live = nginx.wait_for_live_document(CachePath::Live, |_| true)?;
+    harness.run_command("match end --config splitter.toml")?;
+    nginx.wait_for_live_document(CachePath::Live, |last| last.end_position.is_some())?;
+    wait_until("the origin publishes nothing", || {
+        (nginx.send_request(CachePath::Live, &[])).is_ok_and(|response| response.status() == 404)
+    })?;
+    let unsealed_block = BlockId(live.next_block.0 + 10_000);
+    for (path, max_scans_per_second) in [
+        (CachePath::Live, 2),
+        (CachePath::LiveOfLineage(live.certificate.lineage), 3),
+        (CachePath::Block(unsealed_block), 3),
+    ] {
+        let (started_at, initial_count) =
+            (Instant::now(), count_responses(&harness.splitters[0], 404)?);
+        let send_requests = || {
+            for _ in 0..25 {
+                let response = nginx.send_request(path, &[]).unwrap();
+                assert!([404, 503].contains(&response.status().as_u16()));
+                assert_eq!(response.headers()["cache-control"], "no-store");
+                assert_eq!(response.headers()["access-control-allow-origin"], "*");
+            }
+        };
+        std::thread::scope(|scope| (0..CLIENT_COUNT).for_each(|_| _ = scope.spawn(send_requests)));
+        // A scan asks the origin under both of its lines.
+        let scan_count = (count_responses(&harness.splitters[0], 404)? - initial_count) / 2;
+        let max_count = (started_at.elapsed().as_secs() + 2) * max_scans_per_second;
+        assert!(scan_count <= max_count, "{scan_count} scans for {path:?}");
+    }
+    Ok(())
 }
 
 #[test]
