@@ -174,6 +174,11 @@ impl StreamProgress {
         }
     }
 
+    /// Returns whether the stream has passed the mark `fingerprint`, and will not have it again.
+    pub fn has_passed_mark(&self, fingerprint: Fingerprint) -> bool {
+        self.mark_numbers.contains_key(&fingerprint) && !self.is_repeating()
+    }
+
     pub fn create_edge(&self) -> LiveEdge {
         let first_index = self.marks.len().saturating_sub(EDGE_MARK_COUNT);
         let marks = (self.marks.range(first_index..)).filter(|_| !self.is_repeating());

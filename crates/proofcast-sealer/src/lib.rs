@@ -12,7 +12,7 @@ mod epoch_range;
 mod epoch_statements;
 mod feed_event;
 mod follower;
-mod history_recorder;
+mod history_announcer;
 mod ingest;
 mod leader;
 mod leader_lag;

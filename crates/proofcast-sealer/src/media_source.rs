@@ -8,7 +8,7 @@ use proofcast_proto::{PACKET_SIZE, Time};
 
 use crate::active_epoch::ActiveEpoch;
 use crate::candidate_table::CandidateTable;
-use crate::history_recorder::HistoryRecorder;
+use crate::history_announcer::HistoryAnnouncer;
 use crate::ingest::Ingest;
 use crate::message::CandidateMessage;
 use crate::outbox::Outbox;
@@ -16,7 +16,7 @@ use crate::outbox::Outbox;
 #[derive(Default)]
 pub struct MediaSource {
     ingest: Ingest,
-    history: HistoryRecorder,
+    history: HistoryAnnouncer,
     own_header: StartupHeader,
     /// From the other processes, which may have seen what an encoder sends only once.
     shared_header: StartupHeader,
@@ -60,8 +60,7 @@ impl MediaSource {
 
     /// Returns whether every member must be sent the history before the next block.
     pub fn poll_history_announcement(&mut self, active: &ActiveEpoch) -> bool {
-        self.history.record_timeline(&self.ingest);
-        (self.history).poll_announcement(active.epoch().number(), active.started_at())
+        (self.history).poll_announcement(&self.ingest, active.epoch().number(), active.started_at())
     }
 
     pub fn handle_file_opened(&mut self, now: Time) {
@@ -75,7 +74,6 @@ impl MediaSource {
         );
         self.ingested_byte_count += packets.len() as u64;
         self.feed_meter.record_bytes(now, packets.len());
-        self.history.record_own_packets(packets);
         self.ingest.handle_media(now, packets, is_start_point);
     }
 
@@ -97,7 +95,6 @@ impl MediaSource {
             let message = CandidateMessage::PayloadRequest(request.fingerprints);
             outbox.send_to_candidates(recipients, &message);
         }
-        self.history.record_timeline(&self.ingest);
     }
 
     pub fn extend_timeline(&mut self, now: Time) {
@@ -106,9 +103,6 @@ impl MediaSource {
 
     pub fn become_replica(&mut self, is_new_lineage: bool) {
         self.ingest.become_replica(is_new_lineage);
-        if is_new_lineage {
-            self.history.restart_history(0);
-        }
     }
 
     /// Notes at a takeover which processes are about to report copies of the stream, and that the

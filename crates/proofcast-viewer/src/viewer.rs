@@ -687,8 +687,8 @@ impl ViewerProtocol for Viewer {
         });
         match response.filter(|_| !self.is_stopped()) {
             Some(CacheResponse::Block(fetch, contents)) => self
-                .run_pipeline(now, |media, view, _| {
-                    media.handle_fetched_block(view, fetch, contents)
+                .run_pipeline(now, |media, view, random| {
+                    media.handle_fetched_block(view, fetch, contents, random)
                 }),
             Some(CacheResponse::LiveDocument(path, body)) => {
                 let revocations = self.session.epochs().revocations();

@@ -74,6 +74,8 @@ struct Run {
     start_index: i64,
     /// Whether it begins as a muxer does, so that no copy has an earlier timestamp.
     has_encoder_start: bool,
+    /// Whether one feed had the previous run and then this one. A change of feed proves no restart.
+    is_restart: bool,
     clocks: Vec<ClockSamples>,
 }
 
@@ -82,6 +84,8 @@ struct Recorder {
     /// The last continuity counter of each PID.
     counters: Vec<(u16, u8)>,
     untimed_packet_count: u32,
+    /// Whether indices were skipped since the last timestamp.
+    has_skipped_indices: bool,
     /// The tables so far, while every packet has been the first of its PID.
     initial_table_count: Option<u8>,
 }
@@ -121,6 +125,7 @@ impl SourceHistory {
         } else if index < self.end_index {
             return;
         } else if index > self.end_index {
+            self.recorder.has_skipped_indices = true;
             self.record_gap(index);
         }
         self.end_index = index + 1;
@@ -142,6 +147,13 @@ impl SourceHistory {
         }
     }
 
+    /// Notes that another feed continues at `index`.
+    pub fn record_source_change(&mut self, index: u64) {
+        if !self.is_empty() {
+            self.start_run((index.min(MAX_MAGNITUDE) as i64).max(self.end_index));
+        }
+    }
+
     /// Renumbers the packets, so that the next one has `end_index`.
     pub fn move_end_to(&mut self, end_index: u64) {
         let offset = end_index.min(MAX_MAGNITUDE) as i64 - self.end_index;
@@ -155,6 +167,7 @@ impl SourceHistory {
         if !self.is_empty() {
             self.move_end_to(index);
             other.runs.drain(..other.find_run_index(index).unwrap_or(0));
+            (other.runs.iter_mut().take(1)).for_each(|run| run.is_restart = false);
             other.runs.splice(..0, self.runs.drain(..));
             (other.runs).drain(..other.runs.len().saturating_sub(MAX_RUN_COUNT));
         }
@@ -237,6 +250,19 @@ impl SourceHistory {
         (hypotheses.into_iter().min_by_key(|(skew, _)| *skew)).map_or(fallback, |(_, order)| order)
     }
 
+    /// Returns by how much the end of `offered`, which arrived `elapsed` later, precedes this history's,
+    /// if it may be a lagging copy.
+    pub fn measure_lag(&self, offered: &Self, elapsed: Duration) -> Option<Duration> {
+        let (timestamp, clock) = offered.runs.last()?.clocks.iter().find_map(|clock| {
+            let timestamp = clock.last_timestamp();
+            Some((timestamp, self.runs.last()?.find_clock(timestamp)?))
+        })?;
+        let order = self.order_timestamp(offered, offered.end_index(), timestamp, elapsed);
+        let last = clock.last_timestamp();
+        (order == SourceOrder::Earlier && self.has_timestamps())
+            .then(|| (last.duration_since(timestamp)).min(timestamp.duration_since(last)))
+    }
+
     /// Orders the packet of `offered` that has `index` by the count of packets since the newest
     /// payload that both histories have.
     pub fn order_payload(&self, offered: &Self, index: u64) -> SourceOrder {
@@ -255,6 +281,9 @@ impl SourceHistory {
         let (current, (offered, earlier)) = (self.runs.last()?, runs.split_last()?);
         let copy_index =
             (earlier.iter()).rposition(|run| current.compare_with(run) == Some(true))?;
+        if !runs[copy_index + 1..].iter().all(|run| run.is_restart) {
+            return None;
+        }
         let copy_end = earlier[copy_index].find_clock(timestamp)?.last_timestamp();
         let skipped: Duration = earlier[copy_index + 1..]
             .iter()
@@ -271,9 +300,11 @@ impl SourceHistory {
     }
 
     fn record_timestamp(&mut self, index: i64, packet: Packet, timestamp: Timestamp) {
+        let has_skipped_indices = std::mem::take(&mut self.recorder.has_skipped_indices);
         let clock = self.get_current_run().find_clock(timestamp);
         if clock.is_some_and(|clock| clock.is_restarted_by(timestamp)) {
             self.start_run(index);
+            self.get_current_run().is_restart = !has_skipped_indices;
         }
         let clocks = &mut self.get_current_run().clocks;
         let is_full = clocks.len() == MAX_CLOCK_COUNT;

@@ -165,6 +165,23 @@ fn restart_counts_only_for_a_viewer_that_has_not_played_it() {
 }
 
 #[test]
+fn step_back_after_a_change_of_feed_or_skipped_indices_is_no_restart() {
+    let encoder = Encoder::new(1, 0);
+    for skips_indices in [false, true] {
+        let mut offered = encoder.create_history(0..1_000);
+        match skips_indices {
+            true => offered.record_packet(1_400, Packet::new(&encoder.create_packet(899))),
+            false => offered.record_source_change(1_000),
+        }
+        encoder.record_packets(&mut offered, 900..950);
+        assert_eq!(
+            order_summaries(&encoder.create_history(0..1_400), &offered),
+            SourceOrder::Earlier
+        );
+    }
+}
+
+#[test]
 fn return_to_an_earlier_encoder_repeats_none_of_its_packets() {
     let (first, second) = (Encoder::new(1, 900_000), Encoder::new(2, 0));
     let mut played = first.create_history(0..5_000);

@@ -10,7 +10,6 @@ use crate::{SecretKey, Signature, SourceHistory, StreamId, Time, VerifiedEpoch};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StreamHistory {
-    /// It covers only the current feed, so each restart in it is one that this feed has shown.
     pub source: SourceHistory,
     /// If the sealer plays the source from a file, when it began to, on the clock of the seal times.
     pub file_opened_at: Option<Time>,

@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
+use proofcast_media::split_packets;
 use serde::{Deserialize, Serialize};
 
 use super::packet_log::{Boundary, LoggedPacket, PacketBatch, PacketLog};
@@ -12,10 +13,13 @@ use super::timeline_lock::TimelineLock;
 use super::{ARRIVAL_JITTER, FEED_TIMEOUT, MAX_REPAIR_LAG, MAX_SKEW, REPORTER_TIMEOUT};
 use proofcast_cluster::Skew;
 use proofcast_cluster::StreamProgress;
-use proofcast_proto::{ClockOffset, Fingerprint, Time, millis};
+use proofcast_proto::{ClockOffset, Fingerprint, SourceHistory, Time, millis};
 
 /// A first report starts this long before the lock's position, so that the recipient can lock too.
 const REPORT_OVERLAP: Duration = millis(1_500);
+
+/// A feed that is no known copy reports its history at this interval, and so before it can become the source.
+const HISTORY_INTERVAL_MICROS: i64 = 250_000;
 
 /// Bounds the search for the point at which two feeds agree again.
 const MAX_LOOKAHEAD_PACKET_COUNT: usize = 2_048;
@@ -25,12 +29,16 @@ const MAX_LOOKAHEAD_ANCHOR_COUNT: usize = 16;
 pub struct FeedBuffer {
     packets: PacketLog,
     progress: StreamProgress,
+    /// Of a reported feed: its last summary, or nothing while its standby knows it to be a copy.
+    history: SourceHistory,
     lock: TimelineLock,
     usual_silence: Duration,
     /// `None` for this process's own feed.
     reporter: Option<Reporter>,
     /// The first packet whose payload [`Self::resolve_payloads`] has not found.
     unresolved_index: u64,
+    /// Without a lock, the feed continues the timeline no earlier than here.
+    first_new_index: u64,
 }
 
 /// The standby that reports a feed.
@@ -54,6 +62,8 @@ pub struct FeedReport {
     truncated_at: Option<Time>,
     usual_silence_ms: u16,
     batch: PacketBatch,
+    /// Replaces the last one.
+    history: Option<SourceHistory>,
 }
 
 /// The packet with which a feed would continue the timeline.
@@ -76,7 +86,11 @@ impl FeedBuffer {
         &self.progress
     }
 
-    /// Returns by how much the feed lags `timeline`, if it is a copy that has fallen too far behind to lock.
+    pub fn history(&self) -> &SourceHistory {
+        &self.history
+    }
+
+    /// Returns by how much the feed lags `timeline`, if it may be a copy that has fallen too far behind to lock.
     pub fn find_unlocked_lag(&self, timeline: &Timeline) -> Option<Duration> {
         if self.lock.get_doubt_at_end(timeline.packets()).is_some() {
             return None;
@@ -85,7 +99,51 @@ impl FeedBuffer {
         (timeline
             .progress()
             .find_lead(end_time, &self.progress.create_edge()))
+        .or_else(|| self.find_timestamp_lag(timeline))
         .filter(|lag| *lag > MAX_SKEW)
+    }
+
+    /// A process that wakes from a pause reads old packets and then live ones, all at once. This skips
+    /// those that `timeline` has had too long ago for a lock.
+    pub fn skip_stale_packets(&mut self, timeline: &Timeline) {
+        let Some(end_time) = (timeline.packets().end_time()).filter(|_| self.lock.skew().is_none())
+        else {
+            return;
+        };
+        let start_index = self.packets.find_index(end_time).max(self.first_new_index);
+        let marks = (self.packets.iterate_from(start_index))
+            .filter(|(_, packet)| packet.summary.step.is_mark);
+        let mut is_stale = false;
+        for (index, packet) in marks {
+            // The packets up to the next mark follow a stale one, and may be stale too.
+            self.first_new_index = if is_stale {
+                index
+            } else {
+                self.first_new_index
+            };
+            is_stale = (timeline.progress()).has_passed_mark(packet.summary.fingerprint);
+            if !is_stale {
+                break;
+            }
+        }
+    }
+
+    /// Returns whether the feed would move `timeline` backward.
+    pub fn is_outdated(&self, timeline: &Timeline) -> bool {
+        (self
+            .find_unlocked_lag(timeline)
+            .or_else(|| self.find_timestamp_lag(timeline)))
+        .is_some()
+    }
+
+    /// A feed that has never matched counts as a lagging copy until the histories prove another source.
+    fn find_timestamp_lag(&self, timeline: &Timeline) -> Option<Duration> {
+        let packets = timeline.packets();
+        if (self.lock.skew().or(self.lock.find_lossy_skew(packets))).is_some() {
+            return None;
+        }
+        let elapsed = self.packets.end_time()? - packets.end_time()?;
+        (timeline.history().source()).measure_lag(&self.history, elapsed)
     }
 
     pub fn lock(&self) -> &TimelineLock {
@@ -152,6 +210,9 @@ impl FeedBuffer {
     pub fn push_packet(&mut self, packet: LoggedPacket, usual_silence: Duration) {
         let summary = packet.summary;
         (self.progress).record_packet(packet.time, summary.step, || summary.fingerprint);
+        for packet in split_packets(packet.payload.as_deref().unwrap_or_default()) {
+            (self.history).record_packet(self.packets.end_index(), packet);
+        }
         self.packets.push_packet(packet);
         self.usual_silence = usual_silence;
     }
@@ -200,13 +261,24 @@ impl FeedBuffer {
                 self.packets.find_index(packet.time - REPORT_OVERLAP)
             })
         });
+        let get_interval = |end_index: u64| {
+            let packet = self.packets.get_packet(end_index.checked_sub(1)?)?;
+            Some(packet.time.as_micros() / HISTORY_INTERVAL_MICROS)
+        };
+        let previous_interval = get_interval(*cursor);
         let batch = self.packets.create_batch(cursor);
+        let history = match self.lock.skew() {
+            Some(_) => Some(SourceHistory::default()),
+            None => (is_first || get_interval(*cursor) != previous_interval)
+                .then(|| self.history.summarize()),
+        };
         FeedReport {
             is_first,
             sent_at: now,
             truncated_at: self.packets.get_packet(*cursor).map(|packet| packet.time),
             usual_silence_ms: u16::try_from(self.usual_silence.as_millis()).unwrap_or(u16::MAX),
             batch,
+            history,
         }
     }
 
@@ -228,6 +300,9 @@ impl FeedBuffer {
         reporter.reported_until = clock.convert_time(report.truncated_at.unwrap_or(report.sent_at));
 
         reporter.next_index = report.batch.end_index();
+        if let Some(history) = report.history.filter(SourceHistory::is_well_formed) {
+            self.history = history;
+        }
         for mut packet in report.batch.into_packets(|time| clock.convert_time(time)) {
             packet.time = packet.time.min(now);
             self.push_packet(packet, millis(report.usual_silence_ms.into()));
@@ -256,7 +331,7 @@ impl FeedBuffer {
                 };
                 self.lock.feed_index().max(self.packets.find_index(time))
             }
-            (None, None) => self.packets.find_index(end_time),
+            (None, None) => self.packets.find_index(end_time).max(self.first_new_index),
         };
         let packet = self.packets.get_packet(index)?;
         Some(Continuation {

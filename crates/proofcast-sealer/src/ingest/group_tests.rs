@@ -328,6 +328,46 @@ fn timeline_waits_for_a_copy_that_lags_beyond_the_retention() {
     }
 }
 
+#[test]
+fn timeline_waits_for_a_copy_that_precedes_its_first_packet() {
+    for (is_takeover, lag) in [
+        (false, 500),
+        (false, 2_000),
+        (true, 500),
+        (true, 2_000),
+        (true, 9_000),
+    ] {
+        let get_numbers = |index: usize, step: u64| match index {
+            0 => Some(0..lag + step.min(300)),
+            1 => Some(0..step),
+            _ => None,
+        };
+        let mut group = Group::new();
+        group.run_paced(300, get_numbers);
+        if is_takeover {
+            group.take_over();
+        }
+        group.run_paced(lag + 800, get_numbers);
+        let context = format!("is_takeover {is_takeover}, lag {lag}");
+        assert!(group.output.is_sorted_by(|a, b| a < b), "{context}");
+        assert!(group.output.last() > Some(&(lag + 700)), "{context}");
+    }
+}
+
+#[test]
+fn timeline_skips_the_old_packets_that_a_woken_standby_reads_before_the_live_ones() {
+    let mut group = Group::new();
+    group.run_paced(2_600, |index, step| {
+        [Some(0..step.min(2_500)), Some(0..0), None][index].clone()
+    });
+    group.run_paced(2_601, |index, step| {
+        (index == 1).then_some(0..300 + (step - 2_600) * 200)
+    });
+    group.run_paced(3_000, |index, step| (index == 1).then_some(0..step));
+    assert!(group.output.is_sorted_by(|a, b| a < b));
+    assert!(group.output.last() > Some(&2_800));
+}
+
 /// Known bug (LOSS-12): the stream does not stall for over 2.2 s to repair a single loss.
 #[test]
 #[should_panic(expected = "the loss was not repaired")]

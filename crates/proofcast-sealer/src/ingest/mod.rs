@@ -19,6 +19,7 @@ mod substitute;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod timeline_history;
 mod timeline_lock;
 
 use std::time::Duration;
@@ -248,6 +249,8 @@ impl Ingest {
             now - feed.get_known_until(now) < max_age
         });
         self.update_locks();
+        self.update_history();
+        (self.feeds.values_mut()).for_each(|feed| feed.skip_stale_packets(&self.timeline));
         self.selector.measure_lags(now, &self.feeds, &self.timeline);
         let mut missing = self.resolve_payloads(now);
         missing.extend(self.resolve_held_payloads());
@@ -395,6 +398,7 @@ impl Ingest {
                 }
             }
         };
+        self.update_history();
         convert_to_position(repaired_count)
     }
 
@@ -542,6 +546,12 @@ impl Ingest {
             .resolve_payloads(|fingerprint| self.fetcher.find_payload(&self.feeds, fingerprint));
         self.feeds.insert(Source::Predecessor, feed);
         missing
+    }
+
+    fn update_history(&mut self) {
+        let own_feed =
+            (self.count_own_pending()).map(|count| (self.feeds[&Source::Own].history(), count));
+        self.timeline.update_history(own_feed);
     }
 
     fn update_locks(&mut self) {

@@ -56,7 +56,7 @@ pub struct SourceSelector {
     expected_feeds: Vec<(Source, Time)>,
     substitute: Option<Substitute>,
     health: FeedHealth,
-    /// The copies that lag the timeline by more than a lock spans. They would repeat it.
+    /// The feeds that are behind the timeline without a lock. They may repeat it.
     outdated_sources: Vec<Source>,
 }
 
@@ -220,8 +220,7 @@ impl SourceSelector {
     /// Runs once per tick.
     pub fn measure_lags(&mut self, now: Time, feeds: &Feeds, timeline: &Timeline) {
         self.health.measure_lags(now, feeds);
-        let outdated =
-            (feeds.iter()).filter(|(_, feed)| feed.find_unlocked_lag(timeline).is_some());
+        let outdated = (feeds.iter()).filter(|(_, feed)| feed.is_outdated(timeline));
         self.outdated_sources = outdated.map(|(source, _)| *source).collect();
     }
 

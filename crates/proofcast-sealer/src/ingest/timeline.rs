@@ -5,9 +5,10 @@ use proofcast_media::{Packet, split_packets};
 
 use super::MAX_SKEW;
 use super::packet_log::{LoggedPacket, PacketLog};
+use super::timeline_history::TimelineHistory;
 use proofcast_cluster::StreamProgress;
 use proofcast_proto::wire::{Landmark, MAX_LANDMARK_COUNT};
-use proofcast_proto::{Fingerprint, PACKET_SIZE, Time};
+use proofcast_proto::{Fingerprint, PACKET_SIZE, SourceHistory, Time};
 
 const RATE_DECAY_SECONDS: f64 = 1.5;
 
@@ -24,6 +25,7 @@ pub struct Timeline {
     packets: PacketLog,
     /// It outlasts the packets, so that a copy is recognized however much it lags.
     progress: StreamProgress,
+    history: TimelineHistory,
     /// No packet before this index still waits for its payload.
     unresolved_index: u64,
     decayed_byte_count: f64,
@@ -36,6 +38,23 @@ impl Timeline {
 
     pub fn progress(&self) -> &StreamProgress {
         &self.progress
+    }
+
+    pub fn history(&self) -> &TimelineHistory {
+        &self.history
+    }
+
+    /// Records the packets up to the first that waits for its payload. `own_feed` is the history of
+    /// the own feed and the count of its packets after the timeline's end, if it is locked there.
+    pub fn update_history(&mut self, own_feed: Option<(&SourceHistory, u64)>) {
+        let end_index = (self.list_unresolved_packets().next())
+            .map_or(self.packets.end_index(), |(index, _)| index);
+        self.history.record_packets(&self.packets, end_index);
+        if let Some((own, pending_count)) =
+            own_feed.filter(|_| end_index == self.packets.end_index())
+        {
+            self.history.adopt_own_feed(own, end_index + pending_count);
+        }
     }
 
     /// The stream rate up to the newest packet.

@@ -334,6 +334,7 @@ impl MediaPipeline {
         view: StreamView,
         fetch: BlockFetch,
         contents: Option<Vec<Content>>,
+        random: &mut StdRng,
     ) {
         let (id, mut new_mask) = (fetch.block, 0);
         let content_count = contents.as_ref().map(Vec::len);
@@ -356,6 +357,7 @@ impl MediaPipeline {
             &self.blocks,
             &fetch,
             content_count.filter(|_| is_valid),
+            random,
         );
     }
 

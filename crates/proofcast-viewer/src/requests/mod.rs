@@ -21,7 +21,7 @@ use rand::seq::IteratorRandom;
 
 use proofcast_proto::cache::BlockFetch;
 use proofcast_proto::wire::{BlockSignal, DeliveryMode};
-use proofcast_proto::{BlockId, ContentSet, STRIPE_SIZE, Slot, Time, millis};
+use proofcast_proto::{Backoff, BlockId, ContentSet, STRIPE_SIZE, Slot, Time, millis};
 
 use crate::block_buffer::{Block, BlockBuffer};
 use crate::messages::Recipient;
@@ -46,6 +46,9 @@ const TARGET_QUEUE_DELAY: Duration = millis(70);
 
 /// A source that refuses has emptied its send queue, or may have the block, after this time.
 const REFUSAL_RETRY_DELAY: Duration = millis(100);
+
+/// A cache that fails every request is asked for each block about twice within the play deadline.
+const MAX_CACHE_RETRY_DELAY: Duration = millis(1_200);
 
 /// A block without a known source is asked about this long after its first offer, and then again at
 /// this interval. Stripes normally arrive within it.
@@ -79,6 +82,7 @@ pub(crate) struct RequestScheduler {
     connection_policy: ConnectionPolicy,
     /// The deadline of the latest block that the cache has failed or delayed.
     cache_failure_deadline: Option<Time>,
+    cache_backoff: Backoff,
     request_count: u64,
     failed_request_count: u64,
 }
@@ -107,6 +111,7 @@ impl RequestScheduler {
             splitter_budget: RequestBudget::new(now),
             connection_policy: ConnectionPolicy::default(),
             cache_failure_deadline: None,
+            cache_backoff: Backoff::new(REFUSAL_RETRY_DELAY, MAX_CACHE_RETRY_DELAY),
             request_count: 0,
             failed_request_count: 0,
         }
@@ -293,6 +298,7 @@ impl RequestScheduler {
         blocks: &BlockBuffer,
         fetch: &BlockFetch,
         content_count: Option<usize>,
+        random: &mut impl Rng,
     ) {
         let contents = (fetch.chunks.clone()).map_or(ContentSet::ALL, ContentSet::from_range);
         let Some(block) = self.requests.find_block_mut(fetch.block) else {
@@ -303,6 +309,7 @@ impl RequestScheduler {
         };
 
         if let Some(content_count) = content_count {
+            self.cache_backoff.reset();
             (0..content_count).for_each(|_| self.downlink.record_content(true));
             // The origin holds a request until its block is sealed.
             let started_at = blocks
@@ -315,7 +322,13 @@ impl RequestScheduler {
                 view.delivery.play_deadline() / 5,
             );
         }
-        block.set_retry_time(Source::Cache, view.now + REFUSAL_RETRY_DELAY);
+        let delay = self.cache_backoff.record_failure(view.now, random);
+        // Only one block at a time is expected, and a stalled stream resumes with it.
+        let delay = match blocks.is_sealed(fetch.block) {
+            true => delay,
+            false => REFUSAL_RETRY_DELAY.max(delay / 4),
+        };
+        block.set_retry_time(Source::Cache, view.now + delay);
         if blocks.is_sealed(fetch.block) && !request.is_expired {
             self.sources.record_mut(Source::Cache).record_outcome(0.0);
         }

@@ -7,10 +7,11 @@ use std::os::unix::net::UnixStream;
 use std::process::Command;
 
 use anyhow::Result;
+use nix::sys::signal::Signal;
 use proofcast_local::{LocalBroadcast, Process, allocate_address, wait_until};
 use proofcast_media::{DEMO_CLIP, PACKET_SIZE};
 
-use crate::harness::create_broadcast;
+use crate::harness::{create_broadcast, send_signal};
 
 fn start_splitter(broadcast: &mut LocalBroadcast, input: &str) -> Result<Process> {
     std::fs::write(broadcast.get_path("clip.ts"), DEMO_CLIP)?;
@@ -243,4 +244,22 @@ fn socks_proxy_is_refused_at_the_start() -> Result<()> {
         "{log}"
     );
     Ok(())
+}
+
+/// A viewer that took the file for a lagging copy would wait, and then continue without a discontinuity.
+#[test]
+fn viewer_plays_a_file_again_that_a_restarted_splitter_opens() -> Result<()> {
+    let mut broadcast = create_broadcast(1)?;
+    let mut splitter = start_splitter(&mut broadcast, "clip.ts?loop")?;
+    broadcast.start_viewer("")?;
+    wait_until("the viewer plays", || {
+        (broadcast.viewers[0].get_status()).is_ok_and(|status| status.error_free_second_count >= 2)
+    })?;
+    send_signal(&splitter, Signal::SIGKILL)?;
+    splitter.wait_for_exit()?;
+    let _splitter = start_splitter(&mut broadcast, "clip.ts?loop")?;
+    wait_until("the viewer plays the file again", || {
+        (broadcast.viewers[0].get_status())
+            .is_ok_and(|status| status.counters.discontinuity_count > 0)
+    })
 }
