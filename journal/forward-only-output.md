@@ -42,7 +42,7 @@ splitter's input only to stay within the 10 s. Its unit test went with it; `stan
 - The history left the splitter before the first block of a new source, and still arrived after it, so viewers skipped that block and its keyframe. A block that is far behind and marked
   as discontinuous now waits 400 ms for a history. The first version held every such block, which delayed lossy feeds with a small lag.
 - Without timestamps I counted packets since the newest shared sample. A feed that had been out for 15 s then seemed 15 s behind, and partition seed 1059 stalled for that long.
-  The count is now discarded once 12 samples after a gap are missing from the played history.
+  Discarding the count once 12 later samples were missing from the played history fixed that seed, but not seed 187, whose viewers had only a sparse history. The history now marks a feed's last outage.
 - I left a change of feed inside a group to the fingerprints of the last five minutes. With real processes, a standby whose feed preceded the active splitter's first packet still rewound all 8 viewers,
   by 20 s and by 125 s. Standbys now report their feeds' histories, and the sealer treats an earlier timestamp as a viewer does.
 - That change first kept a change of feed in the signed history as if it were a restart. A woken standby, which cannot know how far its predecessor has come, then signed false evidence.

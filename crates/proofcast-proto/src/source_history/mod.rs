@@ -126,11 +126,11 @@ impl SourceHistory {
             return;
         } else if index > self.end_index {
             self.recorder.has_skipped_indices = true;
-            self.record_gap(index);
+            self.record_gap();
         }
         self.end_index = index + 1;
         if !self.recorder.check_continuity(packet) {
-            self.record_gap(index);
+            self.record_gap();
         }
         let timestamp = Timestamp::parse(packet);
         if self
@@ -145,6 +145,11 @@ impl SourceHistory {
         } else if !self.has_timestamps() {
             self.payloads.record_packet(index, packet);
         }
+    }
+
+    /// Notes that the feed has lost an unknown count of packets before the next one.
+    pub fn record_outage(&mut self) {
+        self.payloads.record_outage(self.end_index);
     }
 
     /// Notes that another feed continues at `index`.
@@ -266,7 +271,7 @@ impl SourceHistory {
     /// Orders the packet of `offered` that has `index` by the count of packets since the newest
     /// payload that both histories have.
     pub fn order_payload(&self, offered: &Self, index: u64) -> SourceOrder {
-        match self.payloads.find_offset(&offered.payloads, self.end_index) {
+        match self.payloads.find_offset(&offered.payloads) {
             None => SourceOrder::Unknown,
             Some(offset) if (index.min(MAX_MAGNITUDE) as i64) + offset < self.end_index => {
                 SourceOrder::Earlier
@@ -316,8 +321,7 @@ impl SourceHistory {
         self.recorder.untimed_packet_count = 0;
     }
 
-    fn record_gap(&mut self, index: i64) {
-        self.payloads.record_gap(index);
+    fn record_gap(&mut self) {
         self.recorder.initial_table_count = None;
         (self.get_current_run().clocks.iter_mut()).for_each(ClockSamples::record_gap);
     }

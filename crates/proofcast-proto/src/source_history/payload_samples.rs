@@ -18,17 +18,12 @@ const DENSITY_FACTOR: i64 = 4;
 /// Samples expire whenever one of this level is added, which is once in 256 packets.
 const EXPIRY_LEVEL: u8 = 8;
 
-/// A copy that has lost half of its packets lacks this many samples in a row once in 4,096 times.
-const MIN_MISSING_SAMPLE_COUNT: usize = 12;
-
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct PayloadSamples {
     /// Oldest first.
     samples: Vec<Sample>,
-    /// The index after the last loss.
-    gap_index: Option<i64>,
-    /// The samples before this index have only the density of a summary.
-    summary_end_index: Option<i64>,
+    /// The index after the last outage, in which an unknown count of packets is missing.
+    outage_index: Option<i64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,8 +59,8 @@ impl PayloadSamples {
         }
     }
 
-    pub fn record_gap(&mut self, index: i64) {
-        self.gap_index = Some(index);
+    pub fn record_outage(&mut self, index: i64) {
+        self.outage_index = Some(index);
     }
 
     pub fn shift_indices(&mut self, offset: i64) {
@@ -73,15 +68,12 @@ impl PayloadSamples {
             .samples
             .iter_mut()
             .filter_map(|sample| sample.index.as_mut());
-        (indices
-            .chain(&mut self.gap_index)
-            .chain(&mut self.summary_end_index))
-        .for_each(|index| *index = index.saturating_add(offset));
+        (indices.chain(&mut self.outage_index))
+            .for_each(|index| *index = index.saturating_add(offset));
     }
 
     pub fn summarize(&self, end_index: i64) -> Self {
         let mut summary = self.clone();
-        summary.summary_end_index = Some(end_index);
         summary.remove_samples(end_index, SUMMARY_DENSITY);
         summary
     }
@@ -91,36 +83,17 @@ impl PayloadSamples {
             .all(|sample| sample.index.is_none_or(is_bounded) && sample.level <= MAX_LEVEL)
     }
 
-    /// Returns what converts the indices of `other` to these, which end at `end_index`, by its newest
-    /// sample that is here too.
-    ///
-    /// A later outage of `other` makes the offset too low by its length. So it is discarded if many
-    /// samples that follow a gap would then be here, and are not.
-    pub fn find_offset(&self, other: &Self, end_index: i64) -> Option<i64> {
+    /// Returns what converts the indices of `other` to these, by its newest sample that is here too.
+    /// One from before an outage of `other` would make that outage look like a lag.
+    pub fn find_offset(&self, other: &Self) -> Option<i64> {
         let indices: HashMap<_, _> = (self
             .samples
             .iter()
             .map(|sample| (sample.fingerprint, sample.index)))
         .collect();
-        let (common_index, offset) = other.samples.iter().rev().find_map(|sample| {
-            let (index, own_index) = (sample.index?, (*indices.get(&sample.fingerprint)?)?);
-            Some((index, own_index - index))
-        })?;
-        let missing_samples = other.samples.iter().filter(|sample| {
-            let own_index = (sample.index)
-                .filter(|index| *index > common_index && other.gap_index > Some(common_index))
-                .map(|index| index + offset);
-            own_index.is_some_and(|index| self.would_retain(sample.level, index, end_index))
-        });
-        (missing_samples.count() < MIN_MISSING_SAMPLE_COUNT).then_some(offset)
-    }
-
-    fn would_retain(&self, level: u8, index: i64, end_index: i64) -> bool {
-        let density = match Some(index) < self.summary_end_index {
-            true => SUMMARY_DENSITY,
-            false => RECORDED_DENSITY,
-        };
-        index < end_index && is_retained(level, end_index - index, density * DENSITY_FACTOR)
+        (other.samples.iter().rev())
+            .filter(|sample| sample.index >= other.outage_index)
+            .find_map(|sample| Some((*indices.get(&sample.fingerprint)?)? - sample.index?))
     }
 
     /// A sample without an index is as old as the next one that has an index.

@@ -233,6 +233,7 @@ fn outage_of_a_copy_without_timestamps_is_no_lag() {
         (20_001, SourceOrder::Unknown),
     ] {
         let mut offered = encoder.create_history(0..10_000);
+        offered.record_outage();
         encoder.record_packets(&mut offered, resumed_number..resumed_number + 1_000);
         assert_eq!(
             played.order_payload(&offered, offered.end_index()),

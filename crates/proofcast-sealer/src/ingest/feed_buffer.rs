@@ -210,6 +210,9 @@ impl FeedBuffer {
     pub fn push_packet(&mut self, packet: LoggedPacket, usual_silence: Duration) {
         let summary = packet.summary;
         (self.progress).record_packet(packet.time, summary.step, || summary.fingerprint);
+        if packet.follows_outage(self.packets.end_time()) {
+            self.history.record_outage();
+        }
         for packet in split_packets(packet.payload.as_deref().unwrap_or_default()) {
             (self.history).record_packet(self.packets.end_index(), packet);
         }

@@ -99,6 +99,14 @@ pub struct PacketBatch {
     summaries: Vec<(PacketSummary, u64)>,
 }
 
+impl LoggedPacket {
+    /// Returns whether the packet follows an outage of its feed, whose last packet came at `previous_time`.
+    pub fn follows_outage(&self, previous_time: Option<Time>) -> bool {
+        self.summary.boundary != Boundary::Clean
+            && previous_time.is_some_and(|time| self.time - time >= super::FEED_TIMEOUT)
+    }
+}
+
 impl PacketLog {
     /// Returns an empty log whose next packet has `start_index`, and whose last was due at `end_time`.
     pub fn starting_at(start_index: u64, end_time: Option<Time>) -> Self {

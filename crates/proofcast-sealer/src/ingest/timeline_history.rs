@@ -10,6 +10,8 @@ pub struct TimelineHistory {
     history: SourceHistory,
     /// The first packet that has not been recorded.
     next_index: u64,
+    /// The time of the last recorded packet.
+    recorded_at: Option<Time>,
     /// The first packet of the current feed, and the history before it.
     feed_start: (u64, SourceHistory),
     /// Whether `history` has been compared with that of the own feed, which may reach further back.
@@ -50,6 +52,9 @@ impl TimelineHistory {
             if source_change_index == Some(index) {
                 self.feed_changed_at = Some(logged.time);
                 self.history.record_source_change(index);
+            }
+            if logged.follows_outage(self.recorded_at.replace(logged.time)) {
+                self.history.record_outage();
             }
             for packet in split_packets(logged.payload.as_deref().unwrap_or_default()) {
                 self.history.record_packet(index, packet);
