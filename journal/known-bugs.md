@@ -399,7 +399,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | `start_skips_ban_holder_of_other_group` | A starting group admits a forger whose ban is only on another group's crashed host | **Open**. No attempt. | XF: `start_skips_ban_holder_of_other_group` | [ban-holder-of-another-group](ban-holder-of-another-group.md) |
 | `replaced_active_host_blocks_joins` | An active splitter whose name has moved locks out new viewers | **Open**. No attempt. | XF: `replaced_active_host_blocks_joins` | [replaced-active-host](replaced-active-host.md) |
 | `short_udp_outage_isolates_bounded_viewers` | A UDP outage of 3 s leaves viewers with `--max-peers 8` without neighbors | **Open**. No attempt. | XF: `short_udp_outage_isolates_bounded_viewers` | [udp-outage-isolates-bounded-viewers](udp-outage-isolates-bounded-viewers.md) |
-| `udp_return_is_noticed_late` | Viewers notice the end of a UDP outage 8 s late | **Open**. No attempt. | XF: `udp_return_is_noticed_late` | [udp-return-noticed-late](udp-return-noticed-late.md) |
+| `udp_return_is_noticed_late` | Viewers notice the end of a UDP outage 8 s late | Fixed | `members_play_again_within_3_s_of_an_outage_of_udp` | [udp-return-noticed-late](udp-return-noticed-late.md) |
 | `longer_route_with_jitter_stops_relaying` | A longer route with jitter stops relaying | **Not reproducible** on an idle machine | None | [longer-route-with-jitter](longer-route-with-jitter.md) |
 | `invalid_proxy_is_bypassed_by_viewer` | A viewer bypasses a proxy variable that it cannot parse | **Fixed** | `unusable_proxy_is_an_error_unless_the_host_is_exempt` | [invalid-proxy-bypassed](invalid-proxy-bypassed.md) |
 | `play_fails_after_match_without_media` | `watch --play` exits 1 after a match without media | **Fixed** | `failure_of_the_player_is_an_error_only_before_the_end_of_the_match` | [player-fails-on-an-empty-match](player-fails-on-an-empty-match.md) |

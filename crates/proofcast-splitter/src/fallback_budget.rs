@@ -271,14 +271,6 @@ impl FallbackBudget {
         self.demands.remove(&session);
     }
 
-    /// Call it before [`Self::take_reply`] with the contents of that request that were refused earlier.
-    /// They are no further demand, or a refusal would sustain itself.
-    pub fn discount_retries(&mut self, session: SessionId, content_count: usize) {
-        if let Some(demand) = self.demands.get_mut(&session) {
-            demand.amount -= content_count as f64;
-        }
-    }
-
     /// Records a block of `content_count` contents, and decides who is served from `rate_kbps` until the next.
     pub fn allocate_rate(&mut self, now: Time, content_count: usize, rate_kbps: u32) {
         let elapsed_seconds = (now - std::mem::replace(&mut self.updated_at, now)).as_secs_f64();

@@ -15,7 +15,7 @@ use crate::tick::TICK_INTERVAL;
 
 /// A common excess of the round trip above the first value is a queue, which has drained below the second.
 /// The first exceeds a viewer's tick and ordinary jitter together.
-const QUEUE_DELAY: Duration = millis(80);
+pub const QUEUE_DELAY: Duration = millis(80);
 pub const DRAINED_DELAY: Duration = millis(40);
 
 /// What a team's eight streams of uplink leave beside its turns.
@@ -41,11 +41,11 @@ const CUT_INTERVAL: Duration = millis(160);
 /// The rate that caused a queue is forgotten after this long without another.
 const RECOVERY_DURATION: Duration = millis(5_000);
 
-/// Exceeds a block interval, because all members request a block at once.
-const BURST_DURATION: Duration = millis(200);
+/// Covers the backlog of a takeover, which the members request at once.
+const BURST_DURATION: Duration = millis(400);
 
-/// Exceeds the longest backlog at which any work is granted.
-const MAX_BACKLOG: Duration = millis(1_000);
+/// Exceeds the burst plus the longest backlog at which any work is granted.
+const MAX_BACKLOG: Duration = millis(1_200);
 
 /// The lag of ticks is averaged over this time. One pause counts up to the second, so it alone is no overload.
 const LAG_TIME_CONSTANT: Duration = millis(300);
@@ -87,6 +87,8 @@ pub struct Cost {
 pub struct QueueSample {
     /// The excess of the round trip.
     pub delay: Duration,
+    /// Whether answers show a queue too. Probes without any answer may have met an outage instead.
+    pub has_late_answers: bool,
     /// The sending time of the newest probe that has met no queue.
     pub idle_at: Time,
 }
@@ -95,6 +97,8 @@ pub struct LoadBudget {
     state: LoadState,
     /// `None` while too few members answer probes. Nothing is limited then.
     queue_delay: Option<Duration>,
+    /// Whether a late answer or a lag has shown a queue within [`RECOVERY_DURATION`].
+    is_queue_confirmed: bool,
     /// In packets a second, as are the next three.
     rate: f64,
     initial_rate: f64,
@@ -178,6 +182,7 @@ impl Default for LoadBudget {
         Self {
             state: LoadState::Normal,
             queue_delay: None,
+            is_queue_confirmed: false,
             rate: MIN_INITIAL_RATE,
             initial_rate: MIN_INITIAL_RATE,
             slow_growth_rate: f64::INFINITY,
@@ -300,10 +305,14 @@ impl LoadBudget {
                 self.cut_at = now;
             }
             self.state = LoadState::Congested;
+            self.is_queue_confirmed |= self.mean_lag >= DRAINED_DELAY
+                || sample.is_some_and(|sample| sample.has_late_answers);
             return;
         }
-        if now - self.cut_at >= RECOVERY_DURATION {
+        // An outage leaves much to repair, and says nothing of the link's capacity.
+        if now - self.cut_at >= RECOVERY_DURATION || !self.is_queue_confirmed {
             (self.state, self.slow_growth_rate) = (LoadState::Normal, f64::INFINITY);
+            (self.rate, self.is_queue_confirmed) = (self.rate.max(self.initial_rate), false);
         } else if self.state != LoadState::Normal {
             self.state = match self.rate < self.initial_rate {
                 true => LoadState::Recovering,
@@ -371,6 +380,7 @@ mod tests {
         let mut probes = VecDeque::from([(Time::ZERO, Duration::ZERO)]);
         let mut sample = QueueSample {
             delay: Duration::ZERO,
+            has_late_answers: true,
             idle_at: Time::ZERO,
         };
         for time_ms in (0..20_000).step_by(TICK_MS as usize) {
@@ -412,6 +422,23 @@ mod tests {
     }
 
     #[test]
+    fn outage_without_a_late_answer_leaves_the_initial_rate() {
+        let mut budget = LoadBudget::default();
+        for (time_ms, delay_ms, expected) in
+            [(0, 500, MIN_INITIAL_RATE / 2.0), (10, 0, MIN_INITIAL_RATE)]
+        {
+            let sample = QueueSample {
+                delay: millis(delay_ms),
+                has_late_answers: false,
+                idle_at: Time::MIN,
+            };
+            budget.handle_sample(Time::ZERO + millis(time_ms), Some(sample));
+            assert_eq!(budget.get_packet_rate(), expected);
+        }
+        assert!(!budget.has_met_queue());
+    }
+
+    #[test]
     fn queue_leaves_joins_a_tenth_of_the_initial_rate_until_it_drains() {
         let mut budget = LoadBudget::default();
         assert_eq!(budget.get_spare_load(1.0).packets_per_second, f64::INFINITY);
@@ -426,6 +453,7 @@ mod tests {
             budget.start_round(now, 200.0, 1, 100);
             let sample = QueueSample {
                 delay: millis(delay_ms),
+                has_late_answers: true,
                 idle_at: now,
             };
             budget.handle_sample(now, Some(sample));

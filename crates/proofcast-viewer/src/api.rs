@@ -355,7 +355,14 @@ impl ViewerStatus {
         connection_error: Option<&str>,
         refusal: Option<Refusal>,
     ) -> Option<String> {
+        let has_only_splitter = self.path == MediaPath::Tls && self.reachable_peer_count == 0;
         Some(match (self.state, connection_error, refusal) {
+            // It plays only what arrived before the refusal.
+            (ViewerState::Watching, ..)
+                if self.service.is_fallback_refused && has_only_splitter =>
+            {
+                Refusal::FallbackExhausted.to_string()
+            }
             (ViewerState::Watching | ViewerState::Ended, ..) => return None,
             (ViewerState::Waiting, ..) if self.service.is_fallback_refused => {
                 Refusal::FallbackExhausted.to_string()

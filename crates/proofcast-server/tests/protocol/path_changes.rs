@@ -76,6 +76,35 @@ fn viewer_without_udp_plays_again_after_its_address_changes() {
     }
 }
 
+/// The viewers begin to tunnel in the outage, and the uplink carries only a few of them.
+#[test]
+fn members_play_again_within_3_s_of_an_outage_of_udp() {
+    for outage_ms in [2_500, 6_000] {
+        let limits = Limits {
+            prefix_join_burst: Some(100),
+            uplink_kbps: 4_200,
+            ..Limits::default()
+        };
+        let mut network = Network::create(1, 1, 0, &limits);
+        network.add_viewers(TEAM_SIZE);
+        network.run_for(5_000);
+        network.is_dropped = |datagram| {
+            let ends = [datagram.source, datagram.destination];
+            (0..2).any(|index| ends.contains(&get_splitter_address(index)))
+        };
+        network.run_for(outage_ms);
+        network.is_dropped = |_| false;
+        (network.viewers.iter_mut()).for_each(|node| node.events.clear());
+        network.run_for(3_000);
+        for (index, node) in network.viewers.iter().enumerate() {
+            let has_played =
+                (node.events.iter()).any(|event| matches!(event, ViewerEvent::Play { .. }));
+            assert!(has_played, "viewer {index} after outage_ms={outage_ms}");
+        }
+        assert_recovery(network, 2_000);
+    }
+}
+
 #[test]
 fn blocked_udp_at_the_active_splitter_costs_no_chunk() {
     let cases = [1, 8]

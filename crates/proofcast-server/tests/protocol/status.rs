@@ -115,7 +115,10 @@ fn heavy_loss_of_media_and_pongs_is_reported_once_across_a_failover() {
     network.is_dropped = is_lost;
     // The viewers would escape the loss through their tunnels.
     network.drops_connection_attempts = true;
-    network.run_for(8_000);
+    network.run_for(7_700);
+    // A report whose every acknowledgement is lost counts at both splitters, so the last retries get theirs.
+    network.is_dropped = |datagram| datagram.message.content().is_some() && is_lost(datagram);
+    network.run_for(300);
     network.active_index = 1;
     network.is_dropped = |datagram| is_lost(datagram) || is_for_first_splitter(datagram);
     network.run_for(8_000);

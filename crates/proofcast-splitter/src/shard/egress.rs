@@ -293,7 +293,13 @@ impl EgressScheduler {
         let queue = &mut self.queues[class as usize];
         if queue.entries.len() < self.max_queue_length {
             queue.byte_count += transmit.1.estimate_wire_size();
-            queue.entries.push_back((transmit, expires_at));
+            let is_padded = |message: &Message| matches!(message, Message::Signal(signal) if signal.is_padded());
+            // Twenty small pongs take as long as one that probes the MTU, so they precede those.
+            let index = match matches!(class, Class::Signal) && !is_padded(&transmit.1) {
+                true => (queue.entries).partition_point(|((_, message, _), _)| !is_padded(message)),
+                false => queue.entries.len(),
+            };
+            queue.entries.insert(index, (transmit, expires_at));
         }
     }
 

@@ -4,16 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use proofcast_proto::wire::{BlockSignal, Message};
-use proofcast_proto::{BlockId, ContentSet, SealedBlock, SessionId, StreamId, Time, millis};
+use proofcast_proto::{ContentSet, SealedBlock, SessionId, StreamId, Time, millis};
 
 use super::egress::{Class, EgressScheduler, Path};
 use crate::block_archive::BlockArchive;
 use crate::config::SplitterConfig;
 use crate::fallback_budget::{FallbackBudget, Requester};
 use crate::load_budget::LoadBudget;
-
-/// Less than the 100 ms after which a viewer repeats a refused request.
-const MIN_RETRY_INTERVAL: Duration = millis(70);
 
 /// For this long a new member fetches its start point, and gets only what the others leave of the load budget.
 const NEWCOMER_DURATION: Duration = millis(3_000);
@@ -26,7 +23,6 @@ pub struct FallbackServer {
     urgent_age: Duration,
     play_deadline: Duration,
     block_interval: Duration,
-    refusals: BTreeMap<(SessionId, BlockId), Refusals>,
     /// The path of each refused member's last request.
     refused_paths: BTreeMap<SessionId, Option<Path>>,
 }
@@ -38,13 +34,6 @@ pub struct RequestContext<'a> {
     pub load_budget: &'a mut LoadBudget,
 }
 
-/// The contents of one block that one member was refused, in the current round of requests and before it.
-struct Refusals {
-    earlier: ContentSet,
-    current: ContentSet,
-    round_started_at: Time,
-}
-
 impl FallbackServer {
     pub fn new(now: Time, config: &SplitterConfig) -> Self {
         Self {
@@ -54,7 +43,6 @@ impl FallbackServer {
             urgent_age: config.delivery.parameters().play_deadline() * 7 / 10,
             play_deadline: config.delivery.parameters().play_deadline(),
             block_interval: config.delivery.parameters().block_interval(),
-            refusals: BTreeMap::new(),
             refused_paths: BTreeMap::new(),
         }
     }
@@ -111,7 +99,6 @@ impl FallbackServer {
             egress.retain_fallback(|session| !self.budget.is_refused(session));
         }
         (self.refused_paths).retain(|session, _| self.budget.is_refused(*session));
-        (self.refusals).retain(|_, refusals| now - refusals.round_started_at < self.play_deadline);
     }
 
     /// Queues all the requested contents that exist or none, and a refusal of the rest.
@@ -162,25 +149,11 @@ impl FallbackServer {
         };
         let mut served = ContentSet::EMPTY;
         if let Some(block) = block {
-            let key = (session, request.block);
-            let retry_count = (self.refusals.get_mut(&key))
-                .map_or(0, |refusals| refusals.take_retries(now, available));
-            // A member with UDP repeats little of what was refused, and a flood must not pass for retries.
-            if !requester.has_udp {
-                self.budget.discount_retries(session, retry_count);
-            }
             let is_urgent =
                 now - block.header.sealed_at + millis(block.header.age_ms.into()) > self.urgent_age;
             if (self.budget).take_reply(now, requester, available.len(), is_urgent, backlog) {
                 served = available;
                 load_budget.grant_packets(now, served.len() * usize::from(is_optional));
-            } else {
-                let refusals = self.refusals.entry(key).or_insert(Refusals {
-                    earlier: ContentSet::EMPTY,
-                    current: ContentSet::EMPTY,
-                    round_started_at: now,
-                });
-                refusals.current |= available;
             }
             for index in served.iter() {
                 let content = block.create_content(self.stream, index);
@@ -201,22 +174,11 @@ impl FallbackServer {
     }
 }
 
-impl Refusals {
-    /// Returns how many of the `requested` contents repeat a refused request after a pause.
-    fn take_retries(&mut self, now: Time, requested: ContentSet) -> usize {
-        if now - self.round_started_at >= MIN_RETRY_INTERVAL {
-            self.earlier |= std::mem::replace(&mut self.current, ContentSet::EMPTY);
-            self.round_started_at = now;
-        }
-        let retries = self.earlier & requested;
-        self.earlier -= retries;
-        retries.len()
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
+
+    use proofcast_proto::BlockId;
 
     use super::*;
     use crate::test_support::{create_block, create_config};

@@ -504,6 +504,7 @@ impl Shard {
             let requesters = ids.into_iter().filter_map(|id| self.create_requester(id));
             let requesters = requesters.collect();
             self.fallback.record_takeover(requesters);
+            self.budget = LoadBudget::default();
         }
         self.members.announce_takeover(now, &activation);
         let deadline = (activation.announcement_duration).map(|duration| now + duration);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use proofcast_proto::{Time, millis};
 
-use crate::load_budget::{DRAINED_DELAY, QueueSample};
+use crate::load_budget::{DRAINED_DELAY, QUEUE_DELAY, QueueSample};
 
 /// Fewer members cannot tell the splitter's link from their own.
 const MIN_MEMBER_COUNT: usize = 3;
@@ -31,6 +31,7 @@ const JITTER_TOLERANCE: Duration = millis(25);
 #[derive(Default)]
 pub struct QueueDetector {
     idle_at: Time,
+    is_queued: bool,
     plateau: Option<Plateau>,
 }
 
@@ -89,10 +90,11 @@ impl QueueDetector {
         let (_, (median, _), _) =
             members.select_nth_unstable_by_key(middle, |(member, _)| member.shortest);
         let max_base = median.shortest;
-        let mut delay = Duration::MAX;
+        let (mut delay, mut has_late_answers) = (Duration::MAX, true);
         for (member, awaited_since) in &members {
             let base = member.shortest.min(max_base);
             if member.latest < base + DRAINED_DELAY {
+                has_late_answers = false;
                 self.idle_at = self.idle_at.max(member.answered_at - member.latest);
             }
             let round_trip = member.latest.max(now - awaited_since.unwrap_or(now));
@@ -102,10 +104,11 @@ impl QueueDetector {
             for (member, _) in members {
                 member.shortest = member.latest;
             }
-            (self.plateau, delay) = (None, Duration::ZERO);
+            (self.plateau, self.is_queued, delay) = (None, false, Duration::ZERO);
         }
         Some(QueueSample {
             delay,
+            has_late_answers,
             idle_at: self.idle_at,
         })
     }
@@ -113,7 +116,14 @@ impl QueueDetector {
     fn is_longer_route(&mut self, now: Time, delay: Duration) -> bool {
         self.plateau
             .take_if(|plateau| plateau.delay.abs_diff(delay) > JITTER_TOLERANCE + delay / 8);
-        if delay < DRAINED_DELAY {
+        // The load has not been cut for a smaller delay, so its constancy proves nothing.
+        self.is_queued = delay
+            >= if self.is_queued {
+                DRAINED_DELAY
+            } else {
+                QUEUE_DELAY
+            };
+        if !self.is_queued {
             self.plateau = None;
             return false;
         }
@@ -170,6 +180,11 @@ mod tests {
     fn constant_delay_is_a_longer_route_unless_probes_are_lost() {
         assert_eq!(detect_delay([30; 5], [230; 5], 10, 0), 0);
         assert_eq!(detect_delay([30; 5], [230; 5], 10, 1), 200);
+    }
+
+    #[test]
+    fn delay_below_that_of_a_queue_never_becomes_the_route() {
+        assert_eq!(detect_delay([30; 5], [90; 5], 30, 0), 60);
     }
 
     #[test]

@@ -65,6 +65,8 @@ pub struct SliceOutcome {
     pub turns: Vec<(Assignment, TurnOutcome)>,
     /// The contents that the slice needs again.
     pub missing_contents: ContentSet,
+    /// Whether the slice has lacked data in an earlier round too.
+    pub is_repeated: bool,
     /// The reporters that cannot decode a block that a quorum of the others can, with what each holds.
     pub cut_off_reporters: Vec<(Slot, ContentSet)>,
 }
@@ -206,6 +208,7 @@ impl Dispatch {
                 slice: state.slice,
                 turns: state.evaluate_turns(&mut reporters, covered_until, graph),
                 missing_contents,
+                is_repeated: state.incomplete_round_count > 1,
                 cut_off_reporters,
             }
         });

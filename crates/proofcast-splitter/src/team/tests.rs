@@ -158,6 +158,7 @@ fn create_budget(queue_delay: Duration) -> LoadBudget {
     let mut budget = LoadBudget::default();
     let sample = QueueSample {
         delay: queue_delay,
+        has_late_answers: true,
         idle_at: START,
     };
     budget.handle_sample(START, Some(sample));

@@ -8,7 +8,7 @@ use proofcast_proto::wire::{CHUNK_WIRE_SIZE, DeliveryMode, Receipt, Scope, Slice
 use proofcast_proto::{BlockId, Content, ContentSet, STRIPE_SIZE, SealedBlock, Slot, Time, millis};
 use rand::Rng;
 
-use super::block_plan::{BlockPlan, PlanInput, TeamLoad, plan_block};
+use super::block_plan::{BlockPlan, MAX_IDLE_BACKLOG, PlanInput, TeamLoad, plan_block};
 use super::delivery_tracker::{DeliveryTracker, Evaluation};
 use super::dispatch::{Assignment, Dispatch, SliceOutcome};
 use super::member::{BURST_ALLOWANCE, Member};
@@ -217,9 +217,14 @@ impl TurnScheduler {
         let SliceOutcome {
             slice,
             missing_contents,
+            is_repeated,
             cut_off_reporters,
             ..
         } = outcome;
+        // What has failed once must not take the uplink from members that have no other source.
+        if is_repeated && self.load.reserved_kbps > 0.0 && self.load.backlog > MAX_IDLE_BACKLOG {
+            return;
+        }
         // More turns would only lengthen the queue that has made these late.
         if self.is_backlogged(context.config)
             || budget.get_queue_delay() > MAX_REDISPATCH_QUEUE_DELAY

@@ -150,7 +150,11 @@ impl RelayService {
         else {
             return DatagramOutcome::Ignored;
         };
-        if can_upload {
+        // Its recipients have played or skipped the block, and the burst would only delay later ones.
+        let is_late = manifest
+            .and(blocks.get_block(block))
+            .is_some_and(|block| view.now - block.sealed_at() > view.delivery.play_deadline());
+        if can_upload && !is_late {
             let signature = RelayStatement::new(content).sign(epoch, &self.identity);
             let message = Message::Relay {
                 content: content.clone(),

@@ -55,6 +55,16 @@ fn create_request(chunk_mask: u64) -> BlockSignal {
 }
 
 #[test]
+fn turn_that_arrives_after_the_play_deadline_is_not_relayed() {
+    for (time_ms, expected) in [(2_000, true), (2_001, false)] {
+        let (mut service, fixture) = create_service();
+        let (view, content) = (fixture.create_view(time_ms), &create_block(0, 0).chunks[4]);
+        service.handle_turn(view, &fixture.blocks, content, None, ODD_SLOTS, true);
+        assert_eq!(service.has_media(), expected, "time_ms={time_ms}");
+    }
+}
+
+#[test]
 fn only_a_turn_from_the_epoch_key_is_relayed_and_only_once_to_its_slice() {
     let (mut service, fixture) = create_service();
     let outcomes =

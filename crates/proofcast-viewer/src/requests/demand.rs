@@ -58,6 +58,10 @@ impl RequestView<'_> {
         self.path.is_some_and(PathStatus::is_overloaded)
     }
 
+    pub(super) fn is_refused(&self) -> bool {
+        (self.path).is_some_and(|path| path.is_refused)
+    }
+
     pub(super) fn lacks_cpu(&self) -> bool {
         self.path.is_some_and(|path| path.lacks_cpu)
     }

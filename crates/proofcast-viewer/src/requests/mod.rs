@@ -270,11 +270,7 @@ impl RequestScheduler {
             Source::Neighbor(_) => !blocks.is_sealed(signal.block),
             _ => !signal.held.intersects(signal.refused),
         };
-        // The splitter counts refused requests too, and serves no member that floods it. At a low bitrate
-        // every request is small, and a viewer that is refused altogether would repeat them all.
-        let is_refused =
-            request.source.uses_tcp() && self.sources.get_record(request.source).is_refusing();
-        let is_small = refused_count <= STRIPE_SIZE && !is_refused;
+        let is_small = refused_count <= STRIPE_SIZE;
         let delay = if is_estimate || sender.is_neighbor() || is_small {
             REFUSAL_RETRY_DELAY
         } else {
@@ -378,7 +374,6 @@ impl RequestScheduler {
         let mut window = self.compute_window(view, &demands, stream_rate);
 
         let mut is_stream_stalled = false;
-        let is_refused = view.path.is_some_and(|path| path.is_refused);
         self.has_late_block = false;
         for demand in demands {
             // What is left of the window is for the next live block, unless the downlink has room for both.
@@ -441,7 +436,7 @@ impl RequestScheduler {
                 ..BlockSignal::create_announcement(demand.id, view.blocks.get_held(demand.id))
             };
             for (source, contents, is_probe) in selection.requests {
-                if source == Source::Splitter || (source.is_splitter() && is_refused) {
+                if source == Source::Splitter || (source.is_splitter() && view.is_refused()) {
                     self.splitter_budget.spend_credit(now, random);
                 }
                 outgoing.push(self.start_request(
@@ -653,13 +648,13 @@ impl RequestScheduler {
                     self.failed_request_count += 1;
                     let policy = &mut self.connection_policy;
                     match request.source {
-                        Source::Connection(_) => {
+                        Source::Connection(_) if !view.is_refused() => {
                             policy.record_connection_timeout(now, request.sent_at)
                         }
                         Source::Splitter
                             if !self.sources.is_reliable(Source::Splitter)
+                                && !view.is_refused()
                                 && !view.is_overloaded()
-                                && view.path.is_some_and(|path| !path.is_refused)
                                 && !self.downlink.has_surplus(stream_rate) =>
                         {
                             policy.record_udp_loss(

@@ -22,6 +22,9 @@ pub(super) const RESERVED_REQUEST_COUNT: usize = 40;
 /// What a viewer may request before any answer. A whole audience can spend it at the same instant.
 const INITIAL_CREDIT: f64 = 3.0;
 
+/// The same after a join or a takeover, for the blocks of its backlog.
+const BACKLOG_CREDIT: f64 = 8.0;
+
 /// What a served request returns. It exceeds 1, so that the credit grows to cover a long or lossy path.
 const SERVED_CREDIT: f64 = 2.0;
 
@@ -67,8 +70,14 @@ impl RequestBudget {
             self.credit += f64::from(std::mem::take(&mut self.unanswered_count));
         }
         let is_idle = now - self.backoff.retry_at().max(self.refilled_at) > MAX_RETRY_DELAY;
-        if is_idle || path.selected_at > Some(updated_at) {
-            self.credit = self.credit.max(INITIAL_CREDIT);
+        let is_new_splitter = path.selected_at > Some(updated_at);
+        if is_idle || is_new_splitter {
+            let credit = if is_new_splitter {
+                BACKLOG_CREDIT
+            } else {
+                INITIAL_CREDIT
+            };
+            self.credit = self.credit.max(credit);
             self.unanswered_count = 0;
             self.backoff.reset();
         }

@@ -52,6 +52,9 @@ const STANDBY_PING_INTERVAL: Duration = millis(8_000);
 /// A path that has ignored this many pings is probed at the standby interval, unless it is in use.
 const MAX_QUICK_RETRY_COUNT: u32 = 4;
 
+/// The same for a path that has worked before the viewer began to tunnel. They take about 15 s.
+const MAX_OUTAGE_PING_COUNT: u32 = 22;
+
 /// UDP counts as blocked when a fresh control connection works and no pong came for this long.
 const UDP_TIMEOUT: Duration = millis(700);
 
@@ -420,6 +423,9 @@ impl SplitterPaths {
         match urgency {
             PingUrgency::Retry if is_backing_off => {}
             PingUrgency::Retry => self.paths[0].advance_ping(PING_RETRY_INTERVAL),
+            PingUrgency::Immediate if self.pauses.lacks_cpu() => {
+                self.paths[0].advance_ping(MIN_PING_INTERVAL)
+            }
             PingUrgency::Immediate => self.paths[0].advance_ping(PING_RETRY_INTERVAL / 4),
         }
     }
@@ -457,7 +463,11 @@ impl SplitterPaths {
         self.record_activity(now);
         (self.queue_report).take_if(|(_, received_at)| now - *received_at > QUEUE_REPORT_LIFETIME);
         self.report.uplink_kbps = report.uplink_kbps;
-        (self.report.mesh_role, self.report.nat) = (report.mesh_role, report.nat);
+        // Teammates seem silent to a viewer that lacks CPU, and a team that loses its mesh needs more of it.
+        if !self.pauses.lacks_cpu() {
+            self.report.mesh_role = report.mesh_role;
+        }
+        self.report.nat = report.nat;
         if self.has_symmetric_nat() {
             self.report.nat = NatBehavior::Symmetric;
         }
@@ -481,8 +491,10 @@ impl SplitterPaths {
         }
         let queue_delay = self.get_queue_delay();
         for index in 0..self.paths.len() {
-            let is_in_use = index == 0 && !self.is_tunneled();
+            let is_tunneled = self.is_tunneled();
             let path = &mut self.paths[index];
+            let may_return = path.has_answered && path.unanswered_count < MAX_OUTAGE_PING_COUNT;
+            let is_in_use = index == 0 && (!is_tunneled || may_return);
             if now >= path.next_ping_at {
                 path.unanswered_count += 1;
                 let is_steady =

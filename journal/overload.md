@@ -1,0 +1,69 @@
+# One mechanism for overload
+
+## Problem
+With 10,080 viewers, one group collapsed and stayed collapsed (where-the-time-goes-0.2.0.md). On one machine, 100 bounded viewers that lack CPU for 5 s
+do the same, if the splitter's link carries twice its steady packets with a queue of 1 s. At commit 8d62bb2 that run gave:
+
+| | Before the trigger | 10 to 40 s after it |
+|---|---|---|
+| Packets on time | 100% | 0% |
+| Viewers' packets a second to the splitter | 588 | 1,460 to 1,840 |
+| Demoted relays | 0 | 87 |
+| Splitter's egress | 5.7 Mb/s | 9 to 15 Mb/s |
+
+Each part reacted to lateness by adding work: requests, pings, redispatches, a third relay, new neighbors and demotions.
+
+**Invariant:** work that failure causes is granted from a budget that only success enlarges. docs/delivery.md has the states.
+
+## The signal
+| Option | Outcome |
+|---|---|
+| The link estimator's one-way delay | Kept for the limit in bytes. It sees neither the inbound queue nor the CPU, and an answer takes as long as the queue. |
+| A quantile of round trips | Not built: two thirds of slow viewers would raise it. |
+| The smallest excess of any member over its usual round trip, counting unanswered probes | Chosen. It needs no clock and no claim. A liar could inflate its usual round trip, so that is capped at the median. |
+| The lag of the shard's timer | Added. Under a CPU quota, probes leave while the thread runs, and showed only 70 to 100 ms. |
+
+## The viewer's limit
+| Option | Outcome |
+|---|---|
+| A rate that the splitter grants in pongs | Not built. At the onset everyone holds a stale, generous grant, and a full team pings every 3.2 s. |
+| A fixed low rate | Not built. A viewer that the splitter feeds needs 40 requests a second. |
+| Credit that only a reply returns, and backoff without it | Chosen. It needs no wire field, and what the splitter refuses cannot grow. |
+
+## What each step gained
+`lab faults --kind overload`, seeds 1 to 48. Other changes, among them those to joins, landed between the rows, so the gains are not isolated.
+
+| Step | Result |
+|---|---|
+| Load budget and excused failures, at the splitter alone | `short_splitter_uplink` still fails, with 78% error-free seconds |
+| Request credit, ping backoff, and no samples of a link during a queue or a pause | The run above recovers at once, at a peak of 714 packets a second. 32 seeds pass. |
+| The pacer makes up for pauses; refused viewers without UDP back off | 33 seeds. Unaffected viewers in seed 37 go from 76% to 94% error-free seconds, and in seed 16 from 79% to 100%. |
+| Merged reports of unreachable neighbors; redispatch behind a short queue; fewer connections for slow streams | 36 seeds. The reports alone had been 800 to 1,000 packets a second from 50 viewers. `short_splitter_uplink` passes. |
+| Replies spread over 100 ms | On a link with a queue of 100 ms, the served viewers of seed 3 in `short_uplink.rs` go from about 20% of the stream to all of it |
+
+## What failed
+- **Dispatching late blocks instead of dropping them,** with fewer notices while turns wait, and the turns' backlog reported as a queue. Together they took
+  `short_splitter_uplink` to 22% error-free seconds and expulsions of 16 s. The backlog never drained. All three were undone.
+- **Returning the credit of unanswered requests at every pong.** A full uplink drops its refusals but not its pongs, so viewers took a refusal for their own loss,
+  and sent three times their steady traffic. A pong now says when refusals no longer get through.
+- **Taking any constant excess for a longer route.** A queue that rose slowly was absorbed 40 ms at a time, and never counted. Only a delay for which the load has been cut may become the route.
+- **Slow recovery after every congestion.** Outages and pauses look like one, and a later term inherited the reduced budget: 5 of 120 takeover schedules missed chunks.
+  Only a late answer or a lag now confirms a queue.
+- **A longer lifetime for reserved replies.** Stale replies then delayed the live ones after a takeover.
+- **An initial budget of 1,000 packets a second.** The campaign's hosts have 400 to spare.
+- **Demoting by the share of failed turns.** Not built: where few members can relay, 20% attackers are most relays. The threshold therefore depends on how many relays they can be.
+  Penalties apply at once and are taken back later, so withholders lose their turns as fast as before.
+
+## What it replaced
+The splitter no longer tracks which requests repeat a refused one, and the viewer's special delay for a source that refuses is gone. Padding follows the list of refused members
+instead of their requests. The link estimator keeps its own thresholds for the limit in bytes; merging it into the budget was not attempted.
+
+## The cost
+On an ample link, 8d62bb2 served a whole team at once when its peers failed. The budget now takes a round of probes for each doubling beyond five streams a team.
+
+## Tests that changed
+| Test | Change |
+|---|---|
+| `heavy_loss_of_media_and_pongs_is_reported_once_across_a_failover` | It loses no pong in the last 300 ms before the failover. A report without any acknowledgement counts twice by design (counting-errored-seconds.md), and the phase of the pings decided whether the test met that. |
+| `slow_downlinks_beside_one_distant_viewer_refuse_nobody` | Still an expected failure, which now accepts any failure of its seed |
+| `udp_return_is_noticed_late` | Replaced by `members_play_again_within_3_s_of_an_outage_of_udp` |
