@@ -48,3 +48,51 @@ impl LeaderLag {
             && ingest.has_steady_feed(now)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proofcast_cluster::MediaProgress;
+
+    use super::*;
+    use crate::ingest::create_packet;
+
+    /// The feed delivers one packet in each 10 ms step. Returns the first step at which the leader is
+    /// behind, if it has sealed `count_sealed(step)` packets by each.
+    fn find_behind_step(is_repairing: bool, count_sealed: fn(u64) -> u64) -> Option<u64> {
+        let create_timed_packet = |number: u64| {
+            let mut packet = create_packet(0x100, number, number);
+            packet[3] |= 0x20;
+            packet[4..6].copy_from_slice(&[7, 0x10]);
+            packet[6..12].copy_from_slice(&((number * 900) << 15).to_be_bytes()[2..]);
+            packet
+        };
+        let (mut ingest, mut sealed, mut lag) = (
+            Ingest::new(),
+            MediaProgress::default(),
+            LeaderLag::default(),
+        );
+        (0..3_000).find(|&step| {
+            let now = Time::ZERO + millis(step * 10);
+            ingest.handle_media(now, &create_timed_packet(step).to_vec().into(), false);
+            for number in count_sealed(step)..count_sealed(step + 1) {
+                sealed.record_media(now, &create_timed_packet(number));
+            }
+            lag.handle_report(EdgeReport {
+                sent_at: now,
+                edge: sealed.progress().create_edge(),
+                is_repairing: is_repairing && count_sealed(step) == count_sealed(step + 1),
+            });
+            lag.check_lag(now, &ingest, true)
+        })
+    }
+
+    #[test]
+    fn leader_that_hears_the_feed_is_behind_only_while_it_falls_further_back() {
+        let slow_step = find_behind_step(false, |step| step / 2).unwrap();
+        assert!((480..520).contains(&slow_step), "step {slow_step}");
+        // It waits 4 s for a repair, and then works the delay off.
+        let count_repaired = |step: u64| step.min(500) + step.saturating_sub(900) * 9 / 8;
+        assert_eq!(find_behind_step(true, count_repaired), None);
+        assert!(find_behind_step(false, count_repaired).is_some());
+    }
+}
