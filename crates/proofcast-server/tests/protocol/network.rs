@@ -61,6 +61,8 @@ pub struct Network {
     pub unreachable_index: Option<usize>,
     /// The splitter whose timers do not run.
     pub paused_index: Option<usize>,
+    /// Maps each splitter's address to the only one at which viewer 0 exchanges datagrams with it.
+    pub translate_address: fn(SocketAddr) -> SocketAddr,
     /// Changes the config of each new viewer, by its index.
     pub configure_viewer: fn(usize, &mut ViewerConfig),
     /// The viewer, its number for the connection and the splitter, by the splitter's number.
@@ -186,6 +188,7 @@ impl Network {
             drops_commits: false,
             unreachable_index: None,
             paused_index: None,
+            translate_address: |address| address,
             configure_viewer: |_, _| {},
             connections: Vec::new(),
             source: Vec::new(),
@@ -329,6 +332,19 @@ impl Network {
         bytes: &[u8],
     ) -> DatagramOutcome {
         let index = get_node_index(destination);
+        let is_splitter = |address: SocketAddr| address.ip() != get_viewer_address(0).ip();
+        let (source, destination) = if source == get_viewer_address(0) && is_splitter(destination) {
+            if destination != (self.translate_address)(get_splitter_address(index)) {
+                return DatagramOutcome::Ignored;
+            }
+            (source, get_splitter_address(index))
+        } else if destination == get_viewer_address(0)
+            && source == get_splitter_address(get_node_index(source))
+        {
+            ((self.translate_address)(source), destination)
+        } else {
+            (source, destination)
+        };
         if destination == get_viewer_address(index) && index < self.viewers.len() {
             self.viewers[index]
                 .viewer

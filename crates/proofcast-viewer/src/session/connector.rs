@@ -138,6 +138,10 @@ impl Connector {
         self.next_id
     }
 
+    pub fn link_addresses(&self) -> &[SocketAddr] {
+        &self.link_addresses
+    }
+
     pub fn current_id(&self) -> Option<ConnectionId> {
         self.current.map(|connection| connection.id)
     }

@@ -1,5 +1,6 @@
 //! Pings the splitters, takes their pongs and probes, and searches for another when they fall silent.
 
+use super::paths::ProbeResult;
 use super::{PingReport, SessionEvent, SplitterPaths, SplitterSession};
 use crate::api::{ServiceState, ViewerEvent};
 use crate::egress::Train;
@@ -13,7 +14,8 @@ impl SplitterSession {
     pub fn handle_tick(&mut self, now: Time, report: PingReport) {
         let Some(paths) = &mut self.paths else { return };
         paths.set_acknowledgement(self.channel.get_acknowledgement());
-        let pings = paths.poll_pings(now, report);
+        let mut pings = paths.poll_pings(now, report);
+        pings.extend((self.prober).poll_probes(now, paths, self.connector.link_addresses()));
         let active = Recipient::SplitterAt(paths.active_address());
         if !paths.is_tunneled()
             && self.connector.current_id().is_none()
@@ -90,8 +92,16 @@ impl SplitterSession {
         is_tunneled: bool,
         pong: &Pong,
     ) -> DatagramOutcome {
-        let paths = self.paths.as_mut();
-        let Some(result) = paths.and_then(|paths| paths.handle_pong(now, is_tunneled, pong)) else {
+        let Some(paths) = &mut self.paths else {
+            return DatagramOutcome::Ignored;
+        };
+        if let Some(result) = self.prober.handle_pong(now, paths, pong) {
+            self.push_events(
+                (result == ProbeResult::ActiveMoved).then_some(SessionEvent::AddressChanged),
+            );
+            return DatagramOutcome::Accepted;
+        }
+        let Some(result) = paths.handle_pong(now, is_tunneled, pong) else {
             return DatagramOutcome::Ignored;
         };
         if result.is_path_complete {

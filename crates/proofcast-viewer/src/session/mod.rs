@@ -63,6 +63,7 @@ pub(crate) struct SplitterSession {
     service: ServiceState,
     /// `None` before the first admission and after the session has stopped.
     paths: Option<SplitterPaths>,
+    prober: paths::AddressProber,
     generations: GenerationFollower,
     /// The splitter that a takeover has replaced, until the epoch start that follows it.
     predecessor_address: Option<SocketAddr>,
@@ -102,6 +103,7 @@ impl SplitterSession {
             media_connections: MediaConnections::default(),
             service: ServiceState::default(),
             paths: None,
+            prober: paths::AddressProber::default(),
             generations: GenerationFollower::default(),
             predecessor_address: None,
             follower: EpochFollower::new(config),

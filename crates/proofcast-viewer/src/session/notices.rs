@@ -1,6 +1,7 @@
 //! Handles the control stream of the active splitter: new generations, new epochs and revocations.
 
 use super::generation_follower::Succession;
+use super::paths::AddressProber;
 use super::{SessionEvent, SplitterSession};
 use crate::api::ViewerEvent;
 use crate::messages::{Recipient, StreamUpdate};
@@ -66,7 +67,10 @@ impl SplitterSession {
             Notice::PendingBan { accused, proof } => {
                 self.push_event(SessionEvent::BanPending { accused, proof })
             }
-            Notice::Standbys(addresses) => paths.replace_standbys(now, &addresses),
+            Notice::Standbys(addresses) => {
+                paths.replace_standbys(now, &addresses);
+                self.prober = AddressProber::new(addresses.len());
+            }
             Notice::OtherGroups(addresses) => self.connector.replace_other_groups(addresses),
             Notice::Redirect(addresses) => {
                 match (addresses.iter()).any(|address| paths.contains_address(*address)) {
@@ -108,7 +112,12 @@ impl SplitterSession {
         let previous_address = paths.active_address();
         let address = match source {
             None => previous_address,
-            Some(source) if paths.contains_address(source) => source,
+            Some(source)
+                if paths.contains_address(source)
+                    || self.connector.link_addresses().contains(&source) =>
+            {
+                source
+            }
             Some(_) => takeover.address,
         };
         paths.select_active(now, address, takeover.certificate.generation);

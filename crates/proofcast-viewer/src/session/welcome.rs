@@ -3,6 +3,7 @@
 use super::control_channel::ControlChannel;
 use super::epoch_follower::AcceptedEpoch;
 use super::generation_follower::Succession;
+use super::paths::AddressProber;
 use super::welcome_verifier::WelcomeVerifier;
 use super::{SessionEvent, SplitterPaths, SplitterSession};
 use crate::api::ViewerEvent;
@@ -112,6 +113,7 @@ impl SplitterSession {
             self.media_connections.record_welcome(now);
         }
         paths.handle_welcome(now, address, welcome);
+        self.prober = AddressProber::new(welcome.standbys.len());
         self.generations.follow_generation(&welcome.generation);
         self.ticket_renewal.handle_admission();
         if !self.is_cache_check_finished && !accepted.continues_stream() {

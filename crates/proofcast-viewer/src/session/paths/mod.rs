@@ -1,5 +1,6 @@
 //! The viewer's datagram paths to its splitters: pings, address proof, MTU probing, TLS fallback.
 
+mod address_prober;
 mod pause_detector;
 mod pong;
 
@@ -19,6 +20,7 @@ use proofcast_proto::{
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
+pub(crate) use self::address_prober::{AddressProber, ProbeResult};
 use self::pause_detector::PauseDetector;
 pub(crate) use self::pong::PongResult;
 use super::events::ResumeState;
