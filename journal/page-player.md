@@ -19,7 +19,7 @@ frame to the decoder, and the restarted player began at a keyframe that it had s
 ## Design
 
 - The remuxer sends every track, and the page selects. Selection is one function of the track list. When its result changes, a new session starts.
-- The timeline has no holes. The keyframe after a loss begins where the last intact frame ends, and lost AAC or MPEG audio becomes silence. So the
+- The timeline has no holes. A copy of the keyframe after a loss fills the gap, and lost AAC or MPEG audio becomes silence. So the
   sound plays on, the picture holds, and nothing seeks. Opus and AC-3 leave a hole, which the player crosses by a seek.
 - A new session keeps the old picture until it has media beyond that picture's source time. That, and not the choice of keyframe, prevents rewinds after a reconnection
   or a new `attach`. Only after a decode error does the player ask for the next keyframe.
@@ -61,3 +61,6 @@ left imports unresolved. The build does both halves: it compiles without referen
 
 The first version failed the rewind test: an element shows the frame at time 0 before it seeks, which flashed the old keyframe. A resumed session
 therefore starts at 2 s. The second went back by one frame, because the picture can lead `currentTime`.
+At first the keyframe itself was stretched over the gap. Chromium then showed the following frame early, and a later seek went back by one frame (4 times in six lossy runs).
+WebKitGTK ignored the duration, and hung in a seek to frames whose keyframe lay before the hole. With a copy, such a hole ends at a keyframe.
+WebKitGTK also lists a P frame as a range before its B frames arrive, and went back by a frame at changes of the playback rate. So the player ignores such ranges, and keeps the rate at 1 in WebKit.

@@ -12,6 +12,9 @@ packages=(
   faketime
   ffmpeg
   firefox-esr
+  gstreamer1.0-libav
+  gstreamer1.0-plugins-bad
+  gstreamer1.0-plugins-good
   iproute2
   mpv
   nftables
@@ -24,6 +27,8 @@ packages=(
   shellcheck
   srt-tools
   tcpdump
+  webkit2gtk-driver
+  xvfb
 )
 command -v npm >/dev/null || packages+=(nodejs npm)
 if ! dpkg --status "${packages[@]}" >/dev/null 2>&1; then

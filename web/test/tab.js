@@ -95,7 +95,7 @@ export async function openWebKitTab(broadcast, name, script) {
   const [displayNumber] = await once(server.stdout, "data");
   const program = execFileSync("sh", ["-c", "ls /usr/lib/*/webkit2gtk-4.*/MiniBrowser | head -n 1"], { encoding: "utf8" }).trim();
   const variables = [`DISPLAY=:${parseInt(displayNumber)}`, `HOME=${mkdtempSync(join(broadcast.directory, "webkit-"))}`, "NO_AT_BRIDGE=1"];
-  const browser = broadcast.spawnProgram("env", [...variables, program, "--autoplay-policy=allow", "--features=+ManagedMediaSource", url], ["ignore", "ignore", process.env.DEBUG ? "inherit" : "ignore"]);
+  const browser = broadcast.spawnProgram("env", [...variables, program, "--autoplay-policy=allow", "--features=+ManagedMediaSource", url], "ignore");
   const close = () => Promise.all([browser, server].map((child) => child.kill() && once(child, "exit")));
   return [close, getWebKitStatus];
 }

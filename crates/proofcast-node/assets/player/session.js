@@ -10,6 +10,8 @@ import { MediaSourceClass, TrackList } from "./tracks.js";
 const MAX_ARRIVAL_INTERVAL_MS = 1000;
 // A decoder holds back frames, so playback can stop this long before the end of a buffered range.
 const MAX_HOLE_DISTANCE_SECONDS = 1;
+// WebKit lists a frame as a range of its own until the B frames before it arrive, and hangs in a seek to it.
+const MIN_RANGE_SECONDS = 0.2;
 // Keeps a rounded seek target inside its range.
 const SEEK_MARGIN_SECONDS = 0.001;
 // A stream starts at the latest keyframe, so at most this long before what an earlier session has shown.
@@ -24,6 +26,11 @@ const MAX_PICTURE_LEAD_SECONDS = 0.1;
 const MIN_NEW_MEDIA_SECONDS = 0.25;
 // Bounds the memory of a hidden page, whose media element may not load until it is shown.
 const MAX_QUEUED_SECONDS = 30;
+// WebKitGTK flushes its decoder at each change of the rate, and may then repeat a frame. So there, stalls and seeks alone adapt the buffer.
+// It can also hang in a seek before its first frame.
+const IS_WEBKIT = globalThis.navigator?.vendor?.startsWith("Apple");
+// More than a decoder holds back before its first frame.
+const PREROLL_SECONDS = 0.5;
 
 const getNowSeconds = () => performance.now() / 1000;
 
@@ -55,8 +62,6 @@ export class Session {
   #minTime = null;
   /** The source time minus the time of the newest frame, and of the frames before each change. */
   #sourceOffsets = [];
-  /** The time of the frame that follows the last gap's keyframe, and `Infinity` until it arrives. Chromium may show it long before that time. */
-  #gapEndTime = 0;
   #hasStarted = false;
   #hasStreamEnded = false;
   #suspensionTimeMs = null;
@@ -109,7 +114,7 @@ export class Session {
 
   /** Returns a source time that no picture has passed, or `undefined` before the first. */
   getShownSourceTime() {
-    const currentTime = Math.max(this.#video.currentTime, Number.isFinite(this.#gapEndTime) ? this.#gapEndTime : 0);
+    const { currentTime } = this.#video;
     const entry = this.#sourceOffsets.find(({ time }) => time <= currentTime) ?? this.#sourceOffsets.at(-1);
     return this.#hasStarted && entry ? currentTime + MAX_PICTURE_LEAD_SECONDS + entry.offset : undefined;
   }
@@ -129,22 +134,22 @@ export class Session {
     const { buffered } = video;
     if (buffered.length === 0 || video.seeking) return;
     if (!this.#hasStarted) {
-      const startTime = Math.max(buffered.start(0) + SEEK_MARGIN_SECONDS, this.#minTime, Math.min(this.#getLiveTime(), this.#maxSeekTime - MAX_HOLE_DISTANCE_SECONDS));
-      if (startTime > buffered.end(buffered.length - 1)) return;
-      video.currentTime = startTime;
+      const startTime = this.#findBufferedTime(Math.max(this.#minTime, Math.min(this.#getLiveTime(), this.#maxSeekTime - MAX_HOLE_DISTANCE_SECONDS)));
+      if (startTime === undefined || (IS_WEBKIT && !this.#hasPrerolled(startTime))) return;
+      if (startTime > video.currentTime + MAX_PICTURE_LEAD_SECONDS) video.currentTime = startTime;
       this.#hasStarted = true;
       this.#options.onStart();
     } else if (!video.paused && !this.#skipBufferHole()) {
       const rate = this.#hasStreamEnded ? 1 : this.#controller.selectRate(getNowSeconds(), video.currentTime, video.playbackRate);
       if (rate === null) this.seekToLiveEdge();
-      else if (rate !== video.playbackRate) video.playbackRate = rate;
+      else if (!IS_WEBKIT && rate !== video.playbackRate) video.playbackRate = rate;
     }
   }
 
   seekToLiveEdge() {
     if (!this.#hasStarted || !this.#buffers.every(({ isIdle }) => isIdle)) return;
-    const time = this.#getLiveTime();
-    if (time > Math.max(this.#gapEndTime, this.#video.currentTime + MAX_PICTURE_LEAD_SECONDS)) this.#seekForward(time);
+    const time = this.#findBufferedTime(this.#getLiveTime());
+    if (time > this.#video.currentTime + MAX_PICTURE_LEAD_SECONDS) this.#seekForward(time);
   }
 
   /** Closes the connection and keeps the picture. */
@@ -246,7 +251,7 @@ export class Session {
   #bufferFrame(frame, format) {
     const buffer = this.#buffers.find(({ track }) => track.pid === frame.pid);
     if (!buffer || this.failure) return;
-    if (buffer === this.#buffers[0]) this.#recordTimes(frame);
+    if (buffer === this.#buffers[0] && !frame.followsGap) this.#recordSourceOffset(frame);
     if (!format.type.includes("avc1")) return buffer.pushFrame(frame, format);
 
     const sample = getSample(frame.payload);
@@ -259,9 +264,7 @@ export class Session {
     buffer.pushFrame(output === sample ? frame : { ...frame, payload: replaceSample(frame.payload, output) }, format);
   }
 
-  #recordTimes({ time, sourceTime, followsGap }) {
-    if (followsGap) return void (this.#gapEndTime = this.#hasStarted ? Infinity : 0);
-    if (this.#gapEndTime === Infinity) this.#gapEndTime = time;
+  #recordSourceOffset({ time, sourceTime }) {
     const [offset, latest] = [sourceTime - time, this.#sourceOffsets[0]];
     if (!(Math.abs(offset - latest?.offset) < SEEK_MARGIN_SECONDS)) this.#sourceOffsets = [{ time, offset }, ...this.#sourceOffsets.slice(0, 7)];
   }
@@ -276,6 +279,25 @@ export class Session {
     return this.#controller.getTargetTime(getNowSeconds());
   }
 
+  /** Returns the earliest buffered time from `minTime` on, if there is one. A seek into a hole would never end. */
+  #findBufferedTime(minTime) {
+    const range = this.#listRanges().find(({ end }) => end > minTime);
+    return range && Math.max(minTime, range.start + SEEK_MARGIN_SECONDS);
+  }
+
+  /** Returns whether the decoder has its first frame or, if nothing is buffered at the playhead, will have one at `startTime`. */
+  #hasPrerolled(startTime) {
+    const ranges = this.#listRanges();
+    if (ranges[0].start < MAX_PICTURE_LEAD_SECONDS && ranges.length === 1) return this.#video.readyState >= HTMLMediaElement.HAVE_CURRENT_DATA;
+    return ranges.some(({ start, end }) => start <= startTime && end > start + PREROLL_SECONDS && end > startTime);
+  }
+
+  #listRanges() {
+    const { buffered } = this.#video;
+    const ranges = Array.from({ length: buffered.length }, (_, index) => ({ start: buffered.start(index), end: buffered.end(index) }));
+    return ranges.filter(({ start, end }, index) => index === 0 || end - start > MIN_RANGE_SECONDS);
+  }
+
   #seekForward(time) {
     if (time >= this.#maxSeekTime) this.failure ??= "position";
     else if (time > this.#video.currentTime) this.#video.currentTime = time;
@@ -283,10 +305,10 @@ export class Session {
 
   /** Seeks once across each hole that playback reaches. Audio without a silent frame leaves one, and so does an eviction. */
   #skipBufferHole() {
-    const { buffered, currentTime, readyState } = this.#video;
+    const { currentTime, readyState } = this.#video;
     const position = currentTime + (readyState < HTMLMediaElement.HAVE_FUTURE_DATA ? MAX_HOLE_DISTANCE_SECONDS : 0);
-    let holeEnd = null;
-    for (let index = 1; index < buffered.length && buffered.end(index - 1) <= position; index++) holeEnd = buffered.start(index);
+    const ranges = this.#listRanges();
+    const holeEnd = ranges.slice(1).filter((_, index) => ranges[index].end <= position).at(-1)?.start ?? null;
     const isNewHole = holeEnd !== null && holeEnd !== this.#skippedHoleEnd;
     if (isNewHole) this.#seekForward(holeEnd + SEEK_MARGIN_SECONDS);
     this.#skippedHoleEnd = holeEnd;

@@ -129,7 +129,9 @@ impl PlayerRemuxer {
         };
         let source_pts = sample.get_pts();
         if let MediaFormat::Video { .. } = config.format {
-            self.timeline.map_video(&mut sample);
+            if let Some(filler) = self.timeline.map_video(&mut sample) {
+                self.write_frame(&config, filler, source_pts);
+            }
             self.write_frame(&config, sample, source_pts);
         } else if let Some(silent_frame_count) = self
             .timeline

@@ -40,9 +40,23 @@ struct Track {
 }
 
 impl Timeline {
-    /// Makes `sample` begin where the previous one ends, so that a keyframe after a gap is shown for the whole gap.
-    pub(super) fn map_video(&mut self, sample: &mut Sample) {
+    /// Returns a copy of a keyframe that fills the gap before it. Any other `sample` is made to begin where the previous one ends.
+    ///
+    /// One long keyframe would not do: GStreamer ignores its duration, and Chromium then shows the next frame too early.
+    pub(super) fn map_video(&mut self, sample: &mut Sample) -> Option<Sample> {
         let track = self.shift_sample(sample);
+        let gap = sample.get_pts() - track.end_pts;
+        if sample.is_sync && sample.dts > track.end_dts && gap >= sample.duration.into() {
+            let filler = Sample {
+                dts: track.end_dts,
+                composition_offset: (track.end_pts - track.end_dts) as i32,
+                duration: gap.try_into().unwrap_or(u32::MAX),
+                ..sample.clone()
+            };
+            sample.follows_gap = false;
+            self.record_sample(sample);
+            return Some(filler);
+        }
         let duration = (sample.get_end_dts() - track.end_dts).max(MIN_FRAME_DURATION);
         if sample.follows_gap {
             sample.composition_offset =
@@ -50,6 +64,7 @@ impl Timeline {
         }
         (sample.dts, sample.duration) = (track.end_dts, duration.try_into().unwrap_or(u32::MAX));
         self.record_sample(sample);
+        None
     }
 
     /// Returns the count of silent frames that must precede `sample`, or `None` if it overlaps earlier audio.
