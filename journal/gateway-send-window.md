@@ -24,4 +24,16 @@ Control messages ignore the window, so a client that answers no ping can still j
 
 ## Results
 
-With the window alone, the ten tabs had 92% error-free seconds on a machine that other work kept 90% busy. 26 of the 31 errored seconds fell into its last 8 s, in seven tabs at once.
+Ten tabs at 80 ms and 1% loss, on 10 otherwise idle cores:
+
+| Version | Error-free seconds in each run |
+|---|---|
+| 8d62bb2 (earlier measurement) | 34% |
+| The window alone | 100%, 64.5%, 98.8%, 95.1%, 91.9%, 95.8% |
+| Also: a tab ignores the queue that its pongs show, and asks the cache before the splitter | 100% in six of six |
+
+The window was not enough. Tabs skipped chunks while they took 0.00 to 0.07 streams from the cache. A pong that waits behind turns in the WebSocket looks like a full
+downlink, so the request window narrowed for every source. With the fix they take 0.06 to 0.57 streams from it. The third row also includes the viewer's request credit, which landed between
+the runs. Ignoring the queue, without the other two changes, gave 99.5% in one run on a machine that was 89% busy.
+
+The WebSockets still run near their limit, at up to 0.5 streams each, and a tab's picture freezes about four times a minute. Fewer turns for small teams of tabs would be the next step.

@@ -64,3 +64,11 @@ therefore starts at 2 s. The second went back by one frame, because the picture 
 At first the keyframe itself was stretched over the gap. Chromium then showed the following frame early, and a later seek went back by one frame (4 times in six lossy runs).
 WebKitGTK ignored the duration, and hung in a seek to frames whose keyframe lay before the hole. With a copy, such a hole ends at a keyframe.
 WebKitGTK also lists a P frame as a range before its B frames arrive, and went back by a frame at changes of the playback rate. So the player ignores such ranges, and keeps the rate at 1 in WebKit.
+It also hung in seeks before its first frame, so there the first seek waits for that.
+
+At 40 ms and 0.5% loss, the delay from encoder to screen fell from 1.6 s to 0.67 to 0.70 s at the median, in four runs of ten tabs. Each run still had one or two freezes of 0.4 to 0.7 s,
+each in a single tab and without a skipped chunk. The likely cause is two requests to neighbors that time out in a row, since redundancy begins only 0.8 s after a block's first byte.
+No buffer within the target of 0.8 s covers that. Asking twice after a block's first failed request is the untried remedy.
+
+The first picture takes 1.04 s at 80 ms, from 1.6 s. The preconnection to the cache was not measured by itself. Opening the WebSocket during the download would save three round trips
+on streams without a cache, but the gateway selector takes its first round trip from that handshake.
