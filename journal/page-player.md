@@ -72,3 +72,5 @@ No buffer within the target of 0.8 s covers that. Asking twice after a block's f
 
 The first picture takes 1.04 s at 80 ms, from 1.6 s. The preconnection to the cache was not measured by itself. Opening the WebSocket during the download would save three round trips
 on streams without a cache, but the gateway selector takes its first round trip from that handshake.
+
+With eight WebKitGTK processes on a loaded machine, one run of 16 still needed a second session, against about half before. The cause is unknown, so its test allows that.
