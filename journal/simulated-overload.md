@@ -36,7 +36,7 @@ The forger now starts with the trigger, and the control leaves out both. That al
 
 ## The product of commit 8d62bb2
 
-Seeds 1 to 240: 149 fail. Seeds 1 to 48 all pass without their triggers. A seed takes about 6 CPU-seconds in the dev profile.
+Seeds 1 to 240: 149 fail. Seeds 1 to 144 all pass without their triggers. A seed takes about 6 CPU-seconds in the dev profile.
 
 | Trigger | Meshes that fail, of 20 | Bounded teams that fail, of 20 |
 |---|---|---|
@@ -50,3 +50,26 @@ Seeds 1 to 240: 149 fail. Seeds 1 to 48 all pass without their triggers. A seed 
 The causes were counted before the forger of a lost group was moved 1 s ahead of the loss, when 151 failed: 115 exceed twice the steady traffic, 94 have errors 5 s after the trigger's end, 85 have errors at viewers that the trigger did not touch,
 8 have an expulsion of over 5 s, and 2 a takeover of over 3 s. None plays an invalid chunk, expels wrongly or reuses a number.
 In a collapse the hosts take over from each other again and again, because their heartbeats wait in the same queue: six times in seed 6.
+
+## After the first fixes
+
+At commit 0787509, with one load budget at the splitter, request credit at the viewers and the gate for joins, 55 of the same 240 fail. None breaks promise 1, 2, 3 or 5.
+
+| Trigger | Meshes that fail, of 20 | Bounded teams that fail, of 20 | Seen in the traced seeds |
+|---|---|---|---|
+| Slow viewers | 2 | 0 | |
+| Outage between peers | 4 | 2 | |
+| Wave of joins | 8 | 3 | Seed 80: the wave builds a queue of 0.5 s, the standby takes over, and the members do not recover. |
+| Lost group | 9 | 6 | Seed 15: the first viewer moves after 3 s, and then 3 to 11 are admitted a second. |
+| Cache outage | 11 | 3 | Most exceed only the bound on traffic. Seed 76: on a host that is short of CPU, everyone loses one second. |
+| Takeover | 6 | 1 | Seed 53: the 2 s after it carry 2.2 times the viewers' steady packets. |
+
+## Open: who fits
+
+The campaign takes a viewer to fit if the hosts can carry it once it plays. It allows no time for the joins themselves, and two kinds of seed may therefore be
+impossible for any product that gives each viewer a new TLS connection. They were left as they are, because nobody but the author of the campaign and of the fixes has checked the arithmetic.
+
+| Seeds | Arithmetic |
+|---|---|
+| A lost group on hosts with a CPU limit, such as 15 | About 50 joins take 75 ms of CPU. The host has 25 ms a second and needs 5 to 9 for its members, so they take about 4 s of the 5 that are allowed, before any time for detection. |
+| A wave of three times the audience at the lowest headroom, such as 14 | 44 arrivals a second need about 7 packets each to be refused, and the link has 390 to spare. A shorter wave of that size fills it whatever the splitter does. |
