@@ -47,12 +47,13 @@ splitter's input only to stay within the 10 s. Its unit test went with it; `stan
   by 20 s and by 125 s. Standbys now report their feeds' histories, and the sealer treats an earlier timestamp as a viewer does.
 - That change first kept a change of feed in the signed history as if it were a restart. A woken standby, which cannot know how far its predecessor has come, then signed false evidence.
   Only a step back within one feed is a restart. The sealer also skips a woken feed's packets that the timeline has had, which the backlog filter used to drop by their rate.
+- A restarted standby with another encoder, 100 s behind, then reported no feed: its own history of the timeline was too short for a proof. The active splitter now answers a feed's history with the timeline's.
 
 ## What no evidence decides
 
 | Case | What happens |
 |---|---|
-| A stream precedes everything that the viewer's history covers, and that history has no encoder start | Within 15 minutes it counts as a lag, and the viewer waits. Beyond that it plays: timestamps wrap, so half of all unrelated encoders are behind. |
+| A stream precedes everything that the viewer's history covers, and that history has no encoder start | Within 15 minutes it counts as a lag, and the viewer waits, or the standby reports no feed. Beyond that it plays: timestamps wrap, so half of all unrelated encoders are behind. |
 | A splitter and its network feed both restart, and the feed has the same bytes as before | It is a lagging copy in every respect. Viewers wait until it reaches their position. |
 | A byte-exact loop lags by over half of its period | It is the same feed as one that leads, and the nearer reading counts. |
 | Another encoder whose sealer has run for less than its offset | The viewer waits for the next sample of its history: at most half of the offset, or 1/32 of it for media that it has played itself. |

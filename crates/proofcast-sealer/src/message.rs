@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use proofcast_cluster::LiveEdge;
 use proofcast_media::StartupHeader;
-use proofcast_proto::{Epoch, Fingerprint, Time};
+use proofcast_proto::{Epoch, Fingerprint, SourceHistory, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::epoch_range::EpochRange;
@@ -22,6 +22,8 @@ pub enum CandidateMessage {
     StartupHeader(StartupHeader),
     PayloadRequest(Vec<Fingerprint>),
     PayloadReply(Bytes),
+    /// From the leader of this epoch, in answer to the history of a feed that is no known copy.
+    TimelineHistory(Epoch, SourceHistory),
 }
 
 #[derive(Serialize, Deserialize)]

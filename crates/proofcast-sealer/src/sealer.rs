@@ -220,7 +220,18 @@ impl Sealer {
                 follower.handle_edge(report)
             }
             (CandidateMessage::FeedReport(report), Role::Leader(_)) => {
-                ingest.handle_feed_report(now, server_index, report)
+                let history = (report.has_history())
+                    .then(|| ingest.timeline().history().source().summarize());
+                ingest.handle_feed_report(now, server_index, report);
+                if let Some((epoch, history)) = self.role.epoch().zip(history) {
+                    let reply = CandidateMessage::TimelineHistory(epoch.number(), history);
+                    self.outbox.send_to_candidates(vec![server_index], &reply);
+                }
+            }
+            (CandidateMessage::TimelineHistory(epoch, history), Role::Follower(follower))
+                if epoch == follower.epoch().number() =>
+            {
+                ingest.handle_timeline_history(history)
             }
             (CandidateMessage::HeldFeedReport(report), Role::Starting | Role::Follower(_)) => {
                 ingest.handle_held_report(now, report)

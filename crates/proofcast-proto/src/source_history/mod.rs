@@ -223,8 +223,8 @@ impl SourceHistory {
         let run_index = offered.find_run_index(index);
         let offered_run = run_index.map_or(&empty_run, |run_index| &offered.runs[run_index]);
         let elapsed = convert_to_ticks(elapsed);
-        let (mut hypotheses, mut later_ticks) = (Vec::new(), 0);
-        let mut fallback = SourceOrder::NewSource;
+        let (mut hypotheses, mut later_ticks, mut restarted_ticks) = (Vec::new(), 0, 0);
+        let (mut fallback, mut is_current_copy) = (SourceOrder::NewSource, false);
         for (age, run) in self.runs.iter().rev().enumerate() {
             match (run.compare_with(offered_run), run.find_clock(timestamp)) {
                 (Some(false), _) => {}
@@ -237,15 +237,21 @@ impl SourceHistory {
                         || -advance <= convert_to_ticks(MAX_UNPROVEN_LAG);
                     // An encoder that was replaced has kept running, and one that restarted has not.
                     let order = match age {
-                        _ if advance <= later_ticks / 2 => SourceOrder::Earlier,
+                        _ if advance <= restarted_ticks / 2 => SourceOrder::Earlier,
                         0 => SourceOrder::Later,
                         _ => SourceOrder::NewSource,
                     };
                     let skew = (elapsed + later_ticks - advance).abs();
+                    is_current_copy |= age == 0 && relation == Some(true);
+                    let is_plausible =
+                        is_plausible && !(is_current_copy && order == SourceOrder::NewSource);
                     hypotheses.extend(is_plausible.then_some((skew, order)));
                 }
             }
-            later_ticks += convert_to_ticks(run.get_duration());
+            // Another feed's run may have begun long before this history changed to it.
+            let ticks = convert_to_ticks(run.get_duration());
+            later_ticks += ticks;
+            restarted_ticks += ticks * i64::from(run.is_restart);
         }
         let restart_advance =
             run_index.and_then(|index| self.measure_restart(&offered.runs[..=index], timestamp));

@@ -188,6 +188,7 @@ fn return_to_an_earlier_encoder_repeats_none_of_its_packets() {
     played.continue_with(second.create_history(0..5_500), 5_000);
     for (end, expected) in [
         (4_000, SourceOrder::Earlier),
+        (5_500, SourceOrder::NewSource),
         (8_000, SourceOrder::NewSource),
     ] {
         assert_eq!(

@@ -348,6 +348,10 @@ impl FeedBuffer {
 }
 
 impl FeedReport {
+    pub fn has_history(&self) -> bool {
+        (self.history.as_ref()).is_some_and(|history| !history.is_empty())
+    }
+
     pub fn is_first(&self) -> bool {
         self.is_first
     }

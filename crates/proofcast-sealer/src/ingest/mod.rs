@@ -191,6 +191,11 @@ impl Ingest {
         self.held_report_cursor = None;
     }
 
+    /// Takes the active splitter's history, which may reach further back than this process has run.
+    pub fn handle_timeline_history(&mut self, history: proofcast_proto::SourceHistory) {
+        self.timeline.adopt_history(history);
+    }
+
     pub fn handle_held_report(&mut self, now: Time, report: FeedReport) {
         self.apply_report(now, Source::Predecessor, report);
     }

@@ -57,6 +57,14 @@ impl Timeline {
         }
     }
 
+    /// Has no effect unless `history` ends among the retained packets.
+    pub fn adopt_history(&mut self, history: SourceHistory) {
+        let indices = self.packets.start_index()..=self.packets.end_index();
+        if history.is_well_formed() && indices.contains(&history.end_index()) {
+            self.history.adopt_leader_history(history);
+        }
+    }
+
     /// The stream rate up to the newest packet.
     pub fn rate_kbps(&self) -> f64 {
         self.decayed_byte_count / RATE_DECAY_SECONDS / 125.0

@@ -66,6 +66,18 @@ impl TimelineHistory {
         self.next_index = self.next_index.max(end_index);
     }
 
+    /// Replaces the history with that of the same timeline at the active splitter, if that is longer.
+    pub fn adopt_leader_history(&mut self, history: SourceHistory) {
+        let get_start =
+            |history: &SourceHistory| history.end_index() as i64 - history.count_packets() as i64;
+        if !history.is_empty()
+            && (self.history.is_empty() || get_start(&history) < get_start(&self.history))
+        {
+            (self.next_index, self.has_adopted_own_feed) = (history.end_index(), true);
+            self.history = history;
+        }
+    }
+
     /// Takes the history of the own feed, which is the current one. Its next packet will have `end_index`.
     pub fn adopt_own_feed(&mut self, own: &SourceHistory, end_index: u64) {
         let (start_index, earlier) = &mut self.feed_start;

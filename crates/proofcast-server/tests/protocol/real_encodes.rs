@@ -217,6 +217,21 @@ fn successor_with_a_separate_encoder_far_behind_resumes_at_once() {
     broadcast.assert_one_discontinuity(500 + MAX_TAKEOVER_STALL_MS);
 }
 
+#[test]
+fn late_standby_with_a_separate_encoder_far_behind_is_ready_and_resumes_at_once() {
+    let clip = encode_clip(BARS, "-output_ts_offset 100", CLIP_DURATION_S);
+    let mut broadcast = Broadcast::new([&clip, &CLIPS[0].1], [0, 0], 0);
+    broadcast.set_paused_splitter(Some(1));
+    broadcast.run_for(15_000);
+    broadcast.set_paused_splitter(None);
+    broadcast.flush_input_buffer(1, 0);
+    broadcast.run_for(10_000);
+    assert_eq!(broadcast.get_standby_readiness(), Readiness::Ready);
+    broadcast.network.active_index = 1;
+    broadcast.run_for(4_000);
+    broadcast.assert_one_discontinuity(MAX_TAKEOVER_STALL_MS);
+}
+
 /// TEST-12: viewers get no time to catch up.
 #[test]
 fn pauses_right_after_each_takeover_repeat_nothing_and_count_every_gap() {
