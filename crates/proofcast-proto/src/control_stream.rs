@@ -26,6 +26,9 @@ const MAX_REORDERED_COUNT: usize = 32;
 /// Limits acknowledgements to a fifth of the messages that a splitter accepts from one member.
 const ACKNOWLEDGEMENT_INTERVAL: Duration = millis(50);
 
+/// A queue postpones a retransmission by at most this, so that a lost expulsion is still in time.
+const MAX_QUEUE_DELAY: Duration = millis(700);
+
 const LENGTH_PREFIX_SIZE: usize = 2;
 const TAG_SIZE: usize = 16;
 
@@ -42,6 +45,7 @@ pub struct ControlStream {
     receiver: ReceiveBuffer,
     /// Set while an acknowledgement is awaited on a timer.
     backoff: Option<Backoff>,
+    queue_delay: Duration,
     timers: TimerTable<Timer>,
     data_sent_at: Option<Time>,
     acknowledgement_sent_at: Option<Time>,
@@ -93,6 +97,8 @@ enum Timer {
 #[derive(Clone, Copy, Debug)]
 struct Backoff {
     started_at: Time,
+    /// Of the last retransmission, or else `started_at`.
+    sent_at: Time,
     end_offset: u64,
     first_timeout: Duration,
 }
@@ -174,6 +180,7 @@ impl ControlStream {
             sender: SendBuffer::default(),
             receiver: ReceiveBuffer::default(),
             backoff: None,
+            queue_delay: Duration::ZERO,
             timers: TimerTable::default(),
             data_sent_at: None,
             acknowledgement_sent_at: None,
@@ -282,10 +289,18 @@ impl ControlStream {
         }
     }
 
+    /// Postpones retransmissions by a known queue on the path, behind which no acknowledgement is in time.
+    pub fn set_queue_delay(&mut self, queue_delay: Duration) {
+        self.queue_delay = queue_delay.min(MAX_QUEUE_DELAY);
+    }
+
     pub fn poll_segment(&mut self, now: Time) -> Option<Segment> {
-        if let Some(backoff) = self.backoff {
+        if let Some(backoff) = &mut self.backoff {
             let delay = backoff.first_timeout.max((now - backoff.started_at) / 2);
-            if self.timers.poll_periodic(Timer::Retransmission, now, delay) {
+            let is_queued = !self.queue_delay.is_zero()
+                && now - backoff.sent_at < backoff.first_timeout + self.queue_delay;
+            if !is_queued && self.timers.poll_periodic(Timer::Retransmission, now, delay) {
+                backoff.sent_at = now;
                 self.sender.schedule_retransmission();
             }
         }
@@ -312,6 +327,7 @@ impl ControlStream {
     fn await_acknowledgement(&mut self, now: Time, first_timeout: Duration, deadline: Time) {
         self.backoff.get_or_insert(Backoff {
             started_at: now,
+            sent_at: now,
             end_offset: self.sender.end_offset(),
             first_timeout,
         });
@@ -433,6 +449,16 @@ mod tests {
 
     fn drain_segments(stream: &mut ControlStream, time_ms: u64) -> Vec<Segment> {
         std::iter::from_fn(|| stream.poll_segment(convert_time(time_ms))).collect()
+    }
+
+    #[test]
+    fn known_queue_postpones_a_retransmission() {
+        let [mut sender, _] = create_ends();
+        sender.set_queue_delay(millis(500));
+        sender.push_message(Time::ZERO, &[0; 100], URGENT);
+        let counts = [0, 200, 699, 700, 1_399, 1_400]
+            .map(|time_ms| drain_segments(&mut sender, time_ms).len());
+        assert_eq!(counts, [1, 0, 0, 1, 0, 1]);
     }
 
     #[test]

@@ -16,6 +16,10 @@ use crate::{
 /// About one block. A multiple of the viewer's tick.
 pub const RECEIPT_INTERVAL: Duration = Duration::from_millis(160);
 
+/// Behind a longer queue at the splitter, receipts and a redispatch take too much of the play deadline.
+/// Neither is sent then.
+pub const MAX_RECEIPT_QUEUE_DELAY: Duration = Duration::from_millis(190);
+
 /// Detects a crashed relay in a small team, or a NAT rebinding, within the play deadline.
 pub const MIN_PING_INTERVAL: Duration = Duration::from_millis(800);
 

@@ -77,6 +77,8 @@ pub struct EgressScheduler {
     essential_meter: RateMeter,
     /// Of the pongs and the probes.
     signal_meter: RateMeter,
+    /// Of the unpaced traffic.
+    unpaced_meter: RateMeter,
     /// The TCP bytes that bypassed the queues since the last poll.
     uncharged_byte_count: usize,
     datagram_byte_count: u64,
@@ -147,6 +149,7 @@ impl EgressScheduler {
             max_queue_length: chunks_per_second.clamp(MIN_QUEUE_LENGTH, MAX_QUEUE_LENGTH),
             essential_meter: RateMeter::default(),
             signal_meter: RateMeter::default(),
+            unpaced_meter: RateMeter::default(),
             uncharged_byte_count: 0,
             datagram_byte_count: 0,
             control_byte_count: 0,
@@ -253,6 +256,11 @@ impl EgressScheduler {
         (self.get_spare_kbps(now)).saturating_sub(self.signal_meter.get_rate_kbps(now))
     }
 
+    /// Returns the rate of the signals and the unpaced traffic, which no limit reduces.
+    pub fn get_control_kbps(&self, now: Time) -> u32 {
+        self.signal_meter.get_rate_kbps(now) + self.unpaced_meter.get_rate_kbps(now)
+    }
+
     /// Drops `message` if its queue is full.
     pub fn push_message(&mut self, session: SessionId, message: Message, path: Option<Path>) {
         let class = match &message {
@@ -338,6 +346,7 @@ impl EgressScheduler {
     fn select_transmit(&mut self, now: Time) -> Option<Transmit> {
         if let byte_count @ 1.. = std::mem::take(&mut self.uncharged_byte_count) {
             self.essential_meter.record_bytes(now, byte_count);
+            self.unpaced_meter.record_bytes(now, byte_count);
             self.record_wire_bytes(now, byte_count);
             let spare_share = f64::from(self.get_spare_kbps(now)) / f64::from(self.rate_kbps);
             self.notice_share = (spare_share / 2.0).clamp(MIN_NOTICE_SHARE, CONTROL_SHARE);

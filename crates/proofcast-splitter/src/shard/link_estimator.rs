@@ -105,7 +105,7 @@ pub struct LinkSample {
 
 #[derive(Clone, Copy)]
 pub struct LinkLoad {
-    /// What the turns need at least. Only a loss that stays at this rate lowers the limit further.
+    /// What the turns and the signals need at least. Only a loss that stays at this rate lowers the limit further.
     pub min_kbps: f64,
     /// The configured uplink.
     pub max_kbps: f64,

@@ -80,7 +80,8 @@ impl Shard {
         if let Some(sample) = paths.poll_sample(now) {
             let team_count = self.members.teams.team_count() as f64;
             let load = LinkLoad {
-                min_kbps: self.load.compute_min_uplink_kbps() * team_count,
+                min_kbps: self.load.compute_min_uplink_kbps() * team_count
+                    + f64::from(egress.get_control_kbps(now)),
                 max_kbps: egress.uplink_kbps().into(),
                 has_refused_members: self.fallback.budget().has_refused_members(),
                 is_overloaded: self.budget.state() != LoadState::Normal,
@@ -93,6 +94,7 @@ impl Shard {
         self.budget
             .record_spare_usage(egress.take_notice_count() as f64);
         self.budget.handle_sample(now, paths.sample_queue(now));
+        (self.members.sessions).set_queue_delay(self.budget.get_queue_delay());
     }
 
     pub(super) fn get_spare_load(&self) -> SpareLoad {

@@ -308,7 +308,9 @@ impl Session {
         }
     }
 
-    pub fn poll_segment(&mut self, now: Time) -> Option<Segment> {
-        self.stream.as_mut()?.poll_segment(now)
+    pub fn poll_segment(&mut self, now: Time, queue_delay: Duration) -> Option<Segment> {
+        let stream = self.stream.as_mut()?;
+        stream.set_queue_delay(queue_delay);
+        stream.poll_segment(now)
     }
 }

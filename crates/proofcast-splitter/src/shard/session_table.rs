@@ -23,6 +23,8 @@ pub struct SessionTable {
     scheduled: Vec<SessionId>,
     /// From this time on, a takeover is announced only to members that join or have answered.
     announcement_deadline: Option<Time>,
+    /// Of the queue that all members have in common.
+    queue_delay: Duration,
 }
 
 impl SessionTable {
@@ -57,6 +59,10 @@ impl SessionTable {
 
     pub fn set_announcement_deadline(&mut self, deadline: Option<Time>) {
         self.announcement_deadline = deadline;
+    }
+
+    pub fn set_queue_delay(&mut self, queue_delay: Duration) {
+        self.queue_delay = queue_delay;
     }
 
     pub fn close_streams(&mut self) {
@@ -167,7 +173,7 @@ impl SessionTable {
                     return false;
                 }
                 segments.extend(std::iter::from_fn(|| {
-                    Some((*id, session.poll_segment(now)?))
+                    Some((*id, session.poll_segment(now, self.queue_delay)?))
                 }));
                 session.is_scheduled = session
                     .stream()

@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use proofcast_proto::rate_limit::compute_send_duration;
-use proofcast_proto::wire::{CHUNK_WIRE_SIZE, DeliveryMode, Receipt, Scope, Slice};
+use proofcast_proto::wire::{
+    CHUNK_WIRE_SIZE, DeliveryMode, MAX_RECEIPT_QUEUE_DELAY, Receipt, Scope, Slice,
+};
 use proofcast_proto::{BlockId, Content, ContentSet, STRIPE_SIZE, SealedBlock, Slot, Time, millis};
 use rand::Rng;
 
@@ -27,9 +29,6 @@ const PATH_ALLOWANCE: Duration = millis(100);
 /// The backlog of the load budget up to which a redispatch is granted. It exceeds that for one member's
 /// request, because a redispatch serves the whole team.
 const MAX_REDISPATCH_BACKLOG: Duration = millis(600);
-
-/// Behind a longer queue, a redispatch and the receipts that cause it take too much of the play deadline.
-const MAX_REDISPATCH_QUEUE_DELAY: Duration = millis(190);
 
 #[derive(Default)]
 pub struct TurnScheduler {
@@ -227,7 +226,7 @@ impl TurnScheduler {
         }
         // More turns would only lengthen the queue that has made these late.
         if self.is_backlogged(context.config)
-            || budget.get_queue_delay() > MAX_REDISPATCH_QUEUE_DELAY
+            || budget.get_queue_delay() > MAX_RECEIPT_QUEUE_DELAY
             || budget.get_backlog(context.now) > MAX_REDISPATCH_BACKLOG
         {
             return;

@@ -101,8 +101,10 @@ impl ControlChannel {
         )
     }
 
-    pub fn poll_segment(&mut self, now: Time) -> Option<Segment> {
-        self.stream.as_mut()?.poll_segment(now)
+    pub fn poll_segment(&mut self, now: Time, queue_delay: std::time::Duration) -> Option<Segment> {
+        let stream = self.stream.as_mut()?;
+        stream.set_queue_delay(queue_delay);
+        stream.poll_segment(now)
     }
 
     pub fn has_pending_work(&self) -> bool {

@@ -11,7 +11,8 @@ use proofcast_proto::{ConnectionId, Time};
 impl SplitterSession {
     /// Sends the control stream's data, retransmissions and acknowledgements that are due.
     pub fn send_segments(&mut self, now: Time) {
-        while let Some(segment) = self.channel.poll_segment(now) {
+        let queue_delay = (self.paths().map(|paths| paths.get_queue_delay())).unwrap_or_default();
+        while let Some(segment) = self.channel.poll_segment(now, queue_delay) {
             self.send_signal(Recipient::Splitter, Signal::Segment(segment));
         }
     }

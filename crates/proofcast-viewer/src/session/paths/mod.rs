@@ -10,8 +10,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use proofcast_proto::wire::{
-    Datagram, DeliveryMode, Link, MIN_PING_INTERVAL, MeshRole, Message, NatBehavior, Origin, Ping,
-    PlaybackReport, RECEIPT_INTERVAL, Resume, Signal, Welcome,
+    Datagram, DeliveryMode, Link, MAX_RECEIPT_QUEUE_DELAY, MIN_PING_INTERVAL, MeshRole, Message,
+    NatBehavior, Origin, Ping, PlaybackReport, RECEIPT_INTERVAL, Resume, Signal, Welcome,
 };
 use proofcast_proto::{
     Acknowledgement, Backoff, ControlStreamId, DatagramOutcome, Epoch, Generation, MatchNumber,
@@ -425,7 +425,7 @@ impl SplitterPaths {
         match urgency {
             PingUrgency::Retry if is_backing_off => {}
             PingUrgency::Retry => self.paths[0].advance_ping(PING_RETRY_INTERVAL),
-            PingUrgency::Immediate if self.pauses.lacks_cpu() => {
+            PingUrgency::Immediate if self.get_status().is_overloaded() => {
                 self.paths[0].advance_ping(MIN_PING_INTERVAL)
             }
             PingUrgency::Immediate => self.paths[0].advance_ping(PING_RETRY_INTERVAL / 4),
@@ -457,7 +457,7 @@ impl SplitterPaths {
         };
         let next_due_at = (due_at + RECEIPT_INTERVAL).max(now + RECEIPT_INTERVAL / 2);
         self.timers.set_deadline(Timer::Receipt, next_due_at);
-        true
+        self.get_queue_delay() <= MAX_RECEIPT_QUEUE_DELAY
     }
 
     /// Returns the pings that are due. They and all later pings carry `report`.
@@ -541,7 +541,8 @@ impl SplitterPaths {
         self.is_refused || !self.get_queue_delay().is_zero()
     }
 
-    fn get_queue_delay(&self) -> Duration {
+    /// Returns the queue that all members have in common at the splitter, or zero.
+    pub fn get_queue_delay(&self) -> Duration {
         self.queue_report.map_or(Duration::ZERO, |(delay, _)| delay)
     }
 
