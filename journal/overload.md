@@ -47,6 +47,7 @@ Each part reacted to lateness by adding work: requests, pings, redispatches, a t
 - **Returning the credit of unanswered requests at every pong.** A full uplink drops its refusals but not its pongs, so viewers took a refusal for their own loss,
   and sent three times their steady traffic. A pong now says when refusals no longer get through.
 - **Taking any constant excess for a longer route.** A queue that rose slowly was absorbed 40 ms at a time, and never counted. Only a delay for which the load has been cut may become the route.
+  A full queue of 100 ms still passed for one, and then dropped 15% of the packets for 5 s unnoticed. The route's part is now kept apart, and given up when the loss rises.
 - **Slow recovery after every congestion.** Outages and pauses look like one, and a later term inherited the reduced budget: 5 of 120 takeover schedules missed chunks.
   Only a late answer or a lag now confirms a queue.
 - **A longer lifetime for reserved replies.** Stale replies then delayed the live ones after a takeover.

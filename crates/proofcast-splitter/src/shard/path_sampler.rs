@@ -256,11 +256,10 @@ impl PathSampler {
 
     /// Returns the queue that all round trips have in common, unless too few members answer.
     pub fn sample_queue(&mut self, now: Time) -> Option<QueueSample> {
-        let members =
-            (self.paths.values_mut().filter(|path| !path.has_guessed)).filter_map(|path| {
-                let awaited_since = path.probes.back().map(|probe| probe.sent_at);
-                Some((path.round_trips.as_mut()?, awaited_since))
-            });
+        let members = (self.paths.values().filter(|path| !path.has_guessed)).filter_map(|path| {
+            let awaited_since = path.probes.back().map(|probe| probe.sent_at);
+            Some((path.round_trips?, awaited_since))
+        });
         self.queue.take_sample(now, members)
     }
 

@@ -22,8 +22,11 @@ const ROUTE_CONFIRMATION_DELAY: Duration = millis(1_000);
 /// The same if probes are lost too, as they are in a full queue.
 const LOSSY_ROUTE_CONFIRMATION_DELAY: Duration = millis(15_000);
 
-/// A larger share of lost probes is that of a full queue.
-const MAX_LOSS_RATIO: f64 = 0.1;
+/// A larger share of lost probes is that of a full queue, and so is a rise by this much.
+const MAX_LOSS_RATIO: f64 = 0.08;
+
+/// The weight of one probe in that share, which thus spans about four rounds of a full sample.
+const LOSS_GAIN: f64 = 0.01;
 
 /// Two delays are equal if they differ by at most this.
 const JITTER_TOLERANCE: Duration = millis(25);
@@ -32,7 +35,12 @@ const JITTER_TOLERANCE: Duration = millis(25);
 pub struct QueueDetector {
     idle_at: Time,
     is_queued: bool,
-    plateau: Option<Plateau>,
+    /// Since when the delay has been constant, and its value then.
+    plateau: Option<(Time, Duration)>,
+    loss_ratio: f64,
+    /// The part of the delay that counts as a longer route, and `loss_ratio` when it began to.
+    route_delay: Duration,
+    route_loss_ratio: f64,
 }
 
 /// The round trips of one member's probes.
@@ -41,14 +49,6 @@ pub struct RoundTrips {
     shortest: Duration,
     latest: Duration,
     answered_at: Time,
-}
-
-/// A time in which the delay has been constant.
-struct Plateau {
-    started_at: Time,
-    delay: Duration,
-    answered_count: usize,
-    lost_count: usize,
 }
 
 impl QueueDetector {
@@ -66,17 +66,15 @@ impl QueueDetector {
             latest,
             answered_at: now,
         });
-        if let Some(plateau) = &mut self.plateau {
-            plateau.answered_count += 1;
-            plateau.lost_count += lost_count;
-        }
+        let delivery_ratio = (1.0 - self.loss_ratio) * (1.0 - LOSS_GAIN).powi(lost_count as i32);
+        self.loss_ratio = (1.0 - delivery_ratio) * (1.0 - LOSS_GAIN);
     }
 
     /// `members` yields each member's round trips, and when its oldest unanswered probe was sent.
-    pub fn take_sample<'a>(
+    pub fn take_sample(
         &mut self,
         now: Time,
-        members: impl Iterator<Item = (&'a mut RoundTrips, Option<Time>)>,
+        members: impl Iterator<Item = (RoundTrips, Option<Time>)>,
     ) -> Option<QueueSample> {
         let mut members = Vec::from_iter(
             members.filter(|(member, _)| now - member.answered_at < ANSWER_LIFETIME),
@@ -90,32 +88,36 @@ impl QueueDetector {
         let (_, (median, _), _) =
             members.select_nth_unstable_by_key(middle, |(member, _)| member.shortest);
         let max_base = median.shortest;
+        let compute_excess = |member: &RoundTrips, round_trip: Duration| {
+            round_trip.saturating_sub(member.shortest.min(max_base))
+        };
+        // A full queue adds no delay when the load rises, only loss.
+        if self.loss_ratio > self.route_loss_ratio + MAX_LOSS_RATIO {
+            self.route_delay = Duration::ZERO;
+        }
         let (mut delay, mut has_late_answers) = (Duration::MAX, true);
         for (member, awaited_since) in &members {
-            let base = member.shortest.min(max_base);
-            if member.latest < base + DRAINED_DELAY {
+            let answered_delay = compute_excess(member, member.latest);
+            self.route_delay = self.route_delay.min(answered_delay);
+            if answered_delay < self.route_delay + DRAINED_DELAY {
                 has_late_answers = false;
                 self.idle_at = self.idle_at.max(member.answered_at - member.latest);
             }
-            let round_trip = member.latest.max(now - awaited_since.unwrap_or(now));
-            delay = delay.min(round_trip.saturating_sub(base));
+            let awaited_delay = compute_excess(member, now - awaited_since.unwrap_or(now));
+            delay = delay.min(answered_delay.max(awaited_delay));
         }
-        if self.is_longer_route(now, delay) {
-            for (member, _) in members {
-                member.shortest = member.latest;
-            }
-            (self.plateau, self.is_queued, delay) = (None, false, Duration::ZERO);
+        if self.is_longer_route(now, delay - self.route_delay) {
+            (self.route_delay, self.route_loss_ratio) = (delay, self.loss_ratio);
+            (self.plateau, self.is_queued) = (None, false);
         }
         Some(QueueSample {
-            delay,
+            delay: delay - self.route_delay,
             has_late_answers,
             idle_at: self.idle_at,
         })
     }
 
     fn is_longer_route(&mut self, now: Time, delay: Duration) -> bool {
-        self.plateau
-            .take_if(|plateau| plateau.delay.abs_diff(delay) > JITTER_TOLERANCE + delay / 8);
         // The load has not been cut for a smaller delay, so its constancy proves nothing.
         self.is_queued = delay
             >= if self.is_queued {
@@ -123,19 +125,15 @@ impl QueueDetector {
             } else {
                 QUEUE_DELAY
             };
+        (self.plateau)
+            .take_if(|(_, earlier)| earlier.abs_diff(delay) > JITTER_TOLERANCE + delay / 8);
         if !self.is_queued {
             self.plateau = None;
             return false;
         }
-        let plateau = self.plateau.get_or_insert(Plateau {
-            started_at: now,
-            delay,
-            answered_count: 0,
-            lost_count: 0,
-        });
-        let is_lossy = plateau.lost_count as f64 >= plateau.answered_count as f64 * MAX_LOSS_RATIO;
-        now - plateau.started_at
-            >= match is_lossy {
+        let (started_at, _) = *self.plateau.get_or_insert((now, delay));
+        now - started_at
+            >= match self.loss_ratio > MAX_LOSS_RATIO {
                 true => LOSSY_ROUTE_CONFIRMATION_DELAY,
                 false => ROUTE_CONFIRMATION_DELAY,
             }
@@ -147,21 +145,22 @@ mod tests {
     use super::*;
 
     /// Returns the delay in milliseconds after 10 rounds with `usual_ms` and `round_count` with `later_ms`.
-    /// In the later ones, each member skips `lost_count` probes.
+    /// In each of the last `lossy_count`, every member skips a probe.
     fn detect_delay(
         usual_ms: [u64; 5],
         later_ms: [u64; 5],
         round_count: u32,
-        lost_count: usize,
+        lossy_count: u32,
     ) -> u128 {
         let (mut detector, mut members, mut delay) = (QueueDetector::default(), [None; 5], None);
         for round in 0..10 + round_count {
             let now = Time::ZERO + millis(160) * round;
             let round_trips_ms = if round < 10 { usual_ms } else { later_ms };
+            let lost_count = usize::from(round + lossy_count >= 10 + round_count);
             for (member, round_trip_ms) in members.iter_mut().zip(round_trips_ms) {
                 detector.record_answer(now, member, now - millis(round_trip_ms), lost_count);
             }
-            let members = members.iter_mut().flatten().map(|member| (member, None));
+            let members = members.into_iter().flatten().map(|member| (member, None));
             delay = detector
                 .take_sample(now, members)
                 .map(|sample| sample.delay);
@@ -179,7 +178,8 @@ mod tests {
     #[test]
     fn constant_delay_is_a_longer_route_unless_probes_are_lost() {
         assert_eq!(detect_delay([30; 5], [230; 5], 10, 0), 0);
-        assert_eq!(detect_delay([30; 5], [230; 5], 10, 1), 200);
+        assert_eq!(detect_delay([30; 5], [230; 5], 10, 10), 200);
+        assert_eq!(detect_delay([30; 5], [230; 5], 20, 4), 200);
     }
 
     #[test]
@@ -195,7 +195,7 @@ mod tests {
         }
         for (time_ms, expected) in [(190, Some(0)), (290, Some(100)), (2_530, None)] {
             let awaited_since = Some(Time::ZERO + millis(160));
-            let members = (members.iter_mut().flatten()).map(|member| (member, awaited_since));
+            let members = (members.into_iter().flatten()).map(|member| (member, awaited_since));
             let sample = detector.take_sample(Time::ZERO + millis(time_ms), members);
             assert_eq!(sample.map(|sample| sample.delay), expected.map(millis));
         }
