@@ -362,6 +362,10 @@ impl EgressScheduler {
         let byte_count: usize = queues.map(|queue| queue.byte_count).sum();
         self.spread_kbps = ((byte_count * 8 / FALLBACK_SPREAD.as_millis() as usize) as u32)
             .max(self.spread_kbps * u32::from(byte_count > 0));
+        // The spread applies within one backlog, so earlier traffic never holds a reply back.
+        if byte_count == 0 && self.link.throttle_kbps.is_none() {
+            self.throttle = Pacer::new();
+        }
         if !self.pacer.can_send(now) {
             return None;
         }
@@ -557,6 +561,38 @@ mod tests {
         }
         assert!((1..500).contains(&max_wait_ms), "{max_wait_ms}");
         assert!(egress.get_backlog(Class::Notice) > millis(100));
+    }
+
+    #[test]
+    fn replies_are_spread_over_100_ms_whatever_was_sent_before() {
+        let mut egress = EgressScheduler::new(10_000_000);
+        egress.set_min_spread_rate(0);
+        egress.record_other_traffic(10_000);
+        assert!(egress.poll_transmit(Time::ZERO).is_none());
+        let (content, path) = (
+            create_block(0, 1, 0).chunks.remove(0),
+            Path::Udp(([192, 0, 2, 1], 1).into()),
+        );
+        for _ in 0..100 {
+            egress.push_message(
+                SessionId(1),
+                Message::Direct {
+                    content: content.clone(),
+                },
+                None,
+            );
+        }
+        let mut sent_times_ms = Vec::new();
+        for time_ms in 0..200 {
+            let now = Time::ZERO + millis(time_ms);
+            while let Some((_, message, _)) = egress.poll_transmit(now) {
+                let size = message.estimate_wire_size() - IP_AND_UDP_HEADER_SIZE;
+                egress.record_message(now, &message, path, size);
+                sent_times_ms.push(time_ms);
+            }
+        }
+        assert_eq!((sent_times_ms.len(), sent_times_ms[0]), (100, 0));
+        assert!((80..=100).contains(&sent_times_ms[99]), "{sent_times_ms:?}");
     }
 
     #[test]

@@ -22,7 +22,7 @@ impl Shard {
         let pushed_kbps =
             self.load.stream_kbps * pushed_count as f64 / block.data_count().max(1) as f64;
         self.fallback.set_load_budget(&self.budget);
-        let team_count = self.members.teams.team_count() as f64;
+        let team_count = self.members.teams.team_count().max(1) as f64;
         let min_rate_kbps =
             self.load.stream_kbps.max(1_000.0) * UPLINK_STREAMS_PER_TEAM * team_count;
         (self.transmitter.egress).set_min_spread_rate(min_rate_kbps as u32);
