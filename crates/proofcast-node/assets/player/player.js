@@ -163,6 +163,9 @@ export class LivePlayer {
       if (error.name !== "NotAllowedError") return;
       if (this.#video.muted) return void (this.isPaused = true);
       this.#video.muted = true;
+      // A page tells this from the viewer's own muting by the event, which must therefore precede playback.
+      await new Promise((resolve) => this.#video.addEventListener("volumechange", resolve, { once: true }));
+      if (this.isPaused || !this.#session) return;
       await this.#requestPlayback();
     }
   }
