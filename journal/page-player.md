@@ -74,3 +74,5 @@ The first picture takes 1.04 s at 80 ms, from 1.6 s. The preconnection to the ca
 on streams without a cache, but the gateway selector takes its first round trip from that handshake.
 
 With eight WebKitGTK processes on a loaded machine, one run of 16 still needed a second session, against about half before. The cause is unknown, so its test allows that.
+
+The native page at first got the held-back frame at the end of a match. A match can end inside a frame, and Chromium then failed on it instead of ending, in 11 of 16 runs.

@@ -44,7 +44,6 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         packager.push(&std::mem::take(&mut packets));
         packager.handle_time(0);
     }
-    remuxer.flush();
     check_playlists(&packager);
     packager.finish(0);
     check_playlists(&packager);

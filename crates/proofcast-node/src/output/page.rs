@@ -68,16 +68,16 @@ pub(super) fn create_record_response(
     if query == Some("start=next") {
         reader.skip_to_next_start();
     }
-    let state = Some((reader, PlayerRemuxer::default(), permit));
-    let stream = futures_util::stream::unfold(state, |state| async {
-        let (mut reader, mut remuxer, permit) = state?;
-        let Some((packets, follows_gap)) = reader.read_run().await else {
-            return Some((Ok::<_, Infallible>(remuxer.flush()), None));
-        };
+    let state = (reader, PlayerRemuxer::default(), permit);
+    let stream = futures_util::stream::unfold(state, |(mut reader, mut remuxer, permit)| async {
+        let (packets, follows_gap) = reader.read_run().await?;
         if follows_gap {
             remuxer.mark_gap();
         }
-        Some((Ok(remuxer.push(&packets)), Some((reader, remuxer, permit))))
+        Some((
+            Ok::<_, Infallible>(remuxer.push(&packets)),
+            (reader, remuxer, permit),
+        ))
     });
     let headers = [(header::CONTENT_TYPE, "application/octet-stream")];
     (headers, Body::from_stream(stream)).into_response()

@@ -23,6 +23,8 @@ use crate::mp4::{write_fragment, write_init_segment};
 use crate::track::{MediaFormat, Sample, TICKS_PER_SECOND, TrackConfig, TrackInfo, TrackKind};
 
 /// Yields every track that it can convert, because only the page knows the browser's decoders and the viewer's language.
+///
+/// The last video frame of a stream is never yielded, because a match can end inside it.
 #[derive(Debug, Default)]
 pub struct PlayerRemuxer {
     demuxer: Demuxer,
@@ -67,12 +69,6 @@ impl PlayerRemuxer {
     /// See [`Demuxer::mark_gap`].
     pub fn mark_gap(&mut self) {
         self.demuxer.mark_gap();
-    }
-
-    /// Returns the last records at the end of the stream.
-    pub fn flush(&mut self) -> Vec<u8> {
-        self.demuxer.flush();
-        self.push(&[])
     }
 
     fn write_events(&mut self) {

@@ -89,7 +89,8 @@ fn jumps_of_the_timestamps_are_removed() {
             (offsets[0] - offsets[1]).abs() < 0.022,
             "{offsets_s:?}: {offsets:?}"
         );
-        assert!(list_frames(&records, VIDEO_PID).len() >= 298);
+        // The last frame of each clip may be incomplete.
+        assert!(list_frames(&records, VIDEO_PID).len() >= 297);
     }
 }
 
@@ -142,7 +143,7 @@ fn create_section_packet(pid: u16, table_id: u8, body: &[u8]) -> Vec<u8> {
 
 fn convert_clip(clip: &[u8]) -> Vec<Record> {
     let mut remuxer = PlayerRemuxer::default();
-    let output = [remuxer.push(clip), remuxer.flush()].concat();
+    let output = remuxer.push(clip);
     let (mut remaining, mut records) = (&output[..], Vec::new());
     while let Some((header, rest)) = remaining.split_first_chunk::<32>() {
         let payload;
