@@ -25,3 +25,5 @@ the votes on a takeover, the welcome, heartbeats, replication, live documents, a
 - A status that said only "has an epoch" was a tick late for a rival whose epoch lies beyond the own range, and a test of the immediate step-down failed. It now has the highest usable epoch.
 - `viewers_move_to_the_splitter_that_has_the_feed` began to fail with fixed parity, which looked like its cause. Release 0.2.0 fails 2 of 240 such schedules in the same way:
   a viewer lost the manifest of an empty block while it moved, and waited out that block's deadline. It now enters the next epoch instead.
+- The same test then failed on another seed, and preferring relays that had just delivered changed nothing. Two cut-off relays had both copies of a manifest, their silence shrank the team
+  to direct feeding, and the redispatch went to a plan without relays. It is now pushed to the members.

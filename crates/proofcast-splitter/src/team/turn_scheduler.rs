@@ -161,22 +161,7 @@ impl TurnScheduler {
             contents -= ContentSet::MANIFEST;
         }
         let (scope, count) = match plan.mode {
-            DeliveryMode::Direct => {
-                for index in contents.iter() {
-                    let content = block.create_content(context.config.stream, index);
-                    let members = context
-                        .members
-                        .values()
-                        .filter(|member| member.is_reachable(context.now));
-                    context
-                        .outputs
-                        .extend(members.map(|member| TeamOutput::Direct {
-                            session: member.session(),
-                            content: content.clone(),
-                        }));
-                }
-                return;
-            }
+            DeliveryMode::Direct => return push_contents(context, block, contents),
             DeliveryMode::Mesh => (Scope::Mesh, plan.slice_count),
             DeliveryMode::Stripes => (Scope::Neighbors, 1),
         };
@@ -236,7 +221,10 @@ impl TurnScheduler {
             .outputs
             .push_back(TeamOutput::Redispatched { chunk_count });
         let output_count = context.outputs.len();
-        if slice.scope == Scope::Neighbors {
+        if self.planner.plan().mode == DeliveryMode::Direct {
+            // The team has shrunk since the block's turns, and has no relays any more.
+            push_contents(context, block, missing_contents);
+        } else if slice.scope == Scope::Neighbors {
             self.assign_stripes(context, block, missing_contents, &cut_off_reporters);
         } else {
             // The relays that have delivered since the seal are not part of whatever failed.
@@ -407,5 +395,22 @@ impl TurnScheduler {
                 .iter()
                 .map(|content| TeamOutput::Turn(session, content.clone(), slice)),
         );
+    }
+}
+
+/// Sends `contents` of `block` to every reachable member.
+fn push_contents(context: &mut TurnContext, block: &SealedBlock, contents: ContentSet) {
+    for index in contents.iter() {
+        let content = block.create_content(context.config.stream, index);
+        let members = context
+            .members
+            .values()
+            .filter(|member| member.is_reachable(context.now));
+        context
+            .outputs
+            .extend(members.map(|member| TeamOutput::Direct {
+                session: member.session(),
+                content: content.clone(),
+            }));
     }
 }
