@@ -15,7 +15,7 @@ use rand::seq::IteratorRandom;
 
 use super::egress::Path;
 use super::link_estimator::{DRAINED_DELAY, LinkSample, Reset};
-use super::queue_detector::{QueueDetector, RoundTrips};
+use super::queue_detector::{AnswerHistory, QueueDetector, RoundTrips, detect_drops};
 use crate::load_budget::QueueSample;
 
 /// With 20% liars, two thirds of this many lie in one sample of a million.
@@ -105,6 +105,7 @@ struct PathState {
     probes: VecDeque<Probe>,
     clock: ClockOffset,
     round_trips: Option<RoundTrips>,
+    answers: AnswerHistory,
     last_report: Option<Report>,
     /// The delay of the last report that preceded the latest batch of probes.
     delay_before_batch: Duration,
@@ -191,6 +192,7 @@ impl PathSampler {
         };
         path.sent_byte_count = path.sent_byte_count.wrapping_add(byte_count as u32);
         if let Message::Signal(Signal::PathProbe { sent_at }) = *message {
+            path.answers.record_probe();
             path.probes.truncate(MAX_PENDING_PROBE_COUNT - 1);
             path.probes.push_front(Probe {
                 sent_at,
@@ -226,6 +228,7 @@ impl PathSampler {
         };
         let lost_count = path.probes.len() - index - 1;
         (self.queue).record_answer(now, &mut path.round_trips, claim.probe_sent_at, lost_count);
+        path.answers.record_answer(index);
         path.probes.truncate(index);
         self.has_new_report = true;
         // A queue keeps delivering. An outage or a retransmission holds a connection's probes and releases them at once.
@@ -260,7 +263,11 @@ impl PathSampler {
             let awaited_since = path.probes.back().map(|probe| probe.sent_at);
             Some((path.round_trips?, awaited_since))
         });
-        self.queue.take_sample(now, members)
+        let sample = self.queue.take_sample(now, members);
+        // Without media there are no probes, and their history says nothing of the present.
+        let drops = (self.probed_at > Some(now - REPORT_LIFETIME))
+            .then(|| detect_drops(self.paths.values().map(|path| path.answers)));
+        (drops.flatten().into_iter().chain(sample)).max_by_key(|sample| sample.delay)
     }
 
     /// Returns the state of the link, at most once for each round of probes.

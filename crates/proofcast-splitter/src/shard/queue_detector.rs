@@ -31,6 +31,21 @@ const LOSS_GAIN: f64 = 0.01;
 /// Two delays are equal if they differ by at most this.
 const JITTER_TOLERANCE: Duration = millis(25);
 
+/// Losses are counted in this many probes, which precede those that may still be in flight.
+const COUNTED_PROBE_COUNT: u32 = 6;
+const IN_FLIGHT_PROBE_COUNT: u32 = 2;
+
+/// A link that drops most probes counts as a queue of this length, at which no receipt is sent.
+const DROPPING_QUEUE_DELAY: Duration = millis(200);
+
+/// Which of one member's latest probes were answered.
+#[derive(Clone, Copy, Default)]
+pub struct AnswerHistory {
+    /// Bit 0 is the newest probe.
+    answer_mask: u32,
+    probe_count: u32,
+}
+
 #[derive(Default)]
 pub struct QueueDetector {
     idle_at: Time,
@@ -49,6 +64,38 @@ pub struct RoundTrips {
     shortest: Duration,
     latest: Duration,
     answered_at: Time,
+}
+
+impl AnswerHistory {
+    pub fn record_probe(&mut self) {
+        self.answer_mask <<= 1;
+        self.probe_count = self.probe_count.saturating_add(1);
+    }
+
+    /// `index` probes have followed the answered one.
+    pub fn record_answer(&mut self, index: usize) {
+        self.answer_mask |= 1u32.checked_shl(index as u32).unwrap_or(0);
+    }
+
+    fn count_answers(self) -> Option<u32> {
+        let mask = self.answer_mask >> IN_FLIGHT_PROBE_COUNT & ((1 << COUNTED_PROBE_COUNT) - 1);
+        (self.probe_count >= IN_FLIGHT_PROBE_COUNT + COUNTED_PROBE_COUNT).then(|| mask.count_ones())
+    }
+}
+
+/// Returns a sample if most members lose most probes, all lose some, and some still answer. A queue that is
+/// short, or was full before the first probe, shows in nothing else.
+pub fn detect_drops(histories: impl Iterator<Item = AnswerHistory>) -> Option<QueueSample> {
+    let mut counts = Vec::from_iter(histories.filter_map(AnswerHistory::count_answers));
+    counts.sort_unstable();
+    let is_dropping = counts.len() >= MIN_MEMBER_COUNT
+        && counts[counts.len() * 2 / 3] * 3 <= COUNTED_PROBE_COUNT
+        && (1..COUNTED_PROBE_COUNT).contains(counts.last()?);
+    is_dropping.then_some(QueueSample {
+        delay: DROPPING_QUEUE_DELAY,
+        has_late_answers: true,
+        idle_at: Time::MIN,
+    })
 }
 
 impl QueueDetector {
@@ -185,6 +232,26 @@ mod tests {
     #[test]
     fn delay_below_that_of_a_queue_never_becomes_the_route() {
         assert_eq!(detect_delay([30; 5], [90; 5], 30, 0), 60);
+    }
+
+    #[test]
+    fn drops_count_only_if_every_path_has_them_and_some_probes_pass() {
+        for (answer_masks, expected) in [
+            ([0b0100, 0, 0b1_0000, 0b1100], true),
+            ([0b0100, 0, 0b1_0000, u32::MAX], false),
+            ([0b1011_1100; 4], false),
+            ([0; 4], false),
+        ] {
+            let histories = answer_masks.map(|answer_mask| AnswerHistory {
+                answer_mask,
+                probe_count: 8,
+            });
+            assert_eq!(
+                detect_drops(histories.into_iter()).is_some(),
+                expected,
+                "{answer_masks:?}"
+            );
+        }
     }
 
     #[test]
