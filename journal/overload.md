@@ -40,6 +40,22 @@ Each part reacted to lateness by adding work: requests, pings, redispatches, a t
 | The pacer makes up for pauses; refused viewers without UDP back off | 33 seeds. Unaffected viewers in seed 37 go from 76% to 94% error-free seconds, and in seed 16 from 79% to 100%. |
 | Merged reports of unreachable neighbors; redispatch behind a short queue; fewer connections for slow streams | 36 seeds. The reports alone had been 800 to 1,000 packets a second from 50 viewers. `short_splitter_uplink` passes. |
 | Replies spread over 100 ms | On a link with a queue of 100 ms, the served viewers of seed 3 in `short_uplink.rs` go from about 20% of the stream to all of it |
+| No receipts or early retransmissions into a known queue | Seeds 49 to 120: from 58 to 61 of 72 |
+| Most probes lost counts as a queue | Seed 1109 no longer stays at 0% error-free seconds after a takeover |
+
+## What is left
+Before the last row, 96 of the 120 fresh seeds from 1001 passed. None of the others breaks a promise.
+
+| Failing kind | Seeds | Cause |
+|---|---|---|
+| Cache outage | 7 | Only the bound on viewers' packets, at 2.0 to 2.4 times. The handshakes and TCP acknowledgements of viewers that are being served count toward it. |
+| Group loss | 7 | Three seconds pass before the first move, and the hosts then admit 4 to 10 viewers a second |
+| Wave of joins | 5 | Members lose seconds. Not traced. |
+| Outage between peers | 2 | Untouched viewers lose part of a second or two. In two traced seeds of this kind, nearly half of the relays had vanished. |
+| Takeover, slow viewers | 3 | The bound on viewers' packets, and seed 1109 |
+
+The budget reads an excess of the round trip, so a constant, lossless queue that only established reservations fill still passes for a route.
+`short_uplink.rs` on a link with a queue of 100 ms failed 2 of 40 seeds, one of them for that reason.
 
 ## What failed
 - **Dispatching late blocks instead of dropping them,** with fewer notices while turns wait, and the turns' backlog reported as a queue. Together they took
@@ -51,6 +67,7 @@ Each part reacted to lateness by adding work: requests, pings, redispatches, a t
 - **Slow recovery after every congestion.** Outages and pauses look like one, and a later term inherited the reduced budget: 5 of 120 takeover schedules missed chunks.
   Only a late answer or a lag now confirms a queue.
 - **A longer lifetime for reserved replies.** Stale replies then delayed the live ones after a takeover.
+- **A spread rate for each team.** A shard without teams had a rate of zero, and its first viewer without UDP got nothing for 17 s. A model tester found it.
 - **An initial budget of 1,000 packets a second.** The campaign's hosts have 400 to spare.
 - **Demoting by the share of failed turns.** Not built: where few members can relay, 20% attackers are most relays. The threshold therefore depends on how many relays they can be.
   Penalties apply at once and are taken back later, so withholders lose their turns as fast as before.
@@ -66,5 +83,5 @@ On an ample link, 8d62bb2 served a whole team at once when its peers failed. The
 | Test | Change |
 |---|---|
 | `heavy_loss_of_media_and_pongs_is_reported_once_across_a_failover` | It loses no pong in the last 300 ms before the failover. A report without any acknowledgement counts twice by design (counting-errored-seconds.md), and the phase of the pings decided whether the test met that. |
-| `slow_downlinks_beside_one_distant_viewer_refuse_nobody` | Still an expected failure, which now accepts any failure of its seed |
+| `every_viewer_is_served_or_refused_6_s_after_a_takeover` | Its seed passes now, and seed 72 takes its place as the expected failure |
 | `udp_return_is_noticed_late` | Replaced by `members_play_again_within_3_s_of_an_outage_of_udp` |

@@ -59,6 +59,22 @@ fn every_viewer_is_served_or_refused_6_s_after_a_takeover() {
     run_schedule(&create_schedule(47, false)).unwrap();
 }
 
+/// At 200 kb/s, the connections of a dozen refused viewers take the uplink for longer than replies last.
+#[test]
+#[should_panic(expected = "a served viewer lost")]
+fn joins_and_takeovers_at_the_lowest_bitrate_cost_served_viewers_nothing() {
+    for seed in [70, 78, 82] {
+        run_schedule(&create_schedule(seed, false)).unwrap();
+    }
+}
+
+/// A successor can still leave one viewer without media or a refusal for over 6 s.
+#[test]
+#[should_panic(expected = "neither served nor refused")]
+fn successor_serves_or_refuses_every_viewer_in_every_schedule() {
+    run_schedule(&create_schedule(72, false)).unwrap();
+}
+
 #[test]
 fn takeover_on_a_full_uplink_costs_served_viewers_at_most_3_s() {
     run_schedule(&create_schedule(5, false)).unwrap();
@@ -98,7 +114,7 @@ fn slow_downlinks_cost_a_healthy_viewer_nothing() {
 
 /// The round trip of the only healthy viewer exceeds the others' queues, and its claims could be a liar's.
 #[test]
-#[should_panic(expected = "seed 94")]
+#[should_panic(expected = "a viewer is refused")]
 fn slow_downlinks_beside_one_distant_viewer_refuse_nobody() {
     run_path_faults(94..95, PathFault::SlowDownlinks);
 }
