@@ -57,6 +57,9 @@ Before the last row, 96 of the 120 fresh seeds from 1001 passed. None of the oth
 The budget reads an excess of the round trip, so a constant, lossless queue that only established reservations fill still passes for a route.
 `short_uplink.rs` on a link with a queue of 100 ms failed 2 of 40 seeds, one of them for that reason.
 
+Narrow downlinks may have lost a little. `saturated_splitter` with 50 viewers for 60 s, seeds 2 to 9, gives its two narrow classes 99.66% error-free seconds at 8d62bb2,
+and 99.09% with all of this. Five builds in between gave 99.1% to 99.8% without a trend, so that test cannot name a cause. Sampling a narrow downlink without backoff gave 99.27%, and was not kept.
+
 ## What failed
 - **Dispatching late blocks instead of dropping them,** with fewer notices while turns wait, and the turns' backlog reported as a queue. Together they took
   `short_splitter_uplink` to 22% error-free seconds and expulsions of 16 s. The backlog never drained. All three were undone.
