@@ -76,6 +76,22 @@ fn viewer_without_udp_plays_again_after_its_address_changes() {
     }
 }
 
+#[test]
+fn viewer_without_udp_plays_in_the_first_team_of_an_idle_shard() {
+    let limits = Limits {
+        shard_count: Some(2),
+        team_capacity: 4,
+        ..Limits::default()
+    };
+    let mut network = Network::create(1, 1, 0, &limits);
+    network.configure_viewer = |_, config| config.peer_transport = PeerTransport::None;
+    network.add_viewers(4);
+    network.run_for(2_000);
+    network.add_viewers(2);
+    network.run_for(3_000);
+    (0..6).for_each(|index| network.assert_playback(index));
+}
+
 /// The viewers begin to tunnel in the outage, and the uplink carries only a few of them.
 #[test]
 fn members_play_again_within_3_s_of_an_outage_of_udp() {
