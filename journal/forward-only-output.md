@@ -58,3 +58,17 @@ splitter's input only to stay within the 10 s. Its unit test went with it; `stan
 | A byte-exact loop lags by over half of its period | It is the same feed as one that leads, and the nearer reading counts. |
 | Another encoder whose sealer has run for less than its offset | The viewer waits for the next sample of its history: at most half of the offset, or 1/32 of it for media that it has played itself. |
 | Two streams without timestamps share no sampled packet | The new one plays. |
+
+### The limit of 15 minutes
+
+An [independent check](independent-check-protocol-4.md) reached the first row with ordinary setups. Each run had ffmpeg streams and a fault after 20 s of splitter uptime, and ended 35 s later.
+
+| Setup | Stall in 8d62bb2 | Stall now |
+|---|---|---|
+| Both encoders ran before the splitters, and the backup is 30 s behind | 0.6 s | 10.3 s |
+| The same, 200 s behind, by a takeover; by a move | 0.7; 3.0 s | To the end of the run |
+| The encoder ran for 300 s before the only splitter, and both restart | 3.3 s | To the end of the run |
+| The takeovers and the restart above, with splitters that saw the encoder's start | Not run | 0.6 and 3.3 s |
+
+A limit of 60 s would bound those stalls, and was rejected: `timeline_waits_for_a_copy_that_precedes_its_first_packet` and
+`move_to_a_feed_that_lags_by_minutes_repeats_nothing_across_the_wraparound` then rewind. A repeat is a wrong answer, and a stall costs only time and has a remedy.

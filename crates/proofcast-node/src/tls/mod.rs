@@ -89,7 +89,7 @@ impl TlsClient {
             ),
             Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => io::Error::new(
                 error.kind(),
-                "it serves another stream; check the stream name",
+                "it serves another stream or protocol version; check the stream name and the release",
             ),
             Some(rustls::Error::AlertReceived(description)) => {
                 HandshakeRefusal::from_alert(*description).map_or(error, io::Error::other)
