@@ -117,6 +117,21 @@ fn copy_that_precedes_the_whole_history_is_earlier_up_to_the_limit() {
     }
 }
 
+/// Both encoders ran before their splitters, whose histories of 20 s share no timestamp.
+#[test]
+#[should_panic(expected = "known issue: viewers wait for the backup encoder")]
+fn backup_encoder_that_is_200_s_behind_is_a_new_source_for_a_young_splitter() {
+    let [played, offered] = [(1, 300), (2, 100)].map(|(id, start_s)| {
+        let start = start_s * PACKETS_PER_SECOND;
+        Encoder::new(id, 0).create_history(start..start + 20 * PACKETS_PER_SECOND)
+    });
+    assert_eq!(
+        order_summaries(&played, &offered),
+        SourceOrder::NewSource,
+        "known issue: viewers wait for the backup encoder"
+    );
+}
+
 #[test]
 fn other_encoder_that_has_run_as_long_as_its_offset_is_a_new_source_at_once() {
     for seed in 0..60 {
