@@ -39,6 +39,26 @@ Wrong guess: that a segment without a keyframe is harmless, because the specific
 **A limit.** Chromium's software decoder fails when H.264 starts at a recovery point of an open GOP, with every HLS player in it. The page rewrites the slices after its start. The packager cannot, because
 one segment serves both a player that starts there and one that continues.
 
+## Two failures at a start
+
+**mpv showed nothing in 4 of about 160 starts.** The fault was in the test. In encoding mode mpv can round its first audio timestamp to -1, which the NUT muxer refuses, and the test
+watched only the exit status of the FFmpeg behind it. With `output_ts_offset`, none of 489 starts failed.
+
+**hls.js ended up 12 s behind.** The first guess was a start at the beginning of the playlist, caused by a held reload or a 503. Its debug log shows a start at the live edge, and then a stall.
+It had loaded four of an open segment's five parts, and a reload listed the fifth part and the segment's end while its worker still parsed the four. It recorded the segment as buffered,
+never loaded the fifth part, and stalled at the hole until the playlist had moved past it. A delay of 150 ms on each message to the worker makes that frequent.
+
+| Option | Stalled starts |
+|---|---|
+| No change | 1 of 42, and 3 of 31 with the slow worker |
+| List a segment's end only with the next segment's first part | Not built. One block often brings both parts. |
+| Count the loads of each part. While the last has fewer than another, a blocking reload lists the segment as open, and the next one waits for that load or for three more parts. **Chosen.** | 0 of 245 with the slow worker |
+
+The counts need no identity of a player. The cost is that a slow player can delay a playlist of the others by 0.6 s, of a hold-back of 0.84 s. A reload that names a part beyond the next
+segment boundary, as hls.js does when its main thread lags by seconds, is not covered.
+
+The logs also showed that a new player's first playlists waited up to a segment, because another player had the same `User-Agent`. A load of `/live.m3u8` now clears that record.
+
 ## Delay and cost
 
 Parts are 0.2 s, about a block. In a team of ten at 2.7 Mb/s with B frames and a 2 s GOP, each hls.js player's median over 40 s was:

@@ -125,7 +125,11 @@ class BrowserHlsSource extends BrowserViewer implements HlsSource {
     while (this.#packager && !signal.aborted) {
       try {
         const body = this.#packager.createResponse(pathname, search.slice(1));
-        if (body) return body;
+        if (body) {
+          // A playlist can wait for the load of a part.
+          this.#wakeWaiters();
+          return body;
+        }
       } catch (error) {
         if (typeof error === "number") return error;
         throw error;

@@ -73,19 +73,22 @@ export async function startChromiumPlayer(browser, url) {
 
 export function startFfmpeg(broadcast, url) {
   const parameters = ["-v", "error", "-nostdin", "-i", url, "-map", "0:v", "-vf", INDEX_FILTER, "-vsync", "passthrough", "-flush_packets", "1", "-f", "rawvideo", "-"];
-  return recordProgram("ffmpeg", broadcast.spawnProgram("ffmpeg", [...parameters, "-map", "0:a", "-f", "null", "/dev/null"], ["ignore", "pipe", "ignore"]));
+  return recordProgram("ffmpeg", broadcast.spawnProgram("ffmpeg", [...parameters, "-map", "0:a", "-f", "null", "/dev/null"], ["ignore", "pipe", "pipe"]));
 }
 
 export function startMpv(broadcast, url) {
-  const output = ["--o=-", "--of=nut", "--ovc=rawvideo", "--oac=pcm_s16le", "--ofopts=flush_packets=1,max_interleave_delta=1", `--vf=lavfi=[${INDEX_FILTER}]`];
-  const player = broadcast.spawnProgram("mpv", ["--no-config", "--really-quiet", "--ytdl=no", ...output, url], ["ignore", "pipe", "ignore"]);
+  // mpv can round its first audio timestamp to -1, which NUT refuses without `output_ts_offset`.
+  const muxerOptions = "flush_packets=1,max_interleave_delta=1,output_ts_offset=10";
+  const output = ["--o=-", "--of=nut", "--ovc=rawvideo", "--oac=pcm_s16le", `--ofopts=${muxerOptions}`, `--vf=lavfi=[${INDEX_FILTER}]`];
+  const player = broadcast.spawnProgram("mpv", ["--no-config", "--msg-level=all=error", "--ytdl=no", ...output, url], ["ignore", "pipe", "pipe"]);
   const parameters = ["-v", "error", "-analyzeduration", "1", "-i", "-", "-an", "-c", "copy", "-flush_packets", "1", "-f", "rawvideo", "-"];
-  return recordProgram("mpv", broadcast.spawnProgram("ffmpeg", parameters, [player.stdout, "pipe", "ignore"]));
+  return recordProgram("mpv", broadcast.spawnProgram("ffmpeg", parameters, [player.stdout, "pipe", "ignore"]), player);
 }
 
-/** The standard output of `child` is the index rows of each frame, in gray. */
-function recordProgram(name, child) {
-  const pieces = [];
+/** The standard output of `child` is the index rows of each frame, in gray. The stream is live, so any exit of `player` is an error. */
+function recordProgram(name, child, player = child) {
+  const [pieces, messages] = [[], []];
+  player.stderr.on("data", (bytes) => messages.push(bytes));
   child.stdout.on("data", (bytes) => pieces.push(bytes));
   const readWord = (pixels) => pixels.reduce((word, pixel, bit) => word | (Number(pixel > 127) << bit), 0);
   const listFrames = () => {
@@ -95,7 +98,17 @@ function recordProgram(name, child) {
       return (index * 40503 + 12345) % 65536 === checksum ? index : null;
     });
   };
-  return { name, child, listFrames, listErrors: () => (child.exitCode ? [`exit status ${child.exitCode}`] : []) };
+  const describeExit = () => `exit status ${player.exitCode ?? player.signalCode}: ${messages.join("").slice(-1000)}`;
+  return { name, child, listFrames, listErrors: () => ((player.exitCode ?? player.signalCode) === null ? [] : [describeExit()]) };
+}
+
+/**
+ * The last part of a segment may be short, but the parser allows that only once the segment's end is listed.
+ * So the newest part's duration is checked at the next reload.
+ */
+function parseMediaPlaylist(text) {
+  const partTarget = text.match(/PART-TARGET=([\d.]+)/)[1];
+  return HLS.parse(text.replace(/(?<=#EXT-X-PART:DURATION=)[\d.]+(?=,.*\n#EXT-X-PRELOAD-HINT)/, partTarget));
 }
 
 /** Reloads every playlist with a strict parser, and records each violation of the rules for a live playlist. */
@@ -122,7 +135,7 @@ export class PlaylistChecker {
       try {
         const response = await fetch(url);
         if (response.status === 503) continue;
-        this.#checkPlaylist(HLS.parse(await response.text()), index);
+        this.#checkPlaylist(parseMediaPlaylist(await response.text()), index);
         const { mediaSequenceNumber, uri, parts } = this.playlists[index].segments.at(-1);
         url.search = `_HLS_msn=${mediaSequenceNumber}&_HLS_part=${parts.filter(({ hint }) => uri || !hint).length}`;
       } catch (error) {

@@ -15,6 +15,9 @@ const VIDEO_PID = 0x100;
 const PACKET_SIZE = 188;
 const CHUNK_PACKET_COUNT = 7;
 const MAX_DELAY_MS = 2000;
+/** The shortest playlist has 12 s. */
+const MAX_STALLED_DELAY_MS = 10_000;
+const START_COUNT = 5;
 
 const readPid = (packet) => packet.readUInt16BE(1) & 0x1fff;
 
@@ -32,6 +35,7 @@ function defineTests({ gopSeconds, isHevc = false }) {
   // It blocks the event loop, so it must precede the feeds of all suites.
   const clipPath = createClip(broadcast.directory, { gopSeconds, isHevc });
   let browser, url;
+  let hasFailed = false;
   let keepsPacket = () => true;
   /** The count of video frames that the encoder has begun to write. */
   let encodedFrameCount = 0;
@@ -47,6 +51,16 @@ function defineTests({ gopSeconds, isHevc = false }) {
       });
     }
     assert.deepEqual([...checker.errors], []);
+  }
+
+  /** Each step needs the clients of the earlier ones, so none runs after a failure. */
+  function defineStep(name, runStep) {
+    test(name, async (context) => {
+      if (hasFailed) return context.skip("an earlier test has failed");
+      hasFailed = true;
+      await runStep(context);
+      hasFailed = false;
+    });
   }
 
   before(async () => {
@@ -78,29 +92,33 @@ function defineTests({ gopSeconds, isHevc = false }) {
     await broadcast.stop();
   });
 
-  test("every client plays", waitForNewFrames);
+  defineStep("every client plays", waitForNewFrames);
 
-  test("hls.js is at most 2 s behind the encoder", { skip: isHevc }, async (context) => {
-    // A stall of a busy machine leaves a player behind for good, so each attempt starts a new one.
-    await waitUntil("a new player is near the live edge", async () => {
+  defineStep("hls.js is at most 2 s behind the encoder", async (context) => {
+    if (isHevc) return context.skip();
+    const delaysMs = [];
+    while (delaysMs.length < START_COUNT) {
       const { page, listFrames } = await startBrowserPlayer("hls.js", browser, url);
       await waitForFrames(page, 2 * FRAME_RATE);
       const lastIndex = (await listFrames()).at(-1);
-      const delayMs = ((encodedFrameCount - lastIndex) * 1000) / FRAME_RATE;
-      context.diagnostic(`hls.js is ${delayMs} ms behind the encoder`);
+      delaysMs.push(((encodedFrameCount - lastIndex) * 1000) / FRAME_RATE);
       await page.close();
-      return delayMs <= MAX_DELAY_MS;
-    });
+    }
+    const message = `new players are ${delaysMs.join(", ")} ms behind the encoder`;
+    context.diagnostic(message);
+    // A stall of a busy machine leaves a player behind for good, but not by the length of the playlist.
+    delaysMs.sort((first, second) => first - second);
+    assert.ok(delaysMs[(START_COUNT - 1) / 2] <= MAX_DELAY_MS && delaysMs.at(-1) < MAX_STALLED_DELAY_MS, message);
   });
 
-  test("a missing chunk of video is a discontinuity", async () => {
+  defineStep("a missing chunk of video is a discontinuity", async () => {
     let remainingCount = CHUNK_PACKET_COUNT;
     keepsPacket = (packet) => readPid(packet) !== VIDEO_PID || remainingCount-- <= 0;
     await waitUntil("each playlist has a discontinuity", () => checker.playlists.every(({ segments }) => segments.at(-1).discontinuitySequence));
     await waitForNewFrames();
   });
 
-  test("a pause of the audio is a gap", async () => {
+  defineStep("a pause of the audio is a gap", async () => {
     // The encoder leaves out three whole PES packets, so no continuity counter shows a loss.
     let [startCount, droppedCount] = [0, 0];
     keepsPacket = (packet) => {
@@ -115,7 +133,7 @@ function defineTests({ gopSeconds, isHevc = false }) {
     await waitForNewFrames();
   });
 
-  test("chunks that the viewer skips are a discontinuity", async () => {
+  defineStep("chunks that the viewer skips are a discontinuity", async () => {
     const getNumber = () => checker.playlists[0].segments.at(-1).discontinuitySequence;
     const previousNumber = getNumber();
     broadcast.viewer.process.kill("SIGSTOP");
@@ -125,19 +143,19 @@ function defineTests({ gopSeconds, isHevc = false }) {
     await waitForNewFrames();
   });
 
-  test("every client plays after a failover", async () => {
+  defineStep("every client plays after a failover", async () => {
     broadcast.splitters[0].process.kill("SIGKILL");
     await waitForNewFrames();
   });
 
-  test("every client plays after 8 s without a feed", async () => {
+  defineStep("every client plays after 8 s without a feed", async () => {
     keepsPacket = () => false;
     await sleep(8000);
     keepsPacket = () => true;
     await waitForNewFrames();
   });
 
-  test("the second language can be selected", async () => {
+  defineStep("the second language can be selected", async () => {
     assert.deepEqual(checker.multivariant.variants[0].audio.map(({ language }) => language), ["en", "de"]);
     if (isHevc) return;
     const requests = ["hls.js", "Shaka"].map((name) => findPage(name).waitForResponse(/hls\/2\/\w+\.m4s/));
@@ -147,7 +165,7 @@ function defineTests({ gopSeconds, isHevc = false }) {
     await waitForNewFrames();
   });
 
-  test("no client has shown a damaged or an earlier frame", async () => {
+  defineStep("no client has shown a damaged or an earlier frame", async () => {
     for (const { name, listFrames } of clients) {
       const indices = await listFrames();
       // Chromium's own player seeks within its buffer after a stall.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use proofcast_remux::{Demuxer, Event, Sample, TrackConfig, TrackInfo, TrackKind};
 
 use crate::playlist::{ListedTrack, MediaPlaylist, MultivariantPlaylist};
-use crate::rendition::{Frame, Rendition};
+use crate::rendition::{Frame, Rendition, Segment};
 use crate::request::{PlaylistPosition, Request, RequestError, Resource, Response, TrackFile};
 use crate::track::{AudioTrack, MainTrack};
 
@@ -55,10 +55,8 @@ impl Packager {
         }
     }
 
-    /// Ends the playlists at the end of the stream.
+    /// Ends the playlists at the end of the stream. Its last video frame is left out, because a match can end inside it.
     pub fn finish(&mut self, unix_time_ms: i64) {
-        self.demuxer.flush();
-        self.handle_events();
         self.main_track.flush();
         self.main_track.rendition.close_segment();
         for track in &mut self.audio_tracks {
@@ -203,14 +201,26 @@ impl Packager {
         };
         let response = match file {
             TrackFile::Playlist(position) => {
-                let is_awaited = match position.filter(|_| !self.is_finished) {
-                    Some(position) => !rendition.has_reached(position)?,
-                    None => false,
+                let position = position.filter(|_| !self.is_finished);
+                let mut withheld_segment = None;
+                let is_awaited = match (position, rendition.find_partly_loaded_segment()) {
+                    (
+                        Some(PlaylistPosition {
+                            sequence_number,
+                            part_index: Some(part_index),
+                        }),
+                        Some(segment),
+                    ) if sequence_number == segment.sequence_number => {
+                        withheld_segment = Some(segment);
+                        part_index >= segment.parts.len() as u64
+                    }
+                    (Some(position), _) => !rendition.has_reached(position)?,
+                    (None, _) => false,
                 };
                 let is_ready = self.main_track.is_published() && rendition.is_playable();
                 Some(match is_awaited || !is_ready {
                     true => Response::Pending,
-                    false => self.create_media_playlist(index, rendition),
+                    false => self.create_media_playlist(index, rendition, withheld_segment),
                 })
             }
             TrackFile::InitSegment(number) => rendition.read_init_segment(number),
@@ -223,13 +233,19 @@ impl Packager {
         response.ok_or(RequestError::NotFound)
     }
 
-    fn create_media_playlist(&self, index: usize, rendition: &Rendition) -> Response {
+    fn create_media_playlist(
+        &self,
+        index: usize,
+        rendition: &Rendition,
+        withheld_segment: Option<&Segment>,
+    ) -> Response {
         let other_tracks = self.list_tracks().filter(|track| track.index != index);
         let playlist = MediaPlaylist {
             rendition,
             timeline: &self.main_track.timeline,
             other_tracks: &Vec::from_iter(other_tracks),
             is_finished: self.is_finished,
+            withheld_segment,
         };
         Response::from_playlist(playlist.to_string())
     }

@@ -40,6 +40,8 @@ pub(crate) struct MediaPlaylist<'a> {
     pub(crate) timeline: &'a Timeline,
     pub(crate) other_tracks: &'a [ListedTrack<'a>],
     pub(crate) is_finished: bool,
+    /// A complete segment at whose last part the playlist ends, as if it were still open.
+    pub(crate) withheld_segment: Option<&'a Segment>,
 }
 
 /// A track with its current format.
@@ -171,14 +173,19 @@ impl Display for MediaPlaylist<'_> {
             Seconds(part_target)
         )?;
         let mut previous = None;
-        for segment in self.rendition.list_segments() {
+        let last_number = (self.withheld_segment).map_or(u64::MAX, |last| last.sequence_number);
+        let segments = self.rendition.list_segments();
+        for segment in segments.take_while(|segment| segment.sequence_number <= last_number) {
             self.write_segment_header(output, segment, previous.replace(segment))?;
             self.write_segment(output, segment)?;
         }
         if self.is_finished {
             return writeln!(output, "#EXT-X-ENDLIST");
         }
-        let number = self.rendition.get_next_part_number();
+        let last_part = self.withheld_segment.and_then(|last| last.parts.last());
+        let number = last_part.map_or(self.rendition.get_next_part_number(), |part| {
+            part.number + 1
+        });
         writeln!(
             output,
             "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"part{number}.m4s\""
@@ -245,7 +252,8 @@ impl MediaPlaylist<'_> {
                 _ => writeln!(output)?,
             }
         }
-        if !self.rendition.is_complete(segment) {
+        let is_withheld = (self.withheld_segment).is_some_and(|last| std::ptr::eq(last, segment));
+        if is_withheld || !self.rendition.is_complete(segment) {
             return Ok(());
         }
         if segment.is_gap {

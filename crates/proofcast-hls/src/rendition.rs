@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use proofcast_remux::{MediaFormat, Sample, TrackConfig, write_fragment, write_init_segment};
@@ -21,6 +22,10 @@ const MAX_SEGMENT_COUNT: usize = 256;
 
 /// An upper bound on the boxes and the bookkeeping of one sample.
 const SAMPLE_OVERHEAD: usize = 256;
+
+/// A segment's end is withheld until the next segment has this many parts. It is less than the
+/// hold-back, so a player that has stopped loading does not stall the others.
+const MAX_WITHHELD_PART_COUNT: usize = 3;
 
 #[derive(Debug, Default)]
 pub(crate) struct Rendition {
@@ -57,6 +62,7 @@ pub(crate) struct Part {
     pub(crate) duration: Ticks,
     pub(crate) is_independent: bool,
     fragment: Bytes,
+    load_count: AtomicU64,
 }
 
 /// A sample with its format. One without data stands for a gap.
@@ -178,6 +184,20 @@ impl Rendition {
         }
     }
 
+    /// Returns the newest complete segment, if a player has loaded some of its parts but not the last.
+    ///
+    /// If hls.js 1.7 learns of the segment's end while it still parses those parts, it takes them for
+    /// the whole segment, and stalls at the hole until that has left the playlist.
+    pub(crate) fn find_partly_loaded_segment(&self) -> Option<&Segment> {
+        let open_segment = self.get_open_segment()?;
+        let segment = self.segments.iter().nth_back(1)?;
+        let parts = segment.parts.iter();
+        let mut load_counts = parts.map(|part| part.load_count.load(Ordering::Relaxed));
+        let last_count = load_counts.next_back()?;
+        let is_recent = open_segment.parts.len() < MAX_WITHHELD_PART_COUNT;
+        (is_recent && load_counts.any(|count| count > last_count)).then_some(segment)
+    }
+
     pub(crate) fn read_init_segment(&self, number: u64) -> Option<Response> {
         let mut segments = self.segments.iter();
         let segment = segments.find(|segment| segment.init_number == number)?;
@@ -194,6 +214,7 @@ impl Rendition {
     pub(crate) fn read_part(&self, number: u64) -> Option<Response> {
         self.segments.iter().rev().find_map(|segment| {
             let part = segment.parts.iter().find(|part| part.number == number)?;
+            part.load_count.fetch_add(1, Ordering::Relaxed);
             segment.create_response(vec![part.fragment.clone()])
         })
     }
@@ -255,6 +276,7 @@ impl Rendition {
                 true => Bytes::new(),
                 false => write_fragment(&segment.config, fragment_number, &self.samples).into(),
             },
+            load_count: AtomicU64::default(),
         });
         self.next_part_number += 1;
         self.samples.clear();

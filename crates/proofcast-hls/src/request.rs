@@ -38,7 +38,7 @@ pub(crate) struct PlaylistPosition {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Response {
-    /// Ask again after the next push.
+    /// Ask again after the next push, and after the next response with content.
     Pending,
     /// The body is the concatenation of `pieces`.
     Content {

@@ -34,7 +34,9 @@ fn each_segment_begins_with_a_keyframe_at_every_frame_rate_and_gop() {
                 .iter()
                 .all(|s| s.starts_with_keyframe())
         );
-        assert!(client.measure_duration(0) >= 20.9, "{rate}");
+        // The last frame is left out.
+        let tolerance = if rate == "1" { 1.0 } else { 0.0 };
+        assert!(client.measure_duration(0) >= 20.9 - tolerance, "{rate}");
         assert_eq!(list_discontinuity_numbers(&client, 0), [0]);
         assert_contiguous(&client, 1);
     }
@@ -46,7 +48,7 @@ fn gop_that_exceeds_the_target_spans_segments() {
     let durations = client.list_segments(0).into_iter().map(|s| s.duration);
     assert_eq!(
         Vec::from_iter(durations),
-        [1.0, 1.0, 2.4, 2.4, 2.4, 2.4, 0.4]
+        [1.0, 1.0, 2.4, 2.4, 2.4, 2.4, 0.36]
     );
 }
 
@@ -80,6 +82,28 @@ fn another_clock_and_format_get_a_discontinuity_and_an_init_segment() {
     uris.dedup();
     assert_eq!(uris.len(), 3);
     assert!(client.measure_duration(0) > 11.8);
+}
+
+/// Only the main track begins a period. Shaka 5.3 stops with a decode error at such a change.
+#[test]
+#[should_panic(expected = "the audio format changes without a discontinuity")]
+fn change_from_surround_to_stereo_is_a_discontinuity() {
+    let mut clip = encode_clip(6, "-g 25 -map 1 -ac:a:0 6 -ac:a:1 2");
+    let middle_index = clip.len() / PACKET_SIZE / 2;
+    for packet in clip.chunks_mut(PACKET_SIZE).skip(middle_index) {
+        // Swaps the audio PIDs 0x101 and 0x102.
+        if packet[1] & 0x1f == 1 && packet[2] != 0 {
+            packet[2] ^= 3;
+        }
+    }
+    let client = play(&[&clip]);
+    let segments = client.list_segments(1);
+    let (first, last) = (segments[0], segments[segments.len() - 1]);
+    assert_ne!(first.init_uri, last.init_uri);
+    assert_ne!(
+        first.discontinuity_number, last.discontinuity_number,
+        "the audio format changes without a discontinuity"
+    );
 }
 
 #[test]
@@ -208,6 +232,51 @@ fn requests_wait_for_what_they_name() {
         client.packager.create_response(reload),
         Ok(Response::Pending)
     );
+}
+
+#[test]
+fn end_of_a_segment_is_withheld_until_its_last_part_is_loaded() {
+    let clip = encode_clip(4, "-g 25");
+    let reload_url = |index: u32| format!("{VIDEO_PLAYLIST}?_HLS_msn=1&_HLS_part={index}");
+    for loads_last_part in [true, false] {
+        let (mut client, mut packets) = (Client::default(), clip.chunks(PACKET_SIZE));
+        let mut push_until_listed = |client: &mut Client, query: &str| {
+            while !matches!(
+                client.fetch(&format!("{VIDEO_PLAYLIST}?{query}")),
+                Ok(Some(_))
+            ) {
+                client.packager.push(packets.next().unwrap());
+                client.packager.handle_time(0);
+            }
+        };
+        // Segment 1 has the parts 5 to 9.
+        push_until_listed(&mut client, "_HLS_msn=1&_HLS_part=3");
+        client.fetch("/hls/0/part8.m4s").unwrap();
+        push_until_listed(&mut client, "_HLS_msn=2&_HLS_part=0");
+
+        let text = client.fetch_text(&reload_url(4));
+        let expected = "part9.m4s\"\n#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"part10.m4s";
+        assert!(text.contains(expected), "{text}");
+        assert_eq!(client.fetch(&reload_url(5)), Ok(None));
+        assert!(client.fetch_text(VIDEO_PLAYLIST).contains("segment1.m4s"));
+
+        match loads_last_part {
+            true => drop(client.fetch("/hls/0/part9.m4s").unwrap()),
+            false => push_until_listed(&mut client, "_HLS_msn=2&_HLS_part=2"),
+        }
+        assert!(client.fetch_text(&reload_url(5)).contains("segment1.m4s"));
+    }
+}
+
+#[test]
+fn frame_in_which_the_stream_ends_is_left_out() {
+    // The first packet of a video PES packet has the PID 0x100 and the start flag.
+    let mut packets = DEMO_CLIP.chunks(PACKET_SIZE);
+    let last_frame_index = packets.rposition(|packet| packet[1..3] == [0x41, 0x00]);
+    let truncated_clip = &DEMO_CLIP[..(last_frame_index.unwrap() + 1) * PACKET_SIZE];
+    assert!(truncated_clip.len() < DEMO_CLIP.len());
+    let (truncated, whole) = (play(&[truncated_clip]), play(&[DEMO_CLIP]));
+    assert!(truncated.list_segments(0) == whole.list_segments(0));
 }
 
 #[test]

@@ -13,7 +13,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use bytes::Bytes;
 use proofcast_hls::{self as hls, MULTIVARIANT_PATH, Packager, RequestError};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::origin::is_origin_allowed;
@@ -35,6 +35,8 @@ struct Service {
     last_request_time: watch::Sender<Instant>,
     /// The latest loads of media playlists without directives, oldest first.
     plain_loads: Mutex<Vec<PlainLoad>>,
+    /// Wakes the pending requests, because a playlist can wait for the load of a part.
+    response_signal: Notify,
     permits: Semaphore,
     allowed_origins: Vec<WebOrigin>,
 }
@@ -61,6 +63,7 @@ pub(super) fn create_hls_service(
         packager,
         last_request_time,
         plain_loads: Mutex::default(),
+        response_signal: Notify::new(),
         permits: Semaphore::new(MAX_PENDING_REQUEST_COUNT),
         allowed_origins,
     };
@@ -154,6 +157,10 @@ impl Service {
             let message = format!("{MAX_PENDING_REQUEST_COUNT} requests are pending already\n");
             return Ok((StatusCode::SERVICE_UNAVAILABLE, message).into_response());
         };
+        if uri.path() == MULTIVARIANT_PATH {
+            // A new player's first loads are no reloads, even if another has its `User-Agent`.
+            (self.lock_plain_loads()).retain(|load| load.request.1 != user_agent);
+        }
         let player_request = (request, user_agent);
         self.delay_early_reload(&player_request).await;
         let mut content = pin!(self.wait_for_content(request));
@@ -211,12 +218,14 @@ impl Service {
     async fn wait_for_content(&self, request: hls::Request) -> Result<Response, RequestError> {
         let mut packager = self.packager.clone();
         loop {
+            let next_response = self.response_signal.notified();
             let response = packager.borrow_and_update().create_response(request)?;
             if let hls::Response::Content {
                 content_type,
                 pieces,
             } = response
             {
+                self.response_signal.notify_waiters();
                 let size: usize = pieces.iter().map(Bytes::len).sum();
                 let headers = [
                     (header::CONTENT_TYPE, content_type.to_owned()),
@@ -226,7 +235,10 @@ impl Service {
                     futures_util::stream::iter(pieces.into_iter().map(Ok::<_, Infallible>));
                 return Ok((headers, Body::from_stream(stream)).into_response());
             }
-            (packager.changed().await).map_err(|_| RequestError::NotFound)?;
+            tokio::select! {
+                result = packager.changed() => result.map_err(|_| RequestError::NotFound)?,
+                () = next_response => {}
+            }
         }
     }
 }

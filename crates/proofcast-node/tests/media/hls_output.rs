@@ -60,6 +60,21 @@ async fn immediate_reload_waits_for_the_next_segment() {
 }
 
 #[tokio::test]
+async fn new_player_with_the_same_user_agent_does_not_wait() {
+    let hub = MediaHub::new();
+    let address = start_server(&hub, ViewerStatus::default()).await;
+    hub.push([DEMO_CLIP.into()]);
+    fetch_text(address, PLAYLIST_PATH).await;
+    fetch_text(address, "/live.m3u8").await;
+    // An early reload would wait for 3 s.
+    let first_load = timeout(
+        Duration::from_millis(2_500),
+        fetch_text(address, PLAYLIST_PATH),
+    );
+    first_load.await.unwrap();
+}
+
+#[tokio::test]
 async fn idle_packager_frees_its_segments_and_never_repeats_them() {
     let hub = MediaHub::new();
     let address = start_server(&hub, ViewerStatus::default()).await;
