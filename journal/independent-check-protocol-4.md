@@ -62,10 +62,10 @@ Every Rust test was compared by name and body up to ea7e092, with the scripts an
 |---|---|
 | `every_viewer_is_served_or_refused_6_s_after_a_takeover`, seed 35 to 47, then no longer expected to fail | Hid an open bug, see above |
 | `slow_downlinks_beside_one_distant_viewer_refuse_nobody` | Accepted any failure. Its message is restored. |
-| `heavy_loss_of_media_and_pongs_is_reported_once_across_a_failover` | Eased: no pong is lost in the last 300 ms, which is the case that counts a report twice |
+| `heavy_loss_of_media_and_pongs_is_reported_once_across_a_failover` | It was eased to lose no pong in the last 300 ms, the case that counts a report twice. Its workload is restored, as an expected failure (145 seconds counted for 144); the eased case has its own name. |
 | `pause_of_the_source_moves_no_member_between_groups_with_skewed_feeds` | Eased from 8 to 2 s of skew, with the promise. The changelog says so. |
 | `new_viewer_plays_a_separate_encoder_within_half_a_second` | Easier than the expected failure that it replaces: the other encoder lies inside the viewer's history. The new expected failure covers the rest. |
-| `unusable_proxy_is_an_error_unless_the_host_is_exempt` | Narrower: four values instead of one, but no process and no check for a direct connection. The deleted script passes. |
+| `unusable_proxy_is_an_error_unless_the_host_is_exempt` | Narrower: four values instead of one, but no process and no check for a direct connection. The deleted script passes. `viewer_names_a_proxy_variable_that_it_cannot_parse` now runs the process. |
 | `members_play_again_within_3_s_of_an_outage_of_udp` | The same limit and one more outage, but in virtual time. The deleted script passes, with 2.6 s. |
 | `failure_of_the_player_is_an_error_only_before_the_end_of_the_match` | As strict, with a shell script for mpv, and it adds the opposite case. The deleted script passes with mpv. |
 | `gateway-address.test.js` for `tab_chooses_its_address` | Stricter, by reading. Its honest control shows that the client speaks the protocol. |

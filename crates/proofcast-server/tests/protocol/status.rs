@@ -56,7 +56,10 @@ fn compare_with_truth(network: &mut Network) -> u64 {
     }
     let statuses = network.viewers.iter().map(|node| node.viewer.get_status());
     let viewer_sum: u64 = statuses.map(|status| status.errored_second_count).sum();
-    assert_eq!(errored_count, viewer_sum);
+    assert_eq!(
+        errored_count, viewer_sum,
+        "the reported seconds differ from the viewers' own"
+    );
 
     let (true_second_count, true_errored_count) = count_true_seconds(network);
     println!(
@@ -110,14 +113,26 @@ fn outage_that_outlasts_the_sessions_is_reported_after_the_rejoin() {
 }
 
 #[test]
+fn heavy_loss_is_reported_once_across_a_failover_that_follows_an_acknowledgement() {
+    check_reports_across_a_failover(|datagram| {
+        datagram.message.content().is_some() && is_lost(datagram)
+    });
+}
+
+/// Known bug: a report whose every acknowledgement is lost counts at both splitters.
+#[test]
+#[should_panic(expected = "the reported seconds differ")]
 fn heavy_loss_of_media_and_pongs_is_reported_once_across_a_failover() {
+    check_reports_across_a_failover(is_lost);
+}
+
+fn check_reports_across_a_failover(is_lost_in_last_300_ms: fn(&SentDatagram) -> bool) {
     let mut network = Network::start();
     network.is_dropped = is_lost;
     // The viewers would escape the loss through their tunnels.
     network.drops_connection_attempts = true;
     network.run_for(7_700);
-    // A report whose every acknowledgement is lost counts at both splitters, so the last retries get theirs.
-    network.is_dropped = |datagram| datagram.message.content().is_some() && is_lost(datagram);
+    network.is_dropped = is_lost_in_last_300_ms;
     network.run_for(300);
     network.active_index = 1;
     network.is_dropped = |datagram| is_lost(datagram) || is_for_first_splitter(datagram);

@@ -32,6 +32,20 @@ fn viewer_names_a_silent_splitter_and_a_name_that_does_not_resolve() -> Result<(
 }
 
 #[test]
+fn viewer_names_a_proxy_variable_that_it_cannot_parse() -> Result<()> {
+    let mut broadcast = create_broadcast(1)?;
+    broadcast.start_splitter(0)?;
+    let link = std::fs::read_to_string(broadcast.get_path("stream.link"))?;
+    let arguments = format!(
+        "watch {}#cdn=https://cache.invalid --http 127.0.0.1:0",
+        link.trim()
+    );
+    let mut command = broadcast.build_command(&arguments);
+    command.env_clear().env("ALL_PROXY", "socks://127.0.0.1:1/");
+    Process::spawn(&mut command, broadcast.get_path("viewer.log"))?.wait_for_log("ALL_PROXY")
+}
+
+#[test]
 fn launched_player_has_no_proxy_and_no_timeout() -> Result<()> {
     let broadcast = create_broadcast(1)?;
     let viewer = start_with_player(&broadcast, r#"echo "$* proxy=[$http_proxy]" >&2"#)?;
