@@ -46,3 +46,5 @@ The later build also had the bound on a newcomer's own queue delay, below.
   With half of the bytes, `flash_join` had a startup p95 of 3.9 s instead of 2.4 s.
 - **Backing off from every silence.** A viewer behind an outage then returned up to 5 s late, and `fast_class_outage` failed. It now needs a refusal first.
 - **A priority that any handshake may use.** A member could have admitted 16 new identities with it, and each of those 16 more. The handshake must prove the session's identity.
+- **Retry times from the momentary rate.** In `group_loss_hurts_other_groups.py` the first newcomers' backlogs took the spare load for 0.4 s. The rest were told to wait for up to 12 s,
+  and the gate stood idle from second 33 to 36. Retry times now grow with the duration of the refusals.

@@ -73,6 +73,10 @@ const LIGHT_ATTEMPT_COUNT: f64 = 16.0;
 /// After this long without an overload, retry times assume that the rate keeps doubling.
 const OVERLOAD_MEMORY: Duration = millis(2_000);
 
+/// While the group has room, no retry time exceeds this plus half of the time for which newcomers have been
+/// refused. Otherwise a brief queue at the start of a wave would leave the gate idle for many seconds.
+const FIRST_MAX_WAIT: Duration = millis(1_000);
+
 /// What a driver knows of a connection when its ClientHello has arrived.
 #[derive(Clone, Copy, Debug)]
 pub struct HandshakeRequest {
@@ -93,7 +97,7 @@ pub type HandshakeDecision = Result<Option<PeerId>, Duration>;
 pub struct JoinLoad {
     pub member_count: usize,
     pub is_active: bool,
-    pub has_vacancy: bool,
+    pub vacancy_count: usize,
     /// How far the typical shard is behind.
     pub shard_lag: Duration,
     pub spare_load: SpareLoad,
@@ -118,6 +122,10 @@ pub struct HandshakeGate {
     /// The longest queue delay since the last tick.
     delay_sample: Duration,
     overloaded_at: Time,
+    /// Whether the group has room for the waiting newcomers.
+    has_vacancy: bool,
+    /// The first and the latest of the refusals that were less than [`OVERLOAD_MEMORY`] apart.
+    refusal_period: (Time, Time),
     /// When there last was no member.
     empty_at: Time,
     /// The refused newcomers that have yet to return, and the rate at which they are told to.
@@ -143,6 +151,8 @@ impl HandshakeGate {
             delay: Duration::ZERO,
             delay_sample: Duration::ZERO,
             overloaded_at: Time::MIN,
+            has_vacancy: true,
+            refusal_period: (Time::MIN, Time::MIN),
             empty_at: now,
             waiting_count: 0.0,
             return_rate: max_rate,
@@ -183,7 +193,18 @@ impl HandshakeGate {
             Err(_) if has_priority => Err(MAX_MEMBER_DELAY),
             Err(attempt_count) => {
                 self.waiting_count += LIGHT_ATTEMPT_COUNT / (LIGHT_ATTEMPT_COUNT + attempt_count);
-                Err(self.estimate_wait(now, self.waiting_count.max(attempt_count)))
+                let (started_at, refused_at) = self.refusal_period;
+                let started_at = if refused_at < now - OVERLOAD_MEMORY {
+                    now
+                } else {
+                    started_at
+                };
+                self.refusal_period = (started_at, now);
+                let wait = self.estimate_wait(now, self.waiting_count.max(attempt_count));
+                Err(match self.has_vacancy {
+                    true => wait.min(FIRST_MAX_WAIT + (now - started_at) / 2),
+                    false => wait,
+                })
             }
         }
     }
@@ -229,7 +250,8 @@ impl HandshakeGate {
         };
         self.newcomer_budget.set_rate(now, self.rate, capacity);
 
-        if headroom < 0.0 || spare_load.state == LoadState::Congested || !load.has_vacancy {
+        self.has_vacancy = load.vacancy_count as f64 > self.waiting_count;
+        if headroom < 0.0 || spare_load.state == LoadState::Congested || !self.has_vacancy {
             self.overloaded_at = now;
         }
         if spare_load.state == LoadState::Normal {

@@ -357,7 +357,7 @@ impl Admission {
                 let load = JoinLoad {
                     member_count: membership.members().member_count(),
                     is_active: self.is_active,
-                    has_vacancy: membership.placement().has_vacancy(membership.members()),
+                    vacancy_count: membership.placement().count_vacancies(membership.members()),
                     shard_lag: lags.get_typical_lag(),
                     spare_load,
                 };

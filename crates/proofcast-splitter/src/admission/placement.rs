@@ -165,6 +165,10 @@ impl Placement {
             || self.select_team(members, 0, false).is_some()
     }
 
+    pub fn count_vacancies(&self, members: &MemberTable) -> usize {
+        (self.limits.get_viewer_capacity()).saturating_sub(members.member_count())
+    }
+
     /// Returns the ordinal for a viewer from `prefix`, or `None` if `prefix` is the majority.
     pub fn select_ordinal(&self, members: &MemberTable, prefix: IpAddr) -> Option<PrefixOrdinal> {
         let prefixes = members.prefixes();

@@ -6,7 +6,7 @@ use crate::tick::TICK_INTERVAL;
 const IDLE_LOAD: JoinLoad = JoinLoad {
     member_count: 0,
     is_active: true,
-    has_vacancy: true,
+    vacancy_count: 200_000,
     shard_lag: Duration::ZERO,
     spare_load: SpareLoad::UNLIMITED,
 };
@@ -146,4 +146,35 @@ fn three_times_the_capacity_is_served_near_that_capacity_with_a_short_queue() {
     );
     assert!(max_delay < MAX_MEMBER_DELAY, "{max_delay:?}");
     assert!(refused_count < 3 * granted_count, "{refused_count}");
+}
+
+#[test]
+fn brief_queue_gives_short_retry_times_unless_the_group_is_full() {
+    for (vacancy_count, expected_ms) in [(1_000, 1_000..1_100), (0, 10_000..30_000)] {
+        let mut gate = HandshakeGate::new(Time::ZERO, 10_000_000);
+        let now = Time::ZERO + KICKOFF_DURATION;
+        for (state, packets_per_second) in
+            [(LoadState::Normal, 400.0), (LoadState::Congested, 40.0)]
+        {
+            let spare_load = SpareLoad {
+                state,
+                packets_per_second,
+                ..SpareLoad::UNLIMITED
+            };
+            gate.handle_tick(
+                now,
+                JoinLoad {
+                    member_count: 50,
+                    vacancy_count,
+                    spare_load,
+                    ..IDLE_LOAD
+                },
+            );
+        }
+        let waits = (0..500).filter_map(|number| {
+            request_handshake(&mut gate, now, create_request(number, None)).err()
+        });
+        let max_wait_ms = waits.max().unwrap().as_millis();
+        assert!(expected_ms.contains(&max_wait_ms), "{max_wait_ms}");
+    }
 }
