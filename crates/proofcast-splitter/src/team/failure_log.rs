@@ -20,6 +20,10 @@ const MAX_HOSTILE_RATIO: f64 = 0.2;
 /// Fewer relays can fail together by chance.
 const MIN_JUDGED_COUNT: usize = 6;
 
+/// A failure is judged up to this much later than a delivery of the same block. The latest verdicts alone
+/// would therefore often be failures only.
+const FAILURE_LAG: Duration = millis(300);
+
 #[derive(Default)]
 pub struct FailureLog {
     /// Oldest first.
@@ -67,8 +71,13 @@ impl FailureLog {
         // Attackers may all be relays, and more than half of the other relays must have failed beside them.
         let min_failed_ratio = (max_hostile_count / relay_count.max(1) as f64).midpoint(1.0);
         let (mut judged, mut failed, mut first_index) = (BTreeSet::new(), BTreeSet::new(), None);
+        let mut earlier = self.verdicts.iter().rev().peekable();
         for (index, verdict) in self.verdicts.iter().enumerate().rev() {
             judged.insert(verdict.slot);
+            let earliest = verdict.judged_at - FAILURE_LAG;
+            while let Some(other) = earlier.next_if(|other| other.judged_at > earliest) {
+                judged.extend((!other.has_failed).then_some(other.slot));
+            }
             if verdict.has_failed && failed.insert(verdict.slot) {
                 let is_common = failed.len() * 2 > member_count
                     || failed.len() as f64 > judged.len() as f64 * min_failed_ratio;
@@ -133,5 +142,20 @@ mod tests {
         assert_eq!(count_reversals(100, |number| number % 5 == 0), None);
         assert_eq!(count_reversals(25, |number| number % 5 != 0), None);
         assert_eq!(count_reversals(20, |_| true), None);
+    }
+
+    #[test]
+    fn failures_of_half_the_relays_are_not_common_because_they_are_judged_last() {
+        let mut log = FailureLog::default();
+        (0..11).for_each(|number| log.record_delivery(Time::ZERO, Slot(number)));
+        for number in 11..23 {
+            let reversal = Reversal {
+                slot: Slot(number),
+                session: SessionId(number.into()),
+                score: RelayScore::new(Time::ZERO),
+            };
+            log.record_failure(Time::ZERO + millis(160), reversal);
+        }
+        assert!(log.detect_common_failure(24, 23).is_none());
     }
 }
