@@ -48,3 +48,16 @@ The later build also had the bound on a newcomer's own queue delay, below.
 - **A priority that any handshake may use.** A member could have admitted 16 new identities with it, and each of those 16 more. The handshake must prove the session's identity.
 - **Retry times from the momentary rate.** In `group_loss_hurts_other_groups.py` the first newcomers' backlogs took the spare load for 0.4 s. The rest were told to wait for up to 12 s,
   and the gate stood idle from second 33 to 36. Retry times now grow with the duration of the refusals.
+
+## Results
+- `group_loss_hurts_other_groups.py` passed six runs of six, with no errored member: three with its defaults, and one each with a headroom of 2, of 2 with a queue of 0.2 s, and of 1.5 with a queue of 2 s.
+  Bounded retry times then cut the admission of the moved viewers from about 10 s to 5 s, in one run.
+- docs/performance.md has the runs of 200,000.
+- Of the campaign's first 48 join-wave and lost-group seeds, 39 passed before that bound and 37 with it, on a main branch that had also changed otherwise.
+  The bound then stopped applying to more newcomers than the group has room for, and the seeds were not run again.
+
+## What is left
+- Five lost-group seeds (15, 33, 51, 81, 111) limit the host to under 0.03 cores. In the two that were read, members lose nothing and the host admits 8 viewers a second at its CPU limit, which misses the 5 s.
+- Waves of three times the audience (14, 62, 80, 98, 128) still hurt members. The first refusals alone exceed the spare packets, and once the link queues for 250 ms every newcomer also tries the standby.
+  Only a refusal that costs less than a TCP connection would help, such as one datagram.
+- A drain keeps its own limit on redirects. A mover whom the other group refuses for 3 s returns to its own group, so the gate does not replace that limit.
