@@ -611,6 +611,7 @@ impl RequestScheduler {
         let queue_delay = self.downlink.get_queue_delay(now);
         for (id, block) in self.requests.iter_mut() {
             block.retain_connections(view.connections);
+            let late_reply_at = block.find_nearly_complete_reply(Source::Splitter);
             let expired = block.expire_requests(|request| {
                 let started_at = match view.blocks.get_block(id) {
                     _ if request.source != Source::Cache => request.sent_at,
@@ -625,9 +626,11 @@ impl RequestScheduler {
                 } else {
                     Duration::ZERO
                 };
+                // The reply to a repetition counts for the expired request, because it is the older.
+                let progressed_at = request.progressed_at.or(late_reply_at
+                    .filter(|&time| request.source == Source::Splitter && time > request.sent_at));
                 // A source sends a reply in one run, so what has not followed its other datagrams is lost.
-                let timeout_at = match request.progressed_at.filter(|_| !request.source.uses_tcp())
-                {
+                let timeout_at = match progressed_at.filter(|_| !request.source.uses_tcp()) {
                     Some(progressed_at) => progressed_at + SOURCE_DELAY,
                     None => started_at + request.timeout.max(min_timeout),
                 };

@@ -8,6 +8,9 @@ use proofcast_proto::{BlockId, ConnectionId, ContentSet, Time};
 
 use super::sources::Source;
 
+/// A reply that lacks more contents is probably still queued, and another request would lengthen the queue.
+const MAX_SPORADIC_LOSS_COUNT: usize = 2;
+
 #[derive(Default)]
 pub(super) struct RequestTable {
     blocks: BTreeMap<BlockId, BlockRequests>,
@@ -165,6 +168,15 @@ impl BlockRequests {
         Some((request, removed_count))
     }
 
+    /// Returns when the latest content arrived for an expired request to `source` that is nearly complete.
+    pub fn find_nearly_complete_reply(&self, source: Source) -> Option<Time> {
+        (self.requests.iter())
+            .filter(|request| request.source == source && request.is_expired)
+            .filter(|request| request.pending.len() <= MAX_SPORADIC_LOSS_COUNT)
+            .filter_map(|request| request.progressed_at)
+            .max()
+    }
+
     /// Removes the oldest fetch of exactly `contents`.
     pub fn remove_fetch(&mut self, contents: ContentSet) -> Option<Request> {
         let index = (self.requests.iter())
@@ -182,5 +194,34 @@ impl BlockRequests {
             request.is_expired = true;
             *request
         }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proofcast_proto::millis;
+
+    use super::*;
+
+    #[test]
+    fn reply_after_an_expiry_counts_for_the_repetition_once_it_is_nearly_complete() {
+        let mut block = BlockRequests::default();
+        for is_expired in [true, false] {
+            block.add_request(Request {
+                source: Source::Splitter,
+                pending: ContentSet::from_range(0..9),
+                accepted_count: 9,
+                sent_at: Time::ZERO,
+                timeout: millis(500),
+                progressed_at: None,
+                is_probe: false,
+                is_expired,
+            });
+        }
+        let received_at = Some(Time::ZERO + millis(100));
+        for (range, expected) in [(0..6, None), (6..7, received_at)] {
+            block.resolve_contents(Source::Splitter, ContentSet::from_range(range), received_at);
+            assert_eq!(block.find_nearly_complete_reply(Source::Splitter), expected);
+        }
     }
 }
