@@ -285,11 +285,13 @@ fn every_viewer_gets_the_stream_with_400_ms_of_link_delay() {
     assert_every_viewer_is_on_time("independent/satellite_stripes", &overrides);
 }
 
-/// MISS-2.
+/// MISS-2. It shows on about a third of the seeds, and any change to the requests moves them.
 #[test]
 #[should_panic(expected = "a viewer gets under 99%")]
 fn every_viewer_gets_the_stream_on_a_flooded_downlink() {
-    assert_every_viewer_is_on_time("limits/flooded_downlink", &["seed=1"]);
+    for seed in ["seed=1", "seed=5", "seed=6", "seed=8", "seed=9"] {
+        assert_every_viewer_is_on_time("limits/flooded_downlink", &[seed]);
+    }
 }
 
 /// MISS-7 and MISS-8.
