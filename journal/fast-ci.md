@@ -18,3 +18,5 @@ Those figures are from a machine with a load average of 30 to 80 from other work
 **Not chosen.** One scheduler for everything, with the Python and browser files as nextest tests. No test could then start before the browser package is built, which is the longest build.
 
 **Replaced test.** `scaled_down_copy_of_every_scenario_passes` became one test for each file in `crates/proofcast-lab/tests/scenarios.rs`, with the same limits and exceptions.
+
+**Result.** With 1,400 Rust tests and the new browser, HLS and platform checks, `.ci/run` takes 407 s in a fresh clone and 276 s with its builds cached, on 32 cores that had other work. It was not run on 2 cores.

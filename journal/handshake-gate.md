@@ -61,3 +61,6 @@ The later build also had the bound on a newcomer's own queue delay, below.
 - Waves of three times the audience (14, 62, 80, 98, 128) still hurt members. The first refusals alone exceed the spare packets, and once the link queues for 250 ms every newcomer also tries the standby.
   Only a refusal that costs less than a TCP connection would help, such as one datagram.
 - A drain keeps its own limit on redirects. A mover whom the other group refuses for 3 s returns to its own group, so the gate does not replace that limit.
+
+**Replaced tests.** `overload_is_a_temporary_refusal_with_its_own_counter` became `lagging_splitter_refuses_handshakes_except_those_of_members_and_counts_them`, and the old limiter's flood test became
+`flood_stays_within_the_uplink_share_and_starves_no_other_prefix`.

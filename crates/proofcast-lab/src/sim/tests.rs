@@ -294,6 +294,20 @@ fn every_viewer_gets_the_stream_on_a_flooded_downlink() {
     }
 }
 
+/// A regression since 0.2.0: journal/where-the-time-goes-protocol-4.md.
+#[test]
+#[should_panic(expected = "a class gets under 99%")]
+fn slowest_class_keeps_promise_4_while_attackers_drain_the_repair() {
+    for seed in ["seed=1", "seed=3"] {
+        let overrides = [seed, "deployment.splitter_uplink_kbps=100000"].map(String::from);
+        let plan = load_plan("attacks/vdsl_starve_and_lie_100", &overrides);
+        let report = run_scenario(&plan, NonZeroUsize::MIN, |_| {});
+        let misses_promise_4 = (report.criteria.iter())
+            .any(|result| result.fails_run() && result.criterion.metric == Metric::OnTimeRatio);
+        assert!(!misses_promise_4, "a class gets under 99%: {report}");
+    }
+}
+
 /// MISS-7 and MISS-8.
 #[test]
 #[should_panic(expected = "a viewer gets under 99%")]
