@@ -78,3 +78,8 @@ It hides the 0.21 s that one part saves. With four parts, five freezes of the vi
 | With hls.js | 0.018 to 0.019 | 33 MB, which glibc keeps after the segments are freed |
 
 The first playlist of a running viewer took 12 ms, because it is packaged from the hub's ring. The `remux` fuzz target found nothing in 200 s.
+
+## A short part
+
+One CI run in four failed in `hls-parser` after a viewer's freeze: a part that was not its segment's last had under 85% of the target. The playlist was not kept. By reading, only a part that begins with a keyframe
+could be that short, which the specification allows and that parser does not. Such a part now gets the same minimum as the others. The failure was not reproduced, so this cause is inferred.

@@ -262,8 +262,8 @@ impl Rendition {
             return;
         };
         // Only an irregular frame rate breaks the limits of section 4.4.4.9, which are mandatory.
-        // The segment's duration stays exact.
-        let min_duration = match is_last_of_segment || first.is_sync {
+        // The segment's duration stays exact. That section exempts an independent part, but strict parsers do not.
+        let min_duration = match is_last_of_segment {
             true => 0,
             false => self.targets.part_duration * 86 / 100,
         };

@@ -133,7 +133,7 @@ impl Client {
         }
         let min_duration = 0.85 * self.targets.unwrap().1;
         for (line, _) in parts.iter().rev().skip(1) {
-            assert!(line.ends_with("=YES") || parse_number(line, "DURATION=") >= min_duration);
+            assert!(line.ends_with("GAP=YES") || parse_number(line, "DURATION=") >= min_duration);
         }
         if segment.is_gap {
             assert_eq!(self.fetch(url), Err(RequestError::NotFound));
