@@ -2,40 +2,50 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{PublicKey, StreamName, VerifiedEpoch};
+use crate::{Ladder, PerRendition, PublicKey, RenditionIndex, StreamId, StreamName, VerifiedEpoch};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Catalog {
-    /// The stream that the link names.
+    /// The stream that the link names. [`StreamId::with_rendition`] gives each rendition's stream.
     pub broadcast: StreamName,
-    /// From the lowest to the highest.
-    pub renditions: Vec<Rendition>,
+    pub renditions: PerRendition<Rendition>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Rendition {
     /// What users see and select.
     pub name: StreamName,
-    /// With the root key, it makes the rendition's [`crate::StreamId`].
-    pub stream: StreamName,
     pub epoch_key: PublicKey,
+    /// The feed's mean rate, as the sealer has measured it. It is 0 until the feed has had media.
+    pub bitrate_kbps: u32,
 }
 
 impl Catalog {
-    pub const MAX_RENDITION_COUNT: usize = 6;
+    /// `epoch_keys` has one key for each rendition of `ladder`.
+    pub fn create(
+        ladder: &Ladder,
+        broadcast: StreamId,
+        epoch_keys: impl IntoIterator<Item = PublicKey>,
+    ) -> Self {
+        let renditions =
+            (ladder.names().iter().zip(epoch_keys)).map(|(name, epoch_key)| Rendition {
+                name: *name,
+                epoch_key,
+                bitrate_kbps: 0,
+            });
+        Self {
+            broadcast: broadcast.name(),
+            renditions: renditions.collect(),
+        }
+    }
 
     /// Returns the catalog of a broadcast whose only rendition is the stream of `epoch`.
     pub fn create_single(epoch: &VerifiedEpoch) -> Self {
-        let stream = epoch.stream().name();
-        let rendition = Rendition {
-            name: "main".parse().expect("it is a valid name"),
-            stream,
-            epoch_key: epoch.certificate().key,
-        };
-        Self {
-            broadcast: stream,
-            renditions: vec![rendition],
-        }
+        Self::create(
+            &Ladder::default(),
+            epoch.stream(),
+            [epoch.certificate().key],
+        )
     }
 
     /// Returns the rendition that `epoch` seals, if this is a well-formed catalog of `broadcast` that lists it.
@@ -44,70 +54,81 @@ impl Catalog {
         broadcast: StreamName,
         epoch: &VerifiedEpoch,
     ) -> Option<&Rendition> {
-        let expected = (epoch.stream().name(), epoch.certificate().key);
+        let certificate = epoch.certificate();
+        let is_of_broadcast =
+            self.broadcast == broadcast && certificate.stream_name.get_broadcast() == broadcast;
+        (self.renditions.get(certificate.rendition()))
+            .filter(|rendition| rendition.epoch_key == certificate.key)
+            .filter(|_| is_of_broadcast && self.is_well_formed())
+    }
+
+    pub fn find_index(&self, name: StreamName) -> Option<RenditionIndex> {
         (self.renditions.iter())
-            .find(|rendition| (rendition.stream, rendition.epoch_key) == expected)
-            .filter(|_| self.broadcast == broadcast && self.is_well_formed())
+            .find_map(|(index, rendition)| (rendition.name == name).then_some(index))
     }
 
     /// Two renditions with one epoch key would share the keys and nonces that encrypt their blocks.
     fn is_well_formed(&self) -> bool {
-        let is_distinct = |(index, own): (usize, &Rendition)| {
-            !own.name.is_default()
-                && (self.renditions[..index].iter()).all(|other| {
-                    own.name != other.name
-                        && own.stream != other.stream
-                        && own.epoch_key != other.epoch_key
-                })
+        let renditions = || self.renditions.values();
+        let has_own_key = |(index, own): (usize, &Rendition)| {
+            (renditions().take(index)).all(|other| own.epoch_key != other.epoch_key)
         };
-        self.renditions.len() <= Self::MAX_RENDITION_COUNT
-            && self.renditions.iter().enumerate().all(is_distinct)
+        Ladder::new(renditions().map(|rendition| rendition.name).collect()).is_ok()
+            && renditions().enumerate().all(has_own_key)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Certificate, Epoch, EpochCertificate, Role, SecretKey, StreamId};
+    use crate::{Certificate, Epoch, EpochCertificate, Role, SecretKey};
 
     fn create_rendition(index: u8) -> Rendition {
         Rendition {
             name: format!("level{index}").parse().unwrap(),
-            stream: format!("final.level{index}").parse().unwrap(),
             epoch_key: PublicKey([index; 32]),
+            bitrate_kbps: 0,
         }
     }
 
     #[test]
     fn rendition_is_found_only_in_a_well_formed_catalog_of_its_broadcast() {
         let (key, own) = (SecretKey::from_bytes(&[1; 32]), create_rendition(1));
-        let stream = StreamId::new(key.public_key(), own.stream);
-        let splitter = Certificate::issue(&key, Role::Splitter, key.public_key());
-        let certificate =
-            EpochCertificate::issue(stream, &key, splitter, Epoch(1), Epoch(1), own.epoch_key);
-        let (epoch, broadcast) = (
-            certificate.verify(stream).unwrap(),
-            "final".parse().unwrap(),
-        );
-        let catalog = Catalog {
-            broadcast,
-            renditions: (0..6).map(create_rendition).collect(),
+        let issue_epoch = |name: &str| {
+            let broadcast = StreamId::new(key.public_key(), name.parse().unwrap());
+            let splitter = Certificate::issue(&key, Role::Splitter, key.public_key());
+            let stream = broadcast.with_rendition(RenditionIndex(1));
+            EpochCertificate::issue(stream, &key, splitter, Epoch(1), Epoch(1), own.epoch_key)
+                .verify_any_rendition(broadcast)
+                .unwrap()
         };
+        let (epoch, broadcast) = (issue_epoch("final"), "final".parse().unwrap());
+        let create_catalog = |renditions: Vec<Rendition>| Catalog {
+            broadcast,
+            renditions: PerRendition::from_iter(renditions),
+        };
+        let renditions = Vec::from_iter((0..6).map(create_rendition));
+        let mut catalog = create_catalog(renditions.clone());
         assert_eq!(catalog.find_rendition(broadcast, &epoch), Some(&own));
-        let alterations: [fn(&mut Catalog); 8] = [
-            |catalog| catalog.broadcast = StreamName::DEFAULT,
-            |catalog| catalog.renditions.push(create_rendition(6)),
-            |catalog| catalog.renditions[1].epoch_key = PublicKey([9; 32]),
-            |catalog| catalog.renditions[1].stream = catalog.broadcast,
-            |catalog| catalog.renditions[2].name = StreamName::DEFAULT,
-            |catalog| catalog.renditions[2].name = catalog.renditions[0].name,
-            |catalog| catalog.renditions[2].stream = catalog.renditions[0].stream,
-            |catalog| catalog.renditions[2].epoch_key = catalog.renditions[0].epoch_key,
+        assert_eq!(
+            catalog.find_rendition(broadcast, &issue_epoch("semifinal")),
+            None
+        );
+        catalog.broadcast = StreamName::DEFAULT;
+        assert_eq!(catalog.find_rendition(broadcast, &epoch), None);
+        let alterations: [fn(&mut Vec<Rendition>); 6] = [
+            |renditions| renditions.push(create_rendition(6)),
+            |renditions| renditions[1].epoch_key = PublicKey([9; 32]),
+            |renditions| renditions.swap(1, 2),
+            |renditions| renditions[2].name = StreamName::DEFAULT,
+            |renditions| renditions[2].name = renditions[0].name,
+            |renditions| renditions[2].epoch_key = renditions[0].epoch_key,
         ];
-        for (index, alter_catalog) in alterations.into_iter().enumerate() {
-            let mut altered = catalog.clone();
-            alter_catalog(&mut altered);
-            assert_eq!(altered.find_rendition(broadcast, &epoch), None, "{index}");
+        for (index, alter_renditions) in alterations.into_iter().enumerate() {
+            let mut altered = renditions.clone();
+            alter_renditions(&mut altered);
+            let catalog = create_catalog(altered);
+            assert_eq!(catalog.find_rendition(broadcast, &epoch), None, "{index}");
         }
     }
 }

@@ -24,6 +24,7 @@ mod fingerprint;
 mod generation;
 mod id;
 mod keys;
+mod ladder;
 mod manifest;
 mod proof;
 pub mod rate_limit;
@@ -57,6 +58,7 @@ pub use keys::{
     Certificate, EpochCertificate, KeyError, PeerId, PublicKey, Role, SecretKey, Signature,
     VerifiedEpoch,
 };
+pub use ladder::{InvalidLadder, Ladder, MAX_RENDITION_COUNT, PerRendition, RenditionIndex};
 pub use manifest::{
     BlockHeader, Content, ContentKind, Manifest, SealedBlock, VerifiedChunk, VerifiedManifest,
 };

@@ -6,10 +6,17 @@ use std::str::FromStr;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sha2::{Digest, Sha256};
 
-use crate::PublicKey;
 use crate::keys::Domain;
+use crate::{MAX_RENDITION_COUNT, PublicKey, RenditionIndex};
 
 const MAX_NAME_LENGTH: usize = 64;
+
+/// Precedes the digit of a rendition's index. No link can have it, so no rendition shares its stream,
+/// and with it chunk numbers, with another broadcast.
+const RENDITION_SEPARATOR: u8 = b'~';
+
+/// Fits the separator and the digit too.
+const NAME_BUFFER_SIZE: usize = MAX_NAME_LENGTH + 2;
 
 /// One stream of one broadcaster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -21,9 +28,10 @@ pub struct StreamId {
     bytes: [u8; 32],
 }
 
-/// The name of a match or a rendition. The default stream has the empty name, which does not parse.
+/// The name of a stream or a rendition. The default stream has the empty name, and the stream of a
+/// rendition above the lowest has a name such as `final~2`. Neither parses.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct StreamName([u8; MAX_NAME_LENGTH]);
+pub struct StreamName([u8; NAME_BUFFER_SIZE]);
 
 #[derive(Debug, thiserror::Error, PartialEq, Eq)]
 #[error(
@@ -55,6 +63,14 @@ impl StreamId {
         Self::new(self.root_key, name)
     }
 
+    /// Returns the stream of the rendition at `index` of the same broadcast.
+    pub fn with_rendition(&self, index: RenditionIndex) -> Self {
+        match self.name.get_rendition() == index {
+            true => *self,
+            false => self.with_name(self.name.with_rendition(index)),
+        }
+    }
+
     pub fn root_key(&self) -> PublicKey {
         self.root_key
     }
@@ -82,7 +98,7 @@ impl From<StreamId> for (PublicKey, StreamName) {
 }
 
 impl StreamName {
-    pub const DEFAULT: Self = Self([0; MAX_NAME_LENGTH]);
+    pub const DEFAULT: Self = Self([0; NAME_BUFFER_SIZE]);
 
     pub fn is_default(&self) -> bool {
         *self == Self::DEFAULT
@@ -93,6 +109,25 @@ impl StreamName {
         padded_name.trim_end_matches('\0')
     }
 
+    /// Returns the name that the link has, which is that of the lowest rendition's stream.
+    pub fn get_broadcast(&self) -> Self {
+        self.with_rendition(RenditionIndex::LOWEST)
+    }
+
+    pub fn get_rendition(&self) -> RenditionIndex {
+        split_rendition(self.as_str().as_bytes()).1
+    }
+
+    fn with_rendition(&self, index: RenditionIndex) -> Self {
+        let (broadcast, _) = split_rendition(self.as_str().as_bytes());
+        let mut name = *self;
+        name.0[broadcast.len()..][..2].copy_from_slice(&match index {
+            RenditionIndex::LOWEST => [0, 0],
+            _ => [RENDITION_SEPARATOR, b'0' + index.0],
+        });
+        name
+    }
+
     /// Returns `prefix/NAME`, or `prefix` alone for the default stream.
     pub fn append_to(&self, prefix: impl fmt::Display) -> String {
         let separator = if self.is_default() { "" } else { "/" };
@@ -101,6 +136,7 @@ impl StreamName {
 
     /// Parses the bytes of [`Self::as_str`], which may be empty.
     pub(crate) fn from_bytes(bytes: &[u8]) -> Result<Self, InvalidStreamName> {
+        let (bytes, rendition) = split_rendition(bytes);
         let is_valid_byte = |(index, byte): (usize, &u8)| match byte {
             b'a'..=b'z' | b'0'..=b'9' => true,
             b'-' | b'_' | b'.' => index != 0 && index != bytes.len() - 1,
@@ -111,7 +147,18 @@ impl StreamName {
         }
         let mut name = Self::DEFAULT;
         name.0[..bytes.len()].copy_from_slice(bytes);
-        Ok(name)
+        Ok(name.with_rendition(rendition))
+    }
+}
+
+fn split_rendition(name: &[u8]) -> (&[u8], RenditionIndex) {
+    match name {
+        [broadcast @ .., RENDITION_SEPARATOR, digit @ b'1'..=b'9']
+            if usize::from(digit - b'0') < MAX_RENDITION_COUNT =>
+        {
+            (broadcast, RenditionIndex(digit - b'0'))
+        }
+        _ => (name, RenditionIndex::LOWEST),
     }
 }
 
@@ -125,7 +172,7 @@ impl FromStr for StreamName {
     type Err = InvalidStreamName;
 
     fn from_str(text: &str) -> Result<Self, InvalidStreamName> {
-        if text.is_empty() {
+        if text.is_empty() || text.as_bytes().contains(&RENDITION_SEPARATOR) {
             return Err(InvalidStreamName);
         }
         Self::from_bytes(text.as_bytes())
@@ -184,9 +231,37 @@ mod tests {
             "-a",
             "é",
             "a\0",
+            "final~1",
+            "~1",
             &"x".repeat(65),
         ] {
             assert_eq!(parse_link(name), Err(InvalidStreamName.into()), "{name}");
+        }
+    }
+
+    #[test]
+    fn each_rendition_has_its_own_stream() {
+        let root_key = SecretKey::from_bytes(&[1; 32]).public_key();
+        for name in [StreamName::DEFAULT, "x".repeat(64).parse().unwrap()] {
+            let broadcast = StreamId::new(root_key, name);
+            let mut ids = std::collections::HashSet::new();
+            for index in RenditionIndex::list_all(MAX_RENDITION_COUNT) {
+                let stream = broadcast.with_rendition(index);
+                let own_name = stream.name();
+                assert!(ids.insert(stream.to_bytes()));
+                assert_eq!(
+                    (own_name.get_broadcast(), own_name.get_rendition()),
+                    (name, index)
+                );
+                assert_eq!(stream.with_rendition(RenditionIndex::LOWEST), broadcast);
+                assert_eq!(
+                    StreamName::from_bytes(own_name.as_str().as_bytes()),
+                    Ok(own_name)
+                );
+            }
+        }
+        for name in ["a~0", "a~6", "a~1~1", "a~", "a.~1"] {
+            assert!(StreamName::from_bytes(name.as_bytes()).is_err(), "{name}");
         }
     }
 

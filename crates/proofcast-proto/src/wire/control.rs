@@ -291,10 +291,23 @@ impl EpochStart {
         first_block: BlockId,
         first_position: u64,
     ) -> Self {
+        let catalog = Catalog::create_single(epoch);
+        Self::sign_with_catalog(sent_at, epoch, key, first_block, first_position, catalog)
+    }
+
+    /// The same for a rendition that `catalog` lists.
+    pub fn sign_with_catalog(
+        sent_at: Time,
+        epoch: &VerifiedEpoch,
+        key: &SecretKey,
+        first_block: BlockId,
+        first_position: u64,
+        catalog: Catalog,
+    ) -> Self {
         let description = EpochDescription {
             first_block,
             first_position,
-            catalog: Catalog::create_single(epoch),
+            catalog,
         };
         Self {
             certificate: epoch.certificate().clone(),

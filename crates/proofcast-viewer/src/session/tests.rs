@@ -528,7 +528,7 @@ mod hostile_splitter {
             },
             |welcome| {
                 let mut description = welcome.epoch.description.unverified_value().clone();
-                description.catalog.renditions.clear();
+                description.catalog.renditions = Default::default();
                 welcome.epoch.description =
                     Signed::sign(description, get_stream(), &create_key(EPOCH_KEY));
             },
