@@ -5,9 +5,9 @@
 
 use bytes::Bytes;
 use proofcast_media::StartupHeader;
-use proofcast_proto::wire::{EpochStart, Landmark, SignedStreamHistory};
+use proofcast_proto::wire::{EpochStart, SignedStreamHistory};
 use proofcast_proto::{
-    Accusation, BlockId, BlockKeySchedule, CertifiedMatchEnd, Epoch, EpochCertificate, Manifest,
+    Accusation, BlockId, BlockKeySchedule, CertifiedMatchEnd, EpochCertificate, Manifest,
     SealedBlock, Signature, Signed, Time, VerifiedEpoch, VerifiedManifest,
 };
 use serde::{Deserialize, Serialize};
@@ -39,8 +39,6 @@ pub enum SealerMessage {
     MatchEnd(Box<CertifiedMatchEnd>),
     /// Answers [`SubscriberMessage::Accusation`] with an encoded proof, if the number was not issued.
     Attestation(RequestId, Option<Bytes>),
-    /// Answers [`SubscriberMessage::FindOffset`] with what to add to the viewer's positions.
-    Offset(RequestId, Option<i64>),
 }
 
 /// To the sealer. Each gets one answer.
@@ -48,12 +46,6 @@ pub enum SealerMessage {
 pub enum SubscriberMessage {
     /// A relay's signature on a number that the subscriber has not seen issued.
     Accusation(RequestId, Box<Accusation>),
-    /// The packets that a joining viewer has played, at its positions in `lineage`.
-    FindOffset {
-        request: RequestId,
-        lineage: Epoch,
-        landmarks: Vec<Landmark>,
-    },
 }
 
 /// Matches an answer to its request, among the requests of one kind from one subscriber.

@@ -80,10 +80,6 @@ impl ActiveEpoch {
         &self.key
     }
 
-    pub fn lineage(&self) -> Epoch {
-        self.epoch.certificate().lineage
-    }
-
     pub fn parameters(&self) -> DeliveryParameters {
         self.blocks.parameters
     }

@@ -93,7 +93,7 @@ impl Sealer {
 
     pub fn handle_input(&mut self, now: Time, input: SealerInput) {
         match input {
-            SealerInput::Subscriber(message) => self.answer_subscriber(now, message),
+            SealerInput::Subscriber(message) => self.answer_subscriber(message),
             SealerInput::Control(input) => self.handle_control(now, input),
         }
     }
@@ -129,29 +129,12 @@ impl Sealer {
         self.outbox.poll_output()
     }
 
-    fn answer_subscriber(&mut self, now: Time, message: SubscriberMessage) {
+    fn answer_subscriber(&mut self, message: SubscriberMessage) {
         let active = self.role.as_active();
         let answer = match message {
             SubscriberMessage::Accusation(request, accusation) => {
                 let proof = active.and_then(|active| active.attest_unissued(*accusation));
                 SealerMessage::Attestation(request, proof.map(|proof| proof.to_bytes().into()))
-            }
-            SubscriberMessage::FindOffset {
-                request,
-                lineage,
-                landmarks,
-            } => {
-                let timeline = self.source.ingest().timeline();
-                let find_offset = || timeline.find_offset(now, &landmarks);
-                // Two sealers of one lineage that were cut off from each other can differ in their positions.
-                let offset = match active.map(ActiveEpoch::lineage) == Some(lineage) {
-                    true => (timeline
-                        .find_forward_offset(&landmarks)
-                        .or_else(find_offset))
-                    .or(Some(0)),
-                    false => find_offset(),
-                };
-                SealerMessage::Offset(request, offset)
             }
         };
         self.outbox.send_to_subscribers(answer);

@@ -32,7 +32,8 @@ pub enum StartRule {
     StartPoint(u64),
     /// At the position up to which it has played.
     Continuation(u64),
-    /// At the media that followed this time, for a viewer whose positions are unrelated.
+    /// For a viewer whose positions are unrelated, and whose last block was sealed at this time. It gets
+    /// the blocks from [`DELIVERY_TIME`] earlier, in which it can find its last packets.
     After(Time),
 }
 
@@ -93,8 +94,7 @@ impl BlockArchive {
                     positions.end > position && age <= MAX_CONTINUATION_AGE
                 }
                 StartRule::After(time) => {
-                    block.header.sealed_at - millis(block.header.age_ms.into()) >= time
-                        && age <= MAX_CONTINUATION_AGE
+                    block.header.sealed_at >= time - DELIVERY_TIME && age <= MAX_CONTINUATION_AGE
                 }
             }
         })

@@ -227,7 +227,7 @@ impl Group {
             start_block: self.sealer.next_block,
             start_block_sealed_at: now,
             startup_header: Signed::sign(Default::default(), stream, &self.sealer.key),
-            position_offset: None,
+            is_continuation: false,
             next_block: self.sealer.next_block,
         };
         viewer.handle_timeout(now);

@@ -80,8 +80,8 @@ pub(crate) enum StreamUpdate {
     /// Block numbers and positions are unrelated to those before.
     LineageStarted {
         start_block: BlockId,
-        /// Converts a position of the previous lineage, if known.
-        position_offset: Option<i64>,
+        /// Whether the played position stays valid.
+        keeps_position: bool,
     },
     /// A successor whose epoch begins at `first_block` has admitted the viewer without a played position,
     /// and has selected `start_block`, which was sealed at `sealed_at`.

@@ -129,7 +129,7 @@ mod tests {
             standbys: Vec::new(),
             delivery: DeliveryParameters::default(),
             start_block: block,
-            position_offset: None,
+            is_continuation: false,
             start_block_sealed_at: Time::ZERO,
             startup_header: Signed::sign(Default::default(), stream, &key),
             next_block: block,

@@ -2,7 +2,6 @@
 
 use crate::Route;
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use bytes::Bytes;
 use proofcast_media::StartupHeader;
@@ -11,9 +10,8 @@ use serde::{Deserialize, Serialize};
 use super::{AccountSeal, JoinNonce, PlaybackReport, Refusal, WaitingPass, WelcomeSignature};
 use crate::{
     BlockId, BlockKey, Catalog, Certificate, CertifiedMatchEnd, ControlStreamId,
-    DeliveryParameters, Epoch, EpochCertificate, EpochDescription, Fingerprint,
-    GenerationCertificate, MatchEnd, MatchNumber, PeerId, Revocation, SecretKey, SessionId, Signed,
-    Slot, Time, VerifiedEpoch,
+    DeliveryParameters, Epoch, EpochCertificate, EpochDescription, GenerationCertificate, MatchEnd,
+    MatchNumber, PeerId, Revocation, SecretKey, SessionId, Signed, Slot, Time, VerifiedEpoch,
 };
 
 /// Fits a join with a ticket and the playback reports of an outage.
@@ -21,10 +19,6 @@ pub const MAX_VIEWER_MESSAGE_SIZE: usize = 16 * 1024;
 
 /// Half of a join message.
 pub const MAX_TICKET_SIZE: usize = 8 * 1024;
-
-/// Together they span the largest skew between two groups' feeds.
-pub const LANDMARK_INTERVAL: Duration = Duration::from_millis(160);
-pub const MAX_LANDMARK_COUNT: usize = 52;
 
 /// Enough that an eighth of a team is within one hop of nearly everyone, and few enough for a browser.
 pub const MAX_NEIGHBOR_COUNT: usize = 32;
@@ -190,15 +184,6 @@ pub struct PlayedPosition {
     pub position: u64,
     /// The time since the last played block was sealed.
     pub age_ms: u32,
-    /// Newest first.
-    pub landmarks: Vec<Landmark>,
-}
-
-/// A played packet, from which a splitter of another lineage derives the offset between the positions.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Landmark {
-    pub position: u64,
-    pub fingerprint: Fingerprint,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -217,8 +202,8 @@ pub struct Welcome {
     pub start_block_sealed_at: Time,
     /// What a player needs from before `start_block`.
     pub startup_header: Signed<StartupHeader>,
-    /// Added to a position of the lineage in [`Resume`], it gives the same byte's position here.
-    pub position_offset: Option<i64>,
+    /// Whether `start_block` was selected by the position in [`Join::played`].
+    pub is_continuation: bool,
     pub next_block: BlockId,
 }
 

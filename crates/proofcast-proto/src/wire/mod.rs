@@ -16,11 +16,10 @@ mod welcome_signature;
 
 pub use account_seal::{AccountSeal, AccountSealKey};
 pub use control::{
-    EdgeQuotas, EpochStart, Join, LANDMARK_INTERVAL, Landmark, MAX_FAILED_ADDRESS_COUNT,
-    MAX_LANDMARK_COUNT, MAX_MEDIA_CONNECTION_COUNT, MAX_NEIGHBOR_COUNT, MAX_SPLITTER_MESSAGE_SIZE,
-    MAX_TICKET_SIZE, MAX_VIEWER_MESSAGE_SIZE, MatchTimes, MemberMessage, Notice, PlayedPosition,
-    Resume, RosterEntry, RosterState, RosterUpdate, SplitterMessage, Takeover, ViewerMessage,
-    Welcome,
+    EdgeQuotas, EpochStart, Join, MAX_FAILED_ADDRESS_COUNT, MAX_MEDIA_CONNECTION_COUNT,
+    MAX_NEIGHBOR_COUNT, MAX_SPLITTER_MESSAGE_SIZE, MAX_TICKET_SIZE, MAX_VIEWER_MESSAGE_SIZE,
+    MatchTimes, MemberMessage, Notice, PlayedPosition, Resume, RosterEntry, RosterState,
+    RosterUpdate, SplitterMessage, Takeover, ViewerMessage, Welcome,
 };
 pub use datagram::CHUNK_WIRE_SIZE;
 pub use datagram::{

@@ -4,7 +4,6 @@ use super::packet_log::PacketLog;
 use super::timeline_lock::TimelineLock;
 use super::*;
 use proofcast_proto::PACKET_SIZE;
-use proofcast_proto::wire::Landmark;
 
 const NULL_PID: u16 = 0x1fff;
 const PACKET_INTERVAL: Duration = millis(10);
@@ -188,29 +187,6 @@ fn two_lossy_feeds_give_a_timeline_with_the_packets_of_both() {
         }
     }
     assert!(active.timeline().packets().copy_payloads(0..2_500) == stream[..2_500].concat());
-}
-
-#[test]
-fn landmark_gives_the_offset_between_two_timelines_of_one_stream() {
-    let landmark = Landmark {
-        position: convert_to_position(295),
-        fingerprint: Fingerprint::new(Packet::new(&create_filler_stream(295..296, 0)[0])),
-    };
-    let find_offset = |packets: &[RawPacket]| {
-        let mut timeline = Timeline::default();
-        timeline.overwrite_packets(
-            0,
-            create_log(packets)
-                .iterate_from(0)
-                .map(|(_, packet)| packet.clone()),
-        );
-        timeline.find_offset(Time::ZERO, &[landmark])
-    };
-    assert_eq!(
-        find_offset(&create_filler_stream(40..400, 0)),
-        Some(-40 * PACKET_SIZE as i64)
-    );
-    assert_eq!(find_offset(&create_filler_stream(40..400, 9_000)), None);
 }
 
 #[test]

@@ -3,18 +3,12 @@
 use bytes::Bytes;
 use proofcast_media::{Packet, split_packets};
 
-use super::MAX_SKEW;
 use super::packet_log::{LoggedPacket, PacketLog};
 use super::timeline_history::TimelineHistory;
 use proofcast_cluster::StreamProgress;
-use proofcast_proto::wire::{Landmark, MAX_LANDMARK_COUNT};
 use proofcast_proto::{Fingerprint, PACKET_SIZE, SourceHistory, Time};
 
 const RATE_DECAY_SECONDS: f64 = 1.5;
-
-/// A restarted process may replay a file, which looks like a lag. These landmarks span 2 s, which
-/// bounds a viewer's wait for its position.
-const RESTART_LANDMARK_COUNT: usize = 13;
 
 /// Half a second at the highest stream rate.
 const MAX_PID_DISTANCE: usize = 8_192;
@@ -78,39 +72,6 @@ impl Timeline {
     pub fn list_unresolved_packets(&self) -> impl Iterator<Item = (u64, &LoggedPacket)> {
         (self.packets.iterate_from(self.unresolved_index))
             .filter(|(_, packet)| packet.payload.is_none())
-    }
-
-    /// Returns the offset of the newest of `landmarks` that is here at its own position or a higher one.
-    /// A lower one may belong to an earlier iteration of a loop.
-    pub fn find_forward_offset(&self, landmarks: &[Landmark]) -> Option<i64> {
-        landmarks
-            .iter()
-            .take(MAX_LANDMARK_COUNT)
-            .find_map(|landmark| {
-                let index = convert_to_index(landmark.position);
-                let packet = self.packets.get_packet(index);
-                if packet.is_some_and(|packet| packet.summary.fingerprint == landmark.fingerprint) {
-                    return Some(0);
-                }
-                let distance =
-                    (self.packets.find_unique(landmark.fingerprint)?).checked_sub(index)?;
-                i64::try_from(convert_to_position(distance)).ok()
-            })
-    }
-
-    /// Returns what to add to the positions of `landmarks` to get the same packets' positions here.
-    pub fn find_offset(&self, now: Time, landmarks: &[Landmark]) -> Option<i64> {
-        let is_new = self.packets.find_index(now - MAX_SKEW) == 0;
-        let count = if is_new {
-            RESTART_LANDMARK_COUNT
-        } else {
-            MAX_LANDMARK_COUNT
-        };
-        landmarks.iter().take(count).find_map(|landmark| {
-            let (_, index) = self.packets.find_nearest(landmark.fingerprint, 0, now)?;
-            (self.packets.is_anchor(self.packets.get_packet(index)?))
-                .then(|| convert_to_position(index).wrapping_sub(landmark.position) as i64)
-        })
     }
 
     /// Returns whether the continuity counter of `packet` follows that of its PID's last packet.

@@ -1,6 +1,5 @@
 //! Viewers' connections, from the handshake to the welcome, and the upkeep of the teams.
 
-use proofcast_cluster::SubscriberMessage;
 use proofcast_proto::wire::SplitterMessage;
 use proofcast_proto::{ConnectionId, Time};
 
@@ -74,14 +73,9 @@ impl Coordinator {
         }
     }
 
-    pub(super) fn send_welcome(
-        &mut self,
-        now: Time,
-        join: AcceptedJoin,
-        position_offset: Option<i64>,
-    ) {
+    fn send_welcome(&mut self, now: Time, join: AcceptedJoin) {
         let view = self.create_view(now);
-        let Some(welcome) = view.create_welcome(&join, position_offset) else {
+        let Some(welcome) = view.create_welcome(&join) else {
             return;
         };
         let connection = join.connection.id;
@@ -102,18 +96,7 @@ impl Coordinator {
     fn complete_join(&mut self, now: Time, outcome: JoinOutcome) {
         match outcome {
             JoinOutcome::NotActive(joiner) => self.cluster.handle_join_attempt(now, joiner),
-            JoinOutcome::Accepted(join) => {
-                let Some(played) = &join.played else {
-                    return self.send_welcome(now, join, None);
-                };
-                let (lineage, landmarks) = (played.lineage, played.landmarks.clone());
-                let request = self.pending_joins.insert_request(join);
-                self.outbox.send_to_sealer(SubscriberMessage::FindOffset {
-                    request,
-                    lineage,
-                    landmarks,
-                });
-            }
+            JoinOutcome::Accepted(join) => self.send_welcome(now, join),
         }
     }
 }

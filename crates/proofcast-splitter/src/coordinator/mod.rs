@@ -20,13 +20,13 @@ use rand::Rng;
 
 use self::seal_statistics::SealStatistics;
 use self::view::{CoordinatorView, create_local_state};
-use crate::admission::{AcceptedJoin, Admission, AdmissionInput};
+use crate::admission::{Admission, AdmissionInput};
 use crate::block_archive::BlockArchive;
 use crate::cluster::{Cluster, SealerMonitor};
 use crate::config::SplitterConfig;
 use crate::durable::RecordInput;
 use crate::event::{Command, SplitterEvent, StoreEvent};
-use proofcast_cluster::{ControlInput, PendingRequests, SealerInput};
+use proofcast_cluster::{ControlInput, SealerInput};
 
 use crate::message::{MemberInput, ShardInput, ShardOutput, ShardStatus};
 use crate::outbox::Outbox;
@@ -46,8 +46,6 @@ pub struct Coordinator {
     cluster: Cluster,
     /// Of the latest time as the active splitter.
     generation: Option<GenerationCertificate>,
-    /// The accepted joins of viewers that have played, whose welcomes await the sealer's offset.
-    pending_joins: PendingRequests<AcceptedJoin>,
     admission: Admission,
     router: ShardRouter,
     shards: ShardReports,
@@ -83,7 +81,6 @@ impl Coordinator {
             blocks: BlockArchive::new(config.delivery.parameters()),
             has_origin: false,
             generation: None,
-            pending_joins: PendingRequests::default(),
             cluster: Cluster::new(now, config.clone(), random.random()),
             admission: Admission::new(now, &config, random.random()),
             router: ShardRouter::new(shard_count),

@@ -112,11 +112,6 @@ impl Coordinator {
                     &mut self.outbox,
                 );
             }
-            SealerMessage::Offset(request, offset) => {
-                if let Some(join) = self.pending_joins.take_request(request) {
-                    self.send_welcome(now, join, offset);
-                }
-            }
         }
     }
 

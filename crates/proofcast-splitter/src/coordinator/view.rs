@@ -86,13 +86,8 @@ impl CoordinatorView<'_> {
         }
     }
 
-    /// Returns `None` if the member has been removed since it was accepted. `position_offset` is the
-    /// sealer's answer for a viewer that has played.
-    pub fn create_welcome(
-        self,
-        join: &AcceptedJoin,
-        position_offset: Option<i64>,
-    ) -> Option<Welcome> {
+    /// Returns `None` if the member has been removed since it was accepted.
+    pub fn create_welcome(self, join: &AcceptedJoin) -> Option<Welcome> {
         let (now, members, addresses) = (
             self.now,
             self.admission.members(),
@@ -109,13 +104,12 @@ impl CoordinatorView<'_> {
             team.count_entered_after(now - STARTUP_DURATION)
                 <= (team.member_count() / 2).max(MIN_CONCURRENT_STARTS)
         };
-        let played = join.played.as_deref();
-        let start_rule = match (played, position_offset) {
-            (Some(played), Some(offset)) => {
-                StartRule::Continuation(played.position.saturating_add_signed(offset))
+        let start_rule = match join.played.as_deref() {
+            Some(played) if played.lineage == active.lineage() => {
+                StartRule::Continuation(played.position)
             }
-            (Some(played), None) => StartRule::After(now - millis(played.age_ms.into())),
-            (None, _) => (active.start_position().filter(can_serve_start_point))
+            Some(played) => StartRule::After(now - millis(played.age_ms.into())),
+            None => (active.start_position().filter(can_serve_start_point))
                 .map_or(StartRule::LiveEdge, StartRule::StartPoint),
         };
         let (start_block, start_block_sealed_at) =
@@ -138,7 +132,7 @@ impl CoordinatorView<'_> {
             start_block,
             start_block_sealed_at,
             startup_header: active.header()?.clone(),
-            position_offset,
+            is_continuation: matches!(start_rule, StartRule::Continuation(_)),
             next_block: active.next_block(),
         })
     }

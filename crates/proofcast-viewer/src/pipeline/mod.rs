@@ -203,12 +203,12 @@ impl MediaPipeline {
         match update {
             StreamUpdate::LineageStarted {
                 start_block,
-                position_offset,
+                keeps_position,
             } => {
                 self.blocks.clear();
                 self.meter.set_match_ended(false);
                 self.remove_expired_blocks(now);
-                self.playout.start_at(now, start_block, position_offset);
+                self.playout.start_at(now, start_block, keeps_position);
             }
             // The predecessor's blocks may have begun to play since the join was sent.
             StreamUpdate::StartBlockSelected {
@@ -223,7 +223,7 @@ impl MediaPipeline {
                 self.expect_block(view, first_block, sealed_at - duration);
             }
             StreamUpdate::StartBlockSelected { start_block, .. } => {
-                self.playout.start_at(now, start_block, None)
+                self.playout.start_at(now, start_block, false)
             }
             StreamUpdate::StreamHistory { epoch, history } => {
                 let file_opened_at =

@@ -10,7 +10,7 @@ fn forged_chunk_before_the_manifest_is_reported_and_replaced_from_parity() {
         view,
         StreamUpdate::LineageStarted {
             start_block,
-            position_offset: None,
+            keeps_position: false,
         },
     );
     pipeline.handle_update(
@@ -84,7 +84,9 @@ fn viewer_that_began_to_play_during_its_second_join_continues_at_the_first_block
         let (fixture, block) = (Fixture::new(0), create_block(0, 0));
         let view = fixture.create_view(1_000);
         let mut pipeline = MediaPipeline::new(view.now, &create_config());
-        pipeline.playout.start_at(Time::ZERO, get_block_id(0), None);
+        pipeline
+            .playout
+            .start_at(Time::ZERO, get_block_id(0), false);
         pipeline.expect_block(view, get_block_id(0), Time::ZERO);
         let manifest = block.create_manifest_content(get_stream(), 0);
         for content in [manifest]

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use proofcast_media::{Packet, Timestamp, split_packets};
 
-use proofcast_proto::wire::{LANDMARK_INTERVAL, Landmark, MAX_LANDMARK_COUNT};
 use proofcast_proto::{Epoch, Fingerprint, PACKET_SIZE, Time, millis};
 
 use crate::block_buffer::Block;
@@ -208,22 +207,6 @@ impl Landmarks {
         self.end_position = position + packets.len() as u64;
         self.end_sealed_at = sealed_at;
         self.last_packet = packets.last_chunk().copied();
-    }
-
-    /// Returns one landmark per [`LANDMARK_INTERVAL`], newest first.
-    pub fn list_landmarks(&self) -> Vec<Landmark> {
-        let mut next_time = Time::MAX;
-        let samples = self.history.iter().filter_map(|packet| {
-            if packet.sealed_at > next_time {
-                return None;
-            }
-            next_time = packet.sealed_at - LANDMARK_INTERVAL;
-            Some(Landmark {
-                position: packet.position,
-                fingerprint: packet.fingerprint,
-            })
-        });
-        samples.take(MAX_LANDMARK_COUNT).collect()
     }
 
     /// Returns the longest time between two landmarks that have a gap between them.

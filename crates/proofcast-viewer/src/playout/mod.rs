@@ -1,4 +1,4 @@
-//! Turns verified chunks into one ordered stream without repeats, across epochs and splitter groups.
+//! Turns verified chunks into one ordered stream without repeats, across epochs.
 
 mod landmarks;
 mod media_order;
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use proofcast_proto::wire::{LANDMARK_INTERVAL, PlayedPosition};
+use proofcast_proto::wire::PlayedPosition;
 use proofcast_proto::{
     BlockHeader, BlockId, CHUNK_SIZE, ChunkNumber, Epoch, Fingerprint, SourceHistory, SourceOrder,
     Time, millis,
@@ -129,11 +129,11 @@ pub(crate) struct PlayedChunk {
 }
 
 impl Playout {
-    /// Starts at `block` of another lineage. `position_offset` converts the played position, if known.
-    pub fn start_at(&mut self, now: Time, block: BlockId, position_offset: Option<i64>) {
+    /// Starts at `block`. Without `keeps_position`, its positions are unrelated to the played ones.
+    pub fn start_at(&mut self, now: Time, block: BlockId, keeps_position: bool) {
         self.move_to(block);
-        self.position = (self.played_sealed_at.and(position_offset))
-            .and_then(|offset| self.landmarks.shift_positions(offset));
+        self.position = (self.played_sealed_at.filter(|_| keeps_position))
+            .map(|_| self.landmarks.end_position());
         (self.played_epoch, self.epoch_entry) = Default::default();
         self.start_block = block;
         (self.started_at, self.grace_delay) = (now, Duration::ZERO);
@@ -171,9 +171,8 @@ impl Playout {
 
     pub fn get_played_position(&self, now: Time, lineage: Epoch) -> Option<PlayedPosition> {
         Some(PlayedPosition {
-            // No splitter has the default lineage, so each looks unconverted landmarks up.
+            // No splitter has the default lineage, so none takes an unrelated position for its own.
             lineage: self.position.map_or(Epoch::default(), |_| lineage),
-            landmarks: self.landmarks.list_landmarks(),
             position: self.landmarks.end_position(),
             age_ms: u32::try_from((now - self.played_sealed_at?).as_millis()).unwrap_or(u32::MAX),
         })
@@ -398,7 +397,7 @@ impl Playout {
                 if self.landmarks.is_incomplete() && self.sources.has_signed_history() =>
             {
                 (is_jump || may_differ)
-                    && self.epoch_entry.add_untimed_block(block) < LANDMARK_INTERVAL * 2
+                    && self.epoch_entry.add_untimed_block(block) < MAX_BLOCK_SPAN
             }
             _ => false,
         };

@@ -186,8 +186,9 @@ impl Schedule {
         if epoch == 1 || self.random.random_bool(0.5) {
             self.fixture.blocks.clear();
             self.fixture.epochs.clear_epochs();
-            let offset = self.random.random_bool(0.5).then_some(0);
-            self.playout.start_at(now, start.first_block, offset);
+            let keeps_position = self.random.random_bool(0.5);
+            self.playout
+                .start_at(now, start.first_block, keeps_position);
         }
         (self.fixture.epochs).push_epoch(now, create_epoch(epoch), start, now);
         position.saturating_add_signed(error)

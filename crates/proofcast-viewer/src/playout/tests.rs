@@ -6,7 +6,7 @@ use crate::test_support::*;
 
 fn create_playout() -> Playout {
     let mut playout = Playout::default();
-    playout.start_at(Time::ZERO, get_block_id(0), None);
+    playout.start_at(Time::ZERO, get_block_id(0), false);
     playout
 }
 
@@ -179,7 +179,7 @@ fn new_viewer_of_a_stream_without_timestamps_skips_what_preceded_its_join() {
     // Without a lag the times give the order. With one, only the history does.
     for (lag_ms, history_sequences) in [(0, 0..0), (5_000, 0..20)] {
         let (mut playout, mut fixture) = (Playout::default(), Fixture::new(0));
-        playout.start_at(Time::ZERO, get_block_id(20), None);
+        playout.start_at(Time::ZERO, get_block_id(20), false);
         let mut history = SourceHistory::default();
         for block in history_sequences.map(|sequence| create_untimed_block(sequence, 0)) {
             split_packets(&block.media)
@@ -225,7 +225,7 @@ fn small_first_block_of_a_lagging_lineage_without_timestamps_is_not_repeated() {
         let (start, now) = (create_boundary(2), get_time(7_000));
         fixture.blocks.clear();
         fixture.epochs.clear_epochs();
-        playout.start_at(now, start.first_block, None);
+        playout.start_at(now, start.first_block, false);
         (fixture.epochs).push_epoch(now, create_epoch(2), start, now);
         let (first, rest) =
             stream[first_index * PACKET_SIZE..].split_at(packet_count * PACKET_SIZE);

@@ -128,21 +128,19 @@ impl EpochFollower {
             )),
         );
         (self.delivery, self.rendition) = (welcome.delivery, Some(rendition));
-        let position_offset = match self.cached.take() {
-            Some(cached) if !cached.has_key_of(welcome) => None,
+        let keeps_position = match self.cached.take() {
+            Some(cached) if !cached.has_key_of(welcome) => false,
             // The viewer may have played its first bytes since it sent the join.
-            Some(_) if self.get_epoch_of_lineage(&start.certificate).is_some() => Some(0),
-            _ => welcome.position_offset,
+            Some(_) if self.is_current_lineage(&start.certificate) => true,
+            _ => welcome.is_continuation,
         };
-        let has_other_positions = predecessor != Some(verified.number())
-            && position_offset.is_some_and(|offset| offset != 0);
-        if predecessor.is_none() || has_other_positions {
-            events.push(self.begin_lineage(welcome.start_block, position_offset));
+        if predecessor.is_none() {
+            events.push(self.begin_lineage(welcome.start_block, keeps_position));
         }
         if predecessor != Some(verified.number()) {
             events.push(self.begin_epoch(now, verified, boundary, start.sent_at));
             let sealed_at = now - (start.sent_at - welcome.start_block_sealed_at);
-            if predecessor.is_some() && position_offset.is_none() {
+            if predecessor.is_some() && !keeps_position {
                 events.push(SessionEvent::Stream(StreamUpdate::StartBlockSelected {
                     first_block,
                     start_block: welcome.start_block,
@@ -168,21 +166,23 @@ impl EpochFollower {
         }))
     }
 
-    /// Returns nothing unless `start` is genuine, and of a later epoch of the current lineage.
+    /// Returns nothing unless `start` is genuine, and of a later epoch. One of another lineage counts only
+    /// if a splitter has confirmed the current one.
     pub fn follow_epoch(&mut self, now: Time, start: &EpochStart) -> Vec<SessionEvent> {
-        let is_successor = self.epochs.is_successor(&start.certificate);
-        let Some(verified) = is_successor
-            .then(|| self.epochs.verify_start(start))
-            .flatten()
+        let is_same_lineage = self.is_current_lineage(&start.certificate);
+        let Some(verified) = (self.epochs.current())
+            .filter(|current| current.number() < start.certificate.epoch)
+            .filter(|_| is_same_lineage || self.cached.is_none())
+            .and_then(|_| self.epochs.verify_start(start))
         else {
             return Vec::new();
         };
         let first_block = verified.boundary.first_block;
         self.rendition = Some(verified.rendition);
-        let mut events = vec![
-            self.begin_epoch(now, verified.epoch, verified.boundary, start.sent_at),
-            expect_block(first_block, now),
-        ];
+        let mut events =
+            Vec::from_iter((!is_same_lineage).then(|| self.begin_lineage(first_block, false)));
+        events.push(self.begin_epoch(now, verified.epoch, verified.boundary, start.sent_at));
+        events.push(expect_block(first_block, now));
         events.extend(create_key_event(start));
         events
     }
@@ -216,7 +216,7 @@ impl EpochFollower {
             None if accepts_any_lineage && live.end_position.is_none() => {
                 first_block = live.start_block;
                 events.extend(create_header_event(&live.startup_header));
-                events.push(self.begin_lineage(first_block, None));
+                events.push(self.begin_lineage(first_block, false));
             }
             _ => return events,
         }
@@ -346,15 +346,11 @@ impl EpochFollower {
         (self.epochs.current()).filter(|current| current.certificate().lineage == offered.lineage)
     }
 
-    fn begin_lineage(
-        &mut self,
-        start_block: BlockId,
-        position_offset: Option<i64>,
-    ) -> SessionEvent {
+    fn begin_lineage(&mut self, start_block: BlockId, keeps_position: bool) -> SessionEvent {
         self.epochs.clear_epochs();
         SessionEvent::Stream(StreamUpdate::LineageStarted {
             start_block,
-            position_offset,
+            keeps_position,
         })
     }
 

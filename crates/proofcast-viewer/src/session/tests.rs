@@ -82,7 +82,7 @@ fn create_welcome(epoch: u32) -> SplitterMessage {
         start_block: BlockId::new(Epoch(epoch), 0),
         start_block_sealed_at: Time::ZERO,
         startup_header: Signed::sign(Default::default(), get_stream(), &create_key(EPOCH_KEY)),
-        position_offset: None,
+        is_continuation: false,
         next_block: BlockId::new(Epoch(epoch), 1),
     }))
 }

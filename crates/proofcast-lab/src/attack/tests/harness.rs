@@ -115,7 +115,7 @@ impl Harness {
             standbys: Vec::new(),
             delivery: proofcast_proto::DeliveryParameters::default(),
             start_block: first_block,
-            position_offset: None,
+            is_continuation: false,
             start_block_sealed_at: now,
             startup_header: Signed::sign(Default::default(), stream, &key),
             next_block: first_block,

@@ -356,7 +356,7 @@ fn create_welcome(config: &SplitterConfig) -> Welcome {
         standbys: Vec::new(),
         delivery: Default::default(),
         start_block: block,
-        position_offset: None,
+        is_continuation: false,
         start_block_sealed_at: Time::ZERO,
         startup_header: proofcast_proto::Signed::sign(Default::default(), stream, key),
         next_block: block,
