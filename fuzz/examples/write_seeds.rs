@@ -225,7 +225,9 @@ fn write_broadcast_seeds(network: &Network) -> io::Result<()> {
             SplitterEvent::SendServer { message, .. }
             | SplitterEvent::PublishGroup {
                 record: message, ..
-            } => server_messages.insert((message[0], message.len().ilog2()), &message[..]),
+            } => {
+                server_messages.insert((message[..2].to_vec(), message.len().ilog2()), &message[..])
+            }
             _ => None,
         };
     }

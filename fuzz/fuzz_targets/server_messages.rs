@@ -34,6 +34,8 @@ static CONFIG: LazyLock<SplitterConfig> = LazyLock::new(|| {
         servers: vec![vec![get_splitter_address(0)], vec![get_splitter_address(1)]],
         server_index: 1,
         server_names: Vec::new(),
+        is_core: true,
+        other_nodes: Vec::new(),
         ticket_verifier: None,
         first_block_sequence: 0,
         limits: Default::default(),

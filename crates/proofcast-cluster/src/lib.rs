@@ -3,7 +3,10 @@
 
 mod block_config;
 mod control;
+mod envelope;
 mod match_state;
+mod node;
+mod node_table;
 mod progress;
 mod rate_meter;
 mod replica;
@@ -19,7 +22,10 @@ pub use crate::control::{
     FeedStatus, MAX_REPAIR_LAG, Predecessor, ProcessState, RETENTION, SealerInput, SealerOutput,
     Sighting,
 };
+pub use crate::envelope::{Channel, MessageFilter, MessageId};
 pub use crate::match_state::MatchState;
+pub use crate::node::Node;
+pub use crate::node_table::{NodeEntry, NodeTable};
 pub use crate::progress::{
     LagMeter, LiveEdge, MediaProgress, ProgressStep, StepClock, StreamProgress,
 };

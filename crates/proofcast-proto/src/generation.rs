@@ -3,9 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::keys::Domain;
-use crate::{
-    Certificate, Generation, KeyError, RevocationList, Role, SecretKey, Signature, StreamId,
-};
+use crate::{Certificate, Generation, KeyError, RevocationList, SecretKey, Signature, StreamId};
 
 /// A certified splitter's word that it serves the sessions of `series` as `generation`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,7 +38,7 @@ impl GenerationCertificate {
         if revocations.contains_key(key) {
             return Err(KeyError::Revoked);
         }
-        self.splitter.verify(stream, Role::Splitter)?;
+        self.splitter.verify_server(stream)?;
         key.verify(
             &encode_statement(stream, self.generation, self.series),
             &self.signature,

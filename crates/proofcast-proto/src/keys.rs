@@ -50,6 +50,8 @@ pub struct Certificate {
 pub enum Role {
     Splitter = 1,
     Monitor = 2,
+    /// Serves viewers as a splitter does, but certifies no epoch.
+    Edge = 3,
 }
 
 /// A certified splitter's word that `key` signs the manifests of `epoch`.
@@ -245,6 +247,14 @@ impl Certificate {
         root_key.verify(&self.encode_statement(root_key), &self.signature)
     }
 
+    /// The same for a key that serves viewers: that of a splitter or of an edge.
+    pub fn verify_server(&self, stream: StreamId) -> Result<(), KeyError> {
+        match self.role {
+            Role::Edge => self.verify(stream, Role::Edge),
+            Role::Splitter | Role::Monitor => self.verify(stream, Role::Splitter),
+        }
+    }
+
     /// Returns the time until the expiry, which is negative after it, or `None` without one.
     pub fn get_remaining_s(&self, unix_time_s: u64) -> Option<i64> {
         let convert_time = |time| i64::try_from(time).unwrap_or(i64::MAX);
@@ -292,6 +302,7 @@ impl Certificate {
         let role = match reader.read_u8()? {
             1 => Role::Splitter,
             2 => Role::Monitor,
+            3 => Role::Edge,
             _ => return Err(Malformed("unknown certificate role")),
         };
         Ok(Self {

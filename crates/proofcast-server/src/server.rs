@@ -1,6 +1,7 @@
-//! One process's sealer and coordinator, and the subscription between them.
+//! One process's sealer, node and coordinator, and the messages between them.
 
-use proofcast_proto::{ConnectionId, Time};
+use proofcast_cluster::{Channel, ControlInput, ControlOutput, Node, SealerInput, SealerOutput};
+use proofcast_proto::{ConnectionId, PublicKey, Time};
 use proofcast_sealer::{FeedEvent, Sealer, SealerConfig};
 use proofcast_splitter::{
     Command, ConfigError, ConnectionEvent, Coordinator, HandshakeDecision, HandshakeRequest,
@@ -12,7 +13,9 @@ use rand::{Rng, SeedableRng};
 /// Everything of a process but its shards. After each call, a driver passes the results of
 /// [`Self::poll_shard_input`] to the shards, and only then carries out those of [`Self::poll_event`].
 pub struct Server {
-    sealer: Sealer,
+    /// `None` on an edge.
+    sealer: Option<Sealer>,
+    node: Node,
     coordinator: Coordinator,
 }
 
@@ -25,19 +28,23 @@ impl Server {
         seed: [u8; 32],
     ) -> Result<Self, ConfigError> {
         let mut random = StdRng::from_seed(seed);
-        let sealer_config = SealerConfig {
+        config.validate()?;
+        let table = config.create_node_table();
+        let candidate_index = table.find_candidate_index(table.own_index());
+        let sealer_config = candidate_index.map(|candidate_index| SealerConfig {
             stream: config.stream,
             key: config.key.clone(),
             certificate: config.certificate.clone(),
             key_schedule: config.create_key_schedule(),
-            server_index: config.server_index,
-            server_count: config.servers.len(),
+            server_index: candidate_index,
+            server_count: table.list_cores().len(),
             first_block_sequence: config.first_block_sequence,
             blocks: config.delivery.get_block_config(),
-        };
+        });
         Ok(Self {
             coordinator: Coordinator::new(now, config, shard_count, random.random())?,
-            sealer: Sealer::new(now, sealer_config, random.random()),
+            sealer: sealer_config.map(|config| Sealer::new(now, config, random.random())),
+            node: Node::new(table, random.random()),
         })
     }
 
@@ -48,7 +55,9 @@ impl Server {
 
     /// See [`Sealer::handle_feed`].
     pub fn handle_feed(&mut self, now: Time, event: FeedEvent) {
-        self.sealer.handle_feed(now, event);
+        if let Some(sealer) = &mut self.sealer {
+            sealer.handle_feed(now, event);
+        }
         self.exchange_messages(now);
     }
 
@@ -62,9 +71,23 @@ impl Server {
         self.exchange_messages(now);
     }
 
-    /// Handles an event of the link to the process at `server_index`.
-    pub fn handle_server(&mut self, now: Time, server_index: usize, event: ServerEvent) {
-        self.coordinator.handle_server(now, server_index, event);
+    /// Handles an event of the link to the process at `node_index`.
+    pub fn handle_server(&mut self, now: Time, node_index: usize, event: ServerEvent) {
+        let candidate_index = self.node.table().find_candidate_index(node_index);
+        match (&event, candidate_index) {
+            (ServerEvent::Added(entry), _) => self.node.add_node(entry.clone()),
+            (ServerEvent::Opened, Some(_)) => self.control_sealer(now, ControlInput::LinkOpened),
+            (ServerEvent::Refused, Some(index)) => {
+                self.control_sealer(now, ControlInput::CandidateStopped(index))
+            }
+            _ => {}
+        }
+        match event {
+            ServerEvent::Message { key, bytes } => {
+                self.handle_envelope(now, node_index, key, bytes)
+            }
+            event => self.coordinator.handle_server(now, node_index, event),
+        }
         self.exchange_messages(now);
     }
 
@@ -86,16 +109,17 @@ impl Server {
 
     /// The sealer runs first, so that the coordinator decides the role on this tick's status.
     pub fn handle_timeout(&mut self, now: Time) {
-        self.sealer.handle_timeout(now);
+        if let Some(sealer) = &mut self.sealer {
+            sealer.handle_timeout(now);
+        }
         self.exchange_messages(now);
         self.coordinator.handle_timeout(now);
         self.exchange_messages(now);
     }
 
     pub fn poll_timeout(&self) -> Time {
-        self.sealer
-            .poll_timeout()
-            .min(self.coordinator.poll_timeout())
+        (self.sealer.iter().map(Sealer::poll_timeout))
+            .fold(self.coordinator.poll_timeout(), Time::min)
     }
 
     /// Returns the next input with the index of its shard.
@@ -107,15 +131,49 @@ impl Server {
         self.coordinator.poll_event()
     }
 
+    fn handle_envelope(&mut self, now: Time, node_index: usize, key: PublicKey, envelope: &[u8]) {
+        let Some((channel, bytes)) = Channel::split_envelope(envelope) else {
+            return;
+        };
+        match channel {
+            Channel::Group => (self.coordinator).handle_server(
+                now,
+                node_index,
+                ServerEvent::Message { key, bytes },
+            ),
+            Channel::Candidate if self.coordinator.is_key_trusted(key) => {
+                if let Some((index, message)) = self.node.open_candidate_message(node_index, bytes)
+                {
+                    self.control_sealer(now, ControlInput::Received(index, message));
+                }
+            }
+            Channel::Candidate | Channel::Subscription | Channel::Records => {}
+        }
+    }
+
+    fn control_sealer(&mut self, now: Time, input: ControlInput) {
+        if let Some(sealer) = &mut self.sealer {
+            sealer.handle_input(now, SealerInput::Control(input));
+        }
+    }
+
     fn exchange_messages(&mut self, now: Time) {
         loop {
             while let Some(input) = self.coordinator.poll_sealer_input() {
-                self.sealer.handle_input(now, input);
+                if let Some(sealer) = &mut self.sealer {
+                    sealer.handle_input(now, input);
+                }
             }
-            let Some(output) = self.sealer.poll_output() else {
-                return;
-            };
-            self.coordinator.handle_sealer_output(now, output);
+            while let Some((node_index, envelope)) = self.node.poll_transmit() {
+                self.coordinator.send_envelope(node_index, envelope);
+            }
+            match self.sealer.as_mut().and_then(Sealer::poll_output) {
+                Some(SealerOutput::Control(ControlOutput::Send(indices, message))) => {
+                    self.node.send_to_candidates(&indices, message)
+                }
+                Some(output) => self.coordinator.handle_sealer_output(now, output),
+                None => return,
+            }
         }
     }
 }

@@ -59,9 +59,9 @@ impl Splitter {
         self.exchange_messages(now);
     }
 
-    /// Handles an event of the link to the process at `server_index`.
-    pub fn handle_server(&mut self, now: Time, server_index: usize, event: ServerEvent) {
-        self.server.handle_server(now, server_index, event);
+    /// Handles an event of the link to the process at `node_index`.
+    pub fn handle_server(&mut self, now: Time, node_index: usize, event: ServerEvent) {
+        self.server.handle_server(now, node_index, event);
         self.exchange_messages(now);
     }
 

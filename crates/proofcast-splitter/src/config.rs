@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use proofcast_cluster::{NodeEntry, NodeTable};
 use proofcast_proto::BlockKeySchedule;
 use proofcast_proto::wire::{AccountSealKey, TicketError};
 use proofcast_proto::{AccountId, Certificate, OutOfRange, Role, SecretKey, StreamId, check_range};
@@ -38,6 +39,10 @@ pub struct SplitterConfig {
     pub server_names: Vec<String>,
     /// This process's index in `servers`.
     pub server_index: usize,
+    /// Whether the group's processes have feeds and the store. Otherwise they are edges.
+    pub is_core: bool,
+    /// The processes of the other groups. Their node indices follow those of `servers`.
+    pub other_nodes: Vec<NodeEntry>,
     /// If set, every viewer except a monitor needs a ticket.
     pub ticket_verifier: Option<TicketVerifier>,
     /// The first block sequence of a broadcast. Rehearsals raise it to reach the end of an epoch.
@@ -84,6 +89,8 @@ pub enum ConfigError {
         "the splitter certificate was not issued for this splitter key by this stream's root key"
     )]
     InvalidCertificate,
+    #[error("the certificate is for an edge, but group {0:?} is in core_groups")]
+    EdgeCertificateInCore(String),
 }
 
 impl Default for Limits {
@@ -140,12 +147,12 @@ impl Limits {
 impl SplitterConfig {
     pub fn validate(&self) -> Result<(), ConfigError> {
         if self.certificate.subject != self.key.public_key()
-            || self
-                .certificate
-                .verify(self.stream, Role::Splitter)
-                .is_err()
+            || self.certificate.verify_server(self.stream).is_err()
         {
             return Err(ConfigError::InvalidCertificate);
+        }
+        if self.is_core && self.certificate.role == Role::Edge {
+            return Err(ConfigError::EdgeCertificateInCore(self.group_name.clone()));
         }
         let address_count = self.servers.get(self.server_index).map_or(0, Vec::len);
         check_range(
@@ -155,6 +162,21 @@ impl SplitterConfig {
         )?;
         self.limits.validate()?;
         Ok(self.delivery.validate()?)
+    }
+
+    pub fn create_node_table(&self) -> NodeTable {
+        let group = (0..self.servers.len()).map(|server_index| NodeEntry {
+            group_name: self.group_name.clone(),
+            server_index,
+            name: self
+                .server_names
+                .get(server_index)
+                .cloned()
+                .unwrap_or_default(),
+            is_core: self.is_core,
+        });
+        let entries = group.chain(self.other_nodes.iter().cloned());
+        NodeTable::new(entries.collect(), self.server_index)
     }
 
     /// Returns `None` for a stream without tickets, whose blocks are public.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use proofcast_cluster::NodeEntry;
 use proofcast_proto::wire::Refusal;
 use proofcast_proto::{
     AccountId, BlockId, ConnectionId, Epoch, EpochCertificate, PeerId, PublicKey, Revocation,
@@ -32,13 +33,15 @@ pub enum ConnectionEvent<'a> {
     Closed,
 }
 
-/// From the link to another process. The server indices from `servers.len()` on are the processes of
-/// the other groups, in any fixed order. Those exchange only durable records.
+/// From the link to the process at an index of the [`proofcast_cluster::NodeTable`].
 #[derive(Clone, Debug)]
 pub enum ServerEvent<'a> {
-    /// The outbound link is up. Messages were dropped while it was down.
+    /// A node that the config lacks has dialed this process, and has the next index.
+    Added(NodeEntry),
+    /// The link on which this process sends to the node is up. Messages were dropped while it was down.
     Opened,
-    /// The sender has proven that it holds the certified splitter key `key`.
+    /// The sender has proven that it holds the certified key `key`, which for a core node is no edge's key.
+    /// A driver passes the whole envelope, and the coordinator gets the message of its channel.
     Message { key: PublicKey, bytes: &'a [u8] },
     /// The process's name now resolves to these addresses.
     Resolved(Vec<SocketAddr>),
@@ -102,7 +105,7 @@ pub enum SplitterEvent {
     Disconnect {
         connection: ConnectionId,
     },
-    /// Send to another process of the group. While that link is down, drop the message.
+    /// Send this envelope to the node with that index. While that link is down, drop the message.
     SendServer {
         server_index: usize,
         message: Bytes,

@@ -58,4 +58,4 @@ pub use crate::config::MAX_SHARD_COUNT;
 pub use crate::coordinator::Coordinator;
 pub use crate::message::{ShardInput, ShardOutput, ShardStatus};
 pub use crate::shard::Shard;
-pub use proofcast_cluster::MAX_STREAM_KBPS;
+pub use proofcast_cluster::{MAX_STREAM_KBPS, NodeEntry, NodeTable};

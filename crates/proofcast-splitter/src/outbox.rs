@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use proofcast_cluster::{ControlInput, SealerInput, SubscriberMessage};
+use proofcast_cluster::{Channel, ControlInput, SealerInput, SubscriberMessage};
 use proofcast_proto::wire::{Notice, SplitterMessage, encode_message};
 use proofcast_proto::{ConnectionId, SessionId};
 
@@ -92,14 +92,28 @@ impl Outbox {
         message: &ServerMessage,
     ) {
         self.last_message_id.sequence = self.last_message_id.sequence.wrapping_add(1);
-        let message = encode_message(&(message, self.last_message_id));
+        let message = Channel::Group.encode(&(message, self.last_message_id));
         for server_index in server_indices {
-            self.charge_uplink(message.len());
-            self.push_event(SplitterEvent::SendServer {
-                server_index,
-                message: message.clone(),
-            });
+            self.send_envelope(server_index, message.clone());
         }
+    }
+
+    #[allow(dead_code)]
+    pub fn send_to_node(
+        &mut self,
+        node_index: usize,
+        channel: Channel,
+        message: &impl serde::Serialize,
+    ) {
+        self.send_envelope(node_index, channel.encode(message));
+    }
+
+    pub fn send_envelope(&mut self, node_index: usize, envelope: bytes::Bytes) {
+        self.charge_uplink(envelope.len());
+        self.push_event(SplitterEvent::SendServer {
+            server_index: node_index,
+            message: envelope,
+        });
     }
 
     /// Sends `message` to every other process of the group.

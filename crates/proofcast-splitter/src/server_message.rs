@@ -29,8 +29,6 @@ pub enum ServerMessage {
         sequence: u64,
         update: Update,
     },
-    /// From the sender's sealer to the receiver's.
-    Sealer(Bytes),
     /// Also goes to the other groups, so that one which is cut off from the store follows the matches.
     Commands(MatchState, Vec<DatedCommand>),
     /// Where viewers reach the sender, for a receiver that cannot resolve its name.

@@ -28,6 +28,8 @@ pub fn create_config(server_index: usize) -> SplitterConfig {
         servers: Vec::from_iter((1..=3).map(|port| vec![([192, 0, 2, 1], port).into()])),
         server_index,
         server_names: Vec::new(),
+        is_core: true,
+        other_nodes: Vec::new(),
         ticket_verifier: None,
         first_block_sequence: 0,
         limits: Limits::default(),

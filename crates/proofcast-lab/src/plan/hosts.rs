@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use proofcast_proto::{Certificate, ChunkNumber, Role, SecretKey};
-use proofcast_splitter::{Limits, SplitterConfig};
+use proofcast_splitter::{Limits, NodeEntry, SplitterConfig};
 use proofcast_store::{BanRecord, Store, StoreError};
 
 use super::{AddressRange, Plan};
@@ -72,6 +72,28 @@ impl Plan {
         (group_index..self.hosts.len()).step_by(count_groups(&self.scenario.deployment))
     }
 
+    /// Returns the host indices in the order of that host's node indices.
+    pub fn list_node_hosts(&self, host_index: usize) -> Vec<usize> {
+        let group_index = self.hosts[host_index].group_index;
+        let others =
+            (0..self.hosts.len()).filter(|index| self.hosts[*index].group_index != group_index);
+        self.list_group_hosts(group_index).chain(others).collect()
+    }
+
+    pub fn is_core_host(&self, _host_index: usize) -> bool {
+        true
+    }
+
+    pub fn create_node_entry(&self, host_index: usize) -> NodeEntry {
+        let host = &self.hosts[host_index];
+        NodeEntry {
+            group_name: format!("group-{}", host.group_index),
+            server_index: host.server_index,
+            name: String::new(),
+            is_core: self.is_core_host(host_index),
+        }
+    }
+
     pub fn create_splitter_config(&self, host_index: usize) -> SplitterConfig {
         let (scenario, host) = (&self.scenario, &self.hosts[host_index]);
         let key = SecretKey::from_bytes(&derive_seed(
@@ -88,13 +110,18 @@ impl Plan {
             certificate: Certificate::issue(&self.root_key, Role::Splitter, key.public_key()),
             key,
             placement_secret: derive_seed(scenario.seed, "placement secret", 0),
-            group_name: format!("group-{}", host.group_index),
+            group_name: self.create_node_entry(host_index).group_name,
             servers: self
                 .list_group_hosts(host.group_index)
                 .map(|index| vec![self.hosts[index].address])
                 .collect(),
             server_index: host.server_index,
             server_names: Vec::new(),
+            is_core: self.is_core_host(host_index),
+            other_nodes: (self.list_node_hosts(host_index).into_iter())
+                .filter(|index| self.hosts[*index].group_index != host.group_index)
+                .map(|index| self.create_node_entry(index))
+                .collect(),
             ticket_verifier: None,
             first_block_sequence: ChunkNumber(scenario.stream.first_chunk_number)
                 .block()

@@ -1,4 +1,4 @@
-//! A splitter process's outbound links to the other processes of its group, with the production
+//! A splitter process's links to the other nodes, with the production
 //! driver's redial, keepalive and timeout.
 
 use std::time::Duration;
@@ -24,7 +24,9 @@ pub(super) struct ServerLinks {
 struct Link {
     remote: Node,
     remote_identity: PublicKey,
-    server_index: usize,
+    node_index: usize,
+    /// Otherwise the remote node dials, and this process sends on that connection.
+    is_dialed: bool,
     key: Option<ConnectionKey>,
     heard_at: Time,
     /// The time of the next keepalive, or without a connection, the next dial.
@@ -33,13 +35,14 @@ struct Link {
 
 impl ServerLinks {
     pub fn new(plan: &Plan, host_index: usize, identity: PublicKey) -> Self {
-        let others = plan
-            .list_group_hosts(plan.hosts[host_index].group_index)
-            .filter(|index| *index != host_index);
-        let links = others.map(|index| Link {
+        let table = plan.create_splitter_config(host_index).create_node_table();
+        let hosts = plan.list_node_hosts(host_index).into_iter().enumerate();
+        let others = hosts.filter(|(_, index)| *index != host_index);
+        let links = others.map(|(node_index, index)| Link {
             remote: Node::Host(index),
             remote_identity: plan.create_splitter_config(index).key.public_key(),
-            server_index: plan.hosts[index].server_index,
+            node_index,
+            is_dialed: table.is_dialed(node_index),
             key: None,
             heard_at: Time::MIN,
             due_at: Time::MIN,
@@ -51,11 +54,11 @@ impl ServerLinks {
     }
 
     /// Drops `message` while the link is down.
-    pub fn send_message(&self, server_index: usize, message: Bytes, tcp: &mut TcpStack) {
+    pub fn send_message(&self, node_index: usize, message: Bytes, tcp: &mut TcpStack) {
         if let Some(key) = self
             .links
             .iter()
-            .find(|link| link.server_index == server_index)
+            .find(|link| link.node_index == node_index)
             .and_then(|link| link.key)
         {
             tcp.send_message(key, message);
@@ -79,36 +82,33 @@ impl ServerLinks {
         else {
             return;
         };
-        match (event, link.key == Some(key)) {
-            (TcpEvent::Closed { is_refused }, true) => {
-                (link.key, link.due_at) = (None, now + REDIAL_INTERVAL);
-                if is_refused {
-                    splitter.call(|splitter| {
-                        splitter.handle_server(local_now, link.server_index, ServerEvent::Refused)
-                    });
+        let is_inbound = link.remote == key.client;
+        if is_inbound && !link.is_dialed && matches!(event, TcpEvent::Opened(_)) {
+            link.key = Some(key);
+        }
+        let is_sending = link.key == Some(key);
+        if is_sending {
+            link.heard_at = now;
+        }
+        let mut report_event = |event: ServerEvent| {
+            splitter.call(|splitter| splitter.handle_server(local_now, link.node_index, event))
+        };
+        match event {
+            TcpEvent::Closed { is_refused } if is_sending => {
+                if is_refused && !is_inbound {
+                    report_event(ServerEvent::Refused);
                 }
+                (link.key, link.due_at) = (None, now + REDIAL_INTERVAL);
             }
-            (TcpEvent::Opened(_), true) => {
-                link.heard_at = now;
-                splitter.call(|splitter| {
-                    splitter.handle_server(local_now, link.server_index, ServerEvent::Opened)
-                });
+            TcpEvent::Opened(_) if is_sending => report_event(ServerEvent::Opened),
+            TcpEvent::Message(message) if !message.is_empty() => {
+                report_event(ServerEvent::Message {
+                    key: link.remote_identity,
+                    bytes: &message,
+                })
             }
-            (_, true) => link.heard_at = now,
-            (TcpEvent::Message(message), false) if message.is_empty() => {
-                tcp.send_message(key, message)
-            }
-            (TcpEvent::Message(message), false) => splitter.call(|splitter| {
-                splitter.handle_server(
-                    local_now,
-                    link.server_index,
-                    ServerEvent::Message {
-                        key: link.remote_identity,
-                        bytes: &message,
-                    },
-                )
-            }),
-            (_, false) => {}
+            TcpEvent::Message(keepalive) if is_inbound => tcp.send_message(key, keepalive),
+            _ => {}
         }
     }
 
@@ -120,6 +120,7 @@ impl ServerLinks {
                 tcp.close_connection(now, key);
             }
             match link.key {
+                _ if !link.is_dialed => {}
                 Some(key) => tcp.send_message(key, Bytes::new()),
                 None => {
                     (link.key, link.heard_at) = (

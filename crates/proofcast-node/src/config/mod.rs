@@ -14,7 +14,7 @@ use std::{fmt, io};
 
 use proofcast_proto::cache::CdnUrl;
 use proofcast_proto::{StreamId, StreamLink, StreamLinkError, StreamName};
-use proofcast_splitter::{DeliveryConfig, Limits, SplitterConfig};
+use proofcast_splitter::{DeliveryConfig, Limits, NodeEntry, SplitterConfig};
 use proofcast_store::{Scope, Store, StoreConfig, StoreError};
 use serde::{Deserialize, Deserializer};
 
@@ -23,7 +23,7 @@ pub use self::tickets::{TicketAlgorithm, TicketConfig};
 use crate::Clock;
 use crate::key_file::{KeyFileError, KeyKind, load_certificate, load_key};
 use crate::network::Network;
-use crate::splitter::{OtherGroupServer, ServerNames, SplitterOptions};
+use crate::splitter::{ServerNames, SplitterOptions};
 use crate::text_file::read_text_file;
 
 /// Every viewer keeps a NAT mapping open to each process of its group.
@@ -46,6 +46,8 @@ pub struct ConfigFile {
     pub admin_token: Option<String>,
     pub cdn_url: Option<CdnUrl>,
     pub origin_address: Option<SocketAddr>,
+    /// `None` stands for all groups.
+    pub core_groups: Option<Vec<String>>,
     pub groups: BTreeMap<String, Vec<String>>,
     #[serde(default)]
     pub private_addresses: BTreeMap<String, String>,
@@ -99,6 +101,10 @@ impl ConfigFile {
         Ok(config)
     }
 
+    pub fn is_core_group(&self, name: &str) -> bool {
+        (self.core_groups.as_ref()).is_none_or(|names| names.iter().any(|core| core == name))
+    }
+
     pub fn open_store(&self) -> Result<Box<dyn Store>, StoreError> {
         proofcast_store::open_store(&self.store, create_scope(self.stream))
     }
@@ -140,6 +146,9 @@ impl ConfigFile {
         let group = entries
             .iter()
             .filter(|entry| entry.group_name == own_entry.group_name);
+        let other_entries = entries
+            .iter()
+            .filter(|entry| entry.group_name != own_entry.group_name);
         let config = SplitterConfig {
             stream: self.stream,
             key: load_key(&self.key_file, KeyKind::Splitter)?,
@@ -149,6 +158,13 @@ impl ConfigFile {
             servers: group.clone().map(|entry| entry.addresses.clone()).collect(),
             server_names: Vec::from_iter(group.clone().map(|entry| entry.host_port.to_string())),
             server_index: own_entry.server_index,
+            is_core: self.is_core_group(&own_entry.group_name),
+            other_nodes: Vec::from_iter(other_entries.clone().map(|entry| NodeEntry {
+                group_name: entry.group_name.clone(),
+                server_index: entry.server_index,
+                name: entry.host_port.clone(),
+                is_core: self.is_core_group(&entry.group_name),
+            })),
             ticket_verifier: self
                 .tickets
                 .as_ref()
@@ -169,21 +185,10 @@ impl ConfigFile {
             config,
             listen_address,
             server_names: group
+                .chain(other_entries)
                 .map(|entry| ServerNames {
                     public: entry.host_port.clone(),
                     private: self.private_addresses.get(&entry.host_port).cloned(),
-                })
-                .collect(),
-            other_group_servers: (entries.iter())
-                .filter(|entry| entry.group_name != own_entry.group_name)
-                .map(|entry| OtherGroupServer {
-                    group_name: entry.group_name.clone(),
-                    server_index: entry.server_index,
-                    // Another site's private network may be unreachable from here.
-                    host_ports: (self.private_addresses.get(&entry.host_port).into_iter())
-                        .chain([&entry.host_port])
-                        .cloned()
-                        .collect(),
                 })
                 .collect(),
             gateway_networks: self.browsers.clone().unwrap_or_default().gateway_networks,
@@ -240,6 +245,14 @@ impl ConfigFile {
             StreamLink::new(self.stream, splitters.clone())?;
             if let Some(address) = splitters.iter().find(|address| !addresses.insert(*address)) {
                 return Err(format!("splitter address {address:?} is listed twice").into());
+            }
+        }
+        if let Some(names) = &self.core_groups {
+            if names.is_empty() {
+                return Err("core_groups is empty, expected the name of at least one group".into());
+            }
+            if let Some(name) = names.iter().find(|name| !self.groups.contains_key(*name)) {
+                return Err(format!("{name:?} is in core_groups but not in [groups]").into());
             }
         }
         for (public_address, private_address) in &self.private_addresses {

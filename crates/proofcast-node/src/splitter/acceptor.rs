@@ -23,7 +23,7 @@ use crate::address_prefix::contains_address;
 use crate::clock::Clock;
 use crate::connection::{Connection, MAX_CONTROL_QUEUE_SIZE, read_frame};
 use crate::network::{Network, StreamListener};
-use crate::tls::{ClientClaim, ClientIdentity, TlsServer};
+use crate::tls::{ClientClaim, ClientIdentity, TlsServer, has_core_key};
 
 /// For TLS and the first message. It allows two retransmissions on a lossy path.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -158,10 +158,12 @@ impl<N: Network> Acceptor<N> {
             }
             ClientIdentity::Splitter(key) => {
                 let links = self.server_links.clone();
+                let has_core_key = has_core_key(stream.get_ref().1);
                 self.server_link_runtime.spawn(links.serve_inbound_link(
                     stream,
                     address,
                     key,
+                    has_core_key,
                     first_message,
                 ));
                 return Ok(());

@@ -26,9 +26,7 @@ use super::acceptor::{Acceptor, create_server_link_budget};
 use super::expiry_warning::ExpiryWarnings;
 use super::feed_warning::FeedWarnings;
 use super::refusal_log::RefusalLog;
-use super::server_link::{
-    KEEPALIVE_INTERVAL, OtherGroupServer, ServerLinks, ServerNames, watch_names,
-};
+use super::server_link::{KEEPALIVE_INTERVAL, ServerLinks, ServerNames, watch_names};
 use super::store_worker::StoreWorker;
 use super::viewer_queue::ViewerQueue;
 use super::{Update, UpdateSender};
@@ -94,9 +92,8 @@ pub struct SplitterOptions {
     pub config: SplitterConfig,
     /// The local address of the TCP listener and the UDP socket.
     pub listen_address: SocketAddr,
-    /// The names of the processes in `config.servers`.
+    /// By node index: the processes of `config.servers`, and then those of `config.other_nodes`.
     pub server_names: Vec<ServerNames>,
-    pub other_group_servers: Vec<OtherGroupServer>,
     /// If there are any, the stream admits only the browsers of gateways in these networks.
     pub gateway_networks: Vec<ipnet::IpNet>,
     pub store: Box<dyn Store>,
@@ -197,13 +194,18 @@ impl SplitterDriver {
         let shards = ShardPool::spawn(&config, clock, sockets, &options.shard_runtimes);
 
         let other_group_names = Vec::from_iter(
-            (options.other_group_servers.iter()).map(|server| server.group_name.clone()),
+            config
+                .other_nodes
+                .iter()
+                .map(|entry| entry.group_name.clone()),
         );
         let mut tasks = JoinSet::new();
         let (updates, server_updates) = UpdateSender::new();
+        let table = config.create_node_table();
         let server_links = Arc::new(ServerLinks {
             names: watch_names(
                 &network,
+                &table,
                 &options.server_names,
                 &config.servers,
                 &updates,
@@ -212,17 +214,10 @@ impl SplitterDriver {
             network,
             tls,
             updates,
-            group_name: config.group_name,
-            own_index: config.server_index,
-            other_group_servers: options.other_group_servers,
-            unlisted_hellos: Default::default(),
+            table: table.clone().into(),
         });
-        for index in 0..server_links.other_group_servers.len() {
-            tasks.spawn(server_links.clone().maintain_other_group_link(index));
-        }
-        for server_index in (0..config.servers.len()).filter(|index| *index != config.server_index)
-        {
-            tasks.spawn(server_links.clone().maintain_outbound_link(server_index));
+        for node_index in table.list_dialed_nodes() {
+            tasks.spawn(server_links.clone().maintain_outbound_link(node_index));
         }
         let (updates, viewer_updates) = ViewerQueue::new();
         let acceptor = Arc::new(Acceptor {
@@ -567,6 +562,9 @@ impl SplitterDriver {
             Update::ViewerClosed(id) => {
                 self.viewers.remove(&id);
                 server.handle_connection(now, id, ConnectionEvent::Closed);
+            }
+            Update::ServerAdded(node_index, entry) => {
+                server.handle_server(now, node_index, ServerEvent::Added(entry))
             }
             Update::ServerOpened(server_index, sender) => {
                 self.servers.insert(server_index, sender);

@@ -22,11 +22,11 @@ use std::net::SocketAddr;
 use std::time::Instant;
 
 use proofcast_proto::{ConnectionId, PeerId, PublicKey};
-use proofcast_splitter::HandshakeRequest;
+use proofcast_splitter::{HandshakeRequest, NodeEntry};
 use tokio::sync::{mpsc, oneshot};
 
 pub use self::driver::{MediaSource, SplitterDriver, SplitterError, SplitterOptions};
-pub use self::server_link::{OtherGroupServer, ServerNames};
+pub use self::server_link::ServerNames;
 use self::viewer_queue::HandshakeReply;
 use crate::connection::{InboundMessage, MessageSender};
 
@@ -48,6 +48,7 @@ enum Update {
     },
     ViewerMessage(ConnectionId, InboundMessage),
     ViewerClosed(ConnectionId),
+    ServerAdded(usize, NodeEntry),
     ServerOpened(usize, MessageSender),
     ServerMessage(usize, PublicKey, InboundMessage),
     ServerRefused(usize),

@@ -1,16 +1,17 @@
-//! The links between the processes of a group, and to those of the other groups.
+//! The links between the nodes.
 //!
-//! Each process dials every other and sends only on the links that it dialed. The first frame is
-//! the dialer's big-endian `u16` index and its group's name. The acceptor answers with empty
-//! frames, so each end detects a dead link long before TCP would.
+//! A process dials the nodes that [`NodeTable::is_dialed`] names, and sends to them on those links. To any
+//! other node it sends on the link which that one has dialed. The first frame is the dialer's
+//! [`NodeEntry`]. Both ends send empty frames, so each detects a dead link long before TCP would.
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use proofcast_proto::PublicKey;
-use proofcast_splitter::MAX_SERVER_MESSAGE_SIZE;
+use proofcast_proto::wire::{decode_message, encode_message};
+use proofcast_splitter::{MAX_SERVER_MESSAGE_SIZE, NodeEntry, NodeTable};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
@@ -20,7 +21,7 @@ use super::{Update, UpdateSender};
 use crate::connection::{Connection, InboundMessage, write_frame};
 use crate::network::Network;
 use crate::network::names::{LookupIntervals, NameWatcher};
-use crate::tls::TlsClient;
+use crate::tls::{TlsClient, has_core_key};
 
 const REDIAL_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(200);
@@ -34,16 +35,16 @@ const LOOKUP_INTERVALS: LookupIntervals = LookupIntervals {
     max: Some(Duration::from_secs(1)),
 };
 
-/// Another group usually gets the bans from the store too, and there can be many such links.
-const OTHER_GROUP_REDIAL_INTERVAL: Duration = Duration::from_millis(500);
-
-/// Bounds the links and queues for groups that were added after this process started.
-const MAX_UNLISTED_COUNT: usize = 256;
+/// There can be many nodes of other groups, so their names are looked up only after a failed dial.
+const OTHER_GROUP_LOOKUP_INTERVALS: LookupIntervals = LookupIntervals {
+    min: LINK_TIMEOUT,
+    max: None,
+};
 
 /// Holds the snapshot of 200,000 members.
 const MAX_QUEUE_SIZE: usize = 64 * 1024 * 1024;
 
-/// The `HOST:PORT` entries of one process of the group.
+/// The `HOST:PORT` entries of one node.
 pub struct ServerNames {
     /// Where viewers reach it.
     pub public: String,
@@ -51,61 +52,52 @@ pub struct ServerNames {
     pub private: Option<String>,
 }
 
-/// A process of another group.
-pub struct OtherGroupServer {
-    pub group_name: String,
-    /// In that group.
-    pub server_index: usize,
-    /// Where to dial it, in order of preference.
-    pub host_ports: Vec<String>,
-}
-
 pub struct ServerLinks<N> {
     pub network: N,
     pub tls: TlsClient,
     pub updates: UpdateSender,
-    pub group_name: String,
-    pub own_index: usize,
-    /// By server index, the name at which to dial the process.
-    pub names: Vec<NameWatcher>,
-    /// Their server indices follow those of `names`.
-    pub other_group_servers: Vec<OtherGroupServer>,
-    /// The hellos of the other groups' processes that the config lacks. Their server indices come last.
-    pub unlisted_hellos: std::sync::Mutex<Vec<Vec<u8>>>,
+    pub table: Mutex<NodeTable>,
+    /// By node index, the names at which to dial the process, in order of preference.
+    pub names: Vec<Vec<NameWatcher>>,
 }
 
-/// Adds the tasks that report each change of a public name's addresses to `tasks`, and returns the
-/// value of [`ServerLinks::names`].
+/// Adds the tasks that report each change of a public name's addresses in the own group to `tasks`, and
+/// returns the value of [`ServerLinks::names`].
 pub(super) fn watch_names(
     network: &impl Network,
+    table: &NodeTable,
     server_names: &[ServerNames],
     initial_addresses: &[Vec<SocketAddr>],
     updates: &UpdateSender,
     tasks: &mut JoinSet<()>,
-) -> Vec<NameWatcher> {
+) -> Vec<Vec<NameWatcher>> {
     let mut link_names = Vec::new();
-    for (server_index, names) in server_names.iter().enumerate() {
-        let mut watch_name = |host_port: &str, addresses| {
-            let watcher = NameWatcher::spawn(
-                network.clone(),
-                host_port,
-                addresses,
-                LOOKUP_INTERVALS,
-                tasks,
-            );
+    for (node_index, names) in server_names.iter().enumerate() {
+        let mut watch_name = |host_port: &str, addresses, intervals| {
+            let watcher =
+                NameWatcher::spawn(network.clone(), host_port, addresses, intervals, tasks);
             watcher.request_lookup();
             watcher
         };
-        let mut public_name = watch_name(&names.public, initial_addresses[server_index].clone());
-        link_names.push(match &names.private {
-            Some(host_port) => watch_name(host_port, Vec::new()),
+        let Some(addresses) = initial_addresses.get(node_index) else {
+            // Another site's private network may be unreachable from here.
+            let host_ports = (names.private.iter().chain([&names.public]))
+                .filter(|_| table.is_dialed(node_index));
+            link_names.push(Vec::from_iter(host_ports.map(|host_port| {
+                watch_name(host_port, Vec::new(), OTHER_GROUP_LOOKUP_INTERVALS)
+            })));
+            continue;
+        };
+        let mut public_name = watch_name(&names.public, addresses.clone(), LOOKUP_INTERVALS);
+        link_names.push(vec![match &names.private {
+            Some(host_port) => watch_name(host_port, Vec::new(), LOOKUP_INTERVALS),
             None => public_name.clone(),
-        });
+        }]);
         let updates = updates.clone();
         tasks.spawn(async move {
             loop {
                 let addresses = public_name.wait_for_change().await;
-                updates.send_update(Update::ServerResolved(server_index, addresses));
+                updates.send_update(Update::ServerResolved(node_index, addresses));
             }
         });
     }
@@ -113,77 +105,43 @@ pub(super) fn watch_names(
 }
 
 impl<N: Network> ServerLinks<N> {
-    /// Keeps a link open to the process `server_index`.
-    pub async fn maintain_outbound_link(self: Arc<Self>, server_index: usize) {
-        let mut name = self.names[server_index].clone();
+    /// Keeps a link open to the process at `node_index`.
+    pub async fn maintain_outbound_link(self: Arc<Self>, node_index: usize) {
+        let mut names = self.names[node_index].clone();
         let mut logged_error_kind = None;
         loop {
-            let addresses = name.read_addresses();
-            let mut errors = Vec::new();
-            for address in &addresses {
-                let mut changes = name.clone();
-                let wait_for_removal =
-                    async { while changes.wait_for_change().await.contains(address) {} };
-                tokio::select! {
-                    result = self.run_outbound_link(server_index, *address) => errors.extend(result.err()),
-                    // Viewers follow the name, so a process that has lost it is no standby.
-                    () = wait_for_removal => {}
+            let (mut errors, mut attempt_count) = (Vec::new(), 0);
+            for name in &mut names {
+                for address in name.read_addresses() {
+                    attempt_count += 1;
+                    let mut changes = name.clone();
+                    let wait_for_removal =
+                        async { while changes.wait_for_change().await.contains(&address) {} };
+                    tokio::select! {
+                        result = self.run_outbound_link(node_index, address) => errors.extend(result.err()),
+                        // Viewers follow the name, so a process that has lost it is no standby.
+                        () = wait_for_removal => {}
+                    }
                 }
             }
-            let error = errors.first().filter(|_| errors.len() == addresses.len());
+            let error = errors.first().filter(|_| errors.len() == attempt_count);
             if let Some(error) = error {
                 if errors
                     .iter()
                     .all(|error| error.kind() == ErrorKind::ConnectionRefused)
                 {
-                    self.updates
-                        .send_update(Update::ServerRefused(server_index));
+                    self.updates.send_update(Update::ServerRefused(node_index));
                 }
                 if logged_error_kind != Some(error.kind()) {
-                    let host_port = name.host_port();
+                    let host_port = names[0].host_port();
                     tracing::warn!("cannot connect to splitter {host_port}, retrying: {error}");
                 }
             }
             logged_error_kind = error.map(io::Error::kind);
-            let _ = timeout(REDIAL_INTERVAL, name.wait_for_change()).await;
-        }
-    }
-
-    /// Keeps a link open to the process at `index` of `other_group_servers`.
-    pub async fn maintain_other_group_link(self: Arc<Self>, index: usize) {
-        let (server, mut tasks) = (&self.other_group_servers[index], JoinSet::new());
-        let mut names = Vec::from_iter(server.host_ports.iter().map(|host_port| {
-            let intervals = LookupIntervals {
-                min: LINK_TIMEOUT,
-                max: None,
-            };
-            NameWatcher::spawn(
-                self.network.clone(),
-                host_port,
-                Vec::new(),
-                intervals,
-                &mut tasks,
-            )
-        }));
-        loop {
-            for name in &mut names {
-                name.request_lookup();
-                if name.read_addresses().is_empty() {
-                    let _ = timeout(REDIAL_INTERVAL, name.wait_for_change()).await;
-                }
-                for address in name.read_addresses() {
-                    // That group's own processes report a host that is down.
-                    if let Err(error) = self
-                        .run_outbound_link(self.names.len() + index, address)
-                        .await
-                    {
-                        tracing::debug!(
-                            "cannot connect to splitter {address} of another group: {error}"
-                        );
-                    }
-                }
+            if !self.lock_table().is_in_own_group(node_index) {
+                names.iter().for_each(NameWatcher::request_lookup);
             }
-            sleep(OTHER_GROUP_REDIAL_INTERVAL).await;
+            let _ = timeout(REDIAL_INTERVAL, names[0].wait_for_change()).await;
         }
     }
 
@@ -192,95 +150,107 @@ impl<N: Network> ServerLinks<N> {
         stream: impl AsyncRead + AsyncWrite,
         address: SocketAddr,
         key: PublicKey,
+        has_core_key: bool,
         hello: Vec<u8>,
     ) {
-        let Some(server_index) = (0..self.names.len())
-            .find(|index| {
-                *index != self.own_index && encode_hello(*index, &self.group_name) == hello
-            })
-            .or_else(|| {
-                let is_sender = |server: &OtherGroupServer| {
-                    encode_hello(server.server_index, &server.group_name) == hello
-                };
-                Some(self.names.len() + self.other_group_servers.iter().position(is_sender)?)
-            })
-            .or_else(|| self.assign_unlisted_index(&hello))
-        else {
-            tracing::warn!(
-                "the splitter on {} is not another member of group {:?}; its `groups` differ from this process's",
-                address.ip(),
-                self.group_name
-            );
-            // Slows its redials, and with them this warning.
-            return sleep(LINK_TIMEOUT).await;
+        let node_index = match self.identify_node(&hello, has_core_key) {
+            Ok(node_index) => node_index,
+            Err(cause) => {
+                tracing::warn!("the splitter on {} {cause}", address.ip());
+                // Slows its redials, and with them this warning.
+                return sleep(LINK_TIMEOUT).await;
+            }
         };
         // The process may have started on a replacement host.
-        if let Some(name) = self.names.get(server_index) {
-            name.request_lookup();
-        }
+        (self.names.get(node_index).into_iter().flatten()).for_each(NameWatcher::request_lookup);
+        let is_dialed = self.lock_table().is_dialed(node_index);
         let (sender, connection) = Connection::new(MAX_QUEUE_SIZE);
         let send_keepalives = async {
-            // This process cannot dial an unlisted one, so the driver sends on this link.
-            if server_index >= self.names.len() + self.other_group_servers.len() {
+            if !is_dialed {
                 self.updates
-                    .send_update(Update::ServerOpened(server_index, sender));
+                    .send_update(Update::ServerOpened(node_index, sender));
                 return std::future::pending().await;
             }
             while sender.try_send(bytes::Bytes::new()) {
                 sleep(KEEPALIVE_INTERVAL).await;
             }
         };
-        let handle_message = |message| {
-            self.updates
-                .send_update(Update::ServerMessage(server_index, key, message))
-        };
         tokio::select! {
             biased;
             () = send_keepalives => {}
-            () = exchange_until_idle(connection, stream, handle_message) => {}
-            () = self.tls.trust().wait_for_revocation(key) => {}
+            () = self.run_link(node_index, key, connection, stream) => {}
         }
     }
 
-    /// Returns the server index for `hello`, unless it names this group.
-    fn assign_unlisted_index(&self, hello: &[u8]) -> Option<usize> {
-        hello
-            .get(2..)
-            .filter(|name| *name != self.group_name.as_bytes())?;
-        let mut hellos = self.unlisted_hellos.lock().ok()?;
-        if hellos.len() < MAX_UNLISTED_COUNT && !hellos.iter().any(|known| known == hello) {
-            hellos.push(hello.to_vec());
+    fn lock_table(&self) -> MutexGuard<'_, NodeTable> {
+        self.table.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Returns the index of the node that `hello` names, and adds one that the config lacks.
+    fn identify_node(&self, hello: &[u8], has_core_key: bool) -> Result<usize, String> {
+        let entry: NodeEntry =
+            decode_message(hello).map_err(|_| "sent a malformed first message".to_owned())?;
+        let mut table = self.lock_table();
+        let known_index = table.find_node(&entry);
+        if !has_core_key && known_index.map_or(entry.is_core, |index| table.is_core(index)) {
+            return Err(format!(
+                "has an edge's key, but group {:?} is in core_groups",
+                entry.group_name
+            ));
         }
-        let index = hellos.iter().position(|known| known == hello)?;
-        Some(self.names.len() + self.other_group_servers.len() + index)
+        // The lock keeps the updates in the order of the indices.
+        let add_node = || {
+            let index = table.add_node(entry.clone())?;
+            self.updates.send_update(Update::ServerAdded(index, entry));
+            Some(index)
+        };
+        (known_index.or_else(add_node))
+            .filter(|index| *index != table.own_index())
+            .ok_or_else(|| {
+                format!(
+                    "is not another member of group {:?}; its `groups` differ from this process's",
+                    table.own_entry().group_name
+                )
+            })
     }
 
     /// Returns `Ok` when a link that was open has ended.
-    async fn run_outbound_link(&self, server_index: usize, address: SocketAddr) -> io::Result<()> {
+    async fn run_outbound_link(&self, node_index: usize, address: SocketAddr) -> io::Result<()> {
         let (mut stream, key) =
             timeout(LINK_TIMEOUT, self.tls.connect(&self.network, address)).await??;
-        write_frame(&mut stream, &encode_hello(self.own_index, &self.group_name)).await?;
+        if self.lock_table().is_core(node_index) && !has_core_key(stream.get_ref().1) {
+            let cause = "it has an edge's key, but its group is in core_groups";
+            return Err(io::Error::new(ErrorKind::PermissionDenied, cause));
+        }
+        let hello = encode_message(self.lock_table().own_entry());
+        write_frame(&mut stream, &hello).await?;
         let (sender, connection) = Connection::new(MAX_QUEUE_SIZE);
         self.updates
-            .send_update(Update::ServerOpened(server_index, sender));
+            .send_update(Update::ServerOpened(node_index, sender));
         tracing::info!("connected to splitter {address}");
-        // Only a process whose config lacks this one answers with more than keepalives.
+        self.run_link(node_index, key, connection, stream).await;
+        Ok(())
+    }
+
+    async fn run_link(
+        &self,
+        node_index: usize,
+        key: PublicKey,
+        connection: Connection,
+        stream: impl AsyncRead + AsyncWrite,
+    ) {
         let handle_message = |message: InboundMessage| {
-            if server_index >= self.names.len() && !message.bytes.is_empty() {
+            if !message.bytes.is_empty() {
                 self.updates
-                    .send_update(Update::ServerMessage(server_index, key, message));
+                    .send_update(Update::ServerMessage(node_index, key, message));
             }
         };
         tokio::select! {
+            biased;
             () = exchange_until_idle(connection, stream, handle_message) => {}
             () = self.tls.trust().wait_for_revocation(key) => {}
         }
-        Ok(())
     }
-}
-
-fn encode_hello(server_index: usize, group_name: &str) -> Vec<u8> {
-    [&(server_index as u16).to_be_bytes(), group_name.as_bytes()].concat()
 }
 
 /// Runs `connection` until it ends or has received nothing for [`LINK_TIMEOUT`].

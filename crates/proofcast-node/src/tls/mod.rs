@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use proofcast_proto::{Certificate, PublicKey, Role, SecretKey, SessionId, StreamId};
+use proofcast_proto::{Certificate, PublicKey, SecretKey, SessionId, StreamId};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
@@ -22,9 +22,9 @@ use tokio_rustls::{TlsConnector, client};
 
 pub use self::refusal::HandshakeRefusal;
 #[cfg(feature = "splitter")]
-pub(crate) use self::server::export_challenge;
-#[cfg(feature = "splitter")]
 pub use self::server::{ClientClaim, ClientIdentity, PendingHandshake, TlsServer};
+#[cfg(feature = "splitter")]
+pub(crate) use self::server::{export_challenge, has_core_key};
 use crate::network::Network;
 use crate::trust::TrustStore;
 
@@ -143,7 +143,7 @@ impl Verifier {
     fn verify_splitter(&self, entry: &[u8]) -> Result<PublicKey, rustls::Error> {
         let certificate = Certificate::from_bytes(entry).or(Err(CertificateError::BadEncoding))?;
         certificate
-            .verify(self.stream, Role::Splitter)
+            .verify_server(self.stream)
             .or(Err(CertificateError::UnknownIssuer))?;
         (self
             .trust
@@ -234,6 +234,7 @@ fn create_signer(key: &SecretKey, entry: Vec<u8>) -> Arc<SingleCertAndKey> {
 mod tests {
     use super::*;
     use crate::network::SystemNetwork;
+    use proofcast_proto::Role;
 
     const ROOT: u8 = 1;
     const SPLITTER: u8 = 2;

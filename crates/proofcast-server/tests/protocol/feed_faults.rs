@@ -21,7 +21,8 @@ fn bytes_that_the_active_feed_lost_come_from_the_standby() {
         network.feed_lags[0] = Some(0);
         network.run_for(1_500);
         (0..TEAM_SIZE).for_each(|index| network.assert_playback(index));
-        let [active, standby] = (network.splitters.each_ref())
+        let [active, standby] = [0, 1]
+            .map(|index| &network.splitters[index])
             .map(|splitter| splitter.get_status(network.now).group.counters);
         assert_eq!(active.repaired_feed_byte_count, lost_chunk_count * 1_316);
         assert_eq!(standby.takeover_count, 0);
@@ -160,7 +161,10 @@ fn splitter_that_never_heard_its_successor_continues_the_timeline() {
 #[test]
 fn standby_accepts_each_beacon_of_the_active_splitter_once() {
     let mut network = Network::start();
-    let (now, [active, standby]) = (network.now + millis(40), &mut network.splitters);
+    let (now, [active, standby]) = (
+        network.now + millis(40),
+        network.splitters.first_chunk_mut().unwrap(),
+    );
     active.handle_timeout(now);
     let mut beacon = Vec::new();
     assert_eq!(

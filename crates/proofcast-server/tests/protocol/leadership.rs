@@ -119,7 +119,7 @@ fn run_with_directory(network: &mut Network, duration_ms: u64) {
 }
 
 fn list_roles(network: &Network) -> [SplitterRole; 2] {
-    (network.splitters.each_ref()).map(|splitter| splitter.get_status(network.now).role)
+    [0, 1].map(|index| network.splitters[index].get_status(network.now).role)
 }
 
 #[test]

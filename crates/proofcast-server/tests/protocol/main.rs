@@ -4,6 +4,7 @@ mod address_views;
 mod ban_replication;
 mod ban_retention;
 mod block_keys;
+mod edges;
 mod feed_faults;
 mod forgery;
 mod group_selection;

@@ -189,9 +189,8 @@ fn standby_learns_a_durable_ban_that_it_missed_without_the_store() {
     );
     network.run_for(500);
     let count_bans = |network: &Network| {
-        network
-            .splitters
-            .each_ref()
+        [0, 1]
+            .map(|index| &network.splitters[index])
             .map(|splitter| splitter.get_status(network.now).group.ban_count)
     };
     assert_eq!(count_bans(&network), [1, 0]);

@@ -1,6 +1,6 @@
-//! A splitter, its standby and a few viewers in virtual time, with an instant store.
+//! A few splitters and viewers in virtual time, with an instant store.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -12,7 +12,8 @@ use proofcast_proto::wire::{
 use proofcast_proto::*;
 use proofcast_server::{FeedEvent, Splitter};
 use proofcast_splitter::{
-    ConnectionEvent, DeliveryConfig, Limits, ServerEvent, SplitterConfig, SplitterEvent, StoreEvent,
+    ConnectionEvent, DeliveryConfig, Limits, NodeEntry, NodeTable, ServerEvent, SplitterConfig,
+    SplitterEvent, StoreEvent,
 };
 use proofcast_viewer::lab::{Recipient, ViewerHooks};
 use proofcast_viewer::{ControlEvent, Viewer, ViewerConfig, ViewerEvent, ViewerProtocol};
@@ -39,8 +40,14 @@ pub struct Network {
     /// How far the splitters' clock is behind `now`.
     pub splitter_clock_lag: Duration,
     pub stream: StreamId,
-    pub splitters: [Splitter; 2],
-    pub splitter_keys: [PublicKey; 2],
+    /// By default an active splitter and its standby. Only the first two have a feed.
+    pub splitters: Vec<Splitter>,
+    pub splitter_keys: Vec<PublicKey>,
+    pub splitter_configs: Vec<SplitterConfig>,
+    /// The splitters that have lost power, apart from those before `active_index`.
+    pub stopped_indices: BTreeSet<usize>,
+    /// The senders and receivers among the splitters whose messages are dropped.
+    pub cut_links: BTreeSet<(usize, usize)>,
     /// The splitters before this index have lost power.
     pub active_index: usize,
     /// By how many chunks each splitter's feed lags the source, or `None` while it loses them.
@@ -73,6 +80,7 @@ pub struct Network {
     pub link: Option<ShapedLink>,
     /// They follow `link`, by the viewer's index.
     pub downlinks: BTreeMap<usize, Downlink>,
+    node_tables: Vec<NodeTable>,
     random: StdRng,
     last_epoch: Epoch,
 }
@@ -137,29 +145,86 @@ impl Network {
         seed: u64,
         configure: impl Fn(&mut SplitterConfig),
     ) -> Self {
+        Self::create_groups(root_seed, seed, &[("test", 2, true)], configure)
+    }
+
+    /// Returns a network with feeds and open links that has no viewers. Each of `groups` has a name, a
+    /// count of processes, and whether it is a core group. An edge has an edge's certificate.
+    pub fn create_site(groups: &[(&str, usize, bool)]) -> Self {
+        Self::create_configured_site(1, groups, |_| {})
+    }
+
+    /// The same, with any change to each splitter's config.
+    pub fn create_configured_site(
+        seed: u64,
+        groups: &[(&str, usize, bool)],
+        configure: impl Fn(&mut SplitterConfig),
+    ) -> Self {
+        let mut network = Self::create_groups(1, seed, groups, configure);
+        network.feed_lags = [0, 1].map(|index| {
+            (network.splitter_configs.get(index)).and_then(|config| config.is_core.then_some(0))
+        });
+        (0..network.splitters.len()).for_each(|index| network.open_links(index));
+        network.run_for(100);
+        network
+    }
+
+    fn create_groups(
+        root_seed: u8,
+        seed: u64,
+        groups: &[(&str, usize, bool)],
+        configure: impl Fn(&mut SplitterConfig),
+    ) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
         let root = SecretKey::from_bytes(&[root_seed; 32]);
         let stream = StreamId::from_root_key(root.public_key());
-        let keys = [(); 2].map(|()| SecretKey::from_bytes(&random.random()));
-        let splitters = [0, 1].map(|server_index: usize| {
-            let key = keys[server_index].clone();
+        let entries = Vec::from_iter(groups.iter().flat_map(|&(name, count, is_core)| {
+            (0..count).map(move |server_index| NodeEntry {
+                group_name: name.to_owned(),
+                server_index,
+                name: String::new(),
+                is_core,
+            })
+        }));
+        let keys = Vec::from_iter(
+            entries
+                .iter()
+                .map(|_| SecretKey::from_bytes(&random.random())),
+        );
+        let mut splitter_configs = Vec::new();
+        let splitters = Vec::from_iter(entries.iter().zip(&keys).map(|(entry, key)| {
+            let is_in_group = |other: &NodeEntry| other.group_name == entry.group_name;
+            let role = if entry.is_core {
+                Role::Splitter
+            } else {
+                Role::Edge
+            };
+            let server_index = entry.server_index;
             let mut config = SplitterConfig {
                 stream,
-                certificate: Certificate::issue(&root, Role::Splitter, key.public_key()),
-                key,
+                certificate: Certificate::issue(&root, role, key.public_key()),
+                key: key.clone(),
                 placement_secret: [0; 32],
-                group_name: "test".to_owned(),
-                servers: vec![vec![get_splitter_address(0)], vec![get_splitter_address(1)]],
+                group_name: entry.group_name.clone(),
+                servers: (0..entries.len())
+                    .filter(|index| is_in_group(&entries[*index]))
+                    .map(|index| vec![get_splitter_address(index)])
+                    .collect(),
                 server_index,
                 server_names: Vec::new(),
+                is_core: entry.is_core,
+                other_nodes: Vec::from_iter(
+                    entries.iter().filter(|other| !is_in_group(other)).cloned(),
+                ),
                 ticket_verifier: None,
                 first_block_sequence: 0,
                 limits: Limits::default(),
                 delivery: DeliveryConfig::default(),
             };
             configure(&mut config);
+            splitter_configs.push(config.clone());
             // The process that started first becomes active.
-            let started_at = Time::ZERO - Duration::from_secs(2 * (1 - server_index as u64));
+            let started_at = Time::ZERO - Duration::from_secs(2 * u64::from(server_index == 0));
             let mut splitter = Splitter::new(started_at, config, random.random()).unwrap();
             splitter.handle_store(
                 started_at,
@@ -168,13 +233,20 @@ impl Network {
                 },
             );
             splitter
-        });
+        }));
         Self {
             now: Time::ZERO,
             splitter_clock_lag: Duration::ZERO,
             stream,
             splitters,
-            splitter_keys: keys.map(|key| key.public_key()),
+            splitter_keys: keys.iter().map(SecretKey::public_key).collect(),
+            node_tables: splitter_configs
+                .iter()
+                .map(SplitterConfig::create_node_table)
+                .collect(),
+            splitter_configs,
+            stopped_indices: BTreeSet::new(),
+            cut_links: BTreeSet::new(),
             active_index: 0,
             feed_lags: [None; 2],
             feed_rates: [100; 2],
@@ -200,6 +272,55 @@ impl Network {
         }
     }
 
+    /// Reports each link of the splitter at `index` as opened, at the end that sends on it.
+    pub fn open_links(&mut self, index: usize) {
+        for other_index in (0..self.splitters.len()).filter(|other| *other != index) {
+            if let Some(node_index) = self.find_node_index(index, other_index) {
+                let now = self.now - self.splitter_clock_lag;
+                self.splitters[index].handle_server(now, node_index, ServerEvent::Opened);
+            }
+        }
+    }
+
+    /// Drops the messages between two splitters, in both directions.
+    pub fn cut_link(&mut self, first_index: usize, second_index: usize) {
+        (self.cut_links).extend([(first_index, second_index), (second_index, first_index)]);
+    }
+
+    pub fn is_running(&self, index: usize) -> bool {
+        (self.active_index..self.splitters.len()).contains(&index)
+            && !self.stopped_indices.contains(&index)
+    }
+
+    /// Returns the index at which the splitter at `index` has that at `other_index`, if a link joins them.
+    pub fn find_node_index(&self, index: usize, other_index: usize) -> Option<usize> {
+        if self.has_two_groups {
+            return Some(1);
+        }
+        let [own, other] = [index, other_index].map(|index| &self.node_tables[index]);
+        let node_index = own.find_node(other.own_entry())?;
+        (own.own_entry().is_core || own.is_dialed(node_index)).then_some(node_index)
+    }
+
+    fn deliver_envelope(&mut self, sender: usize, node_index: usize, envelope: &[u8]) {
+        let receiver = (0..self.splitters.len()).find(|index| {
+            *index != sender && self.find_node_index(sender, *index) == Some(node_index)
+        });
+        if let Some(receiver) = receiver
+            && !self.drops_server_messages
+            && !self.cut_links.contains(&(sender, receiver))
+            && !self.stopped_indices.contains(&receiver)
+            && let Some(sender_index) = self.find_node_index(receiver, sender)
+        {
+            let event = ServerEvent::Message {
+                key: self.splitter_keys[sender],
+                bytes: envelope,
+            };
+            let now = self.now - self.splitter_clock_lag;
+            self.splitters[receiver].handle_server(now, sender_index, event);
+        }
+    }
+
     /// Starts a new viewer with the same identity. The old one's connections lead nowhere.
     pub fn restart_viewer(&mut self, index: usize) {
         self.detach_connections(index);
@@ -214,7 +335,9 @@ impl Network {
     }
 
     fn create_viewer(&mut self, index: usize) -> ViewerNode {
-        let addresses = [0, 1].map(get_splitter_address).to_vec();
+        let addresses = (0..self.splitters.len())
+            .map(get_splitter_address)
+            .collect();
         let mut config = ViewerConfig::new(self.stream, addresses, create_identity(index));
         (self.configure_viewer)(index, &mut config);
         ViewerNode {
@@ -239,7 +362,7 @@ impl Network {
             let chunk_count = count_chunks(next_step_at) - count_chunks(self.now);
             self.now = next_step_at;
             (0..chunk_count).for_each(|_| self.write_chunk());
-            (self.active_index..2).for_each(|index| self.drive_splitter(index));
+            (0..self.splitters.len()).for_each(|index| self.drive_splitter(index));
             self.drive_link();
             (0..self.viewers.len()).for_each(|index| self.drive_viewer(index));
         }
@@ -349,7 +472,10 @@ impl Network {
             self.viewers[index]
                 .viewer
                 .handle_datagram(self.now, source, bytes)
-        } else if destination == get_splitter_address(index) && index < 2 {
+        } else if destination == get_splitter_address(index)
+            && index < self.splitters.len()
+            && !self.stopped_indices.contains(&index)
+        {
             self.splitters[index].handle_datagram(self.now - self.splitter_clock_lag, source, bytes)
         } else {
             DatagramOutcome::Ignored
@@ -415,7 +541,7 @@ impl Network {
             expected.starts_with(&played),
             "the output of viewer {index} differs from the source"
         );
-        let feed_lag = self.feed_lags[self.active_index].unwrap_or(0);
+        let feed_lag = self.feed_lags[self.active_index.min(1)].unwrap_or(0);
         let lag_ms = ((expected.len() - played.len()) / CHUNK_SIZE).saturating_sub(feed_lag) as u64
             * CHUNK_INTERVAL_MS;
         assert!(lag_ms <= 1_000, "viewer {index} lags by {lag_ms} ms");
@@ -441,7 +567,9 @@ impl Network {
 
     /// Gives a splitter the chunk that the source wrote `lag` chunks before its last.
     pub fn feed_chunk(&mut self, index: usize, lag: usize) {
-        if let Some(chunk) = self.source.rchunks(CHUNK_SIZE).nth(lag) {
+        if let Some(chunk) = self.source.rchunks(CHUNK_SIZE).nth(lag)
+            && !self.stopped_indices.contains(&index)
+        {
             self.splitters[index].handle_feed(
                 self.now - self.splitter_clock_lag,
                 FeedEvent::Media {
@@ -525,7 +653,7 @@ impl Network {
     }
 
     fn drive_splitter(&mut self, index: usize) {
-        if self.paused_index == Some(index) {
+        if self.paused_index == Some(index) || !self.is_running(index) {
             return;
         }
         let (now, mut bytes) = (self.now - self.splitter_clock_lag, Vec::new());
@@ -551,15 +679,7 @@ impl Network {
                 SplitterEvent::SendServer {
                     server_index,
                     message,
-                } if !self.drops_server_messages && *server_index < 2 => self.splitters[1 - index]
-                    .handle_server(
-                        now,
-                        if self.has_two_groups { 1 } else { index },
-                        ServerEvent::Message {
-                            key: self.splitter_keys[index],
-                            bytes: message,
-                        },
-                    ),
+                } => self.deliver_envelope(index, *server_index, message),
                 SplitterEvent::ReserveEpochs { count, .. } => {
                     self.splitters[index].handle_store(
                         now,
@@ -627,7 +747,7 @@ impl Network {
     }
 
     fn open_connection(&mut self, index: usize, connection: ConnectionId, splitter_index: usize) {
-        if (self.active_index..2).contains(&splitter_index)
+        if self.is_running(splitter_index)
             && !self.drops_connection_attempts
             && self.unreachable_index != Some(splitter_index)
         {

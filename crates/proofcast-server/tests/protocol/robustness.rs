@@ -263,7 +263,7 @@ impl Corpus {
                     corpus.insert_bytes(Channel::SplitterControl, message[0], message)
                 }
                 SplitterEvent::SendServer { message, .. } => {
-                    corpus.insert_bytes(Channel::Server, message[0], message)
+                    corpus.insert_bytes(Channel::Server, message[0] << 4 | message[1] & 15, message)
                 }
                 SplitterEvent::PublishGroup { record, .. } => {
                     corpus.insert_bytes(Channel::Server, u8::MAX, record)

@@ -148,7 +148,7 @@ fn standby_gets_every_team_of_a_snapshot_that_takes_several_steps() {
     network.run_for(60);
     network.drops_server_messages = false;
     network.run_for(1_500);
-    let statuses = (network.splitters.each_ref()).map(|splitter| splitter.get_status(network.now));
+    let statuses = [0, 1].map(|index| network.splitters[index].get_status(network.now));
     assert_eq!(
         statuses.map(|status| (status.viewer_count, status.is_ready)),
         [(60, true); 2]

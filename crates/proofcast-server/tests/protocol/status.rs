@@ -292,6 +292,8 @@ fn splitter_is_not_ready_after_its_certificate_expires() {
         servers: vec![vec![get_splitter_address(0)]],
         server_index: 0,
         server_names: Vec::new(),
+        is_core: true,
+        other_nodes: Vec::new(),
         ticket_verifier: None,
         first_block_sequence: 0,
         limits: Default::default(),

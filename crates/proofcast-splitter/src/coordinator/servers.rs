@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use proofcast_cluster::{ControlInput, HEARTBEAT_INTERVAL};
+use proofcast_cluster::HEARTBEAT_INTERVAL;
 use proofcast_proto::wire::decode_message;
 use proofcast_proto::{PublicKey, Time, millis};
 
@@ -19,11 +19,11 @@ impl Coordinator {
     pub fn handle_server(&mut self, now: Time, server_index: usize, event: ServerEvent) {
         self.detect_pause(now);
         match event {
+            ServerEvent::Added(entry) => self.config.other_nodes.push(entry),
             _ if server_index >= self.config.servers.len() => {
                 self.handle_other_group(now, server_index, event)
             }
             ServerEvent::Opened => {
-                self.outbox.control_sealer(ControlInput::LinkOpened);
                 self.update_records(now, RecordInput::ServerConnected(server_index))
             }
             ServerEvent::Resolved(addresses) => self.update_admission(
@@ -35,8 +35,6 @@ impl Coordinator {
             ),
             ServerEvent::Refused => {
                 self.cluster.handle_server_refused(server_index);
-                self.outbox
-                    .control_sealer(ControlInput::CandidateStopped(server_index));
             }
             ServerEvent::Message { key, bytes } => {
                 self.screen_server_message(now, server_index, key, bytes)
@@ -168,9 +166,6 @@ impl Coordinator {
                 }
                 _ => {}
             },
-            ServerMessage::Sealer(bytes) => self
-                .outbox
-                .control_sealer(ControlInput::Received(server_index, bytes)),
         }
     }
 

@@ -7,14 +7,13 @@ use proofcast_cluster::{
     BlockMessage, ControlInput, ControlOutput, ProcessState, SealerMessage, SealerOutput,
 };
 use proofcast_proto::wire::Notice;
-use proofcast_proto::{Time, millis};
+use proofcast_proto::{PublicKey, Time, millis};
 
 use super::{Coordinator, Timer};
 use crate::admission::AdmissionInput;
 use crate::event::{Publication, SplitterEvent};
 use crate::message::ShardInput;
 use crate::served_epoch::ServedEpoch;
-use crate::server_message::ServerMessage;
 
 /// After the end of its feed, a splitter serves for the play deadline plus this time.
 const FEED_END_MARGIN: Duration = millis(500);
@@ -27,9 +26,7 @@ impl Coordinator {
             SealerOutput::Control(ControlOutput::Status(status)) => {
                 self.sealer.handle_status(status)
             }
-            SealerOutput::Control(ControlOutput::Send(server_indices, bytes)) => self
-                .outbox
-                .send_to_servers(server_indices, &ServerMessage::Sealer(bytes)),
+            SealerOutput::Control(ControlOutput::Send(..)) => {}
             SealerOutput::Control(ControlOutput::ReserveEpochs { minimum, count }) => self
                 .outbox
                 .push_event(SplitterEvent::ReserveEpochs { minimum, count }),
@@ -38,6 +35,17 @@ impl Coordinator {
                 self.timers.set_deadline(Timer::Shutdown, now + delay);
             }
         }
+    }
+
+    /// Queues an envelope of another part of the process, and charges it to the uplink.
+    pub fn send_envelope(&mut self, node_index: usize, envelope: bytes::Bytes) {
+        self.outbox.send_envelope(node_index, envelope);
+    }
+
+    /// Returns whether `key` is neither revoked nor possibly so.
+    pub fn is_key_trusted(&self, key: PublicKey) -> bool {
+        let records = self.admission.records();
+        !records.trust().revocations().contains_key(key) && !records.may_be_revoked(key)
     }
 
     pub(super) fn send_process_state(&mut self, now: Time) {

@@ -48,16 +48,13 @@ pub async fn run_host(
     let clock_faults = faults.clone();
     let options = SplitterOptions {
         listen_address: plan.hosts[index].address,
-        server_names: config
-            .servers
-            .iter()
-            .map(|addresses| ServerNames {
-                public: addresses[0].to_string(),
+        server_names: (plan.list_node_hosts(index).into_iter())
+            .map(|index| ServerNames {
+                public: plan.hosts[index].address.to_string(),
                 private: None,
             })
             .collect(),
         config,
-        other_group_servers: Vec::new(),
         gateway_networks: Vec::new(),
         spool: files.open_spool(&plan, index),
         store: Box::new(FaultyStore {

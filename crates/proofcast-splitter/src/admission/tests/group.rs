@@ -287,7 +287,7 @@ impl Group {
         while let Some(event) = self.outbox.poll_event() {
             if let SplitterEvent::SendServer { message, .. } = event
                 && let Ok((ServerMessage::Debts(debts), MessageId { .. })) =
-                    decode_message(&message)
+                    decode_message(&message[1..])
             {
                 inputs.push(AdmissionInput::Debts(debts));
             }
