@@ -9,6 +9,7 @@ mod node;
 mod node_table;
 mod progress;
 mod rate_meter;
+pub mod records;
 mod replica;
 mod skew;
 mod subscription;

@@ -1,6 +1,8 @@
 //! One process's sealer, node and coordinator, and the messages between them.
 
+use proofcast_cluster::records::Sender;
 use proofcast_cluster::{Channel, ControlInput, ControlOutput, Node, SealerInput, SealerOutput};
+use proofcast_proto::wire::decode_message;
 use proofcast_proto::{ConnectionId, PublicKey, Time};
 use proofcast_sealer::{FeedEvent, Sealer, SealerConfig};
 use proofcast_splitter::{
@@ -147,7 +149,17 @@ impl Server {
                     self.control_sealer(now, ControlInput::Received(index, message));
                 }
             }
-            Channel::Candidate | Channel::Subscription | Channel::Records => {}
+            Channel::Records => {
+                let sender = Sender {
+                    node_index,
+                    key,
+                    is_core: self.node.table().is_core(node_index),
+                };
+                if let Ok(message) = decode_message(bytes) {
+                    self.coordinator.handle_record_message(now, sender, message);
+                }
+            }
+            Channel::Candidate | Channel::Subscription => {}
         }
     }
 

@@ -2,9 +2,11 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use proofcast_cluster::records::RecordConfig;
 use proofcast_cluster::{NodeEntry, NodeTable};
 use proofcast_proto::BlockKeySchedule;
 use proofcast_proto::wire::{AccountSealKey, TicketError};
@@ -177,6 +179,15 @@ impl SplitterConfig {
         });
         let entries = group.chain(self.other_nodes.iter().cloned());
         NodeTable::new(entries.collect(), self.server_index)
+    }
+
+    pub fn create_record_config(&self) -> RecordConfig {
+        RecordConfig {
+            stream: self.stream,
+            certificate: self.certificate.clone(),
+            table: self.create_node_table(),
+            catch_up_timeout: Duration::from_secs(self.limits.catch_up_timeout_s.into()),
+        }
     }
 
     /// Returns `None` for a stream without tickets, whose blocks are public.

@@ -6,14 +6,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use proofcast_cluster::NodeEntry;
+pub use proofcast_cluster::records::{Ban, BanKey, DurableRecord};
 use proofcast_proto::wire::Refusal;
 use proofcast_proto::{
-    AccountId, BlockId, ConnectionId, Epoch, EpochCertificate, PeerId, PublicKey, Revocation,
-    SealedBlock, Time, Verdict,
+    BlockId, ConnectionId, Epoch, EpochCertificate, PeerId, PublicKey, SealedBlock, Time, Verdict,
 };
-use serde::{Deserialize, Serialize};
 
-use crate::command_log::DatedCommand;
 use crate::match_tracker::MatchState;
 
 /// From a viewer's control connection.
@@ -118,7 +116,7 @@ pub enum SplitterEvent {
     },
     /// The active splitter was asked to stop, and no standby is ready to take over.
     NoSuccessor,
-    /// Spool and store the ban, retrying until it is durable. Answer with [`StoreEvent::BansSpooled`]
+    /// Spool the ban, and store it unless this is an edge, retrying until it is durable. Answer with [`StoreEvent::BansSpooled`]
     /// and [`StoreEvent::BansStored`].
     CommitBan(Ban),
     /// Spool the record, and write it to the store whenever that lacks it.
@@ -126,6 +124,8 @@ pub enum SplitterEvent {
     /// Keep these bytes on disk in place of the previous and the recovered ones, but not in the store.
     /// They encode the records whose senders may be revoked, and are empty once none is left.
     SpoolQuarantine(Bytes),
+    /// On an edge: discard the bans that the spool has so far, because the core has answered them.
+    ReleaseSpool,
     /// Replace this group's record in the store's directory.
     PublishGroup {
         name: String,
@@ -190,95 +190,4 @@ pub enum Publication {
         serves_any_lineage: bool,
         body: Bytes,
     },
-}
-
-/// A fact that must outlast every process. Records merge by union or by maximum.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum DurableRecord {
-    /// A ban or a pardon.
-    Ban(Ban),
-    Revocation(Revocation),
-    Match(MatchState),
-    /// Every epoch up to this one has been reserved.
-    Epoch(Epoch),
-    /// Goes only to the spool and the store.
-    BanHolder(BanHolder),
-    /// Processes exchange it in a message of its own.
-    Command(DatedCommand),
-}
-
-/// Whether one host of a group may hold a ban which the store lacks. A host's greatest record counts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct BanHolder {
-    /// Of the host's name.
-    pub host_hash: u64,
-    pub version: u64,
-    pub state: HolderState,
-    /// In a spool, whether the host itself wrote the record there.
-    pub is_own: bool,
-    /// Of the names of its stream and its group.
-    pub group_hash: u64,
-}
-
-/// From `Running` on, a host may hold a ban. Records store the index in [`Self::ALL`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum HolderState {
-    NeverStarted,
-    /// An active splitter that had caught up stopped hearing it.
-    Silent,
-    /// It exited, and the store had all of its bans.
-    Stopped,
-    Running,
-    /// It started with an empty disk, and has not caught up.
-    LostDisk,
-    /// It found the store empty, and has not caught up.
-    LostStore,
-    /// A process that has no link to it waits for it to write a new version.
-    Queried,
-}
-
-impl HolderState {
-    pub const ALL: [Self; 7] = [
-        Self::NeverStarted,
-        Self::Silent,
-        Self::Stopped,
-        Self::Running,
-        Self::LostDisk,
-        Self::LostStore,
-        Self::Queried,
-    ];
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Ban {
-    pub key: BanKey,
-    /// An encoded [`proofcast_proto::Proof`], or empty if this process lacks it.
-    pub proof: Bytes,
-    /// `None` if this process lacks it.
-    pub banned_at_unix_ms: Option<u64>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BanKey {
-    pub peer_id: PeerId,
-    pub account: Option<AccountId>,
-    /// Cancels the ban of `account` that rests on `peer_id`, which itself stays banned. A pardon is
-    /// stored, spooled and replicated like a ban without a proof.
-    pub is_pardon: bool,
-}
-
-impl From<BanKey> for DurableRecord {
-    fn from(key: BanKey) -> Self {
-        Self::Ban(key.into())
-    }
-}
-
-impl From<BanKey> for Ban {
-    fn from(key: BanKey) -> Self {
-        Self {
-            key,
-            proof: Bytes::new(),
-            banned_at_unix_ms: None,
-        }
-    }
 }

@@ -5,11 +5,9 @@
 mod admission;
 mod block_archive;
 mod cluster;
-mod command_log;
 mod config;
 mod coordinator;
 mod delivery_config;
-mod durable;
 mod event;
 mod experiments;
 mod expiring_map;
@@ -36,13 +34,10 @@ pub use crate::admission::{
     HandshakeDecision, HandshakeRequest, PrefixBudget, compute_team_index, decode_group_status,
     get_address_prefix,
 };
-pub use crate::command_log::{CommandEffect, CommandLog, DatedCommand};
 pub use crate::config::{ConfigError, Limits, SplitterConfig, TicketVerifier};
 pub use crate::delivery_config::DeliveryConfig;
-pub use crate::durable::BanSet;
 pub use crate::event::{
-    Ban, BanHolder, BanKey, Command, ConnectionEvent, DurableRecord, HolderState, Publication,
-    ServerEvent, SplitterEvent, StoreEvent,
+    Command, ConnectionEvent, Publication, ServerEvent, SplitterEvent, StoreEvent,
 };
 #[cfg(feature = "lab")]
 pub use crate::experiments::{Experiments, Schedule};
@@ -58,4 +53,8 @@ pub use crate::config::MAX_SHARD_COUNT;
 pub use crate::coordinator::Coordinator;
 pub use crate::message::{ShardInput, ShardOutput, ShardStatus};
 pub use crate::shard::Shard;
+pub use proofcast_cluster::records::{
+    Ban, BanHolder, BanKey, BanSet, CommandEffect, CommandLog, DatedCommand, DurableRecord,
+    HolderState,
+};
 pub use proofcast_cluster::{MAX_STREAM_KBPS, NodeEntry, NodeTable};

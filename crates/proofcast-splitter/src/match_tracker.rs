@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 pub use proofcast_cluster::MatchState;
+use proofcast_cluster::records::RecordSet;
 use proofcast_proto::wire::MatchTimes;
 use proofcast_proto::{CertifiedMatchEnd, MatchNumber, Signed, Time, millis};
-
-use crate::command_log::CommandLog;
 
 /// Four polls of the store. After that the match may have ended unnoticed.
 const CONFIRMATION_LIFETIME: Duration = millis(1_000);
@@ -20,8 +19,6 @@ const REMOVAL_MARGIN: Duration = millis(2_000);
 pub struct MatchTracker {
     state: MatchState,
     play_deadline: Duration,
-    /// When the store was last read.
-    confirmed_at: Option<Time>,
     /// Oldest first. Each applies to the members that no earlier one covers.
     ends: Vec<MatchEnd>,
     /// The latest end that the sealer has signed.
@@ -50,7 +47,6 @@ impl MatchTracker {
         Self {
             state: MatchState::default(),
             play_deadline,
-            confirmed_at: None,
             ends: Vec::new(),
             signed_end: None,
         }
@@ -60,20 +56,17 @@ impl MatchTracker {
         self.state
     }
 
-    pub fn record_store_read(&mut self, read_at: Time) {
-        self.confirmed_at = Some(read_at);
-    }
-
-    pub fn get_times(&self, now: Time, unix_ms: Option<u64>, commands: &CommandLog) -> MatchTimes {
+    pub fn get_times(&self, now: Time, records: &RecordSet) -> MatchTimes {
         let previous_end_unix_ms = (self.state.get_last_ended_match()).and_then(|number| {
-            commands.find_match_time(MatchState {
+            records.commands().find_match_time(MatchState {
                 number,
                 has_ended: true,
             })
         });
         MatchTimes {
-            unconfirmed_at_unix_ms: unix_ms
-                .filter(|_| self.confirmed_at < Some(now - CONFIRMATION_LIFETIME)),
+            unconfirmed_at_unix_ms: records.get_unix_ms(now).filter(|_| {
+                (records.get_store_idle_time(now)).is_none_or(|time| time > CONFIRMATION_LIFETIME)
+            }),
             running_match: previous_end_unix_ms
                 .map(|unix_ms| (self.state.into_started().number, unix_ms)),
         }

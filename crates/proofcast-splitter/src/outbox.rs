@@ -98,7 +98,6 @@ impl Outbox {
         }
     }
 
-    #[allow(dead_code)]
     pub fn send_to_node(
         &mut self,
         node_index: usize,

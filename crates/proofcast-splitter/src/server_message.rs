@@ -6,12 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use proofcast_proto::{Epoch, EpochCertificate, PeerId, Slot, Time};
+use proofcast_proto::{Epoch, EpochCertificate, Slot, Time};
 
 use crate::admission::{AccountMessage, DebtRecord};
-use crate::command_log::DatedCommand;
-use crate::event::{Ban, DurableRecord};
-use crate::match_tracker::MatchState;
 use crate::record::MemberRecord;
 use crate::status::ProcessState;
 
@@ -21,7 +18,6 @@ pub const MAX_SERVER_MESSAGE_SIZE: usize = 1024 * 1024;
 #[derive(Serialize, Deserialize)]
 pub enum ServerMessage {
     Heartbeat(Box<Heartbeat>),
-    Record(RecordMessage),
     Debts(Vec<DebtRecord>),
     /// Sequence 0 starts a snapshot. A standby that sees a gap in the sequence asks for a new one.
     Update {
@@ -29,30 +25,10 @@ pub enum ServerMessage {
         sequence: u64,
         update: Update,
     },
-    /// Also goes to the other groups, so that one which is cut off from the store follows the matches.
-    Commands(MatchState, Vec<DatedCommand>),
     /// Where viewers reach the sender, for a receiver that cannot resolve its name.
     OwnAddresses(Vec<SocketAddr>),
     /// Between groups.
     Account(AccountMessage),
-}
-
-/// How the processes of a group exchange their durable records.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum RecordMessage {
-    /// A ban that the store has not confirmed yet.
-    PendingBan(Ban),
-    Records {
-        records: Vec<DurableRecord>,
-        /// The banned peers whose proofs the sender may have, and has left out.
-        offered_proofs: Vec<PeerId>,
-    },
-    /// The sender has sent all of its records.
-    SnapshotEnd {
-        /// Whether it is up to date itself.
-        is_current: bool,
-    },
-    ProofRequest(Vec<PeerId>),
 }
 
 /// Follows each message. A connection that was replaced can still deliver, after its successor.

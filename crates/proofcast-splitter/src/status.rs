@@ -26,6 +26,9 @@ pub struct SplitterStatus {
     /// The processes in `group.splitters` for whose bans it waits without a timeout.
     #[serde(default)]
     pub awaited_splitter_indices: Vec<usize>,
+    /// Those and the awaited core nodes of the other groups, as `[groups]` names them.
+    #[serde(default)]
+    pub awaited_hosts: Vec<String>,
     /// This process's index in `group.splitters`.
     pub splitter_index: usize,
     /// The active splitter's epoch, or 0 before one is known.
@@ -214,17 +217,11 @@ pub struct SplitterCounters {
 impl SplitterStatus {
     /// Returns which hosts this process waits for without a timeout, and what ends the wait.
     pub fn describe_awaited_splitters(&self) -> Option<String> {
-        let addresses = Vec::from_iter((self.awaited_splitter_indices.iter()).map(|index| {
-            match self.group.splitters.get(*index) {
-                Some(splitter) if !splitter.address.is_empty() => splitter.address.clone(),
-                _ => format!("entry {} of its group", index + 1),
-            }
-        }));
-        (!addresses.is_empty()).then(|| {
+        (!self.awaited_hosts.is_empty()).then(|| {
             format!(
                 "the splitter admits no new viewer until it has the bans of {}; start a splitter there, \
                  or remove a host that is gone from [groups] and restart this splitter",
-                addresses.join(" and ")
+                self.awaited_hosts.join(" and ")
             )
         })
     }

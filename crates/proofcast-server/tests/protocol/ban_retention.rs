@@ -6,7 +6,7 @@ use std::sync::Arc;
 use proofcast_proto::*;
 use proofcast_server::Splitter;
 use proofcast_splitter::{
-    Ban, BanKey, Command, DurableRecord, ServerEvent, SplitterConfig, SplitterEvent, StoreEvent,
+    Ban, BanKey, Command, DurableRecord, SplitterConfig, SplitterEvent, StoreEvent,
 };
 use proofcast_viewer::ViewerProtocol;
 
@@ -147,48 +147,40 @@ fn pardoned_ban_reaches_a_standby_with_its_proof_and_both_times() {
 
 #[test]
 fn other_group_gets_an_uncommitted_ban_at_once_or_when_its_link_opens() {
-    for is_link_open in [true, false] {
-        let [(mut network, _), (mut other, _)] = [(); 2].map(|()| start_network());
-        network.drops_commits = true;
+    for (is_core, is_link_open) in [(true, true), (true, false), (false, true), (false, false)] {
+        let groups = [("main", 1, true), ("other", 1, is_core)];
+        let mut network = Network::create_configured_site(1, &groups, enable_tickets);
+        network.configure_viewer = |index, config| {
+            config.splitters.truncate(1);
+            config.ticket = Some(index.to_string());
+        };
+        network.add_viewers(TEAM_SIZE);
+        network.run_for(3_000);
+        (network.drops_commits, network.drops_server_messages) = (true, !is_link_open);
         network.splitters[0].handle_command(network.now, Command::SetWallClock { unix_ms: 9_000 });
-        if is_link_open {
-            network.splitters[0].handle_server(network.now, 2, ServerEvent::Opened);
-        }
         send_forgery(&mut network);
         network.run_for(100);
         if !is_link_open {
-            network.splitters[0].handle_server(network.now, 2, ServerEvent::Opened);
-            network.run_for(STEP_MS);
+            network.drops_server_messages = false;
+            network.run_for(150);
         }
-        for event in &network.splitter_events {
-            if let SplitterEvent::SendServer {
-                server_index: 2,
-                message,
-            } = event
-            {
-                let event = ServerEvent::Message {
-                    key: network.splitter_keys[0],
-                    bytes: message,
-                };
-                other.splitters[0].handle_server(other.now, 2, event);
-            }
-        }
-        other.run_for(STEP_MS);
-        let expected = list_bans(&network).remove(0);
-        assert!(expected.banned_at_unix_ms >= Some(9_000));
-        assert_eq!(list_bans(&other).first(), Some(&expected));
-        assert_eq!(
-            other.splitters[0].get_status(other.now).viewer_count,
-            TEAM_SIZE - 1
-        );
+        let bans = list_bans(&network);
+        assert!(bans[0].key == get_forger_key() && bans[0].banned_at_unix_ms >= Some(9_000));
+        assert_eq!(bans, [bans[0].clone(), bans[0].clone()]);
+        let status = network.splitters[1].get_status(network.now);
+        assert_eq!(status.group.ban_count, 1);
     }
+}
+
+fn enable_tickets(config: &mut SplitterConfig) {
+    config.ticket_verifier = Some(Arc::new(|name| Ok(AccountId::from_name(name))));
 }
 
 /// Returns a team with tickets, and the config of its standby.
 fn start_network() -> (Network, SplitterConfig) {
     let last_config = RefCell::new(None);
     let mut network = Network::create_configured(1, 1, |config| {
-        config.ticket_verifier = Some(Arc::new(|name| Ok(AccountId::from_name(name))));
+        enable_tickets(config);
         last_config.replace(Some(config.clone()));
     });
     network.feed_lags = [Some(0); 2];

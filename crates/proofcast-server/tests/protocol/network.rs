@@ -226,12 +226,10 @@ impl Network {
             // The process that started first becomes active.
             let started_at = Time::ZERO - Duration::from_secs(2 * u64::from(server_index == 0));
             let mut splitter = Splitter::new(started_at, config, random.random()).unwrap();
-            splitter.handle_store(
-                started_at,
-                StoreEvent::BansLoaded {
-                    read_at: Time::ZERO + Duration::from_millis(STEP_MS),
-                },
-            );
+            if entry.is_core {
+                let read_at = Time::ZERO + Duration::from_millis(STEP_MS);
+                splitter.handle_store(started_at, StoreEvent::BansLoaded { read_at });
+            }
             splitter
         }));
         Self {
@@ -686,6 +684,10 @@ impl Network {
                         StoreEvent::EpochsReserved(Epoch(self.last_epoch.0 + 1)),
                     );
                     self.last_epoch.0 += count;
+                }
+                SplitterEvent::CommitBan(ban) if !self.splitter_configs[index].is_core => {
+                    let event = StoreEvent::BansSpooled(vec![ban.key.peer_id]);
+                    self.splitters[index].handle_store(now, event)
                 }
                 SplitterEvent::CommitBan(ban) if !self.drops_commits => {
                     self.splitters[index].handle_store(now, StoreEvent::BansStored(vec![ban.key]))

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 
+use proofcast_cluster::records::BanSet;
 use proofcast_proto::rate_limit::TokenBucket;
 use proofcast_proto::wire::{Join, Refusal, TicketError, WaitingPass};
 use proofcast_proto::{
@@ -18,7 +19,6 @@ use super::placement::compute_placement_hash;
 use super::shard_lags::ShardLags;
 use super::source_address::{SourceAddress, get_address_prefix};
 use crate::config::{SplitterConfig, TicketVerifier};
-use crate::durable::BanSet;
 use crate::group_addresses::GroupAddresses;
 use crate::match_tracker::MatchState;
 

@@ -25,8 +25,11 @@ mod source_address;
 #[cfg(test)]
 mod tests;
 
+use proofcast_cluster::Channel;
+use proofcast_cluster::records::{
+    CommandEffect, RecordInput, RecordOutput, RecordSet, TrustPolicy, hash_name,
+};
 use proofcast_proto::wire::Notice;
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -36,6 +39,8 @@ use proofcast_proto::wire::{
 use proofcast_proto::{
     BlockId, CertifiedMatchEnd, ConnectionId, Revocation, SessionId, Time, TimerTable, millis,
 };
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 pub use self::bans::DebtRecord;
 use self::bans::{BanEnforcer, ReportConditions};
@@ -56,9 +61,7 @@ pub use self::remote_sessions::AccountMessage;
 pub use self::shard_lags::ShardLags;
 pub use self::source_address::{SourceAddress, get_address_prefix};
 use crate::cluster::GroupRedirect;
-use crate::command_log::{CommandEffect, CommandLog, DatedCommand};
 use crate::config::SplitterConfig;
-use crate::durable::{RecordInput, RecordOutput, RecordSet, TrustPolicy, hash_name};
 use crate::event::{ConnectionEvent, DurableRecord, SplitterEvent};
 use crate::group_addresses::GroupAddresses;
 use crate::load_budget::SpareLoad;
@@ -66,7 +69,7 @@ use crate::match_tracker::{MatchState, MatchTracker};
 use crate::message::{MemberInput, Report, ShardInput};
 use crate::outbox::Outbox;
 use crate::record::MemberState;
-use crate::server_message::{ServerMessage, TeamUpdate};
+use crate::server_message::TeamUpdate;
 use crate::status::{GroupStatus, SplitterCounters, StaleGroup};
 
 const PRUNE_INTERVAL: Duration = millis(10_000);
@@ -83,10 +86,7 @@ pub struct Admission {
     directory: Directory,
     addresses: GroupAddresses,
     matches: MatchTracker,
-    commands: CommandLog,
     group_hash: u64,
-    /// The processes of this and the other groups to which a link has been open.
-    linked_server_indices: BTreeSet<usize>,
     timers: TimerTable<Timer>,
     is_active: bool,
     shard_lags: ShardLags,
@@ -115,8 +115,10 @@ pub enum AdmissionInput {
     GroupRecord(bytes::Bytes),
     /// From the operator.
     Draining(bool),
-    /// From another process of any group.
-    Commands(MatchState, Vec<DatedCommand>),
+    /// The process of this group at this index may have missed messages.
+    ServerConnected(usize),
+    /// The same for a process of another group.
+    OtherGroupConnected(usize),
     ServerReported {
         server_index: usize,
         addresses: Vec<SocketAddr>,
@@ -152,6 +154,7 @@ enum Timer {
 
 impl Admission {
     pub fn new(now: Time, config: &SplitterConfig, seed: [u8; 32]) -> Self {
+        let process_id = StdRng::from_seed(blake3::derive_key("records", &seed)).random();
         let mut timers = TimerTable::default();
         for timer in [Timer::Prune, Timer::MonitorBalance, Timer::Publish] {
             timers.set_deadline(timer, now);
@@ -160,14 +163,12 @@ impl Admission {
             joins: JoinProcessor::new(now, config),
             membership: Membership::new(config, seed),
             enforcer: BanEnforcer::new(config),
-            records: RecordSet::new(config),
+            records: RecordSet::new(config.create_record_config(), process_id),
             directory: Directory::new(config),
             addresses: GroupAddresses::new(config.servers.clone(), config.server_index),
             matches: MatchTracker::new(config.delivery.parameters().play_deadline()),
             timers,
-            commands: CommandLog::default(),
             group_hash: hash_name(&config.group_name),
-            linked_server_indices: BTreeSet::new(),
             is_active: false,
             shard_lags: ShardLags::default(),
             viewer_connected_at: None,
@@ -209,7 +210,7 @@ impl Admission {
                 group_hash: hash_name(name),
                 is_draining: true,
             };
-            (self.commands.commands().iter()).any(|command| command.effect == effect)
+            (self.records.commands().commands().iter()).any(|command| command.effect == effect)
         };
         (self.directory.list_stale_groups(now))
             .filter(|group| !is_drained(&group.last_status.name))
@@ -217,7 +218,7 @@ impl Admission {
     }
 
     pub fn get_match_times(&self, now: Time) -> MatchTimes {
-        (self.matches).get_times(now, self.records.get_unix_ms(now), &self.commands)
+        self.matches.get_times(now, &self.records)
     }
 
     /// Returns whether viewers fail to reach this active splitter, which last got a ping at `member_heard_at`.
@@ -255,36 +256,10 @@ impl Admission {
             AdmissionInput::Redirect(redirect) => {
                 membership.redirect_members(&redirect, &self.addresses, outbox)
             }
-            AdmissionInput::Record(
-                RecordInput::Record(DurableRecord::Command(command))
-                | RecordInput::Recovered(DurableRecord::Command(command)),
-            ) => self.merge_command(now, command, outbox),
-            AdmissionInput::Commands(state, commands) => {
-                for command in commands {
-                    self.merge_command(now, command, outbox);
-                }
-                self.merge_match_state(now, state, outbox);
-            }
-            AdmissionInput::Record(input) => {
-                match input {
-                    RecordInput::ServerConnected(index)
-                    | RecordInput::OtherGroupConnected(index) => {
-                        self.linked_server_indices.insert(index);
-                        self.send_commands([index], outbox);
-                    }
-                    RecordInput::Loaded { read_at } => self.confirm_match(now, read_at, outbox),
-                    _ => {}
-                }
-                if let RecordInput::ServerConnected(server_index) = input {
-                    self.enforcer.send_debts(now, server_index, outbox);
-                }
-                if let RecordInput::OtherGroupConnected(server_index) = input {
-                    self.membership
-                        .remote_sessions_mut()
-                        .add_server(server_index);
-                }
-                self.records.handle_input(now, input);
-                self.drain_records(now, outbox);
+            AdmissionInput::Record(input) => self.update_records(now, input, outbox),
+            AdmissionInput::ServerConnected(index) => self.enforcer.send_debts(now, index, outbox),
+            AdmissionInput::OtherGroupConnected(index) => {
+                membership.remote_sessions_mut().add_server(index)
             }
             AdmissionInput::MatchEnd(end) => self.matches.handle_signed_end(now, *end),
             AdmissionInput::Debts(debts) => self.enforcer.merge_debts(now, debts),
@@ -294,21 +269,20 @@ impl Admission {
                 if let Some(is_draining) = self.directory.handle_record(now, &record)
                     && !self.is_active
                 {
-                    let effect = CommandEffect::Drain {
-                        group_hash: self.group_hash,
-                        is_draining,
-                    };
                     // Its time is unknown, so it follows only the known commands.
-                    self.merge_command(now, self.commands.create_command(effect, 0), outbox);
+                    let input = RecordInput::Drain {
+                        is_draining,
+                        unix_ms: 0,
+                    };
+                    self.update_records(now, input, outbox);
                 }
             }
             AdmissionInput::Draining(is_draining) => {
-                let effect = CommandEffect::Drain {
-                    group_hash: self.group_hash,
+                let input = RecordInput::Drain {
                     is_draining,
+                    unix_ms: self.records.get_unix_ms(now).unwrap_or(0),
                 };
-                let unix_ms = self.records.get_unix_ms(now).unwrap_or(0);
-                self.merge_command(now, self.commands.create_command(effect, unix_ms), outbox);
+                self.update_records(now, input, outbox);
             }
             AdmissionInput::LeaderDraining(is_draining) => {
                 self.directory.handle_leader_draining(is_draining);
@@ -592,47 +566,9 @@ impl Admission {
         process(&mut self.joins, conditions, &mut self.membership)
     }
 
-    /// Runs after each read of the store, and carries out a command that a restore has misnumbered.
-    fn confirm_match(&mut self, now: Time, read_at: Time, outbox: &mut Outbox) {
-        self.matches.record_store_read(read_at);
-        if let Some(state) = self.commands.find_superseding_state(self.matches.state()) {
-            let command = self.commands.create_command(CommandEffect::Match(state), 0);
-            self.merge_command(now, command, outbox);
-            self.merge_match_state(now, state, outbox);
-        }
-    }
-
-    fn merge_match_state(&mut self, now: Time, state: MatchState, outbox: &mut Outbox) {
-        (self.records).handle_input(now, RecordInput::Record(DurableRecord::Match(state)));
+    fn update_records(&mut self, now: Time, input: RecordInput, outbox: &mut Outbox) {
+        self.records.handle_input(now, input);
         self.drain_records(now, outbox);
-    }
-
-    /// Spools, stores, announces and applies `command`, if it is new.
-    fn merge_command(&mut self, now: Time, command: DatedCommand, outbox: &mut Outbox) {
-        if !self.commands.insert_command(command) {
-            return;
-        }
-        outbox.push_event(SplitterEvent::MergeRecord(DurableRecord::Command(command)));
-        self.send_commands(self.linked_server_indices.iter().copied(), outbox);
-        if let CommandEffect::Drain {
-            group_hash,
-            is_draining,
-        } = command.effect
-            && group_hash == self.group_hash
-        {
-            self.directory.set_draining(is_draining);
-            self.timers.set_deadline(Timer::Publish, now);
-        }
-    }
-
-    fn send_commands(&self, server_indices: impl IntoIterator<Item = usize>, outbox: &mut Outbox) {
-        let (state, commands) = (self.matches.state(), self.commands.commands());
-        if state != MatchState::default() || !commands.is_empty() {
-            outbox.send_to_servers(
-                server_indices,
-                &ServerMessage::Commands(state, commands.to_vec()),
-            );
-        }
     }
 
     fn drain_records(&mut self, now: Time, outbox: &mut Outbox) {
@@ -649,11 +585,9 @@ impl Admission {
                 RecordOutput::SpoolQuarantine(bytes) => {
                     outbox.push_event(SplitterEvent::SpoolQuarantine(bytes))
                 }
-                RecordOutput::SendToGroup(message) => {
-                    outbox.send_to_group(&ServerMessage::Record(message))
-                }
-                RecordOutput::SendToServer(index, message) => {
-                    outbox.send_to_servers([index], &ServerMessage::Record(message))
+                RecordOutput::ReleaseSpool => outbox.push_event(SplitterEvent::ReleaseSpool),
+                RecordOutput::Send(node_index, message) => {
+                    outbox.send_to_node(node_index, Channel::Records, &message)
                 }
             }
         }
@@ -678,14 +612,23 @@ impl Admission {
                 }
                 if self.matches.merge_state(now, state) {
                     outbox.push_event(SplitterEvent::MatchChanged(state));
-                    self.send_commands(self.linked_server_indices.iter().copied(), outbox);
                 }
             }
             // It only raises the driver's next reservation.
             DurableRecord::Epoch(_) => {}
             // It only concerns the next start.
             DurableRecord::BanHolder(_) => {}
-            DurableRecord::Command(command) => self.merge_command(now, command, outbox),
+            DurableRecord::Command(command) => {
+                if let CommandEffect::Drain {
+                    group_hash,
+                    is_draining,
+                } = command.effect
+                    && group_hash == self.group_hash
+                {
+                    self.directory.set_draining(is_draining);
+                    self.timers.set_deadline(Timer::Publish, now);
+                }
+            }
         }
     }
 

@@ -15,6 +15,7 @@ use crate::config::ConfigError;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
+use proofcast_cluster::records::{RecordInput, RecordMessage, Sender};
 use proofcast_proto::{GenerationCertificate, Time, TimerTable};
 use rand::Rng;
 
@@ -24,7 +25,6 @@ use crate::admission::{Admission, AdmissionInput};
 use crate::block_archive::BlockArchive;
 use crate::cluster::{Cluster, SealerMonitor};
 use crate::config::SplitterConfig;
-use crate::durable::RecordInput;
 use crate::event::{Command, SplitterEvent, StoreEvent};
 use proofcast_cluster::{ControlInput, SealerInput};
 
@@ -196,6 +196,11 @@ impl Coordinator {
         }
     }
 
+    pub fn handle_record_message(&mut self, now: Time, sender: Sender, message: RecordMessage) {
+        self.detect_pause(now);
+        self.update_records(now, RecordInput::Message(sender, message));
+    }
+
     pub fn handle_shard_output(&mut self, now: Time, shard_index: usize, output: ShardOutput) {
         self.detect_pause(now);
         // The router must know of every earlier decision.
@@ -257,12 +262,8 @@ impl Coordinator {
             );
             self.send_process_state(now);
             self.update_role(now);
-            let heartbeats = self.cluster.servers().list_heartbeats(now);
-            let input = RecordInput::GroupObserved {
-                heard_indices: heartbeats.map(|(index, _)| index).collect(),
-                is_active: self.cluster.role().is_active(),
-            };
-            self.update_records(now, input);
+            let is_active = self.cluster.role().is_active();
+            self.update_records(now, RecordInput::Tick { is_active });
             self.report_readiness(now);
             self.maintain_audience(now);
             self.update_servers(now);

@@ -1,12 +1,12 @@
 //! The changes between active splitter and standby.
 
+use proofcast_cluster::records::RecordInput;
 use proofcast_proto::{Time, VerifiedEpoch};
 
 use super::view::create_local_state;
 use super::{Coordinator, Timer};
 use crate::admission::AdmissionInput;
 use crate::cluster::{Standby, certify_generation, create_takeover};
-use crate::durable::RecordInput;
 use crate::message::{Activation, ShardInput};
 use crate::served_epoch::ServedEpoch;
 

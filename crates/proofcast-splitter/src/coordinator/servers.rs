@@ -9,7 +9,6 @@ use proofcast_proto::{PublicKey, Time, millis};
 use super::view::create_local_state;
 use super::{Coordinator, Timer};
 use crate::admission::AdmissionInput;
-use crate::durable::RecordInput;
 use crate::event::ServerEvent;
 use crate::server_message::{Heartbeat, ServerMessage, Update};
 
@@ -24,7 +23,7 @@ impl Coordinator {
                 self.handle_other_group(now, server_index, event)
             }
             ServerEvent::Opened => {
-                self.update_records(now, RecordInput::ServerConnected(server_index))
+                self.update_admission(now, AdmissionInput::ServerConnected(server_index))
             }
             ServerEvent::Resolved(addresses) => self.update_admission(
                 now,
@@ -68,19 +67,14 @@ impl Coordinator {
     fn handle_other_group(&mut self, now: Time, server_index: usize, event: ServerEvent) {
         match event {
             ServerEvent::Opened => {
-                self.update_records(now, RecordInput::OtherGroupConnected(server_index))
+                self.update_admission(now, AdmissionInput::OtherGroupConnected(server_index))
             }
             ServerEvent::Message { key: sender, bytes } => {
                 let records = self.admission.records();
                 match decode_message(bytes) {
                     _ if records.trust().revocations().contains_key(sender) => {}
-                    Ok(message @ ServerMessage::Record(_)) => {
-                        self.handle_server_message(now, server_index, sender, message)
-                    }
-                    Ok(message @ (ServerMessage::Commands(..) | ServerMessage::Account(_)))
-                        if !records.may_be_revoked(sender) =>
-                    {
-                        self.handle_server_message(now, server_index, sender, message)
+                    Ok(message @ ServerMessage::Account(_)) if !records.may_be_revoked(sender) => {
+                        self.handle_server_message(now, server_index, message)
                     }
                     _ => {}
                 }
@@ -108,41 +102,21 @@ impl Coordinator {
             self.cluster.handle_interruption(now);
             false
         } else {
+            // Debts commute, so an overtaken one counts.
             self.cluster.record_message(server_index, sender, id)
-                || matches!(
-                    message,
-                    ServerMessage::Debts(_) | ServerMessage::Commands(..)
-                )
+                || matches!(message, ServerMessage::Debts(_))
         };
-        // Records and debts commute, so an overtaken one counts. `RecordSet` judges a record's sender.
-        if is_accepted || matches!(message, ServerMessage::Record(_)) {
-            self.handle_server_message(now, server_index, sender, message);
+        if is_accepted {
+            self.handle_server_message(now, server_index, message);
         }
     }
 
-    fn handle_server_message(
-        &mut self,
-        now: Time,
-        server_index: usize,
-        sender: PublicKey,
-        message: ServerMessage,
-    ) {
+    fn handle_server_message(&mut self, now: Time, server_index: usize, message: ServerMessage) {
         match message {
             ServerMessage::Heartbeat(heartbeat) => {
                 self.handle_heartbeat(now, server_index, *heartbeat)
             }
-            ServerMessage::Record(message) => self.update_records(
-                now,
-                RecordInput::Message {
-                    server_index,
-                    sender,
-                    message,
-                },
-            ),
             ServerMessage::Debts(debts) => self.update_admission(now, AdmissionInput::Debts(debts)),
-            ServerMessage::Commands(state, commands) => {
-                self.update_admission(now, AdmissionInput::Commands(state, commands))
-            }
             ServerMessage::Account(message) => {
                 self.update_admission(now, AdmissionInput::Account(server_index, message))
             }
@@ -176,7 +150,7 @@ impl Coordinator {
             .get_heartbeat(now, server_index)
             .is_none()
         {
-            self.update_records(now, RecordInput::ServerConnected(server_index));
+            self.update_admission(now, AdmissionInput::ServerConnected(server_index));
             self.timers.set_deadline(Timer::OwnAddresses, now);
         }
         let local = create_local_state(&self.admission, &self.sealer, self.shards.status());
@@ -209,7 +183,7 @@ impl Coordinator {
                 members.create_snapshot(index)
             })
         {
-            self.update_records(now, RecordInput::ServerConnected(server_index));
+            self.update_admission(now, AdmissionInput::ServerConnected(server_index));
         }
     }
 }

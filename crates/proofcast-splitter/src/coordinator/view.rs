@@ -213,7 +213,10 @@ impl CoordinatorView<'_> {
             is_catch_up_overdue: records.is_catch_up_overdue(self.now),
             store_idle_ms: (records.get_store_idle_time(self.now))
                 .map(|time| time.as_millis() as u64),
-            awaited_splitter_indices: records.list_awaited_servers(),
+            awaited_splitter_indices: (records.list_awaited_nodes().map(|(index, _)| index))
+                .filter(|index| *index < self.config.servers.len())
+                .collect(),
+            awaited_hosts: records.list_awaited_nodes().map(|(_, name)| name).collect(),
             splitter_index: self.config.server_index,
             is_ready: readiness == Readiness::Ready && !is_unreachable,
             epoch: self

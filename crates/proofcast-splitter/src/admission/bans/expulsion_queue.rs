@@ -3,9 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use proofcast_cluster::records::BanSet;
 use proofcast_proto::{PeerId, Time, millis};
-
-use crate::durable::BanSet;
 
 /// A standby takes over within this time of its leader's failure.
 const RETENTION: Duration = millis(3_000);

@@ -5,6 +5,7 @@ mod ban_debts;
 mod expulsion_queue;
 mod report_queue;
 
+use proofcast_cluster::records::{RecordInput, RecordSet};
 use proofcast_cluster::{PendingRequests, RequestId, SubscriberMessage};
 use proofcast_proto::rate_limit::FairBudget;
 use proofcast_proto::wire::{AccountSealKey, Notice};
@@ -17,7 +18,6 @@ use self::report_queue::{QueuedReport, ReportPriority, ReportQueue, ReporterId};
 use super::member_table::{MemberTable, RelaySource};
 use super::membership::Membership;
 use crate::config::SplitterConfig;
-use crate::durable::{RecordInput, RecordSet};
 use crate::event::{Ban, BanKey, SplitterEvent};
 use crate::message::{Report, ShardInput};
 use crate::outbox::Outbox;

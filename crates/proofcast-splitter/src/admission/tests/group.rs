@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
+use proofcast_cluster::records::RecordInput;
 use proofcast_proto::wire::{
     EpochStart, Join, ViewerMessage, Welcome, decode_message, encode_message,
 };
@@ -15,7 +16,6 @@ use rand::{Rng, SeedableRng};
 use crate::admission::bans::ReportConditions;
 use crate::admission::{Admission, AdmissionInput, JoinOutcome, MemberTable, Service};
 use crate::config::{Limits, SplitterConfig};
-use crate::durable::RecordInput;
 use crate::event::{Ban, ConnectionEvent, SplitterEvent};
 
 use crate::outbox::Outbox;
@@ -283,7 +283,7 @@ impl Group {
         inputs.extend(self.members().create_snapshot(0).map(|update| {
             AdmissionInput::TeamUpdate(decode_message(&encode_message(&update)).unwrap())
         }));
-        self.handle_input(AdmissionInput::Record(RecordInput::ServerConnected(1)));
+        self.handle_input(AdmissionInput::ServerConnected(1));
         while let Some(event) = self.outbox.poll_event() {
             if let SplitterEvent::SendServer { message, .. } = event
                 && let Ok((ServerMessage::Debts(debts), MessageId { .. })) =

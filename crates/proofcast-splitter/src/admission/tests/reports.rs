@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
+use proofcast_cluster::records::RecordInput;
 use proofcast_proto::{AccountId, PeerId, Time, millis};
 
 use super::group::{Group, get_carrier_address};
 use crate::admission::AdmissionInput;
 use crate::admission::directory::Directory;
 use crate::config::SplitterConfig;
-use crate::durable::RecordInput;
 use crate::event::BanKey;
 use crate::message::Report;
 use crate::status::GroupStatus;

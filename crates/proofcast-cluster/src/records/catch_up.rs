@@ -1,29 +1,32 @@
-//! Whether a process that has just started may lack records that only another host holds.
+//! Whether a core node that has just started may lack records that only another host holds.
 //!
-//! A ban that was made during an outage of the store is only in its group's spools. The wait has
-//! no limit for a host that may hold one, and a timeout for the others, which may never be started.
+//! A ban that was made during an outage of the store is only in the spools. The wait has no limit for a
+//! core host that may hold one, and a timeout for the rest of the own group, which may never be started.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use proofcast_proto::{PublicKey, RevocationList, Time};
 
+use super::RecordConfig;
 use super::holder_tracker::HolderTracker;
-use crate::config::SplitterConfig;
 
 /// A waiting process counts as healthy for this long. Otherwise a deployment that starts each host once
 /// the previous one is healthy would never start the awaited one.
 const GRACE_PERIOD: Duration = Duration::from_secs(5);
 
-/// A running process of the group has dialed this one within this time.
+/// A running core node has dialed this one within this time.
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_millis(1_500);
 
 pub struct CatchUp {
-    other_server_indices: Vec<usize>,
+    /// The other core nodes of the config.
+    core_indices: Vec<usize>,
+    /// Those of them in the own group.
+    group_indices: Vec<usize>,
     timeout: Duration,
     /// The processes that may hold a ban and have not sent their records.
     awaited_indices: Vec<usize>,
-    /// The key of each process that has sent all of its records, by server index.
+    /// The key of each process that has sent all of its records, by node index.
     sender_keys: BTreeMap<usize, PublicKey>,
     /// Those of them that had caught up themselves.
     current_keys: BTreeMap<usize, PublicKey>,
@@ -31,21 +34,23 @@ pub struct CatchUp {
     deadline: Option<Time>,
     overdue_at: Option<Time>,
     is_complete: bool,
-    is_announced: bool,
 }
 
 impl CatchUp {
-    pub fn new(config: &SplitterConfig) -> Self {
+    pub fn new(config: &RecordConfig) -> Self {
+        let table = &config.table;
+        let cores = table.list_cores().iter().copied();
+        let cores = cores.filter(|index| *index != table.own_index());
         Self {
-            other_server_indices: config.list_other_servers().collect(),
-            timeout: Duration::from_secs(config.limits.catch_up_timeout_s.into()),
+            core_indices: cores.clone().collect(),
+            group_indices: (cores.filter(|index| table.is_in_own_group(*index))).collect(),
+            timeout: config.catch_up_timeout,
             awaited_indices: Vec::new(),
             sender_keys: BTreeMap::new(),
             current_keys: BTreeMap::new(),
             deadline: None,
             overdue_at: None,
             is_complete: false,
-            is_announced: false,
         }
     }
 
@@ -71,14 +76,6 @@ impl CatchUp {
         &self.awaited_indices
     }
 
-    /// Returns the other processes once the wait has ended, because they may be waiting too.
-    pub fn poll_completion(&mut self, now: Time) -> Vec<usize> {
-        match self.is_complete(now) && !std::mem::replace(&mut self.is_announced, true) {
-            true => self.other_server_indices.clone(),
-            false => Vec::new(),
-        }
-    }
-
     /// Call it after each read of the store.
     pub fn handle_loaded(
         &mut self,
@@ -87,7 +84,7 @@ impl CatchUp {
         revocations: &RevocationList,
     ) {
         if self.deadline.is_none() {
-            self.awaited_indices = self.other_server_indices.clone();
+            self.awaited_indices = self.core_indices.clone();
         }
         self.awaited_indices
             .retain(|index| holders.may_hold_bans(*index));
@@ -97,29 +94,29 @@ impl CatchUp {
 
     pub fn record_snapshot(
         &mut self,
-        server_index: usize,
+        node_index: usize,
         sender: PublicKey,
         is_current: bool,
         revocations: &RevocationList,
     ) {
-        self.sender_keys.insert(server_index, sender);
-        (self.current_keys).extend(is_current.then_some((server_index, sender)));
+        if self.is_complete {
+            return;
+        }
+        self.sender_keys.insert(node_index, sender);
+        (self.current_keys).extend(is_current.then_some((node_index, sender)));
         self.update_completion(revocations);
     }
 
     /// A snapshot counts only once the store has shown that its sender is not revoked.
     fn update_completion(&mut self, revocations: &RevocationList) {
-        let count_trusted = |keys: &BTreeMap<usize, PublicKey>| {
-            (keys.values())
-                .filter(|key| !revocations.contains_key(**key))
-                .count()
-        };
+        let is_trusted = |key: &PublicKey| !revocations.contains_key(*key);
+        let has_sent = |index: &usize| self.sender_keys.get(index).is_some_and(is_trusted);
+        self.awaited_indices.retain(|index| !has_sent(index));
         self.is_complete |= self.deadline.is_some()
-            && (count_trusted(&self.current_keys) > 0
-                || count_trusted(&self.sender_keys) >= self.other_server_indices.len());
-        self.awaited_indices.retain(|index| {
-            !self.is_complete
-                && (self.sender_keys.get(index)).is_none_or(|key| revocations.contains_key(*key))
-        });
+            && (self.current_keys.values().any(is_trusted)
+                || (self.awaited_indices.is_empty() && self.group_indices.iter().all(has_sent)));
+        if self.is_complete {
+            self.awaited_indices.clear();
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::match_tracker::MatchState;
+use crate::MatchState;
 
 /// The greater of two commands is the later one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

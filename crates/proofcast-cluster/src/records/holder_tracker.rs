@@ -1,4 +1,4 @@
-//! Which hosts of the group may hold a ban that the store lacks.
+//! Which core hosts may hold a ban that the store lacks.
 //!
 //! A host that cannot reach the store cannot record that it has made a ban, so every host that could
 //! make one is recorded in advance. Each host has a record of its own, under its name in the config.
@@ -7,13 +7,12 @@
 
 use std::collections::BTreeMap;
 
-use crate::config::SplitterConfig;
-use crate::event::{BanHolder, HolderState};
+use super::RecordConfig;
+use super::record::{BanHolder, HolderState};
 
 pub struct HolderTracker {
-    group_hash: u64,
-    /// By server index.
-    host_hashes: Vec<u64>,
+    /// The host hash of each configured core node, by node index.
+    host_hashes: BTreeMap<usize, u64>,
     own_hash: u64,
     /// By host hash: the hosts of the config, and those that only a record names.
     hosts: BTreeMap<u64, Host>,
@@ -21,6 +20,8 @@ pub struct HolderTracker {
 
 #[derive(Default)]
 struct Host {
+    /// Of the stream and the group in which this process expects the host.
+    group_hash: u64,
     /// The greatest record in the spool at the start.
     recovered: Option<BanHolder>,
     /// The store's greatest record at the first read. It has one for each stream that the host has served.
@@ -39,30 +40,33 @@ struct Host {
 }
 
 impl HolderTracker {
-    pub fn new(config: &SplitterConfig) -> Self {
-        let host_hashes = Vec::from_iter((0..config.servers.len()).map(|index| {
-            hash_name(
-                config
-                    .server_names
-                    .get(index)
-                    .unwrap_or(&format!("{} {index}", config.group_name)),
-            )
-        }));
+    pub fn new(config: &RecordConfig) -> Self {
+        let (mut host_hashes, mut hosts) = (BTreeMap::new(), BTreeMap::new());
+        for &node_index in config.table.list_cores() {
+            let group_name = &config.get_entry(node_index).group_name;
+            let host = Host {
+                group_hash: hash_name(&format!("{} {group_name}", config.stream.name())),
+                ..Host::default()
+            };
+            let host_hash = hash_name(&config.get_node_name(node_index));
+            host_hashes.insert(node_index, host_hash);
+            hosts.insert(host_hash, host);
+        }
         Self {
-            group_hash: hash_name(&format!("{} {}", config.stream.name(), config.group_name)),
-            own_hash: (host_hashes.get(config.server_index).copied()).unwrap_or_default(),
-            hosts: BTreeMap::from_iter(host_hashes.iter().map(|hash| (*hash, Host::default()))),
+            own_hash: (host_hashes.get(&config.table.own_index()).copied()).unwrap_or_default(),
             host_hashes,
+            hosts,
         }
     }
 
-    /// Returns whether the process `server_index` may have held a ban that this one lacked at its start.
-    pub fn may_hold_bans(&self, server_index: usize) -> bool {
-        let host = &self.hosts[&self.host_hashes[server_index]];
+    /// Returns whether the core node `node_index` may have held a ban that this one lacked at its start.
+    pub fn may_hold_bans(&self, node_index: usize) -> bool {
+        let host = &self.hosts[&self.host_hashes[&node_index]];
         let may_be_renamed_holder = host.recovered.or(host.first_stored).is_none()
             && (self.hosts.iter()).any(|(hash, other)| {
-                !self.host_hashes.contains(hash)
-                    && other.is_in_group(self.group_hash)
+                !self.host_hashes.values().any(|known| known == hash)
+                    && other.group_hash == host.group_hash
+                    && other.is_in_expected_group()
                     && other.may_hold_bans()
             });
         !host.has_answered
@@ -103,8 +107,9 @@ impl HolderTracker {
         let mut changes = Vec::new();
         let mut hears_new_host = false;
         for (hash, host) in (self.hosts.iter_mut()).filter(|(hash, _)| **hash != self.own_hash) {
-            let is_heard = (heard_indices.iter()).any(|index| self.host_hashes[*index] == *hash);
-            let is_silent = is_authoritative && !is_heard && host.is_in_group(self.group_hash);
+            let is_heard =
+                (heard_indices.iter()).any(|index| self.host_hashes.get(index) == Some(hash));
+            let is_silent = is_authoritative && !is_heard && host.is_in_expected_group();
             if is_heard && !host.is_heard {
                 hears_new_host = true;
                 changes.extend((!is_holder(host.latest)).then_some((*hash, HolderState::Running)));
@@ -159,15 +164,15 @@ impl HolderTracker {
     }
 
     /// An awaited host that serves another stream or group sends no snapshot, so it answers in the store.
-    /// With `includes_group` so does one of this group, whose link may be cut or refused.
+    /// With `includes_group` so does one in its expected group, whose link may be cut or refused.
     fn query_hosts(&mut self, includes_group: bool) {
-        for index in 0..self.host_hashes.len() {
-            let (hash, is_awaited) = (self.host_hashes[index], self.may_hold_bans(index));
+        for (index, hash) in self.host_hashes.clone() {
+            let is_awaited = self.may_hold_bans(index);
             if let Some(host) = self.hosts.get_mut(&hash)
                 && is_awaited
                 && hash != self.own_hash
                 // A restored store may still lack bans that the host has committed.
-                && (!host.is_in_group(self.group_hash)
+                && (!host.is_in_expected_group()
                     || (includes_group && host.recovered <= host.first_stored))
                 && host.query_version.is_none()
                 && let Some(record) = &mut host.latest
@@ -206,9 +211,11 @@ impl HolderTracker {
     }
 
     fn create_record(&self, host_hash: u64, state: HolderState) -> BanHolder {
-        let latest = self.hosts[&host_hash].latest;
+        let Host {
+            latest, group_hash, ..
+        } = self.hosts[&host_hash];
         BanHolder {
-            group_hash: self.group_hash,
+            group_hash,
             host_hash,
             version: latest.map_or(0, |record| record.version.saturating_add(1)),
             state,
@@ -216,22 +223,26 @@ impl HolderTracker {
         }
     }
 
-    /// Returns the host of `record`, unless it is an unknown host of another stream or group.
+    /// Returns the host of `record`, unless it is an unknown host of another stream or of no core group.
     fn merge_record(&mut self, record: BanHolder) -> Option<&mut Host> {
-        (record.group_hash == self.group_hash || self.hosts.contains_key(&record.host_hash)).then(
-            || {
-                let host = self.hosts.entry(record.host_hash).or_default();
-                host.latest = host.latest.max(Some(record));
-                host
-            },
-        )
+        let group_hash = record.group_hash;
+        let is_relevant = self.hosts.contains_key(&record.host_hash)
+            || (self.hosts.values()).any(|host| host.group_hash == group_hash);
+        is_relevant.then(|| {
+            let host = self.hosts.entry(record.host_hash).or_insert(Host {
+                group_hash,
+                ..Host::default()
+            });
+            host.latest = host.latest.max(Some(record));
+            host
+        })
     }
 }
 
 impl Host {
-    fn is_in_group(&self, group_hash: u64) -> bool {
+    fn is_in_expected_group(&self) -> bool {
         self.latest
-            .is_none_or(|record| record.group_hash == group_hash)
+            .is_none_or(|record| record.group_hash == self.group_hash)
     }
 
     fn may_hold_bans(&self) -> bool {

@@ -8,8 +8,8 @@ use proofcast_proto::{Proof, PublicKey};
 
 use super::quarantine_format::{decode_snapshot, encode_snapshot};
 use super::recent_bans::MAX_BAN_COUNT;
+use super::record::{Ban, BanKey, DurableRecord};
 use super::trust::TrustPolicy;
-use crate::event::{Ban, BanKey, DurableRecord};
 
 /// Twice the recent bans and pardons that a process sends when it connects.
 const MAX_RECORDS_PER_SENDER: usize = 4 * MAX_BAN_COUNT;
@@ -40,8 +40,10 @@ impl Quarantine {
                 }
                 (DurableRecord::Ban(ban), proven)
             }
-            DurableRecord::BanHolder(_) | DurableRecord::Command(_) => return None,
-            DurableRecord::Match(_) | DurableRecord::Epoch(_) => (record, None),
+            DurableRecord::BanHolder(_) => return None,
+            DurableRecord::Match(_) | DurableRecord::Epoch(_) | DurableRecord::Command(_) => {
+                (record, None)
+            }
         };
         self.insert_record(sender, held);
         proven.map(DurableRecord::Ban)

@@ -7,9 +7,9 @@ use proofcast_proto::wire::{decode_extended_record, encode_message};
 use proofcast_proto::{Epoch, PublicKey, Revocation};
 use serde::{Deserialize, Serialize};
 
-use crate::command_log::DatedCommand;
-use crate::event::{Ban, BanHolder, BanKey, DurableRecord};
-use crate::match_tracker::MatchState;
+use super::command_log::DatedCommand;
+use super::record::{Ban, BanHolder, BanKey, DurableRecord};
+use crate::MatchState;
 
 /// A [`DurableRecord`] without its ban time. The times of all records follow the last one.
 #[derive(Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use rand::prelude::*;
 
 use super::tests::{apply_input, create_input, create_set};
 use super::*;
-use crate::event::{BanHolder, HolderState};
+use super::record::{BanHolder, HolderState};
 use crate::test_support::create_config;
 
 const DAY: Duration = Duration::from_secs(86_400);

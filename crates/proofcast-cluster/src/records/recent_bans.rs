@@ -1,4 +1,4 @@
-//! The newest bans and their proofs, which the processes of a group exchange without the store.
+//! The newest bans and their proofs, which the core nodes exchange without the store.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use proofcast_proto::PeerId;
 
-use crate::event::{Ban, BanKey, DurableRecord};
+use super::record::{Ban, BanKey, DurableRecord};
 
 /// At ten bans a second, a process that was cut off for 100 s learns them all from the others.
 pub const MAX_BAN_COUNT: usize = 1_024;

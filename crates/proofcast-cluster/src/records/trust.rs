@@ -4,7 +4,7 @@ use proofcast_proto::{
     Certificate, EpochCertificate, Proof, Revocation, RevocationList, StreamId, Verdict,
 };
 
-use crate::config::SplitterConfig;
+use super::RecordConfig;
 
 pub struct TrustPolicy {
     stream: StreamId,
@@ -15,7 +15,7 @@ pub struct TrustPolicy {
 }
 
 impl TrustPolicy {
-    pub fn new(config: &SplitterConfig) -> Self {
+    pub fn new(config: &RecordConfig) -> Self {
         Self {
             stream: config.stream,
             own_certificate: config.certificate.clone(),

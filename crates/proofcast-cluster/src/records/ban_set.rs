@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use crate::event::BanKey;
 use proofcast_proto::wire::Refusal;
 use proofcast_proto::{AccountId, PeerId, PublicKey};
+
+use super::record::BanKey;
 
 /// The result of a set of bans and pardons. Neither their order nor a repetition affects it, so
 /// the store, the spool and other processes can supply them without coordination.

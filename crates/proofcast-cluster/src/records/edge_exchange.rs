@@ -1,0 +1,228 @@
+//! The messages between a core node and an edge. The core's side comes first.
+
+use proofcast_proto::{Proof, Time};
+
+use super::exchange::is_for_edges;
+use super::message::{LogPosition, RecordBody};
+use super::record::{Ban, BanKey};
+use super::{RecordOutput, RecordSet};
+
+/// At most 270 kB, which an edge applies in about 1 ms.
+const LOG_PAGE_SIZE: usize = 4_096;
+
+/// The unacknowledged log entries on one link. They delay its blocks by 10 ms at 1 Gb/s.
+const LOG_WINDOW: usize = 4 * LOG_PAGE_SIZE;
+
+impl RecordSet {
+    pub(super) fn handle_edge_message(&mut self, now: Time, node_index: usize, body: RecordBody) {
+        let Some(link) = self.links.get_mut(&node_index) else {
+            return;
+        };
+        match body {
+            RecordBody::Heartbeat(heartbeat) => link.read_position = heartbeat.log_position,
+            RecordBody::Submission(ban) if link.take_submission_token(now) => {
+                self.check_submission(now, node_index, ban)
+            }
+            _ => {}
+        }
+    }
+
+    /// Continues the log from the edge's position, and returns the bans that it does not have yet.
+    pub(super) fn start_edge_snapshot(&mut self, node_index: usize) -> Vec<RecordBody> {
+        let read_count = self.count_read_entries(node_index);
+        (self.links.entry(node_index)).and_modify(|link| link.sent_log_count = read_count);
+        (self.pending.list_bans())
+            .filter(|pending| !pending.is_confirmed)
+            .flat_map(|pending| {
+                let later_bans = pending.later_keys.iter().map(|key| Ban::from(*key));
+                std::iter::once(pending.ban.clone()).chain(later_bans)
+            })
+            .map(RecordBody::PendingBan)
+            .collect()
+    }
+
+    pub(super) fn send_log(&mut self, node_index: usize) {
+        let window_end = (self.count_read_entries(node_index) + LOG_WINDOW).min(self.log.len());
+        while let Some(link) = self.links.get_mut(&node_index)
+            && link.has_sent_snapshot()
+            && link.sent_log_count < window_end
+        {
+            let start = link.sent_log_count;
+            link.sent_log_count = window_end.min(start + LOG_PAGE_SIZE);
+            let body = RecordBody::Confirmed {
+                keys: self.log[start..link.sent_log_count].to_vec(),
+                start: Some(self.get_log_position(start)),
+            };
+            self.send_body(node_index, body);
+        }
+    }
+
+    pub(super) fn get_log_position(&self, index: usize) -> LogPosition {
+        LogPosition {
+            log_id: self.process_id,
+            index,
+        }
+    }
+
+    fn count_read_entries(&self, node_index: usize) -> usize {
+        let position = self.links[&node_index].read_position;
+        match position.log_id == self.process_id {
+            true => position.index.min(self.log.len()),
+            false => 0,
+        }
+    }
+
+    /// Bans only what the submission's evidence shows, and dates it by this node's clock.
+    fn check_submission(&mut self, now: Time, node_index: usize, submitted: Ban) {
+        let Ban { key, proof, .. } = submitted;
+        let peer_id = key.peer_id;
+        if !key.is_pardon && self.bans.contains_ban(peer_id, key.account) {
+            // Otherwise the log answers.
+            if (self.pending.get_ban(&peer_id)).is_none_or(|pending| pending.is_confirmed) {
+                let keys = vec![key];
+                self.send_body(node_index, RecordBody::Confirmed { start: None, keys });
+            }
+            return;
+        }
+        let proven_key = BanKey {
+            peer_id,
+            account: None,
+            is_pardon: false,
+        };
+        let is_proven = (Proof::from_bytes(&proof).ok())
+            .and_then(|proof| self.trust.verify_proof(&proof))
+            .is_some_and(|verdict| verdict.guilty_peer == peer_id);
+        if is_proven {
+            let ban = Ban {
+                key: proven_key,
+                proof,
+                banned_at_unix_ms: self.read_wall_clock(now),
+            };
+            self.add_core_ban(now, ban);
+        }
+        if !is_proven || proven_key != key {
+            self.send_body(node_index, RecordBody::Declined(key));
+        }
+    }
+}
+
+impl RecordSet {
+    /// `is_complete` says that the core node's snapshot and everything since has arrived.
+    pub(super) fn handle_upstream_message(
+        &mut self,
+        now: Time,
+        node_index: usize,
+        body: RecordBody,
+        is_complete: bool,
+    ) {
+        match body {
+            RecordBody::Heartbeat(heartbeat) if is_complete && heartbeat.is_current => {
+                let (end, read) = (
+                    heartbeat.log_position,
+                    self.links[&node_index].read_position,
+                );
+                if end.index == 0 || end == read {
+                    (self.is_loaded, self.stale_since) = (true, None);
+                    let read_at = heartbeat.store_idle_time.map(|idle_time| now - idle_time);
+                    self.store_read_at = self.store_read_at.max(read_at);
+                }
+            }
+            RecordBody::PendingBan(ban) => _ = self.add_edge_ban(now, ban),
+            RecordBody::Records { records, .. } => {
+                self.merge_records(records.into_iter().filter(is_for_edges))
+            }
+            RecordBody::Declined(key) => self.withdraw_submission(key),
+            RecordBody::Confirmed { start, keys } => {
+                if let Some(start) = start {
+                    self.advance_read_position(node_index, start, keys.len());
+                }
+                for key in keys {
+                    if self.bans.insert_key(key) || self.pending.get_ban(&key.peer_id).is_some() {
+                        self.outputs.push_back(RecordOutput::Apply(key.into()));
+                        self.settle_ban(key);
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn submit_ban(&mut self, now: Time, ban: Ban) {
+        let peer_id = ban.key.peer_id;
+        if self.add_edge_ban(now, ban)
+            && let Some(pending) = self.pending.get_ban(&peer_id)
+        {
+            let body = RecordBody::Submission(pending.ban.clone());
+            self.send_to_all(&body, |link| link.is_core);
+        }
+    }
+
+    /// The bans that came from a core node are included, because it may have lost its disk since.
+    pub(super) fn list_submissions(&self) -> Vec<RecordBody> {
+        (self.pending.list_bans())
+            .map(|pending| RecordBody::Submission(pending.ban.clone()))
+            .collect()
+    }
+
+    /// Makes `ban` pending, or adds its account and its proof to the pending ban of its peer.
+    pub(super) fn merge_edge_ban(&mut self, ban: Ban) {
+        let known = &mut self.pending.insert_ban(ban.clone()).ban;
+        known.key.account = ban.key.account.or(known.key.account);
+        if known.proof.is_empty() {
+            known.proof = ban.proof;
+        }
+    }
+
+    /// Puts `ban` in force and spools it. Returns whether it is new.
+    fn add_edge_ban(&mut self, now: Time, ban: Ban) -> bool {
+        let key = ban.key;
+        if self.bans.contains_ban(key.peer_id, key.account) {
+            return false;
+        }
+        if !self.bans.contains_peer(&key.peer_id) {
+            self.enforce_new_ban(now, ban);
+            return true;
+        }
+        self.bans.insert_key(key);
+        self.outputs.extend([
+            RecordOutput::Merge(super::DurableRecord::Ban(ban.clone())),
+            RecordOutput::Apply(key.into()),
+        ]);
+        let is_new_entry = self.pending.get_ban(&key.peer_id).is_none();
+        self.merge_edge_ban(ban);
+        if let Some(pending) = self.pending.get_ban_mut(&key.peer_id) {
+            // The identity's ban is confirmed, and only the account is pending.
+            pending.is_confirmed |= is_new_entry;
+        }
+        true
+    }
+
+    /// The ban stays in force on this edge until it restarts.
+    fn withdraw_submission(&mut self, key: BanKey) {
+        let Some(pending) =
+            (self.pending.get_ban_mut(&key.peer_id)).filter(|pending| pending.ban.key == key)
+        else {
+            return;
+        };
+        if pending.ban.key.account.take().is_some() {
+            let body = RecordBody::Submission(pending.ban.clone());
+            return self.send_to_all(&body, |link| link.is_core);
+        }
+        self.outputs.push_back(RecordOutput::Apply(key.into()));
+        self.remove_pending_ban(key.peer_id);
+    }
+
+    fn advance_read_position(&mut self, node_index: usize, start: LogPosition, count: usize) {
+        if let Some(link) = self.links.get_mut(&node_index)
+            && (start.index == 0 || start == link.read_position)
+        {
+            link.read_position = LogPosition {
+                index: start.index + count,
+                ..start
+            };
+            if count == LOG_PAGE_SIZE {
+                link.schedule_heartbeat();
+            }
+        }
+    }
+}
