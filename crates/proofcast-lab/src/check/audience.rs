@@ -4,9 +4,10 @@ use std::collections::HashMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use proofcast_proto::Time;
+use proofcast_proto::{PerRendition, RenditionIndex, Time};
 
 use super::failover::ServerFault;
+use super::renditions::PlayedRenditions;
 use super::{Checker, Scope, intersect_ranges};
 use crate::history::{Event, Latency, Record};
 use crate::plan::{END_MARGIN, Node, PeerPlan, Plan};
@@ -29,14 +30,23 @@ pub(super) struct ViewerHistory {
     spans: Vec<Span>,
     /// The team assignments in time order.
     teams: Vec<(Time, usize)>,
-    first_chunk: usize,
-    latencies: Vec<Latency>,
+    pub renditions: PlayedRenditions,
+    /// The first chunk after the viewer's join, and the latencies from that one on.
+    latencies: PerRendition<(usize, Vec<Latency>)>,
 }
 
-/// Consecutive chunks that are due to a viewer under the same conditions.
+/// A chunk of the source.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Chunk {
+    pub rendition: RenditionIndex,
+    pub index: usize,
+    pub produced_at: Time,
+}
+
+/// A time whose chunks are due to a viewer under the same conditions.
 #[derive(Clone)]
 pub(super) struct Span {
-    pub chunks: Range<usize>,
+    pub interval: Range<Time>,
     pub team: usize,
     /// Inside the window around the start of a host fault.
     pub is_failover: bool,
@@ -57,8 +67,15 @@ pub(super) fn collect_viewers(
             peer_index,
             spans: Vec::new(),
             teams: Vec::new(),
-            first_chunk: source.find_chunks(&peer.sessions[0].interval).start,
-            latencies: Vec::new(),
+            renditions: PlayedRenditions::default(),
+            latencies: (source.feeds().values())
+                .map(|feed| {
+                    (
+                        feed.find_chunks(&peer.sessions[0].interval).start,
+                        Vec::new(),
+                    )
+                })
+                .collect(),
         })
         .collect();
     let mut peer_indices = HashMap::new();
@@ -70,10 +87,16 @@ pub(super) fn collect_viewers(
             (
                 Node::Peer(index),
                 Event::Played {
+                    rendition,
                     first_chunk,
                     latencies,
                 },
-            ) => viewers[index].insert_latencies(*first_chunk as usize, &std::mem::take(latencies)),
+            ) => viewers[index].insert_latencies(
+                source,
+                *rendition,
+                *first_chunk as usize,
+                &std::mem::take(latencies),
+            ),
             (_, event) => {
                 if let Some((peer_id, team_index)) = event.get_team_assignment()
                     && let Some(index) = peer_indices.get(&peer_id)
@@ -86,7 +109,7 @@ pub(super) fn collect_viewers(
     viewers.retain(|viewer| plan.peers[viewer.peer_index].is_honest());
     viewers
         .iter_mut()
-        .for_each(|viewer| viewer.create_spans(plan, source, server_faults));
+        .for_each(|viewer| viewer.create_spans(plan, server_faults));
     viewers
 }
 
@@ -105,23 +128,38 @@ fn list_outages(peer: &PeerPlan) -> impl Iterator<Item = Range<Time>> {
 }
 
 impl Checker<'_> {
-    /// Yields each viewer that has chunks due in `scope`, with its spans there.
+    /// Yields each viewer that counts in `scope`, with its spans there.
     pub(super) fn select_spans(
         &self,
         scope: &Scope,
     ) -> impl Iterator<Item = (&ViewerHistory, Vec<Span>)> {
-        let chunks = self.source.find_chunks(&scope.interval);
         self.select_viewers(scope).filter_map(move |viewer| {
             let spans: Vec<_> = (viewer.spans.iter())
                 .filter(|span| scope.team.is_none_or(|team| team == span.team))
                 .filter(|span| span.is_new_viewer || scope.viewers != Selector::NewViewers)
                 .map(|span| Span {
-                    chunks: intersect_ranges(&span.chunks, &chunks),
+                    interval: intersect_ranges(&span.interval, &scope.interval),
                     ..*span
                 })
-                .filter(|span| !span.chunks.is_empty())
+                .filter(|span| !span.interval.is_empty())
                 .collect();
             (!spans.is_empty()).then_some((viewer, spans))
+        })
+    }
+
+    /// Yields the chunks of the renditions that `viewer` has played, which are completed during `interval`.
+    pub(super) fn list_chunks(
+        &self,
+        viewer: &ViewerHistory,
+        interval: Range<Time>,
+    ) -> impl Iterator<Item = Chunk> {
+        (viewer.renditions.split_interval(interval)).flat_map(|(rendition, part)| {
+            let feed = &self.source.feeds()[rendition];
+            feed.find_chunks(&part).map(move |index| Chunk {
+                rendition,
+                index,
+                produced_at: feed.chunk_times()[index],
+            })
         })
     }
 
@@ -141,9 +179,10 @@ impl Checker<'_> {
 }
 
 impl ViewerHistory {
-    pub fn get_latency(&self, chunk: usize) -> Latency {
-        self.latencies
-            .get(chunk.wrapping_sub(self.first_chunk))
+    pub fn get_latency(&self, chunk: Chunk) -> Latency {
+        let (first_index, latencies) = &self.latencies[chunk.rendition];
+        latencies
+            .get(chunk.index.wrapping_sub(*first_index))
             .copied()
             .unwrap_or(Latency::MISSING)
     }
@@ -158,20 +197,30 @@ impl ViewerHistory {
         assignment.map_or(NO_TEAM, |(_, team)| *team)
     }
 
-    fn insert_latencies(&mut self, first_chunk: usize, latencies: &[Latency]) {
+    fn insert_latencies(
+        &mut self,
+        source: &Source,
+        rendition: RenditionIndex,
+        first_chunk: usize,
+        latencies: &[Latency],
+    ) {
+        let times = &source.feeds()[rendition].chunk_times()[first_chunk..][..latencies.len()];
+        if let Some((first_at, last_at)) = times.first().zip(times.last()) {
+            (self.renditions).record_output(source, rendition, *first_at..=*last_at);
+        }
+        let (first_index, own_latencies) = &mut self.latencies[rendition];
         for (chunk, latency) in (first_chunk..).zip(latencies) {
-            let Some(index) = chunk.checked_sub(self.first_chunk) else {
+            let Some(index) = chunk.checked_sub(*first_index) else {
                 continue;
             };
-            self.latencies
-                .resize(self.latencies.len().max(index + 1), Latency::MISSING);
+            own_latencies.resize(own_latencies.len().max(index + 1), Latency::MISSING);
             // After a rejoin, the new process may play chunks that the old one played.
-            self.latencies[index] = self.latencies[index].min(*latency);
+            own_latencies[index] = own_latencies[index].min(*latency);
         }
     }
 
     /// Cuts the viewer's sessions at every instant where a condition changes.
-    fn create_spans(&mut self, plan: &Plan, source: &Source, server_faults: &[ServerFault]) {
+    fn create_spans(&mut self, plan: &Plan, server_faults: &[ServerFault]) {
         let peer = &plan.peers[self.peer_index];
         let outages: Vec<_> = list_outages(peer)
             .map(|outage| outage.start - END_MARGIN..outage.end)
@@ -206,7 +255,7 @@ impl ViewerHistory {
             for &[start, end] in cuts.array_windows() {
                 if !outages.iter().any(|window| window.contains(&start)) {
                     self.spans.push(Span {
-                        chunks: source.find_chunks(&(start..end)),
+                        interval: start..end,
                         team: self.get_team(start),
                         is_failover: failovers.iter().any(|(window, _)| window.contains(&start)),
                         is_excluded: failovers

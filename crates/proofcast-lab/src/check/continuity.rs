@@ -3,6 +3,8 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
+use proofcast_proto::Time;
+
 use super::audience::RECOVERY_TIME;
 use super::{Checker, Scope, intersect_ranges};
 use crate::history::{Event, Latency};
@@ -13,11 +15,11 @@ impl Checker<'_> {
     pub(super) fn measure_playback_stall(&self, scope: &Scope) -> Option<Duration> {
         let mut longest = None;
         for viewer in self.select_viewers(scope) {
-            let chunks = self.source.chunk_times().iter().enumerate();
-            let mut play_times = Vec::from_iter(chunks.filter_map(|(chunk, produced_at)| {
+            let chunks = self.list_chunks(viewer, Time::MIN..Time::MAX);
+            let mut play_times = Vec::from_iter(chunks.filter_map(|chunk| {
                 let latency = viewer.get_latency(chunk);
                 (latency != Latency::MISSING)
-                    .then(|| *produced_at + Duration::from_millis(latency.played_ms.into()))
+                    .then(|| chunk.produced_at + Duration::from_millis(latency.played_ms.into()))
             }));
             play_times.sort();
             for session in &self.plan.peers[viewer.peer_index].sessions {

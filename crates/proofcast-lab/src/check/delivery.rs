@@ -22,8 +22,10 @@ pub(super) struct Delivery {
 #[derive(Default)]
 pub(super) struct ViewerDelivery {
     pub peer_index: usize,
-    pub pair_count: u64,
     pub missed_count: u64,
+    /// Of all pairs. Each has the inverse of its rendition's ratio, so a second weighs the same in all.
+    weight: f64,
+    missed_weight: f64,
     second_count: u64,
     /// The end of each second with a chunk that was not on time.
     pub errored_seconds: Vec<Time>,
@@ -54,25 +56,26 @@ impl Checker<'_> {
             for chunk in spans
                 .into_iter()
                 .filter(is_included)
-                .flat_map(|span| span.chunks)
+                .flat_map(|span| self.list_chunks(viewer, span.interval))
             {
-                let (produced_at, latency) =
-                    (self.source.chunk_times()[chunk], viewer.get_latency(chunk));
+                let (produced_at, latency) = (chunk.produced_at, viewer.get_latency(chunk));
+                let weight = self.source.feeds()[chunk.rendition].ratio().recip();
                 if produced_at >= second_end {
                     second_end = get_next_second(produced_at);
                     result.second_count += 1;
                 }
-                result.pair_count += 1;
+                result.weight += weight;
                 delivery.verified.add_sample(latency.verified_ms);
                 delivery.played.add_sample(latency.played_ms);
                 if latency.verified_ms > self.deadline_ms {
                     result.missed_count += 1;
+                    result.missed_weight += weight;
                     if result.errored_seconds.last() != Some(&second_end) {
                         result.errored_seconds.push(second_end);
                     }
                 }
             }
-            if result.pair_count > 0 {
+            if result.weight > 0.0 {
                 delivery.viewers.push(result);
             }
         }
@@ -110,15 +113,15 @@ impl Checker<'_> {
     /// Returns the milliseconds from the join until the viewer verifies the first chunk of a whole
     /// second of on-time chunks that were all produced after the join.
     fn find_startup_latency(&self, viewer: &ViewerHistory, interval: &Range<Time>) -> Option<f64> {
-        let (times, chunks) = (self.source.chunk_times(), self.source.find_chunks(interval));
-        let mut first = chunks.start;
-        for chunk in chunks {
-            if times[chunk] - times[first] >= SECOND {
-                let waited_ms = (times[first] - interval.start).as_millis() as f64;
+        let mut first_on_time = None;
+        for chunk in self.list_chunks(viewer, interval.clone()) {
+            let first = *first_on_time.get_or_insert(chunk);
+            if chunk.produced_at - first.produced_at >= SECOND {
+                let waited_ms = (first.produced_at - interval.start).as_millis() as f64;
                 return Some(waited_ms + f64::from(viewer.get_latency(first).verified_ms));
             }
             if viewer.get_latency(chunk).verified_ms > self.deadline_ms {
-                first = chunk + 1;
+                first_on_time = None;
             }
         }
         None
@@ -131,8 +134,11 @@ impl Delivery {
     }
 
     pub fn get_on_time_ratio(&self) -> Option<f64> {
-        let pair_count = self.verified.total_count;
-        divide_counts(pair_count - self.count_missed_pairs(), pair_count)
+        let sum_weights = |get_weight: fn(&ViewerDelivery) -> f64| {
+            self.viewers.iter().map(get_weight).sum::<f64>()
+        };
+        let weight = sum_weights(|viewer| viewer.weight);
+        (weight > 0.0).then(|| (weight - sum_weights(|viewer| viewer.missed_weight)) / weight)
     }
 
     pub fn get_error_free_ratio(&self) -> Option<f64> {
@@ -148,7 +154,7 @@ impl Delivery {
 
 impl ViewerDelivery {
     pub fn get_on_time_ratio(&self) -> f64 {
-        (self.pair_count - self.missed_count) as f64 / self.pair_count as f64
+        (self.weight - self.missed_weight) / self.weight
     }
 }
 

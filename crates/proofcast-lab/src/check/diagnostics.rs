@@ -34,7 +34,7 @@ impl Checker<'_> {
                     })
                 })
                 .collect(),
-            stream_bytes: self.source.count_bytes(&scope.interval),
+            stream_bytes: self.source.get_top_feed().count_bytes(&scope.interval),
             splitter_datagram_bytes: host_traffic.sent_datagram_bytes,
             splitter_control_bytes: host_traffic.sent_control_bytes,
             monitor_bytes: self.count_monitor_bytes(&scope.interval),

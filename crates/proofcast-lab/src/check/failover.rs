@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use proofcast_proto::Time;
+use proofcast_proto::{PerRendition, Time};
 
 use super::audience::NO_TEAM;
 use super::{Checker, Scope, find_quantile};
@@ -48,19 +48,21 @@ pub(super) fn list_server_faults(plan: &Plan, records: &[Record]) -> Vec<ServerF
     records.iter().filter_map(convert_record).collect()
 }
 
-/// Counts the numbers that two different manifests cover. An empty block counts as one number.
+/// Counts the numbers that two different manifests of one rendition cover. An empty block counts as one number.
 pub(super) fn count_reused_numbers(records: &[Record]) -> u64 {
     let mut blocks = HashMap::new();
     let mut reused_count = 0;
     for record in records {
         if let Event::BlockSealed {
+            rendition,
             block,
             chunk_count,
             manifest_hash,
         } = record.event
         {
-            let (first_hash, first_count) =
-                *blocks.entry(block).or_insert((manifest_hash, chunk_count));
+            let (first_hash, first_count) = *blocks
+                .entry((rendition, block))
+                .or_insert((manifest_hash, chunk_count));
             if first_hash != manifest_hash {
                 reused_count += u64::from(first_count.min(chunk_count).max(1));
             }
@@ -105,7 +107,7 @@ impl Checker<'_> {
     /// Returns the 99th percentile, over faults and affected viewers, of the milliseconds from a fault
     /// until the viewer verifies a chunk that was produced after it.
     pub(super) fn measure_viewer_recovery(&self, scope: &Scope) -> Option<f64> {
-        let (times, mut samples) = (self.source.chunk_times(), Vec::new());
+        let mut samples = Vec::new();
         for fault in (self.server_faults.iter())
             .filter(|fault| scope.interval.contains(&fault.interval.start))
         {
@@ -116,20 +118,22 @@ impl Checker<'_> {
                     ..scope.clone()
                 },
             );
-            let first_chunk = self.source.find_chunks(&scope.interval).start;
             for (viewer, spans) in self.select_spans(&scope) {
-                let mut chunks = spans.into_iter().flat_map(|span| span.chunks).peekable();
-                if chunks.peek() == Some(&first_chunk)
+                let mut chunks = (spans.into_iter())
+                    .flat_map(|span| self.list_chunks(viewer, span.interval))
+                    .peekable();
+                if let Some(first_chunk) = self.list_chunks(viewer, scope.interval.clone()).next()
+                    && chunks.peek() == Some(&first_chunk)
                     && fault.affects_team(self.plan, viewer.get_team(start))
                 {
                     let verified_times = chunks.filter_map(|chunk| {
                         let latency = Some(viewer.get_latency(chunk))
                             .filter(|latency| *latency != Latency::MISSING)?;
-                        Some(times[chunk] + Duration::from_millis(latency.verified_ms.into()))
+                        Some(chunk.produced_at + Duration::from_millis(latency.verified_ms.into()))
                     });
                     let recovered_at = verified_times.min().unwrap_or(self.plan.end_at);
                     samples.push(
-                        (recovered_at - start.max(times[first_chunk] - MAX_FRAME_INTERVAL))
+                        (recovered_at - start.max(first_chunk.produced_at - MAX_FRAME_INTERVAL))
                             .as_millis() as f64,
                     );
                 }
@@ -141,23 +145,31 @@ impl Checker<'_> {
     /// Returns, for each chunk that is due in `scope`, when it was produced and when the first viewer
     /// verified it or a later chunk.
     fn trace_progress(&self, scope: &Scope) -> Vec<(Time, Time)> {
-        let times = self.source.chunk_times();
-        let mut first_times = vec![None; times.len()];
+        let feeds = self.source.feeds().values();
+        let mut first_times = PerRendition::from_iter(
+            feeds
+                .clone()
+                .map(|feed| vec![None; feed.chunk_times().len()]),
+        );
         for (viewer, spans) in self.select_spans(scope) {
-            for chunk in spans.into_iter().flat_map(|span| span.chunks) {
-                let first_at = first_times[chunk].get_or_insert(self.plan.end_at);
+            for chunk in
+                (spans.into_iter()).flat_map(|span| self.list_chunks(viewer, span.interval))
+            {
+                let first_at =
+                    first_times[chunk.rendition][chunk.index].get_or_insert(self.plan.end_at);
                 let latency = viewer.get_latency(chunk);
                 if latency != Latency::MISSING {
-                    *first_at = (times[chunk] + Duration::from_millis(latency.verified_ms.into()))
-                        .min(*first_at);
+                    *first_at = (chunk.produced_at
+                        + Duration::from_millis(latency.verified_ms.into()))
+                    .min(*first_at);
                 }
             }
         }
-        let mut progress: Vec<_> = times
-            .iter()
-            .zip(first_times)
+        let mut progress: Vec<_> = (feeds.flat_map(|feed| feed.chunk_times()))
+            .zip(first_times.into_iter().flatten())
             .filter_map(|(at, first_at)| Some((*at, first_at?)))
             .collect();
+        progress.sort_by_key(|(produced_at, _)| *produced_at);
         for index in (1..progress.len()).rev() {
             progress[index - 1].1 = progress[index - 1].1.min(progress[index].1);
         }

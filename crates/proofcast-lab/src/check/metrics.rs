@@ -31,6 +31,7 @@ impl Checker<'_> {
             .measure_viewer_traffic(&delivery, &scope.interval)
             .unzip();
         let (cpu_cores, memory_mib) = self.measure_resources(scope, &delivery);
+        let (bitrate_ratio, switch_rate) = self.measure_renditions(scope).unzip();
         let expulsions = &self.expulsions;
         let convert_to_ms = |maximum: Option<Duration>| {
             Some(maximum.unwrap_or_default().as_micros().div_ceil(1000) as f64)
@@ -121,6 +122,8 @@ impl Checker<'_> {
                 LocalPeerTrafficRatio,
                 self.measure_locality(&delivery, &scope.interval),
             ),
+            (PlayedBitrateRatio, bitrate_ratio),
+            (RenditionSwitchesPerMinute, switch_rate),
             (ViewerUploadRatioMean, upload_ratio),
             (ViewerDownloadRatioMean, download_ratio),
             (ViewerCpuP95Cores, cpu_cores),
@@ -143,7 +146,6 @@ impl Checker<'_> {
             ViewerCpuP95Cores | ViewerMemoryMaxMib if mode == Mode::Sim => {
                 return Some(Outcome::NotApplicable);
             }
-            PlayedBitrateRatio | RenditionSwitchesPerMinute => true,
             LocalPeerTrafficRatio | SplitterLoadRatioMax if mode == Mode::Net => true,
             ExpulsionLatencyMaxMs if self.measure_expulsion_latency(scope).is_none() => {
                 self.expects_expulsions()

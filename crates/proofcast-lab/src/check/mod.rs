@@ -11,6 +11,9 @@ mod failover;
 mod metrics;
 mod overload;
 #[cfg(test)]
+mod rendition_tests;
+mod renditions;
+#[cfg(test)]
 mod tests;
 mod timeline;
 mod traffic;

@@ -109,7 +109,7 @@ impl Checker<'_> {
                 let traffic =
                     (self.traffic).sum_traffic([Node::Peer(viewer.peer_index)], &interval);
                 traffic.cache_bytes as f64
-                    > MIN_CACHE_SHARE * self.source.count_bytes(&interval) as f64
+                    > MIN_CACHE_SHARE * self.count_stream_bytes(viewer.peer_index, interval) as f64
             });
         peer.is_fault_target || is_newcomer || has_lost_host || has_lost_cache
     }

@@ -275,6 +275,7 @@ fn promise_5_fails_on_a_second_manifest_for_one_block() {
         _ => None,
     });
     let event = Event::BlockSealed {
+        rendition: Default::default(),
         block: sealed.unwrap(),
         chunk_count: 1,
         manifest_hash: [0; 32],
@@ -456,12 +457,13 @@ fn append_event(node: Node, event: Event) -> Vec<Record> {
 /// Gives every viewer `replacement` for the chunks that are produced during `interval_s`.
 fn replace_latencies(interval_s: Range<f64>, replacement: Latency) -> Vec<Record> {
     let interval = convert_to_time(interval_s.start)..convert_to_time(interval_s.end);
-    let chunks = RUN.source.find_chunks(&interval);
+    let chunks = RUN.source.get_top_feed().find_chunks(&interval);
     let mut records = RUN.records.clone();
     for record in &mut records {
         if let Event::Played {
             first_chunk,
             latencies,
+            ..
         } = &mut record.event
         {
             (*first_chunk as usize..)

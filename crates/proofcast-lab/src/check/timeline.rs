@@ -50,7 +50,7 @@ impl Checker<'_> {
             unaffected_error_free_ratio: unaffected_delivery.get_error_free_ratio(),
             latency_p50_ms: delivery.verified.find_quantile(0.5),
             latency_p99_ms: delivery.verified.find_quantile(0.99),
-            stream_kbps: self.source.count_bytes(&interval) / 125,
+            stream_kbps: self.source.get_top_feed().count_bytes(&interval) / 125,
             splitter_kbps: self.sum_host_traffic(&interval).count_sent_bytes() / 125,
             upload_ratio: self
                 .measure_viewer_traffic(&delivery, &interval)

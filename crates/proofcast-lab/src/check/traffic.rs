@@ -143,7 +143,7 @@ impl Checker<'_> {
         let interval = widen_to_seconds(interval);
         self.traffic.due_intervals[peer_index]
             .iter()
-            .map(|due| self.source.count_bytes(&intersect_ranges(due, &interval)))
+            .map(|due| self.count_stream_bytes(peer_index, intersect_ranges(due, &interval)))
             .sum()
     }
 }

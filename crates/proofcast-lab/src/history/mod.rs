@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use proofcast_proto::{BlockId, ChunkNumber, Epoch, Manifest, PeerId, Time};
+use proofcast_proto::{BlockId, ChunkNumber, Epoch, Manifest, PeerId, RenditionIndex, Time};
 use proofcast_splitter::{BanKey, DurableRecord, SplitterEvent};
 use serde::{Deserialize, Serialize};
 
@@ -33,10 +33,12 @@ pub enum Event {
     Stopped,
     /// An honest viewer played consecutive source chunks with the right bytes.
     Played {
+        rendition: RenditionIndex,
         first_chunk: u32,
         latencies: Vec<Latency>,
     },
-    /// An honest viewer's output differed from the source, or was repeated or out of order.
+    /// An honest viewer's output differed from the source, was repeated or out of order, or was
+    /// of a rendition that it may not play or of a second one within an interval.
     InvalidPlay {
         number: ChunkNumber,
     },
@@ -64,6 +66,7 @@ pub enum Event {
         epoch: Epoch,
     },
     BlockSealed {
+        rendition: RenditionIndex,
         block: BlockId,
         chunk_count: u8,
         manifest_hash: [u8; 32],
@@ -195,6 +198,7 @@ impl Event {
                 block,
                 ref manifest,
             } => Self::BlockSealed {
+                rendition: RenditionIndex::LOWEST,
                 block,
                 chunk_count: Manifest::parse(manifest.clone())
                     .map_or(0, |manifest| manifest.chunk_count() as u8),

@@ -1,8 +1,11 @@
 //! Compares one honest viewer's output with the source, and condenses its events into records.
 
 use std::collections::{HashSet, VecDeque};
+use std::ops::Range;
 
-use proofcast_proto::{BlockId, ChunkNumber, MAX_BLOCK_CHUNKS, PACKET_SIZE, PeerId, Time};
+use proofcast_proto::{
+    BlockId, ChunkNumber, MAX_BLOCK_CHUNKS, PACKET_SIZE, PeerId, RenditionIndex, Time,
+};
 use proofcast_viewer::ViewerEvent;
 
 use super::{Event, Latency, Record};
@@ -18,16 +21,27 @@ pub struct ViewerRecorder<'a> {
     records: Vec<Record>,
     /// Oldest first.
     blocks: VecDeque<BlockTimes>,
-    /// The output may continue with this packet or a later one.
+    max_rendition: RenditionIndex,
+    /// Of the last played packet.
+    rendition: RenditionIndex,
+    /// Within `rendition`, the output may continue with this packet or a later one.
     next_packet: u32,
-    /// How many packets of the current source chunk were played, and when the last was verified.
-    partial_chunk: (u32, Time),
+    /// The source chunk of the last played packet.
+    chunk: Option<PartialChunk>,
     /// The consecutive chunks that are not in `records` yet.
     first_chunk: u32,
     latencies: Vec<Latency>,
     first_block: Option<BlockId>,
     received_forgers: HashSet<PeerId>,
     rejected_forgers: HashSet<PeerId>,
+}
+
+struct PartialChunk {
+    index: usize,
+    packets: Range<u32>,
+    played_count: usize,
+    /// The latest of the played packets.
+    verified_at: Time,
 }
 
 struct BlockTimes {
@@ -45,8 +59,10 @@ impl<'a> ViewerRecorder<'a> {
             node: Node::Peer(peer_index),
             records: Vec::new(),
             blocks: VecDeque::new(),
+            max_rendition: plan.get_max_rendition(peer_index),
+            rendition: RenditionIndex::LOWEST,
             next_packet: 0,
-            partial_chunk: (0, Time::MIN),
+            chunk: None,
             first_chunk: 0,
             latencies: Vec::new(),
             first_block: None,
@@ -150,8 +166,8 @@ impl<'a> ViewerRecorder<'a> {
         let mut is_valid = true;
         for packet in bytes.chunks(PACKET_SIZE) {
             match self.source.identify_packet(packet) {
-                Some(index) if index >= self.next_packet => {
-                    self.accept_packet(now, index, verified_at)
+                Some((rendition, index)) if self.can_continue_with(rendition, index) => {
+                    self.accept_packet(now, rendition, index, verified_at)
                 }
                 _ => is_valid = false,
             }
@@ -161,21 +177,53 @@ impl<'a> ViewerRecorder<'a> {
         }
     }
 
+    fn can_continue_with(&self, rendition: RenditionIndex, packet_index: u32) -> bool {
+        let find_interval = |rendition: RenditionIndex, packet_index| {
+            let feed = &self.source.feeds()[rendition];
+            let time = (feed.find_chunk(packet_index))
+                .map_or(self.plan.end_at, |(index, _)| feed.chunk_times()[index]);
+            self.source.find_interval(time)
+        };
+        rendition <= self.max_rendition
+            && match self.next_packet.checked_sub(1) {
+                None => true,
+                Some(last_index) if rendition == self.rendition => packet_index > last_index,
+                Some(last_index) => {
+                    find_interval(rendition, packet_index)
+                        > find_interval(self.rendition, last_index)
+                }
+            }
+    }
+
     /// Wire chunks need not align with source chunks, so a source chunk counts with its last packet.
-    fn accept_packet(&mut self, now: Time, index: u32, verified_at: Time) {
-        let packet_count = self.source.chunk_packet_count();
-        if index != self.next_packet || index.is_multiple_of(packet_count) {
-            self.partial_chunk = (0, Time::MIN);
+    fn accept_packet(
+        &mut self,
+        now: Time,
+        rendition: RenditionIndex,
+        index: u32,
+        verified_at: Time,
+    ) {
+        if rendition != self.rendition {
+            self.flush_latencies(now);
         }
-        self.next_packet = index.saturating_add(1);
-        self.partial_chunk = (
-            self.partial_chunk.0 + 1,
-            self.partial_chunk.1.max(verified_at),
-        );
-        let chunk = index / packet_count;
-        if self.partial_chunk.0 == packet_count
-            && let Some(&produced_at) = self.source.chunk_times().get(chunk as usize)
-        {
+        (self.rendition, self.next_packet) = (rendition, index.saturating_add(1));
+        let feed = &self.source.feeds()[rendition];
+        if !(self.chunk.as_ref()).is_some_and(|chunk| chunk.packets.contains(&index)) {
+            self.chunk = (feed.find_chunk(index)).map(|(index, packets)| PartialChunk {
+                index,
+                packets,
+                played_count: 0,
+                verified_at,
+            });
+        }
+        let Some(partial) = &mut self.chunk else {
+            return;
+        };
+        partial.played_count += 1;
+        partial.verified_at = partial.verified_at.max(verified_at);
+        if partial.played_count == partial.packets.len() {
+            let (chunk, verified_at) = (partial.index as u32, partial.verified_at);
+            let produced_at = feed.chunk_times()[partial.index];
             if chunk != self.first_chunk + self.latencies.len() as u32 {
                 self.flush_latencies(now);
                 self.first_chunk = chunk;
@@ -188,7 +236,7 @@ impl<'a> ViewerRecorder<'a> {
                 micros.div_ceil(1000).min(u64::from(u16::MAX - 1)) as u16
             };
             self.latencies.push(Latency {
-                verified_ms: measure_ms(self.partial_chunk.1),
+                verified_ms: measure_ms(verified_at),
                 played_ms: measure_ms(now),
             });
         }
@@ -202,6 +250,7 @@ impl<'a> ViewerRecorder<'a> {
             self.push_record(
                 now,
                 Event::Played {
+                    rendition: self.rendition,
                     first_chunk,
                     latencies,
                 },

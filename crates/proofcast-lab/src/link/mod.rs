@@ -22,7 +22,7 @@ use rand::Rng;
 pub use half::{DropCounts, LinkHalf};
 pub use nat::Nat;
 pub use packet_queue::PacketQueue;
-use rate_cycle::RateCycle;
+pub use rate_cycle::RateCycle;
 
 use crate::plan::{Node, Plan};
 use crate::random::create_generator;
@@ -48,19 +48,18 @@ impl Link {
     /// Returns the link of `node`, with the faults that the plan gives it.
     pub fn new(plan: &Plan, node: Node) -> Self {
         let class = get_link_class(plan, node);
-        let (faults, stream_index) = match node {
-            Node::Host(index) => (&[][..], 2 * index as u64),
-            Node::Peer(index) => (&plan.peers[index].faults[..], 2 * index as u64 + 1),
+        let faults = match node {
+            Node::Host(_) => &[][..],
+            Node::Peer(index) => &plan.peers[index].faults[..],
         };
-        let phase = create_generator(plan.scenario.seed, "rate cycle", stream_index).random();
         let create_half = |direction, domain| {
             LinkHalf::new(
                 &class,
                 direction,
                 faults,
-                create_generator(plan.scenario.seed, domain, stream_index),
+                create_generator(plan.scenario.seed, domain, get_generator_index(node)),
             )
-            .with_rate_cycle(RateCycle::new(&class.rate_cycle, phase))
+            .with_rate_cycle(create_rate_cycle(plan, node))
         };
         Self {
             uplink: create_half(Direction::Uplink, "uplink"),
@@ -83,6 +82,20 @@ pub fn get_link_class(plan: &Plan, node: Node) -> LinkClass {
     match node {
         Node::Host(_) => create_host_class(&plan.scenario.deployment),
         Node::Peer(index) => plan.scenario.link_classes[plan.peers[index].link_class].clone(),
+    }
+}
+
+/// Returns the cycle of both halves of the link of `node`.
+pub fn create_rate_cycle(plan: &Plan, node: Node) -> RateCycle {
+    let phase =
+        create_generator(plan.scenario.seed, "rate cycle", get_generator_index(node)).random();
+    RateCycle::new(&get_link_class(plan, node).rate_cycle, phase)
+}
+
+fn get_generator_index(node: Node) -> u64 {
+    match node {
+        Node::Host(index) => 2 * index as u64,
+        Node::Peer(index) => 2 * index as u64 + 1,
     }
 }
 

@@ -1,5 +1,7 @@
 //! A link rate that varies in a repeating cycle.
 
+use std::ops::Range;
+
 use crate::scenario::RateStep;
 
 /// Converts between time and *service*: the time that the link would have needed at its full rate to
@@ -42,6 +44,20 @@ impl RateCycle {
             remainder -= duration;
         }
         (service, current_ratio)
+    }
+
+    /// Returns the lowest ratio of the rate during `micros`.
+    pub fn find_min_ratio(&self, micros: Range<f64>) -> f64 {
+        let start = (micros.start + self.offset).rem_euclid(self.duration);
+        let (end, mut step_start) = (start + micros.end - micros.start, 0.0);
+        let mut min_ratio = 1.0_f64;
+        for &(duration, ratio) in self.steps.iter().chain(&self.steps) {
+            if step_start < end && step_start + duration > start {
+                min_ratio = min_ratio.min(ratio);
+            }
+            step_start += duration;
+        }
+        min_ratio
     }
 
     pub fn convert_to_micros(&self, service: f64) -> f64 {

@@ -17,7 +17,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofcast_proto::{Certificate, PeerId, Role, SecretKey, StreamId, Time};
+use proofcast_proto::{Certificate, PeerId, RenditionIndex, Role, SecretKey, StreamId, Time};
 use proofcast_viewer::ViewerConfig;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
@@ -144,6 +144,13 @@ impl Plan {
 
     pub fn get_attacker_group(&self, peer_index: usize) -> Option<&AttackerGroup> {
         Some(&self.scenario.attacker_groups[self.peers[peer_index].attacker_group?])
+    }
+
+    /// Returns the highest rendition that the peer at `peer_index` may play.
+    pub fn get_max_rendition(&self, peer_index: usize) -> RenditionIndex {
+        let class = &self.scenario.link_classes[self.peers[peer_index].link_class];
+        let last_index = self.scenario.stream.rendition_ratios.len() - 1;
+        RenditionIndex(class.max_rendition_index.unwrap_or(last_index) as u8)
     }
 
     /// Returns the emulated public addresses of `node`. No packet is ever sent to them.

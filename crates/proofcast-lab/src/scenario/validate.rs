@@ -2,6 +2,8 @@
 
 use std::ops::RangeInclusive;
 
+use proofcast_proto::MAX_RENDITION_COUNT;
+
 use super::*;
 
 /// One day: longer than any match, and small enough for 32-bit packet indexes.
@@ -114,6 +116,14 @@ impl Scenario {
             "rendition_ratios",
             ratios.last() == Some(&1.0) && ratios[0] > 0.0 && ratios.is_sorted_by(|a, b| a < b),
             format!("is {ratios:?}, but must ascend from above 0 to 1"),
+        )?;
+        table.require(
+            "rendition_ratios",
+            ratios.len() <= MAX_RENDITION_COUNT,
+            format!(
+                "has {} values, but a ladder has at most {MAX_RENDITION_COUNT}",
+                ratios.len()
+            ),
         )?;
         for (table, step) in enumerate_tables("stream.bitrate_steps", &stream.bitrate_steps) {
             table.check_range("bitrate_kbps", step.bitrate_kbps, STREAM_RATE_KBPS)?;

@@ -222,7 +222,7 @@ pub(super) fn create_shared_source(plan: &Plan) -> Source {
 fn hash_scenario(scenario: &Scenario, writer: Writer) -> anyhow::Result<[u8; 32]> {
     if writer == Writer::Source {
         let source = Source::new(scenario, convert_to_time(scenario.duration_s));
-        let feed = encode_message(&(&scenario.stream, source.chunk_times()));
+        let feed = encode_message(&(&scenario.stream, source.get_top_feed().chunk_times()));
         return Ok(blake3::hash(&feed).into());
     }
     let scenario = Scenario {
