@@ -38,6 +38,7 @@ static CONFIG: LazyLock<SplitterConfig> = LazyLock::new(|| {
         other_nodes: Vec::new(),
         ticket_verifier: None,
         first_block_sequence: 0,
+        ladder: Default::default(),
         limits: Default::default(),
         delivery: Default::default(),
     }

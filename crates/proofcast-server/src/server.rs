@@ -3,7 +3,7 @@
 use proofcast_cluster::records::Sender;
 use proofcast_cluster::{Channel, ControlInput, ControlOutput, Node, SealerInput, SealerOutput};
 use proofcast_proto::wire::decode_message;
-use proofcast_proto::{ConnectionId, PublicKey, Time};
+use proofcast_proto::{ConnectionId, PublicKey, RenditionIndex, Time};
 use proofcast_sealer::{FeedEvent, Sealer, SealerConfig};
 use proofcast_splitter::{
     Command, ConfigError, ConnectionEvent, Coordinator, HandshakeDecision, HandshakeRequest,
@@ -56,8 +56,8 @@ impl Server {
     }
 
     /// See [`Sealer::handle_feed`].
-    pub fn handle_feed(&mut self, now: Time, event: FeedEvent) {
-        if let Some(sealer) = &mut self.sealer {
+    pub fn handle_feed(&mut self, now: Time, rendition: RenditionIndex, event: FeedEvent) {
+        if let (Some(sealer), RenditionIndex::LOWEST) = (&mut self.sealer, rendition) {
             sealer.handle_feed(now, event);
         }
         self.exchange_messages(now);

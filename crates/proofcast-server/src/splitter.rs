@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use proofcast_proto::{ConnectionId, DatagramOutcome, Route, Time};
+use proofcast_proto::{ConnectionId, DatagramOutcome, RenditionIndex, Route, Time};
 use proofcast_sealer::FeedEvent;
 use proofcast_splitter::{
     Command, ConfigError, ConnectionEvent, DurableRecord, HandshakeDecision, HandshakeRequest,
@@ -44,8 +44,18 @@ impl Splitter {
         })
     }
 
+    /// For a stream with one rendition.
     pub fn handle_feed(&mut self, now: Time, event: FeedEvent) {
-        self.server.handle_feed(now, event);
+        self.handle_rendition_feed(now, RenditionIndex::LOWEST, event);
+    }
+
+    pub fn handle_rendition_feed(
+        &mut self,
+        now: Time,
+        rendition: RenditionIndex,
+        event: FeedEvent,
+    ) {
+        self.server.handle_feed(now, rendition, event);
         self.exchange_messages(now);
     }
 

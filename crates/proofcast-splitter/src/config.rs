@@ -49,6 +49,8 @@ pub struct SplitterConfig {
     pub ticket_verifier: Option<TicketVerifier>,
     /// The first block sequence of a broadcast. Rehearsals raise it to reach the end of an epoch.
     pub first_block_sequence: u32,
+    /// The renditions that this process seals. It serves those of its sealer's catalog.
+    pub ladder: proofcast_proto::Ladder,
     pub limits: Limits,
     pub delivery: DeliveryConfig,
 }

@@ -9,7 +9,8 @@ use proofcast_cluster::NodeEntry;
 pub use proofcast_cluster::records::{Ban, BanKey, DurableRecord};
 use proofcast_proto::wire::Refusal;
 use proofcast_proto::{
-    BlockId, ConnectionId, Epoch, EpochCertificate, PeerId, PublicKey, SealedBlock, Time, Verdict,
+    BlockId, ConnectionId, Epoch, EpochCertificate, PeerId, PublicKey, RenditionIndex, SealedBlock,
+    Time, Verdict,
 };
 
 use crate::match_tracker::MatchState;
@@ -139,6 +140,7 @@ pub enum SplitterEvent {
         epoch: Epoch,
     },
     BlockSealed {
+        rendition: RenditionIndex,
         block: BlockId,
         manifest: Bytes,
     },
@@ -184,10 +186,20 @@ pub enum Publication {
     },
     /// Replaces the previous one. `next_block` is `None` after the last block of a match.
     LiveDocument {
+        rendition: RenditionIndex,
         lineage: Epoch,
         next_block: Option<BlockId>,
         /// Whether it also answers the viewers that ask for the document of any lineage.
         serves_any_lineage: bool,
         body: Bytes,
     },
+}
+
+impl Publication {
+    pub fn get_rendition(&self) -> RenditionIndex {
+        match self {
+            Self::Block { certificate, .. } => certificate.rendition(),
+            Self::LiveDocument { rendition, .. } => *rendition,
+        }
+    }
 }

@@ -32,6 +32,7 @@ pub fn create_config(server_index: usize) -> SplitterConfig {
         other_nodes: Vec::new(),
         ticket_verifier: None,
         first_block_sequence: 0,
+        ladder: Default::default(),
         limits: Limits::default(),
         delivery: DeliveryConfig::default(),
     }

@@ -161,7 +161,7 @@ async fn run_splitter(
         report_directories,
         driver.subscribe_status(),
     );
-    let result = driver.run(input, shutdown, log_event).await;
+    let result = driver.run([input], shutdown, log_event).await;
     recorder.stop_recording().await;
     Ok(result?)
 }

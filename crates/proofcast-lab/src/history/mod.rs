@@ -195,10 +195,11 @@ impl Event {
                 Self::RoleChanged { is_active, epoch }
             }
             SplitterEvent::BlockSealed {
+                rendition,
                 block,
                 ref manifest,
             } => Self::BlockSealed {
-                rendition: RenditionIndex::LOWEST,
+                rendition,
                 block,
                 chunk_count: Manifest::parse(manifest.clone())
                     .map_or(0, |manifest| manifest.chunk_count() as u8),

@@ -69,6 +69,7 @@ impl PeerProtocol<'_> {
             .content()
             .filter(|content| content.kind() == ContentKind::Manifest)?;
         let event = SplitterEvent::BlockSealed {
+            rendition: Default::default(),
             block: content.number().block(),
             manifest: content.payload().clone(),
         };

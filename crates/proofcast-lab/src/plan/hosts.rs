@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use proofcast_proto::{Certificate, ChunkNumber, Role, SecretKey};
+use proofcast_proto::{Certificate, ChunkNumber, Ladder, Role, SecretKey};
 use proofcast_splitter::{Limits, NodeEntry, SplitterConfig};
 use proofcast_store::{BanRecord, Store, StoreError};
 
@@ -126,6 +126,7 @@ impl Plan {
             first_block_sequence: ChunkNumber(scenario.stream.first_chunk_number)
                 .block()
                 .sequence(),
+            ladder: self.create_ladder(),
             limits: Limits {
                 team_capacity: scenario.deployment.team_capacity as u32,
                 max_team_count: teams.count() as u32,
@@ -134,6 +135,19 @@ impl Plan {
                 ..Limits::default()
             },
             delivery,
+        }
+    }
+
+    pub fn create_ladder(&self) -> Ladder {
+        match self.scenario.stream.rendition_ratios.len() {
+            1 => Ladder::default(),
+            count => {
+                let names = (0..count).map(|index| format!("rendition-{index}").parse().ok());
+                (names
+                    .collect::<Option<_>>()
+                    .and_then(|names| Ladder::new(names).ok()))
+                .expect("the scenario has a valid count of renditions")
+            }
         }
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use proofcast_proto::cache::{BlockObject, CachePath};
-use proofcast_proto::{Time, millis};
+use proofcast_proto::{RenditionIndex, Time, millis};
 use proofcast_splitter::Publication;
 
 use crate::history::{Event, Record, Traffic};
@@ -34,6 +34,7 @@ pub(super) struct Cache {
 }
 
 struct Entry {
+    rendition: RenditionIndex,
     path: CachePath,
     serves_any_lineage: bool,
     origin: Node,
@@ -65,6 +66,7 @@ impl Cache {
                 ..
             }
         );
+        let rendition = publication.get_rendition();
         let (path, body) = match publication {
             Publication::Block { certificate, block } => (
                 CachePath::Block(block.header.block),
@@ -89,6 +91,7 @@ impl Cache {
         entries.insert(
             key,
             Entry {
+                rendition,
                 path,
                 origin,
                 serves_any_lineage,
@@ -98,7 +101,11 @@ impl Cache {
         );
     }
 
-    pub fn read_body(&self, now: Time, path: CachePath) -> Option<Bytes> {
+    pub fn read_body(
+        &self,
+        now: Time,
+        (rendition, path): (RenditionIndex, CachePath),
+    ) -> Option<Bytes> {
         if self.outages.iter().any(|outage| outage.contains(&now)) {
             return None;
         }
@@ -110,7 +117,8 @@ impl Cache {
         let mut entries = lock_mutex(&self.entries);
         let (_, entry) =
             (entries.range_mut((now - retention, 0)..=(now, usize::MAX))).rfind(|(_, entry)| {
-                entry.path == path || (path == CachePath::Live && entry.serves_any_lineage)
+                entry.rendition == rendition
+                    && (entry.path == path || (path == CachePath::Live && entry.serves_any_lineage))
             })?;
         entry.filled_byte_count = entry.body.len() as u64;
         Some(entry.body.clone())

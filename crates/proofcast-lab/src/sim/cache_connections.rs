@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use proofcast_proto::cache::CachePath;
-use proofcast_proto::{Time, millis};
+use proofcast_proto::{RenditionIndex, Time, millis};
 use proofcast_viewer::FetchId;
 
 use super::cache::Cache;
@@ -47,7 +47,7 @@ struct Connection {
 
 #[derive(Clone, Copy)]
 struct Request {
-    path: CachePath,
+    path: (RenditionIndex, CachePath),
     /// The start and the end of the requested bytes. The end may lie after the body.
     byte_range: (usize, usize),
 }
@@ -87,7 +87,7 @@ impl CacheConnections {
         &mut self,
         now: Time,
         id: FetchId,
-        path: CachePath,
+        path: (RenditionIndex, CachePath),
         range: Option<Range<usize>>,
     ) {
         let byte_range = range.map_or((0, usize::MAX), |range| (range.start, range.end));
@@ -211,7 +211,7 @@ impl Connection {
             path,
             byte_range: (start, end),
         } = waiter.request;
-        match (cache.read_body(now, path), path) {
+        match (cache.read_body(now, path), path.1) {
             (None, CachePath::Block(_)) if now < waiter.expires_at => {
                 self.waiter = Some(Waiter {
                     poll_at: now + POLL_INTERVAL,

@@ -253,8 +253,9 @@ impl<'a> Host<'a> {
             {
                 let local_now = process.clock.to_local(now);
                 process.splitter.call(|splitter| {
-                    splitter.handle_feed(
+                    splitter.handle_rendition_feed(
                         local_now,
+                        write.rendition,
                         FeedEvent::Media {
                             packets: source.create_bytes(write.packets.clone()).into(),
                             is_start_point: write.is_start_point,

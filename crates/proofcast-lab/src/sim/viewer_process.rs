@@ -309,7 +309,7 @@ impl<'a> ViewerProcess<'a> {
                     path,
                     range,
                 } => {
-                    let path = CachePath::parse(self.plan.stream, &path)
+                    let path = CachePath::parse_any_rendition(self.plan.stream, &path)
                         .expect("a viewer requests only valid paths");
                     endpoint.cache.send_request(now, request, path, range);
                 }

@@ -172,6 +172,7 @@ impl ConfigFile {
                 .transpose()
                 .map_err(convert_error)?,
             first_block_sequence: 0,
+            ladder: Default::default(),
             limits: Limits {
                 forwards_signalling: self.browsers.is_some(),
                 ..self.limits.clone()

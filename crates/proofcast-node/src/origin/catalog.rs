@@ -63,6 +63,7 @@ impl Catalog {
                 serves_any_lineage,
                 next_block,
                 body,
+                ..
             } => {
                 self.live_edge = Some(LiveEdge {
                     lineage,

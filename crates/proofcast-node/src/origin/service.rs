@@ -8,8 +8,8 @@ use axum::http::request::Parts;
 use axum::http::{Method, StatusCode};
 use axum::response::Response;
 use bytes::Bytes;
-use proofcast_proto::StreamId;
 use proofcast_proto::cache::CachePath;
+use proofcast_proto::{MAX_RENDITION_COUNT, PerRendition, RenditionIndex, StreamId};
 use tokio::sync::{Semaphore, watch};
 
 use super::catalog::{Catalog, Lookup};
@@ -23,7 +23,7 @@ pub(super) const MAX_WAITER_COUNT: usize = 512;
 
 pub(super) struct OriginService {
     stream: StreamId,
-    catalog: watch::Sender<Catalog>,
+    catalogs: PerRendition<watch::Sender<Catalog>>,
     waiter_permits: Semaphore,
     counters: Arc<OriginCounters>,
 }
@@ -32,7 +32,9 @@ impl OriginService {
     pub(super) fn new(stream: StreamId, has_tickets: bool) -> Self {
         Self {
             stream,
-            catalog: watch::Sender::new(Catalog::new(has_tickets)),
+            catalogs: PerRendition::from_fn(MAX_RENDITION_COUNT, |_| {
+                watch::Sender::new(Catalog::new(has_tickets))
+            }),
             waiter_permits: Semaphore::new(MAX_WAITER_COUNT),
             counters: Arc::default(),
         }
@@ -44,10 +46,10 @@ impl OriginService {
 
     pub(super) fn apply_update(&self, update: OriginUpdate) {
         match update {
-            OriginUpdate::Publication(publication) => self
-                .catalog
+            OriginUpdate::Publication(publication) => self.catalogs[publication.get_rendition()]
                 .send_modify(|catalog| catalog.insert_publication(Instant::now(), publication)),
-            OriginUpdate::Deactivated => self.catalog.send_modify(Catalog::remove_live_edge),
+            OriginUpdate::Deactivated => (self.catalogs.values())
+                .for_each(|catalog| catalog.send_modify(Catalog::remove_live_edge)),
         }
     }
 
@@ -73,13 +75,18 @@ impl OriginService {
             .path()
             .strip_prefix('/')
             .ok_or(StatusCode::NOT_FOUND)?;
-        let path = CachePath::parse(self.stream, path).ok_or(StatusCode::NOT_FOUND)?;
-        let body = self.wait_for_body(path).await?;
+        let (rendition, path) =
+            CachePath::parse_any_rendition(self.stream, path).ok_or(StatusCode::NOT_FOUND)?;
+        let body = self.wait_for_body(rendition, path).await?;
         Ok(response::create_body_response(path, body, &request.headers))
     }
 
-    async fn wait_for_body(&self, path: CachePath) -> Result<Bytes, StatusCode> {
-        let mut catalog = self.catalog.subscribe();
+    async fn wait_for_body(
+        &self,
+        rendition: RenditionIndex,
+        path: CachePath,
+    ) -> Result<Bytes, StatusCode> {
+        let mut catalog = self.catalogs[rendition].subscribe();
         let find_body = |catalog: &Catalog| catalog.find_body(Instant::now(), path);
         if let Ok(_permit) = self.waiter_permits.try_acquire() {
             let publication = catalog.wait_for(|catalog| find_body(catalog) != Lookup::Pending);

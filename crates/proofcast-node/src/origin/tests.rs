@@ -37,6 +37,7 @@ fn publish_block(service: &OriginService, sequence: u32) {
         block: block.into(),
     }));
     service.apply_update(OriginUpdate::Publication(Publication::LiveDocument {
+        rendition: Default::default(),
         lineage: EPOCH,
         next_block: Some(header.block.get_next()),
         serves_any_lineage: true,

@@ -10,9 +10,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use futures_util::FutureExt;
-use proofcast_media::StartupHeader;
 use proofcast_proto::{ConnectionId, Time};
-use proofcast_server::{FeedEvent, Server};
+use proofcast_server::Server;
 use proofcast_splitter::{
     Command, ConfigError, ConnectionEvent, ServerEvent, SplitterConfig, SplitterEvent,
     SplitterStatus, StoreEvent,
@@ -25,6 +24,7 @@ use tokio::task::{JoinSet, unconstrained};
 use super::acceptor::{Acceptor, create_server_link_budget};
 use super::expiry_warning::ExpiryWarnings;
 use super::feed_warning::FeedWarnings;
+use super::feeds::{Feeds, MediaSource};
 use super::refusal_log::RefusalLog;
 use super::server_link::{KEEPALIVE_INTERVAL, ServerLinks, ServerNames, watch_names};
 use super::store_worker::StoreWorker;
@@ -32,7 +32,7 @@ use super::viewer_queue::ViewerQueue;
 use super::{Update, UpdateSender};
 use crate::Clock;
 use crate::connection::MessageSender;
-use crate::input::{Input, InputError, MediaSegment};
+use crate::input::InputError;
 use crate::network::Network;
 use crate::origin::Origin;
 use crate::records::{create_archive_events, decode_record};
@@ -105,24 +105,6 @@ pub struct SplitterOptions {
     pub connection_runtime: Handle,
     /// One for each shard, so their count must be a power of two. They may be the current runtime.
     pub shard_runtimes: Vec<Handle>,
-}
-
-/// The feed of a splitter.
-pub trait MediaSource {
-    /// Returns the next segment, or `None` at the end of the input. It must be cancel-safe.
-    fn receive_segment(
-        &mut self,
-    ) -> impl Future<Output = Result<Option<MediaSegment>, InputError>> + Send;
-
-    /// Returns the feed's tables and parameter sets, if they may have changed since the last call.
-    fn poll_startup_header(&mut self) -> Option<StartupHeader> {
-        None
-    }
-
-    /// Returns whether the feed is a file that this process plays from its start.
-    fn is_file(&self) -> bool {
-        false
-    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -290,16 +272,17 @@ impl SplitterDriver {
         self.drain_switch.clone()
     }
 
-    /// Serves until `source` ends or fails or `shutdown` completes, then hands over to a standby.
+    /// `sources` has one feed for each rendition, from the lowest, and none on an edge.
+    /// Serves until all have ended, one fails or `shutdown` completes, then hands over to a standby.
     /// Dropping the future stops the splitter at once, as a crash would.
     pub async fn run(
         mut self,
-        source: impl MediaSource,
+        sources: impl IntoIterator<Item: MediaSource>,
         shutdown: impl Future<Output = ()>,
         observe_event: impl FnMut(&SplitterEvent),
     ) -> Result<(), SplitterError> {
         let result = self
-            .serve_until_shutdown(source, shutdown, observe_event)
+            .serve_until_shutdown(sources, shutdown, observe_event)
             .await;
         let now = self.clock.now();
         // After a failure, the coordinator may hold a ban that the store thread has not been given.
@@ -318,51 +301,23 @@ impl SplitterDriver {
 
     async fn serve_until_shutdown(
         &mut self,
-        mut source: impl MediaSource,
+        sources: impl IntoIterator<Item: MediaSource>,
         shutdown: impl Future<Output = ()>,
         mut observe_event: impl FnMut(&SplitterEvent),
     ) -> Result<(), SplitterError> {
         let mut shutdown = pin!(shutdown);
         let mut drain_requests = self.drain_switch.subscribe();
-        let mut input_result = None;
         let mut is_shutdown_requested = false;
         let mut received = None;
-        if source.is_file() {
-            (self.server).handle_feed(self.clock.now(), FeedEvent::FileOpened);
-        }
+        let mut feeds = Feeds::open(self.clock.now(), sources, &mut self.server);
         loop {
             // Under load an iteration takes milliseconds, so one item each would fall ever further behind.
             let media_deadline = self.clock.now() + MEDIA_BUDGET;
             while let Some(result) = received.take().or_else(|| {
-                (input_result.is_none() && self.clock.now() < media_deadline)
-                    .then(|| unconstrained(source.receive_segment()).now_or_never())?
+                (self.clock.now() < media_deadline)
+                    .then(|| unconstrained(feeds.receive_result()).now_or_never())?
             }) {
-                let now = self.clock.now();
-                match result {
-                    Ok(Some(MediaSegment {
-                        packets,
-                        is_start_point,
-                    })) => self.server.handle_feed(
-                        now,
-                        FeedEvent::Media {
-                            packets,
-                            is_start_point,
-                        },
-                    ),
-                    Ok(None) => {
-                        tracing::info!("the input has ended");
-                        input_result = Some(Ok(()));
-                        self.server.handle_feed(now, FeedEvent::Ended);
-                    }
-                    Err(error) => {
-                        input_result = Some(Err(error));
-                        self.server.handle_command(now, Command::Shutdown);
-                    }
-                }
-            }
-            if let Some(header) = source.poll_startup_header() {
-                self.server
-                    .handle_feed(self.clock.now(), FeedEvent::StartupHeader(&header));
+                feeds.forward_result(self.clock.now(), result, &mut self.server);
             }
             self.handle_queued_updates();
             self.advance_protocol(&mut observe_event);
@@ -371,7 +326,7 @@ impl SplitterDriver {
                 if self.server.coordinator().is_own_key_revoked() {
                     return Err(SplitterError::Untrusted(TrustError::Revoked));
                 }
-                return Ok(input_result.unwrap_or(Ok(()))?);
+                return Ok(feeds.into_result()?);
             }
             // The server links share this thread, and this loop may never have to wait.
             tokio::task::yield_now().await;
@@ -384,7 +339,7 @@ impl SplitterDriver {
                 update = self.store.updates.recv() => {
                     self.handle_store_events(update.ok_or(SplitterError::StoreStopped)?);
                 }
-                result = source.receive_segment(), if input_result.is_none() => received = Some(result),
+                result = feeds.receive_result() => received = Some(result),
                 Ok(()) = drain_requests.changed() => {
                     let command = Command::SetDraining(*drain_requests.borrow_and_update());
                     self.server.handle_command(self.clock.now(), command);
@@ -598,25 +553,5 @@ impl SplitterDriver {
         for event in events {
             self.server.handle_store(self.clock.now(), event);
         }
-    }
-}
-
-impl MediaSource for Input {
-    async fn receive_segment(&mut self) -> Result<Option<MediaSegment>, InputError> {
-        self.receive().await
-    }
-
-    fn poll_startup_header(&mut self) -> Option<StartupHeader> {
-        Input::poll_startup_header(self)
-    }
-
-    fn is_file(&self) -> bool {
-        Input::is_file(self)
-    }
-}
-
-impl MediaSource for mpsc::Receiver<MediaSegment> {
-    async fn receive_segment(&mut self) -> Result<Option<MediaSegment>, InputError> {
-        Ok(self.recv().await)
     }
 }

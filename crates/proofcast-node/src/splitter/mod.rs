@@ -9,6 +9,7 @@ mod archive_worker;
 mod driver;
 mod expiry_warning;
 mod feed_warning;
+mod feeds;
 mod pending;
 mod refusal_log;
 mod server_link;
@@ -25,7 +26,8 @@ use proofcast_proto::{ConnectionId, PeerId, PublicKey};
 use proofcast_splitter::{HandshakeRequest, NodeEntry};
 use tokio::sync::{mpsc, oneshot};
 
-pub use self::driver::{MediaSource, SplitterDriver, SplitterError, SplitterOptions};
+pub use self::driver::{SplitterDriver, SplitterError, SplitterOptions};
+pub use self::feeds::MediaSource;
 pub use self::server_link::ServerNames;
 use self::viewer_queue::HandshakeReply;
 use crate::connection::{InboundMessage, MessageSender};

@@ -2,7 +2,7 @@
 
 use data_encoding::HEXLOWER;
 
-use crate::{BlockId, Epoch, StreamId};
+use crate::{BlockId, Epoch, MAX_RENDITION_COUNT, RenditionIndex, StreamId};
 
 /// The prefix of the stream ID in a path. It only keeps cache keys apart: signatures cover the whole ID.
 const STREAM_PREFIX_SIZE: usize = 16;
@@ -63,6 +63,12 @@ impl CachePath {
         };
         let canonical_path = parsed.to_retry_path(stream, retry_token);
         (canonical_path.strip_suffix(EXTENSION) == Some(path)).then_some(parsed)
+    }
+
+    /// As [`Self::parse`], for a path of any rendition of `broadcast`.
+    pub fn parse_any_rendition(broadcast: StreamId, path: &str) -> Option<(RenditionIndex, Self)> {
+        RenditionIndex::list_all(MAX_RENDITION_COUNT)
+            .find_map(|index| Some((index, Self::parse(broadcast.with_rendition(index), path)?)))
     }
 
     /// Returns the first segment of every path of `stream`.

@@ -227,6 +227,7 @@ impl Broadcast {
                 next_block,
                 serves_any_lineage,
                 body,
+                ..
             } = publication
             else {
                 continue;

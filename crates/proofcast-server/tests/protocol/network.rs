@@ -218,6 +218,7 @@ impl Network {
                 ),
                 ticket_verifier: None,
                 first_block_sequence: 0,
+                ladder: Default::default(),
                 limits: Limits::default(),
                 delivery: DeliveryConfig::default(),
             };
@@ -507,7 +508,9 @@ impl Network {
             .iter()
             .rev()
             .filter_map(|event| match event {
-                SplitterEvent::BlockSealed { block, manifest } => Some((*block, manifest.clone())),
+                SplitterEvent::BlockSealed {
+                    block, manifest, ..
+                } => Some((*block, manifest.clone())),
                 _ => None,
             });
         blocks.collect()

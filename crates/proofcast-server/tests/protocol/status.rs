@@ -296,6 +296,7 @@ fn splitter_is_not_ready_after_its_certificate_expires() {
         other_nodes: Vec::new(),
         ticket_verifier: None,
         first_block_sequence: 0,
+        ladder: Default::default(),
         limits: Default::default(),
         delivery: DeliveryConfig::default(),
     };

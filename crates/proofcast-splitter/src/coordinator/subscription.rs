@@ -144,6 +144,7 @@ impl Coordinator {
         self.statistics
             .record_block(now, block.media.len(), viewer_count);
         self.outbox.push_event(SplitterEvent::BlockSealed {
+            rendition: certificate.rendition(),
             block: block.header.block,
             manifest: block.manifest.clone(),
         });
@@ -153,7 +154,7 @@ impl Coordinator {
             // For one cache's fetch of the block.
             self.outbox.charge_uplink(block.media.len());
         }
-        let lineage = certificate.lineage;
+        let (rendition, lineage) = (certificate.rendition(), certificate.lineage);
         if message.is_published {
             let block = block.clone();
             self.send_publication(Publication::Block { certificate, block });
@@ -161,6 +162,7 @@ impl Coordinator {
         if let Some(document) = message.live_document {
             let accepts_viewers = self.admission.directory().accepts_cache_viewers(now);
             self.send_publication(Publication::LiveDocument {
+                rendition,
                 lineage,
                 next_block: document.next_block,
                 // The last document starts no playback, and ends the viewers of a lineage that has died.

@@ -22,7 +22,8 @@ use crate::sync::lock_mutex;
 use crate::time::get_next_second;
 
 struct Feed<'a> {
-    source: Source,
+    source: &'a Source,
+    rendition: proofcast_proto::RenditionIndex,
     clock: StreamClock,
     next_write_index: usize,
     faults: &'a HostFaults,
@@ -70,12 +71,14 @@ pub async fn run_host(
         shard_runtimes: vec![tokio::runtime::Handle::current()],
     };
 
-    let feed = Feed {
-        source: Source::new(&plan.scenario, plan.end_at),
+    let source = Source::new(&plan.scenario, plan.end_at);
+    let feeds = source.feeds().iter().map(|(rendition, _)| Feed {
+        source: &source,
+        rendition,
         clock,
         next_write_index: 0,
         faults: &faults,
-    };
+    });
     let driver = SplitterDriver::new(ShapedNetwork { link, transport }, options)?;
     faults.status.get_or_init(|| driver.subscribe_status());
     let drain_switch = driver.get_drain_switch();
@@ -108,7 +111,7 @@ pub async fn run_host(
         }
     };
     let result: anyhow::Result<()> = tokio::select! {
-        result = driver.run(feed, faults.shutdown.notified(), observe_event) => Ok(result?),
+        result = driver.run(feeds, faults.shutdown.notified(), observe_event) => Ok(result?),
         result = follow_instructions => result,
         never = faults.record_lags() => match never {},
         () = record_traffic => Ok(()),
@@ -120,9 +123,12 @@ pub async fn run_host(
 impl MediaSource for Feed<'_> {
     async fn receive_segment(&mut self) -> Result<Option<MediaSegment>, InputError> {
         while let Some(write) = self.source.writes().get(self.next_write_index) {
-            self.clock.sleep_until(write.at).await;
+            let is_own = write.rendition == self.rendition;
+            if is_own {
+                self.clock.sleep_until(write.at).await;
+            }
             self.next_write_index += 1;
-            if write.at >= *lock_mutex(&self.faults.feed_lost_until) {
+            if is_own && write.at >= *lock_mutex(&self.faults.feed_lost_until) {
                 let packets = self.source.create_bytes(write.packets.clone()).into();
                 return Ok(Some(MediaSegment {
                     packets,
