@@ -11,6 +11,7 @@ mod datagram;
 mod duplicates;
 mod fingerprint;
 mod framer;
+mod keyframe;
 mod media_clock;
 mod overlap;
 mod pacer;
@@ -28,6 +29,7 @@ mod video;
 
 pub use datagram::DatagramFramer;
 pub use framer::{FormatError, Framer};
+pub use keyframe::{FrameTime, VideoStart};
 pub use media_clock::MediaClock;
 pub use overlap::{FeedHistory, OverlapFilter};
 pub use pacer::Pacer;

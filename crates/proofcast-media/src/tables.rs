@@ -72,7 +72,7 @@ pub(crate) struct VideoStream {
 }
 
 /// Where a media packet is in its stream, counted in packets.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Location {
     pub(crate) position: u64,
     /// The position of the PAT, if it and every PMT directly precede the packet.
