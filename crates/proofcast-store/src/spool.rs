@@ -131,6 +131,20 @@ impl Spool {
         spool
     }
 
+    /// Opens the spool of an edge, in a subdirectory, so that it removes no file of a core node on the
+    /// same host. The host may have been a core node, so the uncommitted bans and the commands of such
+    /// a spool are recovered too.
+    pub fn open_for_edge(directories: &[PathBuf], scope: Scope) -> Self {
+        let subdirectories = Vec::from_iter(directories.iter().map(|path| path.join("edge")));
+        let mut spool = Self::open(&subdirectories, scope);
+        let core_records = Self::open(directories, scope).recovered_records.into_iter();
+        (spool.recovered_records).extend(core_records.filter(|record| match record {
+            Record::Ban(ban) => !ban.proof.is_empty(),
+            record => matches!(record, Record::Command(_) | Record::Revocation(_)),
+        }));
+        spool
+    }
+
     /// Returns the archive in this spool's directories.
     pub fn open_archive(&self) -> BanArchive {
         BanArchive::new(self.broadcaster_id, self.directories.clone())

@@ -38,9 +38,9 @@ pub struct Arguments {
     /// This splitter's address in the config, where --listen fits several
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
-    /// The MPEG-TS feed: udp://, rtp://, srt://, http(s)://, a file, or - for stdin
+    /// The MPEG-TS feed: udp://, rtp://, srt://, http(s)://, a file, or - for stdin. An edge has none
     #[arg(long, value_name = "URL")]
-    input: InputUrl,
+    input: Option<InputUrl>,
     /// The address of the dashboard, metrics and API; off loopback it needs PROOFCAST_ADMIN_TOKEN
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_listen_address, default_value = "127.0.0.1:0")]
     admin: SocketAddr,
@@ -115,8 +115,24 @@ async fn run_splitter(
             config.admin_token.clone(),
         ))
         .await??;
-    let admin_store = config.open_store()?;
-    let input = open_input(&arguments.input)?;
+    let (is_core, group_name) = (options.config.is_core, &options.config.group_name);
+    let open_store = || is_core.then(|| config.open_store()).transpose();
+    let admin_store = open_store()?;
+    let input = match (&arguments.input, is_core) {
+        (Some(url), true) => Some(open_input(url)?),
+        (None, true) => clap::Error::raw(
+            clap::error::ErrorKind::MissingRequiredArgument,
+            format!(
+                "--input is required, because group {group_name:?} is a core group; an edge's group is one that core_groups does not list\n"
+            ),
+        )
+        .exit(),
+        (Some(_), false) => {
+            warn!("ignoring --input, because group {group_name:?} is not in core_groups");
+            None
+        }
+        (None, false) => None,
+    };
     let origin = (arguments.origin.or(config.origin_address))
         .map(|address| {
             Origin::spawn(address, &options.config)
@@ -156,13 +172,12 @@ async fn run_splitter(
         store: admin_store,
         origin_counters,
     }));
-    let recorder = RecorderThread::spawn(
-        config.open_store()?,
-        report_directories,
-        driver.subscribe_status(),
-    );
-    let result = driver.run([input], shutdown, log_event).await;
-    recorder.stop_recording().await;
+    let recorder = open_store()?
+        .map(|store| RecorderThread::spawn(store, report_directories, driver.subscribe_status()));
+    let result = driver.run(input, shutdown, log_event).await;
+    if let Some(recorder) = recorder {
+        recorder.stop_recording().await;
+    }
     Ok(result?)
 }
 

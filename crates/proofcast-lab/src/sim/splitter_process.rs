@@ -86,7 +86,7 @@ impl<'a> SplitterProcess<'a> {
                 Box::new(splitter)
             }),
             clock: ProcessClock { origin: now },
-            store: StoreClient::new(now, spool),
+            store: StoreClient::new(now, spool, plan.is_core_host(host_index)),
             active_epoch: None,
             banned_peers: BTreeSet::new(),
             events: Vec::new(),
@@ -194,6 +194,7 @@ impl<'a> SplitterProcess<'a> {
                         .insert_publication(now, endpoint.node, publication)
                 }
                 SplitterEvent::SpoolQuarantine(bytes) => self.store.spool_quarantine(bytes),
+                SplitterEvent::ReleaseSpool => self.store.release_spool(),
                 SplitterEvent::ReserveEpochs { .. }
                 | SplitterEvent::CommitBan(_)
                 | SplitterEvent::MergeRecord(_)

@@ -49,6 +49,8 @@ struct DiskQueue {
 }
 
 pub(super) struct StoreClient {
+    /// An edge has only the spool.
+    has_store: bool,
     synchronizer: Synchronizer,
     /// The requests for the next run, each with the host's Unix time in seconds.
     requests: Vec<(SplitterEvent, f64)>,
@@ -69,11 +71,12 @@ pub(super) struct StoreClient {
 }
 
 impl StoreClient {
-    pub fn new(now: Time, spool: Spool) -> Self {
+    pub fn new(now: Time, spool: Spool, has_store: bool) -> Self {
         let mut synchronizer = Synchronizer::new();
         synchronizer.merge_archived_bans(&spool.list_archived_bans());
         synchronizer.merge_recovered_records(spool.records.clone());
         Self {
+            has_store,
             synchronizer,
             recovered_records: Some(spool.records.clone()),
             spool,
@@ -83,7 +86,7 @@ impl StoreClient {
             unsynced_peers: Vec::new(),
             requests: Vec::new(),
             is_running: false,
-            due_at: now,
+            due_at: if has_store { now } else { Time::MAX },
         }
     }
 
@@ -102,9 +105,11 @@ impl StoreClient {
         if let SplitterEvent::CommitBan(ban) = &request {
             self.unsynced_peers.push((now, ban.key.peer_id));
         }
-        self.requests.push((request, unix_seconds));
-        if !self.is_running {
-            self.due_at = now;
+        if self.has_store {
+            self.requests.push((request, unix_seconds));
+            if !self.is_running {
+                self.due_at = now;
+            }
         }
     }
 
@@ -114,6 +119,10 @@ impl StoreClient {
             .extract_if(.., |(written_at, _)| now - *written_at >= sync_latency)
             .map(|(_, peer_id)| peer_id)
             .collect()
+    }
+
+    pub fn release_spool(&mut self) {
+        (self.spool.records).retain(|record| !matches!(record, Record::Ban(_)));
     }
 
     pub fn spool_quarantine(&mut self, bytes: Bytes) {

@@ -52,7 +52,8 @@ struct BanPage {
     bans: Vec<BanSummary>,
 }
 
-pub(super) type SharedStore = Arc<Mutex<Box<dyn Store>>>;
+/// `None` on an edge.
+pub(super) type SharedStore = Option<Arc<Mutex<Box<dyn Store>>>>;
 pub(super) type HttpError = (StatusCode, String);
 
 impl From<BanKey> for BanSummary {
@@ -170,6 +171,10 @@ pub(super) async fn query_store<T: Send + 'static>(
     store: SharedStore,
     query: impl FnOnce(&mut dyn Store) -> Result<T, LookupError> + Send + 'static,
 ) -> Result<T, HttpError> {
+    let store = store.ok_or((
+        StatusCode::NOT_FOUND,
+        "this process is an edge, which has no store; send the request to a core node\n".to_owned(),
+    ))?;
     let result = match tokio::time::timeout(QUEUE_TIMEOUT, store.lock_owned()).await {
         Ok(mut store) => tokio::task::spawn_blocking(move || query(store.as_mut()))
             .await

@@ -45,8 +45,8 @@ pub struct AdminContext {
     pub status: watch::Receiver<SplitterStatus>,
     /// Receives `true` on a drain request and `false` on an undrain request.
     pub is_draining: watch::Sender<bool>,
-    /// A handle of the server's own.
-    pub store: Box<dyn Store>,
+    /// A handle of the server's own, or `None` on an edge.
+    pub store: Option<Box<dyn Store>>,
     /// `None` for a process without an origin.
     pub origin_counters: Option<Arc<OriginCounters>>,
 }
@@ -88,7 +88,7 @@ impl AdminServer {
 
     /// Accepts connections until the future is dropped.
     pub async fn run(self, context: AdminContext) {
-        let store = Arc::new(Mutex::new(context.store));
+        let store = context.store.map(|store| Arc::new(Mutex::new(store)));
         let router = Router::new()
             .route(
                 "/",
@@ -175,7 +175,7 @@ async fn get_health(State(status): StatusState) -> (StatusCode, String) {
                 wait_description.unwrap_or("ok".to_owned()) + "\n",
             );
         }
-        Readiness::LoadingBans => "the splitter is loading the bans from the store\n",
+        Readiness::LoadingBans => "the splitter is loading the bans from the store, or as an edge from a core node\n",
         Readiness::Starting => "the splitter is waiting for its role\n",
         Readiness::NoEpoch => "the splitter has no epoch; the store is down or full\n",
         Readiness::NoMembers => "the standby lacks the members of the active splitter\n",

@@ -69,7 +69,7 @@ impl TestServer {
             origin_counters: Some(Default::default()),
             status: status.subscribe(),
             is_draining: drain_sender,
-            store: Box::new(store.clone()),
+            store: Some(Box::new(store.clone())),
         }));
         Self {
             url,

@@ -13,7 +13,7 @@ use std::time::SystemTime;
 use std::{fmt, io};
 
 use proofcast_proto::cache::CdnUrl;
-use proofcast_proto::{StreamId, StreamLink, StreamLinkError, StreamName};
+use proofcast_proto::{Role, StreamId, StreamLink, StreamLinkError, StreamName};
 use proofcast_splitter::{DeliveryConfig, Limits, NodeEntry, SplitterConfig};
 use proofcast_store::{Scope, Store, StoreConfig, StoreError};
 use serde::{Deserialize, Deserializer};
@@ -130,7 +130,7 @@ impl ConfigFile {
         link.with_gateways(browsers.gateway_urls, browsers.stun_servers)
     }
 
-    /// Loads the keys, and opens the store and the spool, for the process that listens on `listen_address`.
+    /// Loads the keys, and opens the spool and, unless it is an edge, the store, for the process that listens on `listen_address`.
     /// `advertised_address` names its entry in `groups` where `listen_address` does not tell.
     pub async fn create_options(
         &self,
@@ -149,16 +149,23 @@ impl ConfigFile {
         let other_entries = entries
             .iter()
             .filter(|entry| entry.group_name != own_entry.group_name);
+        let (is_core, certificate) = (
+            self.is_core_group(&own_entry.group_name),
+            load_certificate(&self.certificate_file)?,
+        );
+        if let Some(tickets) = (self.tickets.as_ref()).filter(|_| certificate.role == Role::Edge) {
+            tickets.check_for_edge().map_err(convert_error)?;
+        }
         let config = SplitterConfig {
             stream: self.stream,
             key: load_key(&self.key_file, KeyKind::Splitter)?,
-            certificate: load_certificate(&self.certificate_file)?,
+            certificate,
             placement_secret: load_key(&self.placement_key_file, KeyKind::Placement)?.to_bytes(),
             group_name: own_entry.group_name.clone(),
             servers: group.clone().map(|entry| entry.addresses.clone()).collect(),
             server_names: Vec::from_iter(group.clone().map(|entry| entry.host_port.to_string())),
             server_index: own_entry.server_index,
-            is_core: self.is_core_group(&own_entry.group_name),
+            is_core,
             other_nodes: Vec::from_iter(other_entries.clone().map(|entry| NodeEntry {
                 group_name: entry.group_name.clone(),
                 server_index: entry.server_index,
@@ -193,9 +200,14 @@ impl ConfigFile {
                 })
                 .collect(),
             gateway_networks: self.browsers.clone().unwrap_or_default().gateway_networks,
-            store: self.open_store()?,
-            spool: spool::open_spool(&self.path, self.spool_directory.as_deref(), self.stream)
-                .map_err(convert_error)?,
+            store: is_core.then(|| self.open_store()).transpose()?,
+            spool: spool::open_spool(
+                &self.path,
+                self.spool_directory.as_deref(),
+                self.stream,
+                is_core,
+            )
+            .map_err(convert_error)?,
             clock: Clock::default(),
             get_wall_time: Box::new(SystemTime::now),
             connection_runtime: tokio::runtime::Handle::current(),

@@ -14,12 +14,16 @@ pub fn open_spool(
     config_path: &Path,
     configured_directory: Option<&Path>,
     stream: StreamId,
+    is_core: bool,
 ) -> Result<Spool, String> {
     let directories = match configured_directory {
         Some(directory) => vec![directory.to_owned()],
         None => list_default_directories(config_path, std::env::var_os),
     };
-    let spool = Spool::open(&directories, super::create_scope(stream));
+    let spool = match is_core {
+        true => Spool::open(&directories, super::create_scope(stream)),
+        false => Spool::open_for_edge(&directories, super::create_scope(stream)),
+    };
     match spool.check_writable() {
         Ok(()) => {}
         Err(error) if configured_directory.is_some() => {
@@ -96,7 +100,7 @@ mod tests {
     fn unwritable_configured_directory_is_an_error() {
         let file = tempfile::NamedTempFile::new().unwrap();
         let stream = StreamId::from_root_key(crate::key_file::generate_key().public_key());
-        let error = open_spool(file.path(), Some(file.path()), stream).unwrap_err();
+        let error = open_spool(file.path(), Some(file.path()), stream, true).unwrap_err();
         assert!(
             error.starts_with("spool_directory is not writable"),
             "{error}"

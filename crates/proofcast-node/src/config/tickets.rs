@@ -98,6 +98,18 @@ impl TicketConfig {
         }))
     }
 
+    /// The thief of an edge host must not be able to issue tickets.
+    pub(super) fn check_for_edge(&self) -> Result<(), String> {
+        match (self.algorithm, &self.secret) {
+            (TicketAlgorithm::HS256, _) | (_, Some(_)) => Err(
+                "an edge with its own key must hold no HS256 secret; sign tickets with RS256, ES256 or EdDSA, \
+                 and remove `secret` and PROOFCAST_TICKET_SECRET from this host"
+                    .to_owned(),
+            ),
+            _ => Ok(()),
+        }
+    }
+
     fn load_keys(&self) -> Result<Vec<DecodingKey>, String> {
         let algorithm = self.algorithm;
         let parse_key = match algorithm {

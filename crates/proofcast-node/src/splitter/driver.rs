@@ -96,7 +96,8 @@ pub struct SplitterOptions {
     pub server_names: Vec<ServerNames>,
     /// If there are any, the stream admits only the browsers of gateways in these networks.
     pub gateway_networks: Vec<ipnet::IpNet>,
-    pub store: Box<dyn Store>,
+    /// `None` on an edge.
+    pub store: Option<Box<dyn Store>>,
     pub spool: Spool,
     pub clock: Clock,
     /// Gives the lower bound of epochs and the timestamps of bans.
@@ -445,6 +446,7 @@ impl SplitterDriver {
                 self.store.merge_record(record, (self.get_wall_time)())
             }
             SplitterEvent::SpoolQuarantine(bytes) => self.store.spool_quarantine(bytes.into()),
+            SplitterEvent::ReleaseSpool => self.store.release_spool(),
             SplitterEvent::KeyRevoked(key) => {
                 self.revocation_count += 1;
                 self.trust.revoke_key(key)

@@ -23,6 +23,7 @@ enum Request {
     ReplaceQuarantine(Vec<u8>),
     MarkCommitted { committed_count: u64 },
     Release { committed_count: u64 },
+    ReleaseAll,
 }
 
 impl SpoolWorker {
@@ -45,6 +46,10 @@ impl SpoolWorker {
         let _ = self
             .requests
             .send(Request::MarkCommitted { committed_count });
+    }
+
+    pub fn release_all_bans(&self) {
+        let _ = self.requests.send(Request::ReleaseAll);
     }
 
     pub fn release_bans(&self, committed_count: u64) {
@@ -82,6 +87,7 @@ fn serve_requests(
                 Request::ReplaceQuarantine(content) => spool.replace_quarantine(content),
                 Request::MarkCommitted { committed_count } => spool.mark_committed(committed_count),
                 Request::Release { committed_count } => spool.release_bans(committed_count),
+                Request::ReleaseAll => spool.release_bans(u64::MAX),
             }
         }
         let result = spool.write_records();

@@ -1,4 +1,4 @@
-//! Runs a [`Synchronizer`] on its own thread, because store calls block.
+//! Runs a [`Synchronizer`] on its own thread, because store calls block. An edge has only the spool.
 
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::{Duration, SystemTime};
@@ -27,6 +27,8 @@ const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct StoreWorker {
     requests: Sender<Request>,
     spool: SpoolWorker,
+    /// On an edge, it keeps `updates` open in place of the store's thread.
+    _update_sender: Option<mpsc::Sender<Vec<StoreEvent>>>,
     pub updates: mpsc::Receiver<Vec<StoreEvent>>,
 }
 
@@ -35,7 +37,7 @@ type Request = Box<dyn FnOnce(&mut Synchronizer) + Send>;
 impl StoreWorker {
     /// The bans in `recovered_records` must be those taken from `spool`, and `archived_bans` those of `archive`.
     pub fn spawn(
-        store: Box<dyn Store>,
+        store: Option<Box<dyn Store>>,
         spool: Spool,
         recovered_records: Vec<Record>,
         archive: BanArchive,
@@ -50,7 +52,11 @@ impl StoreWorker {
         let worker = Self {
             requests,
             spool: spool.clone(),
+            _update_sender: store.is_none().then(|| update_sender.clone()),
             updates,
+        };
+        let Some(store) = store else {
+            return worker;
         };
         std::thread::spawn(move || {
             synchronizer.merge_archived_bans(&archived_bans);
@@ -92,6 +98,11 @@ impl StoreWorker {
         self.spool.replace_quarantine(content);
     }
 
+    /// On an edge, discards the bans that the spool has so far.
+    pub fn release_spool(&self) {
+        self.spool.release_all_bans();
+    }
+
     pub fn publish_group(&self, name: String, record: Vec<u8>) {
         self.send_request(|synchronizer| synchronizer.publish_group(name, record));
     }
@@ -105,7 +116,7 @@ impl StoreWorker {
     }
 
     fn send_request(&self, request: impl FnOnce(&mut Synchronizer) + Send + 'static) {
-        // If the thread has ended, the closed `updates` channel reports it.
+        // An edge has no thread. If a core node's has ended, the closed `updates` channel reports it.
         let _ = self.requests.send(Box::new(request));
     }
 }

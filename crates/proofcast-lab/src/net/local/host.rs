@@ -58,11 +58,14 @@ pub async fn run_host(
         config,
         gateway_networks: Vec::new(),
         spool: files.open_spool(&plan, index),
-        store: Box::new(FaultyStore {
-            store: files.open_store(&plan)?,
-            files,
-            faults: faults.clone(),
-        }),
+        store: match plan.is_core_host(index) {
+            true => Some(Box::new(FaultyStore {
+                store: files.open_store(&plan)?,
+                files,
+                faults: faults.clone(),
+            })),
+            false => None,
+        },
         clock: Clock::default(),
         get_wall_time: Box::new(move || {
             read_wall_clock(*lock_mutex(&clock_faults.wall_clock_offset_s))
