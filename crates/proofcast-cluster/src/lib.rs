@@ -2,18 +2,26 @@
 //! the control messages within one process, and the measure of a stream's progress.
 
 mod block_config;
+mod block_log;
 mod control;
 mod envelope;
+mod link_message;
 mod match_state;
 mod node;
 mod node_table;
+mod outbox;
 mod progress;
 mod rate_meter;
 pub mod records;
 mod replica;
+mod report;
+mod request_router;
 mod skew;
+mod stream_event;
+mod subscriber_table;
 mod subscription;
 mod timing;
+mod upstream_table;
 
 pub use crate::block_config::{
     BlockConfig, MAX_PARITY_RATIO, MAX_START_POINT_AGE, MAX_STREAM_KBPS,
@@ -25,14 +33,16 @@ pub use crate::control::{
 };
 pub use crate::envelope::{Channel, MessageFilter, MessageId};
 pub use crate::match_state::MatchState;
-pub use crate::node::Node;
+pub use crate::node::{Node, NodeConfig, SubscriptionStatus};
 pub use crate::node_table::{NodeEntry, NodeTable};
 pub use crate::progress::{
     LagMeter, LiveEdge, MediaProgress, ProgressStep, StepClock, StreamProgress,
 };
 pub use crate::rate_meter::RateMeter;
 pub use crate::replica::{Replica, SNAPSHOT_INTERVAL};
+pub use crate::report::NodeReport;
 pub use crate::skew::Skew;
+pub use crate::stream_event::{SealerClock, StreamEvent};
 pub use crate::subscription::{
     BlockData, BlockMessage, LiveDocumentMessage, PendingRequests, RequestId, SealerMessage,
     SubscriberMessage,

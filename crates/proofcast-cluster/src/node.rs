@@ -1,28 +1,78 @@
-//! What every process does, whatever its roles.
+//! What every process does, whatever its roles: it gets the stream, and passes it on.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use proofcast_proto::wire::decode_message;
+use proofcast_proto::{
+    BlockId, BlockKeySchedule, DeliveryParameters, EpochCertificate, RenditionIndex, StreamId,
+    Time, VerifiedEpoch,
+};
 
-use crate::{Channel, MessageFilter, MessageId, NodeEntry, NodeTable};
+use crate::block_log::{BlockLog, Source};
+use crate::link_message::{Cursor, LinkMessage, LogEntry, Poll, Status, Subscription};
+use crate::outbox::Outbox;
+use crate::request_router::{RequestRouter, Requester};
+use crate::subscriber_table::SubscriberTable;
+use crate::upstream_table::{MAX_HOP_COUNT, UpstreamTable};
+use crate::{
+    Channel, MessageFilter, MessageId, NodeEntry, NodeReport, NodeTable, RETENTION, SealerMessage,
+    StreamEvent, SubscriberMessage,
+};
 
-/// One process's place among the others. After each call, the caller takes the results of [`Self::poll_transmit`].
+/// After each `handle_*` call, the caller takes the results of the `poll_*` methods.
 pub struct Node {
     table: NodeTable,
+    delivery: DeliveryParameters,
+    log: BlockLog,
+    /// While the own sealer leads, the node subscribes nowhere. The election settles rivals.
+    is_sealing: bool,
+    upstreams: UpstreamTable,
+    subscribers: SubscriberTable,
+    requests: RequestRouter,
+    sealer_requests: VecDeque<(RenditionIndex, SubscriberMessage)>,
+    /// What an edge's polls carry.
+    own_report: Option<NodeReport>,
     last_candidate_message_id: MessageId,
     candidate_filter: MessageFilter,
-    transmits: VecDeque<(usize, Bytes)>,
+    outbox: Outbox,
+}
+
+pub struct NodeConfig {
+    pub table: NodeTable,
+    pub stream: StreamId,
+    /// `None` for a stream without tickets.
+    pub key_schedule: Option<BlockKeySchedule>,
+    pub delivery: DeliveryParameters,
+}
+
+/// How the stream reaches a node, for its status.
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize)]
+pub struct SubscriptionStatus {
+    /// The count of links between the node and the sealer, or `None` while it has no path to one.
+    pub hop_count: Option<u8>,
+    /// The names of the nodes at which it subscribes, best first.
+    pub upstream_names: Vec<String>,
+    pub subscriber_count: usize,
 }
 
 impl Node {
     /// `process_id` must differ at each start.
-    pub fn new(table: NodeTable, process_id: u32) -> Self {
+    pub fn new(now: Time, config: NodeConfig, process_id: u32) -> Self {
         Self {
-            table,
+            delivery: config.delivery,
+            log: BlockLog::new(now, config.stream, config.key_schedule),
+            is_sealing: false,
+            upstreams: UpstreamTable::new(&config.table, process_id),
+            subscribers: SubscriberTable::new(config.delivery.play_deadline()),
+            requests: RequestRouter::default(),
+            sealer_requests: VecDeque::new(),
+            own_report: None,
             last_candidate_message_id: MessageId::new(process_id),
             candidate_filter: MessageFilter::default(),
-            transmits: VecDeque::new(),
+            outbox: Outbox::default(),
+            table: config.table,
         }
     }
 
@@ -30,16 +80,140 @@ impl Node {
         &self.table
     }
 
+    pub fn epoch(&self) -> Option<&VerifiedEpoch> {
+        self.log.epoch()
+    }
+
+    pub fn newest_block(&self) -> Option<BlockId> {
+        self.log.newest_block()
+    }
+
+    /// Returns the time since the newest block's seal, or without one since the start.
+    pub fn get_block_idle(&self, now: Time) -> Duration {
+        self.log.get_block_idle(now)
+    }
+
+    pub fn get_status(&self) -> SubscriptionStatus {
+        let upstreams = self.upstreams.selected().iter();
+        SubscriptionStatus {
+            hop_count: self.get_hop_count(),
+            upstream_names: (upstreams.filter_map(|index| self.table.get_entry(*index)))
+                .map(|entry| entry.name.clone())
+                .collect(),
+            subscriber_count: self.subscribers.subscriber_count(),
+        }
+    }
+
     pub fn add_node(&mut self, entry: NodeEntry) {
         self.table.add_node(entry);
+    }
+
+    pub fn handle_refusal(&mut self, now: Time, node_index: usize) {
+        self.upstreams.handle_refusal(node_index);
+        self.update_subscriptions(now, false);
+    }
+
+    pub fn is_sealing(&self) -> bool {
+        self.is_sealing
+    }
+
+    /// The node seals from its own sealer's [`SealerMessage::EpochStarted`] until this call.
+    pub fn stop_sealing(&mut self) {
+        self.is_sealing = false;
+    }
+
+    /// Forgets the stream, because its epoch's certifier is revoked.
+    pub fn clear_epochs(&mut self) {
+        self.log.clear_epochs();
+    }
+
+    /// Call it every [`crate::TICK_INTERVAL`].
+    pub fn handle_tick(&mut self, now: Time, own_report: NodeReport) {
+        self.own_report = Some(own_report).filter(|_| !self.table.own_entry().is_core);
+        while let Some(requester) = self.requests.take_expired_request(now) {
+            self.answer_request(requester, None);
+        }
+        self.subscribers.expire_subscribers(now);
+        self.update_subscriptions(now, !self.is_sealing);
+    }
+
+    pub fn handle_sealer_message(
+        &mut self,
+        now: Time,
+        rendition: RenditionIndex,
+        message: SealerMessage,
+    ) {
+        if let SealerMessage::Attestation(id, proof) = message {
+            if let Some(requester) = self.requests.take_request(id, None) {
+                self.answer_request(requester, proof);
+            }
+            return;
+        }
+        let is_start = matches!(message, SealerMessage::EpochStarted(_));
+        self.is_sealing |= is_start;
+        self.log.append_own_message(now, rendition, message);
+        self.forward_entries(now);
+        if is_start && rendition == RenditionIndex::LOWEST {
+            let own_index = self.table.own_index();
+            for node_index in (0..self.table.node_count()).filter(|index| *index != own_index) {
+                self.send_status(now, node_index, None);
+            }
+        }
+    }
+
+    /// Takes a request of the own coordinator. [`StreamEvent::Attestation`] answers it.
+    pub fn handle_request(
+        &mut self,
+        now: Time,
+        rendition: RenditionIndex,
+        message: SubscriberMessage,
+    ) {
+        self.route_request(now, None, 0, rendition, message);
+    }
+
+    /// Takes a message of [`Channel::Subscription`], and returns an edge's report if it has one.
+    /// `is_trusted` says whether an epoch's certifier is neither revoked nor expired.
+    pub fn handle_subscription_message(
+        &mut self,
+        now: Time,
+        node_index: usize,
+        bytes: &[u8],
+        is_trusted: impl Fn(&EpochCertificate) -> bool,
+    ) -> Option<NodeReport> {
+        match decode_message(bytes).ok()? {
+            LinkMessage::Poll(poll) => return self.handle_poll(now, node_index, poll),
+            LinkMessage::Status(status) => {
+                self.upstreams.insert_node(node_index, &self.table);
+                self.upstreams.handle_status(now, node_index, &status);
+                self.update_subscriptions(now, false);
+                if let Some(route) = status.route
+                    && self.upstreams.selected().first() == Some(&node_index)
+                    && route.hop_count.is_some()
+                {
+                    self.log.add_clock_sample(now, route, status.poll_sent_at);
+                }
+            }
+            LinkMessage::Entry(cursor, sent_at, entry) => {
+                self.handle_entry(now, node_index, (cursor, sent_at, *entry), is_trusted)
+            }
+            LinkMessage::Request(hop_count, rendition, message) => {
+                self.route_request(now, Some(node_index), hop_count, rendition, message)
+            }
+            LinkMessage::Attestation(id, proof) => {
+                let requester = self.requests.take_request(id, Some(node_index))?;
+                self.answer_request(requester, proof);
+            }
+        }
+        None
     }
 
     pub fn send_to_candidates(&mut self, candidate_indices: &[usize], message: Bytes) {
         let id = self.last_candidate_message_id.advance_sequence();
         let envelope = Channel::Candidate.encode(&(message, id));
         let cores = self.table.list_cores();
-        let node_indices = (candidate_indices.iter()).filter_map(|index| cores.get(*index));
-        (self.transmits).extend(node_indices.map(|index| (*index, envelope.clone())));
+        for node_index in (candidate_indices.iter()).filter_map(|index| cores.get(*index)) {
+            self.outbox.send_envelope(*node_index, envelope.clone());
+        }
     }
 
     /// Returns the sender's candidate index and its message, unless it is an edge or the message was overtaken.
@@ -55,6 +229,140 @@ impl Node {
 
     /// Returns the next envelope with the index of its node.
     pub fn poll_transmit(&mut self) -> Option<(usize, Bytes)> {
-        self.transmits.pop_front()
+        self.outbox.poll_transmit()
+    }
+
+    pub fn poll_stream_event(&mut self) -> Option<(RenditionIndex, StreamEvent)> {
+        self.log.poll_event()
+    }
+
+    /// Returns the next request for the own sealer.
+    pub fn poll_sealer_request(&mut self) -> Option<(RenditionIndex, SubscriberMessage)> {
+        self.sealer_requests.pop_front()
+    }
+
+    fn get_hop_count(&self) -> Option<u8> {
+        (self.is_sealing.then_some(0)).or(self.upstreams.hop_count())
+    }
+
+    fn update_subscriptions(&mut self, now: Time, is_probing: bool) {
+        (self.upstreams).select_nodes(now, Some(&self.log).filter(|_| !self.is_sealing));
+        for (node_index, cursor) in self.upstreams.take_due_polls(now, is_probing) {
+            let poll = Poll {
+                sent_at: now,
+                subscription: cursor.map(|cursor| Subscription {
+                    cursor,
+                    next_blocks: self.log.list_next_blocks(),
+                }),
+                report: (self.own_report.clone()).filter(|_| self.table.is_core(node_index)),
+            };
+            self.outbox
+                .send_message(node_index, &LinkMessage::Poll(poll));
+        }
+    }
+
+    fn handle_poll(&mut self, now: Time, node_index: usize, poll: Poll) -> Option<NodeReport> {
+        // A candidate aligns its feed to the blocks, and an edge only serves them.
+        let backlog = match self.table.is_core(node_index) {
+            true => RETENTION,
+            false => self.delivery.get_block_retention(),
+        };
+        self.upstreams.insert_node(node_index, &self.table);
+        (self.subscribers).handle_poll(now, node_index, poll.subscription, backlog);
+        self.send_status(now, node_index, Some(poll.sent_at));
+        (self.subscribers).send_entries(now, &self.log, &mut self.outbox);
+        poll.report
+    }
+
+    fn send_status(&mut self, now: Time, node_index: usize, poll_sent_at: Option<Time>) {
+        let status = Status {
+            poll_sent_at,
+            cursor: self.subscribers.get_cursor(node_index),
+            route: self.log.create_route(now, self.get_hop_count()),
+        };
+        (self.outbox).send_message(node_index, &LinkMessage::Status(status));
+    }
+
+    fn handle_entry(
+        &mut self,
+        now: Time,
+        node_index: usize,
+        (cursor, sent_at, entry): (Cursor, Time, LogEntry),
+        is_trusted: impl Fn(&EpochCertificate) -> bool,
+    ) {
+        if self.is_sealing || !self.upstreams.accept_entry(node_index, cursor) {
+            return;
+        }
+        let certificate = match &entry.message {
+            SealerMessage::EpochStarted(start) => Some(&start.certificate),
+            SealerMessage::NextEpoch(certificate) => Some(&**certificate),
+            _ => None,
+        };
+        if certificate.is_some_and(|certificate| !is_trusted(certificate)) {
+            return;
+        }
+        let source = match self.table.is_core(node_index) {
+            true => Source::Core,
+            false => Source::Edge,
+        };
+        // The log follows a rival's epoch only later, and then needs it from the start.
+        if let SealerMessage::EpochStarted(start) = &entry.message
+            && Some(start.certificate.epoch) > self.log.epoch().map(VerifiedEpoch::number)
+            && !(self.log).accepts_epoch(now, start.certificate.epoch, sent_at - start.sent_at)
+        {
+            return self.upstreams.restart_subscription(node_index);
+        }
+        self.log.append_entry(now, sent_at, entry, source);
+        self.forward_entries(now);
+    }
+
+    fn forward_entries(&mut self, now: Time) {
+        self.log.expire_entries(now);
+        (self.subscribers).send_entries(now, &self.log, &mut self.outbox);
+    }
+
+    fn route_request(
+        &mut self,
+        now: Time,
+        node_index: Option<usize>,
+        hop_count: u8,
+        rendition: RenditionIndex,
+        message: SubscriberMessage,
+    ) {
+        let SubscriberMessage::Accusation(id, accusation) = message;
+        let requester = Requester {
+            node_index,
+            rendition,
+            id,
+        };
+        let upstream_index =
+            (self.upstreams.selected().first().copied()).filter(|_| !self.is_sealing);
+        let has_route = self.is_sealing || (upstream_index.is_some() && hop_count < MAX_HOP_COUNT);
+        let Some(id) = has_route
+            .then(|| self.requests.insert_request(now, requester, upstream_index))
+            .flatten()
+        else {
+            return self.answer_request(requester, None);
+        };
+        let message = SubscriberMessage::Accusation(id, accusation);
+        match upstream_index {
+            Some(index) => (self.outbox).send_message(
+                index,
+                &LinkMessage::Request(hop_count + 1, rendition, message),
+            ),
+            None => self.sealer_requests.push_back((rendition, message)),
+        }
+    }
+
+    fn answer_request(&mut self, requester: Requester, proof: Option<Bytes>) {
+        match requester.node_index {
+            Some(index) => {
+                (self.outbox).send_message(index, &LinkMessage::Attestation(requester.id, proof))
+            }
+            None => (self.log).push_event(
+                requester.rendition,
+                StreamEvent::Attestation(requester.id, proof),
+            ),
+        }
     }
 }

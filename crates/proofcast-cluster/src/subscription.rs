@@ -36,6 +36,8 @@ pub enum SealerMessage {
         sealed_at: Time,
         is_published: bool,
     },
+    /// The certificate of an epoch that may follow, so that viewers can relay its first turns.
+    NextEpoch(Box<EpochCertificate>),
     MatchEnd(Box<CertifiedMatchEnd>),
     /// Answers [`SubscriberMessage::Accusation`] with an encoded proof, if the number was not issued.
     Attestation(RequestId, Option<Bytes>),

@@ -1,7 +1,10 @@
 //! One process's sealer, node and coordinator, and the messages between them.
 
 use proofcast_cluster::records::Sender;
-use proofcast_cluster::{Channel, ControlInput, ControlOutput, Node, SealerInput, SealerOutput};
+use proofcast_cluster::{
+    Channel, ControlInput, ControlOutput, Node, NodeConfig, NodeReport, SealerInput, SealerMessage,
+    SealerOutput, StreamEvent,
+};
 use proofcast_proto::wire::decode_message;
 use proofcast_proto::{ConnectionId, PublicKey, RenditionIndex, Time};
 use proofcast_sealer::{FeedEvent, Sealer, SealerConfig};
@@ -43,10 +46,16 @@ impl Server {
             first_block_sequence: config.first_block_sequence,
             blocks: config.delivery.get_block_config(),
         });
+        let node_config = NodeConfig {
+            table,
+            stream: config.stream,
+            key_schedule: config.create_key_schedule(),
+            delivery: config.delivery.parameters(),
+        };
         Ok(Self {
             coordinator: Coordinator::new(now, config, shard_count, random.random())?,
             sealer: sealer_config.map(|config| Sealer::new(now, config, random.random())),
-            node: Node::new(table, random.random()),
+            node: Node::new(now, node_config, random.random()),
         })
     }
 
@@ -80,6 +89,7 @@ impl Server {
             (ServerEvent::Added(entry), _) => self.node.add_node(entry.clone()),
             (ServerEvent::Opened, Some(_)) => self.control_sealer(now, ControlInput::LinkOpened),
             (ServerEvent::Refused, Some(index)) => {
+                self.node.handle_refusal(now, node_index);
                 self.control_sealer(now, ControlInput::CandidateStopped(index))
             }
             _ => {}
@@ -115,6 +125,9 @@ impl Server {
             sealer.handle_timeout(now);
         }
         self.exchange_messages(now);
+        if now >= self.coordinator.poll_timeout() {
+            self.tick_node(now);
+        }
         self.coordinator.handle_timeout(now);
         self.exchange_messages(now);
     }
@@ -131,6 +144,21 @@ impl Server {
 
     pub fn poll_event(&mut self) -> Option<SplitterEvent> {
         self.coordinator.poll_event()
+    }
+
+    fn tick_node(&mut self, now: Time) {
+        let certifier = (self.node.epoch()).map(|epoch| epoch.certificate().splitter.subject);
+        if certifier.is_some_and(|key| self.coordinator.is_key_revoked(key))
+            && !self.node.is_sealing()
+        {
+            self.node.clear_epochs();
+        }
+        let report = NodeReport {
+            newest_block: self.node.newest_block(),
+            block_idle: self.node.get_block_idle(now),
+            ..self.coordinator.create_node_report()
+        };
+        self.node.handle_tick(now, report);
     }
 
     fn handle_envelope(&mut self, now: Time, node_index: usize, key: PublicKey, envelope: &[u8]) {
@@ -159,6 +187,11 @@ impl Server {
                     self.coordinator.handle_record_message(now, sender, message);
                 }
             }
+            Channel::Subscription if !self.coordinator.is_key_revoked(key) => {
+                let is_trusted = |certificate: &_| self.coordinator.is_epoch_trusted(certificate);
+                let _edge_report =
+                    (self.node).handle_subscription_message(now, node_index, bytes, is_trusted);
+            }
             Channel::Candidate | Channel::Subscription => {}
         }
     }
@@ -169,23 +202,51 @@ impl Server {
         }
     }
 
+    /// Passes messages between the parts until none is left.
     fn exchange_messages(&mut self, now: Time) {
         loop {
-            while let Some(input) = self.coordinator.poll_sealer_input() {
-                if let Some(sealer) = &mut self.sealer {
-                    sealer.handle_input(now, input);
+            if let Some(input) = self.coordinator.poll_sealer_input() {
+                match input {
+                    SealerInput::Subscriber(message) => {
+                        (self.node).handle_request(now, RenditionIndex::LOWEST, message)
+                    }
+                    SealerInput::Control(input) => {
+                        if matches!(input, ControlInput::Follow(..)) {
+                            self.node.stop_sealing();
+                        }
+                        self.control_sealer(now, input)
+                    }
                 }
-            }
-            while let Some((node_index, envelope)) = self.node.poll_transmit() {
+            } else if let Some((rendition, event)) = self.node.poll_stream_event() {
+                // Until a splitter's role is independent of the epoch, it serves only its own sealer.
+                if self.node.is_sealing() || matches!(event, StreamEvent::Attestation(..)) {
+                    self.coordinator.handle_stream_event(now, rendition, event);
+                }
+            } else if let Some((node_index, envelope)) = self.node.poll_transmit() {
                 self.coordinator.send_envelope(node_index, envelope);
+            } else if let Some(sealer) = &mut self.sealer
+                && let Some((_, message)) = self.node.poll_sealer_request()
+            {
+                sealer.handle_input(now, SealerInput::Subscriber(message));
+            } else if let Some(output) = self.sealer.as_mut().and_then(Sealer::poll_output) {
+                self.handle_sealer_output(now, output);
+            } else {
+                return;
             }
-            match self.sealer.as_mut().and_then(Sealer::poll_output) {
-                Some(SealerOutput::Control(ControlOutput::Send(indices, message))) => {
-                    self.node.send_to_candidates(&indices, message)
-                }
-                Some(output) => self.coordinator.handle_sealer_output(now, output),
-                None => return,
+        }
+    }
+
+    fn handle_sealer_output(&mut self, now: Time, output: SealerOutput) {
+        match output {
+            SealerOutput::Control(ControlOutput::Send(indices, message)) => {
+                self.node.send_to_candidates(&indices, message)
             }
+            SealerOutput::Subscription(message)
+                if !matches!(message, SealerMessage::InheritedBlock { .. }) =>
+            {
+                (self.node).handle_sealer_message(now, RenditionIndex::LOWEST, message)
+            }
+            output => self.coordinator.handle_sealer_output(now, output),
         }
     }
 }

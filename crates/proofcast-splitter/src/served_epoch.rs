@@ -1,10 +1,9 @@
 //! The epoch whose blocks the active splitter serves, as its subscription has shown it. It has no secret key.
 
+use proofcast_cluster::SealerClock;
 use proofcast_media::StartupHeader;
 use proofcast_proto::wire::{EpochStart, SignedStreamHistory};
-use proofcast_proto::{
-    BlockId, BlockKeySchedule, Epoch, SealedBlock, Signed, StreamId, Time, VerifiedEpoch,
-};
+use proofcast_proto::{BlockId, BlockKeySchedule, Epoch, SealedBlock, Signed, Time, VerifiedEpoch};
 
 /// A new member may start this many blocks before the live edge.
 const KEY_BACKLOG_BLOCK_COUNT: u32 = 192;
@@ -13,6 +12,7 @@ pub struct ServedEpoch {
     epoch: VerifiedEpoch,
     start: EpochStart,
     started_at: Time,
+    clock: SealerClock,
     next_block: BlockId,
     next_position: u64,
     /// See [`proofcast_cluster::BlockMessage::start_position`].
@@ -22,11 +22,11 @@ pub struct ServedEpoch {
 }
 
 impl ServedEpoch {
-    /// Returns `None` unless `start` is genuine.
-    pub fn verify(now: Time, stream: StreamId, start: EpochStart) -> Option<Self> {
-        let epoch = start.certificate.verify(stream).ok()?;
-        let description = start.description.verify(&epoch)?.clone();
-        Some(Self {
+    /// The block log has verified `start`.
+    pub fn new(now: Time, epoch: VerifiedEpoch, start: EpochStart, clock: SealerClock) -> Self {
+        let description = start.description.unverified_value().clone();
+        Self {
+            clock,
             epoch,
             start,
             started_at: now,
@@ -35,7 +35,7 @@ impl ServedEpoch {
             start_position: None,
             header: None,
             history: None,
-        })
+        }
     }
 
     pub fn epoch(&self) -> &VerifiedEpoch {
@@ -48,6 +48,10 @@ impl ServedEpoch {
 
     pub fn started_at(&self) -> Time {
         self.started_at
+    }
+
+    pub fn clock(&self) -> SealerClock {
+        self.clock
     }
 
     pub fn next_block(&self) -> BlockId {
@@ -71,17 +75,13 @@ impl ServedEpoch {
     }
 
     /// Returns the announcement for a member. `key_schedule` is `None` for a stream without tickets.
-    pub fn create_start(
-        &self,
-        sent_at: Time,
-        key_schedule: Option<BlockKeySchedule>,
-    ) -> EpochStart {
+    pub fn create_start(&self, now: Time, key_schedule: Option<BlockKeySchedule>) -> EpochStart {
         let block_keys = key_schedule.map_or_else(Vec::new, |schedule| {
             let epoch_key = self.epoch.certificate().key;
             schedule.derive_member_keys(epoch_key, self.next_block, KEY_BACKLOG_BLOCK_COUNT)
         });
         EpochStart {
-            sent_at,
+            sent_at: self.clock.to_sealer_time(now),
             block_keys,
             ..self.start.clone()
         }
@@ -99,5 +99,6 @@ impl ServedEpoch {
         self.next_block = block.header.block.get_next();
         self.next_position = block.header.position + block.media.len() as u64;
         self.start_position = start_position;
+        self.clock = SealerClock::from_block(block);
     }
 }

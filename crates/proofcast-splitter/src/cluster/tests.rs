@@ -121,7 +121,12 @@ fn start_epoch(now: Time, cluster: &Cluster) -> ServedEpoch {
     );
     let epoch = certificate.verify(config.stream).unwrap();
     let start = EpochStart::sign(now, &epoch, &config.key, BlockId::new(number, 0), 0);
-    ServedEpoch::verify(now, config.stream, start).unwrap()
+    ServedEpoch::new(
+        now,
+        start.certificate.verify(config.stream).unwrap(),
+        start,
+        Default::default(),
+    )
 }
 
 fn deliver_beacons(now: Time, clusters: &mut [Cluster], sender: usize, local: LocalState) {

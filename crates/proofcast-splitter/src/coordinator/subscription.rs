@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofcast_cluster::{
-    BlockMessage, ControlInput, ControlOutput, ProcessState, SealerMessage, SealerOutput,
+    BlockMessage, ControlInput, ControlOutput, NodeReport, ProcessState, SealerMessage,
+    SealerOutput, StreamEvent,
 };
 use proofcast_proto::wire::Notice;
-use proofcast_proto::{PublicKey, Time, millis};
+use proofcast_proto::{EpochCertificate, PublicKey, RenditionIndex, SealedBlock, Time, millis};
 
 use super::{Coordinator, Timer};
 use crate::admission::AdmissionInput;
@@ -22,7 +23,25 @@ impl Coordinator {
     pub fn handle_sealer_output(&mut self, now: Time, output: SealerOutput) {
         self.detect_pause(now);
         match output {
-            SealerOutput::Subscription(message) => self.handle_subscription(now, message),
+            SealerOutput::Subscription(SealerMessage::InheritedBlock {
+                certificate,
+                data,
+                sealed_at,
+                is_published,
+            }) => {
+                if let Ok(epoch) = certificate.verify(self.config.stream)
+                    && let Some(block) = data.verify(&epoch, self.config.create_key_schedule())
+                {
+                    let block = Arc::new(block);
+                    if is_published {
+                        let block = block.clone();
+                        self.send_publication(Publication::Block { certificate, block });
+                    }
+                    self.outbox
+                        .send_to_shard(ShardInput::ArchiveBlock { block, sealed_at });
+                }
+            }
+            SealerOutput::Subscription(_) => {}
             SealerOutput::Control(ControlOutput::Status(status)) => {
                 self.sealer.handle_status(status)
             }
@@ -37,15 +56,43 @@ impl Coordinator {
         }
     }
 
-    /// Queues an envelope of another part of the process, and charges it to the uplink.
+    /// Queues an envelope of another part of the process. A group shares a site, so the stream's copy for a
+    /// standby takes nothing from the viewers' uplink.
     pub fn send_envelope(&mut self, node_index: usize, envelope: bytes::Bytes) {
-        self.outbox.send_envelope(node_index, envelope);
+        if node_index >= self.config.servers.len() {
+            self.outbox.charge_uplink(envelope.len());
+        }
+        self.outbox.push_event(SplitterEvent::SendServer {
+            server_index: node_index,
+            message: envelope,
+        });
     }
 
     /// Returns whether `key` is neither revoked nor possibly so.
     pub fn is_key_trusted(&self, key: PublicKey) -> bool {
         let records = self.admission.records();
         !records.trust().revocations().contains_key(key) && !records.may_be_revoked(key)
+    }
+
+    /// Returns whether the certifier of an epoch of any rendition is neither revoked nor expired.
+    pub fn is_epoch_trusted(&self, certificate: &EpochCertificate) -> bool {
+        self.admission.trust().accepts_epoch(&EpochCertificate {
+            stream_name: self.config.stream.name(),
+            ..certificate.clone()
+        })
+    }
+
+    pub fn is_key_revoked(&self, key: PublicKey) -> bool {
+        self.admission.trust().revocations().contains_key(key)
+    }
+
+    /// The caller adds what the block log knows.
+    pub fn create_node_report(&self) -> NodeReport {
+        NodeReport {
+            viewer_count: self.admission.members().member_count() as u32,
+            is_serving: self.cluster.role().is_active(),
+            ..NodeReport::default()
+        }
     }
 
     pub(super) fn send_process_state(&mut self, now: Time) {
@@ -63,19 +110,26 @@ impl Coordinator {
             }));
     }
 
-    fn handle_subscription(&mut self, now: Time, message: SealerMessage) {
-        match message {
-            SealerMessage::EpochStarted(start) => {
-                if let Some(served) = ServedEpoch::verify(now, self.config.stream, *start) {
-                    self.become_active(now, served);
-                }
-            }
-            SealerMessage::StartupHeader(header) => {
+    pub fn handle_stream_event(
+        &mut self,
+        now: Time,
+        rendition: RenditionIndex,
+        event: StreamEvent,
+    ) {
+        self.detect_pause(now);
+        match event {
+            _ if rendition != RenditionIndex::LOWEST => {}
+            StreamEvent::EpochStarted {
+                epoch,
+                start,
+                clock,
+            } => self.become_active(now, ServedEpoch::new(now, *epoch, *start, clock)),
+            StreamEvent::StartupHeader(header) => {
                 if let Some(served) = self.cluster.served_epoch_mut() {
                     served.set_header(header);
                 }
             }
-            SealerMessage::History {
+            StreamEvent::History {
                 history,
                 needs_announcement,
             } => {
@@ -89,29 +143,19 @@ impl Coordinator {
                     served.set_history(history);
                 }
             }
-            SealerMessage::Block(message) => self.serve_block(now, *message),
-            SealerMessage::InheritedBlock {
-                certificate,
-                data,
-                sealed_at,
-                is_published,
-            } => {
-                if let Ok(epoch) = certificate.verify(self.config.stream)
-                    && let Some(block) = data.verify(&epoch, self.config.create_key_schedule())
-                {
-                    let block = Arc::new(block);
-                    if is_published {
-                        let block = block.clone();
-                        self.send_publication(Publication::Block { certificate, block });
-                    }
-                    self.outbox
-                        .send_to_shard(ShardInput::ArchiveBlock { block, sealed_at });
+            StreamEvent::Block {
+                block,
+                message,
+                is_own,
+            } => self.serve_block(now, block, *message, is_own),
+            StreamEvent::NextEpoch(certificate) => {
+                for record in self.admission.members().list_records() {
+                    (self.outbox)
+                        .send_notice(record.session, Notice::NextEpoch(certificate.clone()));
                 }
             }
-            SealerMessage::MatchEnd(end) => {
-                self.update_admission(now, AdmissionInput::MatchEnd(end))
-            }
-            SealerMessage::Attestation(request, proof) => {
+            StreamEvent::MatchEnd(end) => self.update_admission(now, AdmissionInput::MatchEnd(end)),
+            StreamEvent::Attestation(request, proof) => {
                 let next_block = self.cluster.role().as_active().map(ServedEpoch::next_block);
                 (self.admission).handle_attestation(
                     now,
@@ -123,17 +167,17 @@ impl Coordinator {
         }
     }
 
-    fn serve_block(&mut self, now: Time, message: BlockMessage) {
+    fn serve_block(
+        &mut self,
+        now: Time,
+        block: Arc<SealedBlock>,
+        message: BlockMessage,
+        is_own: bool,
+    ) {
         let Some(epoch) = self.cluster.role().as_active().map(ServedEpoch::epoch) else {
             return;
         };
-        let Some(block) = message
-            .data
-            .verify(epoch, self.config.create_key_schedule())
-        else {
-            return;
-        };
-        let (block, certificate) = (Arc::new(block), Box::new(epoch.certificate().clone()));
+        let certificate = Box::new(epoch.certificate().clone());
         self.cluster
             .record_block(now, &block, message.start_position);
         (self.statistics).record_skip(
@@ -143,13 +187,16 @@ impl Coordinator {
         let viewer_count = self.create_view(now).count_audience();
         self.statistics
             .record_block(now, block.media.len(), viewer_count);
-        self.outbox.push_event(SplitterEvent::BlockSealed {
-            rendition: certificate.rendition(),
-            block: block.header.block,
-            manifest: block.manifest.clone(),
-        });
+        if is_own {
+            self.outbox.push_event(SplitterEvent::BlockSealed {
+                rendition: certificate.rendition(),
+                block: block.header.block,
+                manifest: block.manifest.clone(),
+            });
+        }
         self.update_admission(now, AdmissionInput::MediaSealed(block.media.clone()));
-        self.blocks.insert_block(block.clone(), now);
+        self.blocks
+            .insert_block(block.clone(), block.header.sealed_at);
         if self.has_origin {
             // For one cache's fetch of the block.
             self.outbox.charge_uplink(block.media.len());

@@ -130,7 +130,7 @@ impl CoordinatorView<'_> {
             standbys: addresses.list_standbys(join.connection.transport_address),
             delivery: self.config.delivery.parameters(),
             start_block,
-            start_block_sealed_at,
+            start_block_sealed_at: active.clock().to_sealer_time(start_block_sealed_at),
             startup_header: active.header()?.clone(),
             is_continuation: matches!(start_rule, StartRule::Continuation(_)),
             next_block: active.next_block(),

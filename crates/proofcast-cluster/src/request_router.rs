@@ -1,0 +1,77 @@
+//! The requests for the sealer that this node has made or forwarded, until their answers or timeouts.
+
+use std::collections::BTreeMap;
+
+use proofcast_proto::{RenditionIndex, Time};
+
+use crate::RequestId;
+use crate::subscriber_table::WINDOW;
+
+/// Of one node. It exceeds what a coordinator's budget of signature checks allows within the timeout.
+const MAX_OPEN_COUNT: usize = 4_096;
+
+#[derive(Default)]
+pub struct RequestRouter {
+    last_id: RequestId,
+    /// In the order of their deadlines.
+    requests: BTreeMap<RequestId, OpenRequest>,
+    open_counts: BTreeMap<Option<usize>, usize>,
+}
+
+/// Who awaits an answer.
+#[derive(Clone, Copy)]
+pub struct Requester {
+    /// `None` for the own coordinator.
+    pub node_index: Option<usize>,
+    pub rendition: RenditionIndex,
+    pub id: RequestId,
+}
+
+struct OpenRequest {
+    requester: Requester,
+    /// `None` for the own sealer.
+    upstream_index: Option<usize>,
+    deadline: Time,
+}
+
+impl RequestRouter {
+    /// Returns the ID under which to pass the request on, unless its node has too many open.
+    pub fn insert_request(
+        &mut self,
+        now: Time,
+        requester: Requester,
+        upstream_index: Option<usize>,
+    ) -> Option<RequestId> {
+        let count = self.open_counts.entry(requester.node_index).or_default();
+        if *count >= MAX_OPEN_COUNT {
+            return None;
+        }
+        *count += 1;
+        self.last_id.0 += 1;
+        let request = OpenRequest {
+            requester,
+            upstream_index,
+            deadline: now + WINDOW,
+        };
+        self.requests.insert(self.last_id, request);
+        Some(self.last_id)
+    }
+
+    /// Returns `None` unless the request has gone to `upstream_index`.
+    pub fn take_request(
+        &mut self,
+        id: RequestId,
+        upstream_index: Option<usize>,
+    ) -> Option<Requester> {
+        (self.requests.get(&id)).filter(|request| request.upstream_index == upstream_index)?;
+        let requester = self.requests.remove(&id)?.requester;
+        *self.open_counts.get_mut(&requester.node_index)? -= 1;
+        Some(requester)
+    }
+
+    pub fn take_expired_request(&mut self, now: Time) -> Option<Requester> {
+        let (id, request) =
+            (self.requests.first_key_value()).filter(|(_, request)| now >= request.deadline)?;
+        self.take_request(*id, request.upstream_index)
+    }
+}

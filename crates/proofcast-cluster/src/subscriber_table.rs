@@ -1,0 +1,128 @@
+//! The nodes that have subscribed at this one, and what each has yet to be sent.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem::discriminant;
+use std::time::Duration;
+
+use proofcast_proto::{BlockId, PerRendition, Time, millis};
+
+use crate::block_log::{BlockLog, StoredEntry};
+use crate::link_message::{Cursor, LinkMessage, Subscription};
+use crate::{SealerMessage, outbox::Outbox};
+
+/// Nothing more is sent while an entry is unacknowledged for this long, so a slow link queues about this
+/// much of the stream. It exceeds any round trip. A subscription that is not renewed for as long ends.
+pub const WINDOW: Duration = millis(1_000);
+
+pub struct SubscriberTable {
+    subscribers: BTreeMap<usize, Subscriber>,
+    /// A subscriber that has fallen behind gets no older block.
+    play_deadline: Duration,
+}
+
+struct Subscriber {
+    cursor: Cursor,
+    renewed_at: Time,
+    /// In the log.
+    next_index: u64,
+    /// As of its last poll. It has everything before them.
+    next_blocks: PerRendition<Option<BlockId>>,
+    /// The sequence and the send time of each unacknowledged entry.
+    in_flight: VecDeque<(u64, Time)>,
+    /// Blocks that were sealed earlier are left out.
+    min_sealed_at: Time,
+}
+
+impl SubscriberTable {
+    pub fn new(play_deadline: Duration) -> Self {
+        Self {
+            subscribers: BTreeMap::new(),
+            play_deadline,
+        }
+    }
+
+    /// A new subscription starts with the blocks of the last `backlog` that its node lacks.
+    pub fn handle_poll(
+        &mut self,
+        now: Time,
+        node_index: usize,
+        subscription: Option<Subscription>,
+        backlog: Duration,
+    ) {
+        let known = self.subscribers.remove(&node_index);
+        let Some(Subscription {
+            cursor,
+            next_blocks,
+        }) = subscription
+        else {
+            return;
+        };
+        let mut subscriber = known
+            .filter(|known| known.cursor.subscription_id == cursor.subscription_id)
+            .unwrap_or(Subscriber {
+                cursor,
+                renewed_at: now,
+                next_index: 0,
+                next_blocks: PerRendition::default(),
+                in_flight: VecDeque::new(),
+                min_sealed_at: now - backlog,
+            });
+        (subscriber.renewed_at, subscriber.next_blocks) = (now, next_blocks);
+        (subscriber.in_flight).retain(|(sequence, _)| *sequence >= cursor.sequence);
+        self.subscribers.insert(node_index, subscriber);
+    }
+
+    pub fn get_cursor(&self, node_index: usize) -> Option<Cursor> {
+        Some(self.subscribers.get(&node_index)?.cursor)
+    }
+
+    pub fn subscriber_count(&self) -> usize {
+        self.subscribers.len()
+    }
+
+    pub fn expire_subscribers(&mut self, now: Time) {
+        (self.subscribers).retain(|_, subscriber| now - subscriber.renewed_at < WINDOW);
+    }
+
+    pub fn send_entries(&mut self, now: Time, log: &BlockLog, outbox: &mut Outbox) {
+        for (node_index, subscriber) in &mut self.subscribers {
+            if (subscriber.in_flight.front()).is_some_and(|(_, sent_at)| now - *sent_at >= WINDOW) {
+                subscriber.min_sealed_at = now - self.play_deadline;
+                continue;
+            }
+            for stored in log.list_entries(subscriber.next_index) {
+                if subscriber.needs_entry(stored, log) {
+                    let sealer_time = stored.clock.to_sealer_time(now);
+                    let entry = Box::new(stored.entry.clone());
+                    let message = LinkMessage::Entry(subscriber.cursor, sealer_time, entry);
+                    outbox.send_message(*node_index, &message);
+                    (subscriber.in_flight).push_back((subscriber.cursor.sequence, now));
+                    subscriber.cursor.sequence = subscriber.cursor.sequence.wrapping_add(1);
+                }
+            }
+            subscriber.next_index = log.next_index();
+        }
+    }
+}
+
+impl Subscriber {
+    fn needs_entry(&self, stored: &StoredEntry, log: &BlockLog) -> bool {
+        let entry = &stored.entry;
+        let next_block = self.next_blocks.get(entry.rendition).copied().flatten();
+        if Some(entry.block) < next_block.or(log.get_first_block(entry.rendition)) {
+            return false;
+        }
+        // Up to the first block that is sent, only the last statement of each kind counts.
+        let is_replaced = || {
+            (log.list_entries(stored.index + 1))
+                .filter(|later| later.entry.rendition == entry.rendition)
+                .take_while(|later| !later.entry.is_block() || later.time < self.min_sealed_at)
+                .any(|later| discriminant(&later.entry.message) == discriminant(&entry.message))
+        };
+        match entry.message {
+            SealerMessage::Block(_) => stored.time >= self.min_sealed_at,
+            SealerMessage::History { .. } | SealerMessage::StartupHeader(_) => !is_replaced(),
+            _ => true,
+        }
+    }
+}
