@@ -21,8 +21,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let (mut packets, mut counters, mut time) = (build_tables(), [0u8; 8], 0i64);
     for (&[flags, step], data) in split_records(bytes).filter_map(<[u8]>::split_first_chunk) {
         if flags & 0x80 != 0 {
-            packager.mark_gap();
-            remuxer.mark_gap();
+            packager.mark_boundary(proofcast_remux::Boundary::Gap);
+            remuxer.mark_boundary(proofcast_remux::Boundary::Gap);
         }
         time += i64::from(step as i8) * 1_800;
         let [a, b, c, d, e] = [29, 22, 14, 7, 0].map(|shift| (time >> shift) as u8);

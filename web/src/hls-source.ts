@@ -97,8 +97,8 @@ class BrowserHlsSource extends BrowserViewer implements HlsSource {
     } as unknown as Base;
   }
 
-  protected handleMedia({ packets, followsGap }: MediaMessage): void {
-    this.#packager?.push(packets, followsGap, Date.now());
+  protected handleMedia({ packets, boundary }: MediaMessage): void {
+    this.#packager?.push(packets, boundary, Date.now());
     this.#wakeWaiters();
   }
 

@@ -74,8 +74,8 @@ class BrowserPlayer extends BrowserViewer implements Player {
     this.#player.returnToLive();
   }
 
-  protected handleMedia({ packets, followsGap }: MediaMessage): void {
-    this.#output?.controller.enqueue(this.#output.remuxer.push(packets, followsGap));
+  protected handleMedia({ packets, boundary }: MediaMessage): void {
+    this.#output?.controller.enqueue(this.#output.remuxer.push(packets, boundary));
   }
 
   protected setMatchEnded(hasMatchEnded: boolean): void {

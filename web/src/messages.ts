@@ -12,7 +12,8 @@ export interface MediaMessage {
   kind: "packets";
   outputId: number;
   packets: Uint8Array;
-  followsGap: boolean;
+  /** Whether a gap or a switch of renditions precedes the packets. Only the Rust code reads it. */
+  boundary: number;
 }
 
 export type PageMessage =

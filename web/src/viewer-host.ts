@@ -93,9 +93,9 @@ export class ViewerHost {
       .then((body) => this.client.handleFetch(requestId, body));
   }
 
-  playPackets(bytes: Uint8Array, followsGap: boolean): void {
+  playPackets(bytes: Uint8Array, boundary: number): void {
     const packets = bytes.slice();
-    if (this.#output) this.#postMessage({ kind: "packets", outputId: this.#output.id, packets, followsGap }, [packets.buffer]);
+    if (this.#output) this.#postMessage({ kind: "packets", outputId: this.#output.id, packets, boundary }, [packets.buffer]);
   }
 
   #advanceProtocol(): void {

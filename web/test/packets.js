@@ -21,7 +21,7 @@ export function splitBytes(bytes, size = PACKET_SIZE) {
 /** Returns the records that each of `pieces` completes. */
 export function remuxPieces(pieces) {
   const remuxer = new Remuxer();
-  return pieces.map((packets) => Buffer.from(remuxer.push(packets, false)));
+  return pieces.map((packets) => Buffer.from(remuxer.push(packets, 0)));
 }
 
 export function createSectionPackets(pid, tableId, body) {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofcast_remux::{Demuxer, Event, Sample, TrackConfig, TrackInfo, TrackKind};
+use proofcast_remux::{Boundary, Demuxer, Event, Sample, TrackConfig, TrackInfo, TrackKind};
 
 use crate::playlist::{ListedTrack, MediaPlaylist, MultivariantPlaylist};
 use crate::rendition::{Frame, Rendition, Segment};
@@ -39,9 +39,9 @@ impl Packager {
         }
     }
 
-    /// Reports that packets are missing before the next push.
-    pub fn mark_gap(&mut self) {
-        self.demuxer.mark_gap();
+    /// Reports what precedes the next push.
+    pub fn mark_boundary(&mut self, boundary: Boundary) {
+        self.demuxer.mark_boundary(boundary);
     }
 
     /// Publishes the pushed media. If it is the first, its newest frame is dated `unix_time_ms`.
@@ -70,7 +70,7 @@ impl Packager {
 
     /// Frees all media while no player needs it. The numbers in URLs and playlists continue.
     pub fn clear(&mut self) {
-        self.mark_gap();
+        self.mark_boundary(Boundary::Gap);
         self.main_track.clear();
         self.audio_tracks.iter_mut().for_each(AudioTrack::clear);
     }

@@ -10,6 +10,9 @@ use crate::pes::PesHeader;
 use crate::tables::Location;
 use crate::video::{FrameType, ParameterSets, VideoTrack};
 
+/// Exceeds the longest usual keyframe interval. Times that are further apart come from unrelated clocks.
+const MAX_KEYFRAME_DISTANCE: Duration = Duration::from_secs(12);
+
 /// The presentation time of a video frame. Unlike its decoding time, it is the same in all renditions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FrameTime(u64);
@@ -21,6 +24,24 @@ pub enum VideoStart {
     Other,
     /// The packets end before the first slice of a frame.
     Undecided,
+}
+
+/// Where a viewer's output of one rendition has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ResumePoint {
+    /// Directly before this keyframe.
+    BeforeKeyframe(FrameTime),
+    /// Within the interval between two keyframes that has this frame.
+    AfterFrame(FrameTime),
+}
+
+impl ResumePoint {
+    /// Returns whether output that continues at `keyframe` repeats no frame.
+    pub fn allows_keyframe(self, keyframe: FrameTime) -> bool {
+        let (Self::BeforeKeyframe(time) | Self::AfterFrame(time)) = self;
+        self == Self::BeforeKeyframe(keyframe)
+            || (time.duration_since(keyframe)).is_none_or(|lag| lag > MAX_KEYFRAME_DISTANCE)
+    }
 }
 
 impl FrameTime {
@@ -113,6 +134,15 @@ mod tests {
         let (earlier, later) = (FrameTime((1 << 33) - 45_000), FrameTime(45_000));
         assert_eq!(later.duration_since(earlier), Some(Duration::from_secs(1)));
         assert_eq!(earlier.duration_since(later), None);
+        for (point, keyframe, expected) in [
+            (ResumePoint::BeforeKeyframe(later), later, true),
+            (ResumePoint::BeforeKeyframe(later), earlier, false),
+            (ResumePoint::AfterFrame(later), later, false),
+            (ResumePoint::AfterFrame(earlier), later, true),
+            (ResumePoint::AfterFrame(FrameTime(1 << 30)), later, true),
+        ] {
+            assert_eq!(point.allows_keyframe(keyframe), expected, "{point:?}");
+        }
         assert_eq!(earlier.measure_distance(later), Duration::from_secs(1));
     }
 }

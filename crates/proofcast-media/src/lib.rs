@@ -29,13 +29,13 @@ mod video;
 
 pub use datagram::DatagramFramer;
 pub use framer::{FormatError, Framer};
-pub use keyframe::{FrameTime, VideoStart};
+pub use keyframe::{FrameTime, ResumePoint, VideoStart};
 pub use media_clock::MediaClock;
 pub use overlap::{FeedHistory, OverlapFilter};
 pub use pacer::Pacer;
 pub use packet::{PACKET_SIZE, Packet, split_packets};
 pub use pes::PesHeader;
-pub use replay::{ReplayBuffer, StartGate};
+pub use replay::{Boundary, ReplayBuffer, StartGate};
 pub use rtp::RtpRelation;
 pub use segmenter::{MediaSegment, Segmenter};
 pub use start_policy::FeedFault;

@@ -25,8 +25,29 @@ pub struct ReplayBuffer {
     first_start: Option<StartPoint>,
     /// Those in the ring, or else the latest.
     starts: VecDeque<StartPoint>,
-    /// The positions in the ring before which packets are missing.
-    gap_positions: VecDeque<u64>,
+    /// The gaps and switches in the ring, each with the position of the packet after it.
+    boundaries: VecDeque<(u64, Boundary)>,
+}
+
+/// How packets relate to the ones before them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Boundary {
+    Continuous,
+    /// They are of another rendition. No frame is missing, but the continuity counters jump.
+    Switch,
+    /// Packets are missing, or an output starts.
+    Gap,
+}
+
+/// The inverse of `as u8`, for JavaScript.
+impl From<u8> for Boundary {
+    fn from(value: u8) -> Self {
+        let boundaries = [Self::Continuous, Self::Switch];
+        boundaries
+            .get(usize::from(value))
+            .copied()
+            .unwrap_or(Self::Gap)
+    }
 }
 
 /// One output's position in a [`ReplayBuffer`].
@@ -69,7 +90,7 @@ impl ReplayBuffer {
             has_seen_tables: false,
             first_start: None,
             starts: VecDeque::new(),
-            gap_positions: VecDeque::new(),
+            boundaries: VecDeque::new(),
         }
     }
 
@@ -101,7 +122,7 @@ impl ReplayBuffer {
         while self.starts.len() > 1 && self.starts[0].position < self.first_position {
             self.starts.pop_front();
         }
-        (self.gap_positions).retain(|&position| position >= self.first_position);
+        (self.boundaries).retain(|&(position, _)| position >= self.first_position);
         while self
             .segments
             .get(1)
@@ -111,10 +132,11 @@ impl ReplayBuffer {
         }
     }
 
-    /// Records that packets are missing before the next push.
-    pub fn mark_gap(&mut self) {
-        if self.gap_positions.back() != Some(&self.end_position) {
-            self.gap_positions.push_back(self.end_position);
+    /// Records what precedes the next push. A gap outranks a switch.
+    pub fn mark_boundary(&mut self, boundary: Boundary) {
+        match self.boundaries.back_mut() {
+            Some((position, last)) if *position == self.end_position => *last = boundary.max(*last),
+            _ => self.boundaries.push_back((self.end_position, boundary)),
         }
     }
 
@@ -144,25 +166,33 @@ impl ReplayBuffer {
         Some(self.read_run(gate, max_packet_count)?.0)
     }
 
-    /// As [`Self::read`], and also returns whether a gap or the output's start precedes the packets.
-    /// They have no gap among them.
-    pub fn read_run(&self, gate: &mut StartGate, max_packet_count: usize) -> Option<(Bytes, bool)> {
-        let (position, mut output, follows_gap) = match gate.0 {
+    /// As [`Self::read`], and also returns what precedes the packets. They have no boundary among them.
+    pub fn read_run(
+        &self,
+        gate: &mut StartGate,
+        max_packet_count: usize,
+    ) -> Option<(Bytes, Boundary)> {
+        let (position, mut output, boundary) = match gate.0 {
             GateState::Open { position } if position >= self.first_position => {
-                (position, Vec::new(), self.gap_positions.contains(&position))
+                let entry = self.boundaries.iter().find(|entry| entry.0 == position);
+                (
+                    position,
+                    Vec::new(),
+                    entry.map_or(Boundary::Continuous, |entry| entry.1),
+                )
             }
             state => self
                 .select_start(state)
-                .map(|start| (start.position, start.prefix_packets, true))?,
+                .map(|start| (start.position, start.prefix_packets, Boundary::Gap))?,
         };
-        let next_gap = self.gap_positions.iter().find(|&&gap| gap > position);
-        let max_packet_count =
-            max_packet_count.min(next_gap.map_or(usize::MAX, |gap| (gap - position) as usize));
+        let next_entry = self.boundaries.iter().find(|entry| entry.0 > position);
+        let max_packet_count = max_packet_count
+            .min(next_entry.map_or(usize::MAX, |entry| (entry.0 - position) as usize));
         let packet_count = self.copy_packets(position, max_packet_count, &mut output);
         gate.0 = GateState::Open {
             position: position + packet_count as u64,
         };
-        (!output.is_empty()).then(|| (output.into(), follows_gap))
+        (!output.is_empty()).then(|| (output.into(), boundary))
     }
 
     fn select_start(&self, state: GateState) -> Option<StartPoint> {

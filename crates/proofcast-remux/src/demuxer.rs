@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use proofcast_media::{
-    ElementaryStream, Packet, PesHeader, ProgramTables, SectionAssembler, split_packets,
+    Boundary, ElementaryStream, Packet, PesHeader, ProgramTables, SectionAssembler, split_packets,
 };
 
 use crate::codec::{FrameParser, Timestamps, TrackOutput, create_parser, identify_codec};
@@ -69,13 +69,16 @@ impl Demuxer {
         }
     }
 
-    /// Reports that packets are missing before the next push. Continuity counters miss one such
-    /// loss in 16.
-    pub fn mark_gap(&mut self) {
+    /// Reports what precedes the next push. Continuity counters miss one gap in 16, and show a switch as a gap.
+    pub fn mark_boundary(&mut self, boundary: Boundary) {
+        if boundary == Boundary::Continuous {
+            return;
+        }
         for track in &mut self.tracks {
-            track.assembler = PesAssembler::default();
-            track.parser.discard_frame();
-            track.output.mark_gap();
+            if std::mem::take(&mut track.assembler).is_incomplete() || boundary == Boundary::Gap {
+                track.parser.discard_frame();
+                track.output.mark_gap();
+            }
         }
     }
 

@@ -16,4 +16,5 @@ pub use cue::Cue;
 pub use demuxer::{Demuxer, Event};
 pub use mp4::{write_fragment, write_init_segment};
 pub use player::PlayerRemuxer;
+pub use proofcast_media::Boundary;
 pub use track::{MediaFormat, Sample, TICKS_PER_SECOND, TrackConfig, TrackInfo, TrackKind};

@@ -34,6 +34,11 @@ enum State {
 }
 
 impl PesAssembler {
+    /// Returns whether the current PES packet is known to lack bytes.
+    pub(crate) fn is_incomplete(&self) -> bool {
+        self.state.is_incomplete()
+    }
+
     pub(crate) fn push(&mut self, packet: Packet<'_>, mut handle_event: impl FnMut(PesEvent<'_>)) {
         let Some(counter) = packet.continuity_counter() else {
             return;

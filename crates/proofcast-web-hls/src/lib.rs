@@ -15,10 +15,8 @@ impl HlsPackager {
     }
 
     /// Consumes whole `packets`.
-    pub fn push(&mut self, packets: &[u8], follows_gap: bool, unix_time_ms: f64) {
-        if follows_gap {
-            self.0.mark_gap();
-        }
+    pub fn push(&mut self, packets: &[u8], boundary: u8, unix_time_ms: f64) {
+        self.0.mark_boundary(boundary.into());
         self.0.push(packets);
         self.0.handle_time(unix_time_ms as i64);
     }

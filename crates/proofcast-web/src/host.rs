@@ -29,5 +29,5 @@ extern "C" {
     pub fn start_fetch(this: &Host, request_id: u64, url: &str, range: Option<String>);
 
     #[wasm_bindgen(method, js_name = playPackets)]
-    pub fn play_packets(this: &Host, packets: &[u8], follows_gap: bool);
+    pub fn play_packets(this: &Host, packets: &[u8], boundary: u8);
 }

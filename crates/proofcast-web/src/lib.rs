@@ -13,7 +13,7 @@ mod remuxer;
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use proofcast_media::{ReplayBuffer, StartGate};
+use proofcast_media::{Boundary, ReplayBuffer, StartGate};
 use proofcast_proto::wire::{
     BrowserMessage, GatewayMessage, IdentityProof, decode_message, encode_message,
 };
@@ -302,10 +302,10 @@ impl Client {
             self.selector.record_transmit(now);
             self.host.send_to_gateway(&message);
         }
-        while let Some((packets, follows_gap)) =
+        while let Some((packets, boundary)) =
             (self.output.as_mut()).and_then(|gate| self.media.read_run(gate, usize::MAX))
         {
-            self.host.play_packets(&packets, follows_gap);
+            self.host.play_packets(&packets, boundary as u8);
         }
         Some((self.viewer.poll_timeout()? - self.now()).as_secs_f64() * 1e3)
     }
@@ -415,7 +415,7 @@ impl Client {
                 bytes, follows_gap, ..
             } => {
                 if follows_gap {
-                    self.media.mark_gap();
+                    self.media.mark_boundary(Boundary::Gap);
                 }
                 self.media.push(bytes, Instant::now());
             }

@@ -15,10 +15,8 @@ impl Remuxer {
     }
 
     /// Consumes whole `packets`, and returns whole records.
-    pub fn push(&mut self, packets: &[u8], follows_gap: bool) -> Vec<u8> {
-        if follows_gap {
-            self.0.mark_gap();
-        }
+    pub fn push(&mut self, packets: &[u8], boundary: u8) -> Vec<u8> {
+        self.0.mark_boundary(boundary.into());
         self.0.push(packets)
     }
 }

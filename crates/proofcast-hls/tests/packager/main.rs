@@ -331,7 +331,9 @@ fn playlists_stay_valid_under_random_losses_and_jumps() {
             let skipped_count = [7, 16, rng.random_range(0..packet_count)][rng.random_range(0..3)];
             start = (end + skipped_count) % packet_count;
             if rng.random() {
-                client.packager.mark_gap();
+                client
+                    .packager
+                    .mark_boundary(proofcast_remux::Boundary::Gap);
             }
         }
         client.finish();
@@ -344,7 +346,9 @@ fn playlists_stay_valid_under_random_losses_and_jumps() {
 fn play(pieces: &[&[u8]]) -> Client {
     let mut client = Client::default();
     for packets in pieces {
-        client.packager.mark_gap();
+        client
+            .packager
+            .mark_boundary(proofcast_remux::Boundary::Gap);
         client.push(packets);
     }
     client.finish();

@@ -101,10 +101,8 @@ async fn package_on_demand(
 async fn package_stream(reader: &mut MediaReader, packager: &watch::Sender<Packager>) {
     while let Some(run) = reader.read_run().await {
         packager.send_modify(|packager| {
-            for (packets, follows_gap) in std::iter::successors(Some(run), |_| reader.poll_run()) {
-                if follows_gap {
-                    packager.mark_gap();
-                }
+            for (packets, boundary) in std::iter::successors(Some(run), |_| reader.poll_run()) {
+                packager.mark_boundary(boundary);
                 packager.push(&packets);
             }
             packager.handle_time(read_unix_time_ms());

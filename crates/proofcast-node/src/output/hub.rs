@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use proofcast_media::{ReplayBuffer, StartGate, StartupHeader};
+use proofcast_media::{Boundary, ReplayBuffer, StartGate, StartupHeader};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
@@ -43,7 +43,14 @@ impl MediaHub {
 
     /// Records that packets are missing before the next push.
     pub fn mark_gap(&self) {
-        self.buffer.send_modify(ReplayBuffer::mark_gap);
+        self.buffer
+            .send_modify(|buffer| buffer.mark_boundary(Boundary::Gap));
+    }
+
+    /// Records that the next push is of another rendition.
+    pub fn mark_switch(&self) {
+        self.buffer
+            .send_modify(|buffer| buffer.mark_boundary(Boundary::Switch));
     }
 
     /// Supplies the tables and parameter sets that the stream had before its next chunk.
@@ -80,8 +87,8 @@ impl MediaReader {
         Some(self.read_run().await?.0)
     }
 
-    /// As [`Self::read`], and also returns whether a gap or the reader's start precedes the packets.
-    pub async fn read_run(&mut self) -> Option<(Bytes, bool)> {
+    /// As [`Self::read`], and also returns what precedes the packets. The reader's start is a gap.
+    pub async fn read_run(&mut self) -> Option<(Bytes, Boundary)> {
         loop {
             let run = self.poll_run();
             if run.is_some() {
@@ -113,7 +120,7 @@ impl MediaReader {
     }
 
     /// As [`Self::read_run`], but returns `None` instead of waiting.
-    pub(super) fn poll_run(&mut self) -> Option<(Bytes, bool)> {
+    pub(super) fn poll_run(&mut self) -> Option<(Bytes, Boundary)> {
         (self.buffer.borrow_and_update()).read_run(&mut self.gate, MAX_READ_PACKET_COUNT)
     }
 

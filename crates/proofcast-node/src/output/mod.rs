@@ -13,7 +13,7 @@ use std::io;
 
 pub use bytes::Bytes;
 pub use proofcast_hls::MULTIVARIANT_PATH as HLS_PATH;
-pub use proofcast_media::StartupHeader;
+pub use proofcast_media::{Boundary, StartupHeader};
 
 pub use self::http::{HttpEndpoint, serve_viewer_http};
 pub use self::hub::{MediaHub, MediaReader};

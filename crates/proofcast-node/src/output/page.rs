@@ -70,10 +70,8 @@ pub(super) fn create_record_response(
     }
     let state = (reader, PlayerRemuxer::default(), permit);
     let stream = futures_util::stream::unfold(state, |(mut reader, mut remuxer, permit)| async {
-        let (packets, follows_gap) = reader.read_run().await?;
-        if follows_gap {
-            remuxer.mark_gap();
-        }
+        let (packets, boundary) = reader.read_run().await?;
+        remuxer.mark_boundary(boundary);
         Some((
             Ok::<_, Infallible>(remuxer.push(&packets)),
             (reader, remuxer, permit),

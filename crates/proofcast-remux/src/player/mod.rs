@@ -15,7 +15,7 @@ mod timeline;
 
 use std::collections::BTreeMap;
 
-use proofcast_media::split_packets;
+use proofcast_media::{Boundary, split_packets};
 
 use self::timeline::Timeline;
 use crate::demuxer::{Demuxer, Event};
@@ -66,9 +66,9 @@ impl PlayerRemuxer {
         std::mem::take(&mut self.output)
     }
 
-    /// See [`Demuxer::mark_gap`].
-    pub fn mark_gap(&mut self) {
-        self.demuxer.mark_gap();
+    /// See [`Demuxer::mark_boundary`].
+    pub fn mark_boundary(&mut self, boundary: Boundary) {
+        self.demuxer.mark_boundary(boundary);
     }
 
     fn write_events(&mut self) {

@@ -5,7 +5,7 @@ mod player;
 use std::path::Path;
 use std::process::Command;
 
-use proofcast_media::{PACKET_SIZE, split_packets};
+use proofcast_media::{Boundary, PACKET_SIZE, VideoStart, split_packets};
 use proofcast_remux::{
     Demuxer, Event, MediaFormat, Sample, TrackConfig, TrackKind, write_fragment, write_init_segment,
 };
@@ -85,6 +85,46 @@ fn every_audio_codec_decodes_to_the_frames_of_the_input() {
             "{options}"
         );
     }
+}
+
+#[test]
+fn switch_of_renditions_loses_no_frame() {
+    let clips = ["-s 164x92", "-s 320x180"].map(|size| encode_clip(&format!("{H264} {size}")));
+    let intervals = clips.each_ref().map(|clip| {
+        let is_start = |offset: &usize| {
+            split_packets(&clip[*offset..]).next().unwrap().pid() == 0
+                && matches!(
+                    VideoStart::classify([&clip[*offset..]]),
+                    VideoStart::Keyframe(_)
+                )
+        };
+        let offsets = (0..clip.len()).step_by(PACKET_SIZE).filter(is_start);
+        let offsets = Vec::from_iter(offsets.chain([clip.len()]));
+        Vec::from_iter(
+            offsets
+                .array_windows()
+                .map(|[start, end]| &clip[*start..*end]),
+        )
+    });
+    let mut demuxer = Demuxer::default();
+    for index in 0..4 {
+        demuxer.mark_boundary(Boundary::Switch);
+        demuxer.push(intervals[index % 2][index]);
+    }
+    demuxer.flush();
+    let events = Vec::from_iter(std::iter::from_fn(|| demuxer.poll_event()));
+    let unswitched_events = demux(&[&clips[0]]);
+    for pid in [VIDEO_PID, AUDIO_PID] {
+        let list_times = |events| {
+            Vec::from_iter(
+                (list_samples(events, pid).iter()).map(|sample| (sample.dts, sample.follows_gap)),
+            )
+        };
+        assert_eq!(list_times(&events), list_times(&unswitched_events));
+    }
+    let is_video_config =
+        |event: &&Event| matches!(event, Event::Config(config) if config.pid == VIDEO_PID);
+    assert_eq!(events.iter().filter(is_video_config).count(), 4);
 }
 
 #[test]
@@ -185,7 +225,7 @@ fn run_ffmpeg(working_directory: &Path, arguments: &str) -> Vec<u8> {
 fn demux(pieces: &[&[u8]]) -> Vec<Event> {
     let mut demuxer = Demuxer::default();
     for packets in pieces {
-        demuxer.mark_gap();
+        demuxer.mark_boundary(Boundary::Gap);
         demuxer.push(packets);
     }
     demuxer.flush();
