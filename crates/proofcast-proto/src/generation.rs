@@ -5,13 +5,11 @@ use serde::{Deserialize, Serialize};
 use crate::keys::Domain;
 use crate::{Certificate, Generation, KeyError, RevocationList, SecretKey, Signature, StreamId};
 
-/// A certified splitter's word that it serves the sessions of `series` as `generation`.
+/// A certified splitter's word that it serves its group's sessions as `generation`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GenerationCertificate {
     pub splitter: Certificate,
     pub generation: Generation,
-    /// The first generation of the unbroken series of takeovers. Only generations of one series are ordered.
-    pub series: Generation,
     signature: Signature,
 }
 
@@ -22,13 +20,11 @@ impl GenerationCertificate {
         splitter_key: &SecretKey,
         splitter: Certificate,
         generation: Generation,
-        series: Generation,
     ) -> Self {
         Self {
             splitter,
             generation,
-            series,
-            signature: splitter_key.sign(&encode_statement(stream, generation, series)),
+            signature: splitter_key.sign(&encode_statement(stream, generation)),
         }
     }
 
@@ -39,16 +35,10 @@ impl GenerationCertificate {
             return Err(KeyError::Revoked);
         }
         self.splitter.verify_server(stream)?;
-        key.verify(
-            &encode_statement(stream, self.generation, self.series),
-            &self.signature,
-        )
+        key.verify(&encode_statement(stream, self.generation), &self.signature)
     }
 }
 
-fn encode_statement(stream: StreamId, generation: Generation, series: Generation) -> Vec<u8> {
-    Domain::Generation.encode_statement(
-        stream,
-        &[&generation.0.to_be_bytes(), &series.0.to_be_bytes()],
-    )
+fn encode_statement(stream: StreamId, generation: Generation) -> Vec<u8> {
+    Domain::Generation.encode_statement(stream, &[&generation.0.to_be_bytes()])
 }

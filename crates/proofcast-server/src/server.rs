@@ -3,7 +3,7 @@
 use proofcast_cluster::records::Sender;
 use proofcast_cluster::{
     Channel, ControlInput, ControlOutput, Node, NodeConfig, NodeReport, SealerInput, SealerMessage,
-    SealerOutput, StreamEvent,
+    SealerOutput,
 };
 use proofcast_proto::wire::decode_message;
 use proofcast_proto::{ConnectionId, PublicKey, RenditionIndex, Time};
@@ -156,7 +156,7 @@ impl Server {
         let report = NodeReport {
             newest_block: self.node.newest_block(),
             block_idle: self.node.get_block_idle(now),
-            ..self.coordinator.create_node_report()
+            ..self.coordinator.create_node_report(now)
         };
         self.node.handle_tick(now, report);
     }
@@ -218,10 +218,7 @@ impl Server {
                     }
                 }
             } else if let Some((rendition, event)) = self.node.poll_stream_event() {
-                // Until a splitter's role is independent of the epoch, it serves only its own sealer.
-                if self.node.is_sealing() || matches!(event, StreamEvent::Attestation(..)) {
-                    self.coordinator.handle_stream_event(now, rendition, event);
-                }
+                self.coordinator.handle_stream_event(now, rendition, event);
             } else if let Some((node_index, envelope)) = self.node.poll_transmit() {
                 self.coordinator.send_envelope(node_index, envelope);
             } else if let Some(sealer) = &mut self.sealer

@@ -10,13 +10,9 @@ use proofcast_proto::{BlockId, DeliveryParameters, Epoch, SealedBlock, Time, mil
 /// The oldest block at which a viewer that is already playing continues.
 pub const MAX_CONTINUATION_AGE: Duration = millis(1_700);
 
-/// A block sealed this long ago needs no second dispatch after a takeover: viewers have noticed what
-/// they lack, and redispatch or repair has answered.
-const DELIVERY_TIME: Duration = millis(450);
-
-/// The same for a block that was reported incomplete. Resending more would overload a team that
-/// lacks uplink.
-pub const INCOMPLETE_BLOCK_DELIVERY_TIME: Duration = millis(750);
+/// A block sealed this long before its splitter stopped needs no second dispatch: viewers have noticed
+/// what they lack, and a redispatch or a repair has answered.
+pub const DELIVERY_TIME: Duration = millis(450);
 
 pub struct BlockArchive {
     /// Each block with its seal time on the local clock.
@@ -54,25 +50,10 @@ impl BlockArchive {
         self.blocks.get(&id).map(|(block, _)| block)
     }
 
-    /// Returns the position of the first block of `epoch` that a successor would have to send again.
-    /// `incomplete_block` is the oldest one that a team may still lack.
-    pub fn find_undelivered_position(
-        &self,
-        now: Time,
-        epoch: Epoch,
-        incomplete_block: Option<BlockId>,
-    ) -> Option<u64> {
-        let mut headers = self.list_blocks(epoch).map(|block| block.header);
-        let header = headers.find(|header| {
-            let is_incomplete = incomplete_block.is_some_and(|id| id <= header.block);
-            now - header.sealed_at
-                < if is_incomplete {
-                    INCOMPLETE_BLOCK_DELIVERY_TIME
-                } else {
-                    DELIVERY_TIME
-                }
-        })?;
-        Some(header.position)
+    /// Returns the blocks of all epochs that were sealed from `since` on, in order.
+    pub fn list_blocks_since(&self, since: Time) -> impl Iterator<Item = &Arc<SealedBlock>> {
+        (self.blocks.values())
+            .filter_map(move |(block, sealed_at)| (*sealed_at >= since).then_some(block))
     }
 
     /// Returns the block of `epoch` that `rule` selects, or `None` for the next one to be sealed.

@@ -9,7 +9,7 @@ use proofcast_viewer::lab::ViewerHooks;
 use proofcast_viewer::{ControlEvent, Viewer, ViewerConfig, ViewerEvent, ViewerProtocol};
 
 use crate::SplitterEvent;
-use crate::cluster::{BeaconReceiver, create_takeover};
+use crate::beacon::BeaconReceiver;
 use crate::message::{Activation, MemberInput, ShardInput, ShardOutput};
 use crate::record::{Location, MemberRecord};
 use crate::shard::Shard;
@@ -36,7 +36,7 @@ fn generation_changes_without_an_epoch() {
 fn epoch_changes_without_a_generation() {
     let mut group = Group::start();
     let start = group.sealer.begin_epoch(group.now, Epoch(2));
-    group.shards[0].handle_input(group.now, ShardInput::BeginEpoch(start.into()));
+    group.announce_epoch(start);
     group.run_blocks(25);
     group.assert_complete_playback(&[Epoch(2)]);
     assert!(group.resumed_count == 0 && group.burst_count > 0);
@@ -68,7 +68,7 @@ fn announced_epoch_is_relayed_before_its_start_and_played_only_after_it() {
             sent_at: group.now,
             ..start
         };
-        group.shards[0].handle_input(group.now, ShardInput::BeginEpoch(start.into()));
+        group.announce_epoch(start);
         group.run_blocks(25);
         group.assert_complete_playback(&[Epoch(2)]);
     }
@@ -171,14 +171,9 @@ impl Group {
         for shard in &mut group.shards {
             shard.handle_input(now, ShardInput::SetTeamCount(1));
         }
-        let beacons = BeaconReceiver::new(&create_config(2).key, &group.sealer.start.certificate);
-        group.shards[1].handle_input(
-            now,
-            ShardInput::BecomeStandby {
-                epoch: Epoch(1),
-                beacons,
-            },
-        );
+        group.announce_epoch(group.sealer.start.clone());
+        let beacons = BeaconReceiver::new(&create_config(2).key, &certify_generation(0));
+        group.shards[1].handle_input(now, ShardInput::BecomeStandby(beacons));
         group.begin_generation(0);
         (0..VIEWER_COUNT).for_each(|index| group.admit_viewer(index));
         group.run_blocks(20);
@@ -187,17 +182,26 @@ impl Group {
         group
     }
 
+    fn announce_epoch(&mut self, start: EpochStart) {
+        for shard in &mut self.shards {
+            shard.handle_input(self.now, ShardInput::BeginEpoch(start.clone().into()));
+        }
+    }
+
     fn begin_generation(&mut self, index: usize) {
         let activation = Activation {
-            takeover: create_takeover(certify_generation(index), get_splitter_address(index), 0),
-            epoch: EpochStart {
+            takeover: Takeover {
+                certificate: certify_generation(index),
+                replaces: Some(certify_generation(0).generation),
+                address: get_splitter_address(index),
+                resume_window_ms: 1_000,
+            },
+            own_addresses: Vec::new(),
+            epoch: Some(EpochStart {
                 sent_at: self.now,
                 ..self.sealer.start.clone()
-            },
-            next_block: self.sealer.next_block,
-            own_addresses: Vec::new(),
-            silent_sessions: Vec::new(),
-            announcement_duration: None,
+            }),
+            resend_since: Some(self.now),
         };
         self.active_index = index;
         self.shards[index].handle_input(self.now, ShardInput::BecomeActive(activation.into()));
@@ -373,11 +377,5 @@ fn get_splitter_address(index: usize) -> SocketAddr {
 fn certify_generation(shard_index: usize) -> GenerationCertificate {
     let config = create_config(shard_index + 1);
     let generation = Generation(70 + shard_index as u32);
-    GenerationCertificate::issue(
-        config.stream,
-        &config.key,
-        config.certificate,
-        generation,
-        Generation(70),
-    )
+    GenerationCertificate::issue(config.stream, &config.key, config.certificate, generation)
 }

@@ -3,6 +3,7 @@
 //! docs/architecture.md shows which part owns which state.
 
 mod admission;
+mod beacon;
 mod block_archive;
 mod cluster;
 mod config;

@@ -1,20 +1,19 @@
 //! The messages between the coordinator and a shard. They share nothing else.
 
-use crate::cluster::{BeaconReceiver, RivalEvidence};
+use crate::beacon::BeaconReceiver;
 use crate::event::SplitterEvent;
 use crate::shard::MemberTransfer;
 use crate::team::RelayScore;
 use proofcast_proto::ControlStreamId;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use proofcast_proto::wire::{
-    AccountSeal, DatagramCounts, EpochStart, Notice, Refusal, Resume, Takeover,
+    Acceptance, AccountSeal, DatagramCounts, EpochStart, Notice, Refusal, Resume, Takeover,
 };
 use proofcast_proto::{
-    Accusation, BlockId, ConnectionId, Epoch, EpochCertificate, PeerId, Revocation, SealedBlock,
+    Accusation, ConnectionId, EpochCertificate, Generation, PeerId, Revocation, SealedBlock,
     SessionId, Time,
 };
 
@@ -25,16 +24,13 @@ use crate::team::TeamSummary;
 
 /// From the coordinator to a shard. A team index counts the teams of all shards.
 pub enum ShardInput {
-    /// Begins a generation.
-    BecomeActive(Box<Activation>),
-    /// The next blocks are of this epoch. The generation continues.
+    /// Begins a generation, or extends the current one to the members that do not follow it.
+    BecomeActive(Arc<Activation>),
+    /// The next blocks are of this epoch. It is sent in every role.
     BeginEpoch(Box<EpochStart>),
-
-    BecomeStandby {
-        epoch: Epoch,
-
-        beacons: BeaconReceiver,
-    },
+    BecomeStandby(BeaconReceiver),
+    /// Sends every member [`proofcast_proto::wire::Signal::Offer`].
+    SendOffers,
     SetTeamCount(usize),
     /// Adds a member. On a standby, it also updates or moves a known one.
     InsertMember {
@@ -65,6 +61,7 @@ pub enum ShardInput {
         peer_id: PeerId,
         resume: Box<Resume>,
     },
+    /// It is sent in every role. A standby keeps the block for a takeover.
     DispatchBlock {
         block: Arc<SealedBlock>,
         stream_kbps: f64,
@@ -104,9 +101,8 @@ pub enum MemberInput {
     CopyPenalty(SessionId),
     /// A datagram that arrived on the member's control connection, or on one of its media connections.
     Tunnel(ConnectionId, Bytes),
-
-    /// Ask the member whether the splitter of this epoch still seals blocks.
-    Probe(Epoch),
+    /// Announces this generation to it, on a new control stream.
+    TakeOver(Arc<Activation>),
 }
 
 /// From a shard to the coordinator.
@@ -123,34 +119,32 @@ pub enum ShardOutput {
     /// The score with which this new session of an account starts.
     PenaltyCopied(SessionId, Box<RelayScore>),
     Transfer(Box<MemberTransfer>),
-    /// A new, genuine beacon of the leader with this epoch.
-    Beacon(Epoch),
+    /// A new, genuine beacon of the leader with this generation.
+    Beacon(Generation),
     Event(SplitterEvent),
     Report(SessionId, Report),
-    LivenessReply {
+    /// Of a member that follows another splitter. `generation` is the shard's, if it is active.
+    Acceptance {
         session: SessionId,
-        probe_sent_at: Time,
-        manifest: Option<Bytes>,
+        acceptance: Acceptance,
+        generation: Option<Generation>,
     },
     /// A viewer's unverified evidence of a later epoch.
-    Superseded(Box<EpochCertificate>, RivalEvidence),
+    Superseded(Box<EpochCertificate>),
     /// Sent on every tick.
     Status(Box<ShardStatus>),
 }
 
-/// The generation under which this process has become active.
-#[derive(Clone)]
+/// The generation under which this process is active.
 pub struct Activation {
     /// The announcement. Each member gets it with one of `own_addresses`.
     pub takeover: Takeover,
-    /// It may have begun before this generation.
-    pub epoch: EpochStart,
-    pub next_block: BlockId,
     pub own_addresses: Vec<SocketAddr>,
-    /// Members that ignored the failure detector's probes.
-    pub silent_sessions: Vec<SessionId>,
-    /// After this time, the takeover is announced only to members that join or have answered.
-    pub announcement_duration: Option<Duration>,
+    /// `None` until a sealer has been heard.
+    pub epoch: Option<EpochStart>,
+    /// Set if every member is to be told. A team whose members have not said what they lack is sent the
+    /// blocks from this time on again.
+    pub resend_since: Option<Time>,
 }
 
 /// An unchecked report against a forger.
@@ -163,7 +157,7 @@ pub enum Report {
 #[derive(Clone, Default)]
 pub struct ShardStatus {
     pub teams: Vec<TeamSummary>,
-    /// When a ping last reached this process as the active splitter.
+    /// When a member's ping last reached this process.
     pub member_heard_at: Option<Time>,
     /// The members whose current pings name this process's generation.
     pub follower_count: usize,

@@ -2,14 +2,14 @@
 
 use std::collections::VecDeque;
 
-use proofcast_cluster::{Channel, ControlInput, SealerInput, SubscriberMessage};
+use proofcast_cluster::{Channel, ControlInput, MessageId, SealerInput, SubscriberMessage};
 use proofcast_proto::wire::{Notice, SplitterMessage, encode_message};
 use proofcast_proto::{ConnectionId, SessionId};
 
 use crate::config::SplitterConfig;
 use crate::event::SplitterEvent;
 use crate::message::{MemberInput, ShardInput};
-use crate::server_message::{MessageId, ServerMessage};
+use crate::server_message::ServerMessage;
 
 /// Parts can only append to it.
 pub struct Outbox {

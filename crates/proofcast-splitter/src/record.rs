@@ -40,6 +40,17 @@ pub struct MemberRecord {
     pub state: MemberState,
 }
 
+/// The sender of a join to a standby, as far as it cannot multiply itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Joiner {
+    Member(SessionId),
+    /// Any new viewer of a prefix to which the limits on prefixes apply.
+    Prefix(IpAddr),
+    Other {
+        placement_hash: u64,
+    },
+}
+
 /// A member's number among the members of its address prefix.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PrefixOrdinal {

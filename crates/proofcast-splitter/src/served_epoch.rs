@@ -11,10 +11,8 @@ const KEY_BACKLOG_BLOCK_COUNT: u32 = 192;
 pub struct ServedEpoch {
     epoch: VerifiedEpoch,
     start: EpochStart,
-    started_at: Time,
     clock: SealerClock,
     next_block: BlockId,
-    next_position: u64,
     /// See [`proofcast_cluster::BlockMessage::start_position`].
     start_position: Option<u64>,
     header: Option<Signed<StartupHeader>>,
@@ -23,15 +21,13 @@ pub struct ServedEpoch {
 
 impl ServedEpoch {
     /// The block log has verified `start`.
-    pub fn new(now: Time, epoch: VerifiedEpoch, start: EpochStart, clock: SealerClock) -> Self {
+    pub fn new(epoch: VerifiedEpoch, start: EpochStart, clock: SealerClock) -> Self {
         let description = start.description.unverified_value().clone();
         Self {
             clock,
             epoch,
             start,
-            started_at: now,
             next_block: description.first_block,
-            next_position: description.first_position,
             start_position: None,
             header: None,
             history: None,
@@ -46,20 +42,12 @@ impl ServedEpoch {
         self.epoch.certificate().lineage
     }
 
-    pub fn started_at(&self) -> Time {
-        self.started_at
-    }
-
     pub fn clock(&self) -> SealerClock {
         self.clock
     }
 
     pub fn next_block(&self) -> BlockId {
         self.next_block
-    }
-
-    pub fn next_position(&self) -> u64 {
-        self.next_position
     }
 
     pub fn start_position(&self) -> Option<u64> {
@@ -97,7 +85,6 @@ impl ServedEpoch {
 
     pub fn record_block(&mut self, block: &SealedBlock, start_position: Option<u64>) {
         self.next_block = block.header.block.get_next();
-        self.next_position = block.header.position + block.media.len() as u64;
         self.start_position = start_position;
         self.clock = SealerClock::from_block(block);
     }

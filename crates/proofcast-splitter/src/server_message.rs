@@ -3,10 +3,9 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use proofcast_proto::{Epoch, EpochCertificate, Slot, Time};
+use proofcast_proto::{Generation, GenerationCertificate, Slot};
 
 use crate::admission::{AccountMessage, DebtRecord};
 use crate::record::MemberRecord;
@@ -21,22 +20,16 @@ pub enum ServerMessage {
     Debts(Vec<DebtRecord>),
     /// Sequence 0 starts a snapshot. A standby that sees a gap in the sequence asks for a new one.
     Update {
-        epoch: Epoch,
+        generation: Generation,
         sequence: u64,
         update: Update,
     },
+    /// Some members of this generation, whose splitter steps down for the receiver.
+    Members(Generation, Vec<MemberRecord>),
     /// Where viewers reach the sender, for a receiver that cannot resolve its name.
     OwnAddresses(Vec<SocketAddr>),
     /// Between groups.
     Account(AccountMessage),
-}
-
-/// Follows each message. A connection that was replaced can still deliver, after its successor.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct MessageId {
-    /// Drawn at each start of the sender.
-    pub process_id: u32,
-    pub sequence: u32,
 }
 
 /// A change of the active splitter's state.
@@ -45,7 +38,6 @@ pub enum Update {
     /// The teams from this index on do not exist.
     TeamCount(usize),
     Team(TeamUpdate),
-    Manifest(Bytes),
     /// The snapshot has covered every team.
     SnapshotEnd,
 }
@@ -60,30 +52,28 @@ pub struct TeamUpdate {
 
 #[derive(Serialize, Deserialize)]
 pub struct Heartbeat {
-    pub candidacy: Candidacy,
     pub state: ProcessState,
-    pub active: Option<ActiveState>,
-    pub contact: ContactReport,
     pub is_catching_up: bool,
-}
-
-/// Whom the sender of a heartbeat hears.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct ContactReport {
-    /// The members whose current pings name the sender's epoch.
-    pub follower_count: usize,
-    /// When a viewer last completed a handshake with the sender, or the sender became active.
-    pub viewer_connected_at: Time,
-    /// For how long a standby has had no sign of its leader.
-    pub leader_silence: Option<Duration>,
-}
-
-/// What decides which process becomes active.
-#[derive(Serialize, Deserialize)]
-pub struct Candidacy {
     pub uptime: Duration,
-    /// The epoch that the process is a standby of.
-    pub leader_epoch: Option<Epoch>,
+    pub media: MediaState,
+    /// A process that is starting has neither this nor `active`.
+    pub standby: Option<StandbyState>,
+    pub active: Option<ActiveState>,
+}
+
+/// Whether blocks with media reach a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MediaState {
+    Absent,
+    /// It has just begun or just stopped, which another process may not have seen yet.
+    Recent,
+    Steady,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct StandbyState {
+    pub leader: Generation,
+    pub leader_silence: Duration,
     pub needs_snapshot: bool,
     /// `None` if the process cannot become active.
     pub takeover_rank: Option<TakeoverRank>,
@@ -91,37 +81,28 @@ pub struct Candidacy {
 
 #[derive(Serialize, Deserialize)]
 pub struct ActiveState {
-    pub certificate: EpochCertificate,
-    pub sent_at: Time,
-    /// The position from which a successor must send again.
-    pub delivered_position: u64,
-    /// The processes whose messages arrive.
+    pub certificate: GenerationCertificate,
+    /// The generation whose members the sender has taken over.
+    pub predecessor: Option<Generation>,
+    pub member_count: usize,
+    /// The viewers that follow the sender.
+    pub audience_count: usize,
+    /// The processes whose heartbeats arrive.
     pub heard_indices: Vec<usize>,
-    pub open_team_count: usize,
-    /// 0 while the process hears none of its viewers.
-    pub heard_viewer_count: usize,
-    /// The standby that is to take over at once, because the sender shuts down.
+    /// The standby that is to take over at once.
     pub successor_index: Option<usize>,
+    /// Whether a viewer has just completed a handshake with the sender.
+    pub has_recent_connection: bool,
+    pub open_team_count: usize,
     pub is_draining: bool,
 }
 
 /// What a takeover by a standby would cost viewers, least first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum TakeoverRank {
-    Seamless,
-    LaggingFeed,
-    /// Its feed comes from another encoder.
-    SeparateFeed,
-    UnalignedFeed,
-    NoFeed,
+    Current,
     /// It has missed updates of the members.
-    StaleMembers,
-    NoMembers,
-}
-
-impl TakeoverRank {
-    /// Whether such a standby is healthy.
-    pub fn is_ready(self) -> bool {
-        self < Self::UnalignedFeed
-    }
+    Stale,
+    /// It has no members.
+    Empty,
 }

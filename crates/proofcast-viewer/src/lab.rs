@@ -126,7 +126,7 @@ impl ViewerHooks for Viewer {
 
     fn handle_notice(&mut self, now: Time, notice: Notice) {
         self.update_session(now, |session, random| {
-            session.handle_notice(now, None, notice, 0, random)
+            session.handle_notice(now, None, notice, random)
         });
     }
 

@@ -126,13 +126,8 @@ pub fn create_takeover(number: u32) -> Takeover {
         create_splitter_certificate(SPLITTER_KEY),
     );
     Takeover {
-        certificate: GenerationCertificate::issue(
-            get_stream(),
-            &key,
-            splitter,
-            Generation(number),
-            Generation(1),
-        ),
+        certificate: GenerationCertificate::issue(get_stream(), &key, splitter, Generation(number)),
+        replaces: None,
         address: get_address(900 + number as u16),
         resume_window_ms: 0,
     }

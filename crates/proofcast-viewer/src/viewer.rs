@@ -373,10 +373,9 @@ impl Viewer {
             }
             Signal::Padding => DatagramOutcome::Accepted,
             signal => {
-                let (peer_count, random) = (self.peers.peer_count(), &mut self.random);
-                let manifest = self.media.blocks().get_newest_manifest();
-                let outcome =
-                    (self.session).handle_signal(now, source, signal, peer_count, manifest, random);
+                let outcome = self
+                    .session
+                    .handle_signal(now, source, signal, &mut self.random);
                 self.route_session_events(now);
                 outcome
             }
@@ -499,6 +498,7 @@ impl Viewer {
             uplink_kbps: self.egress.uplink().capacity_kbps(),
             mesh_role: self.peers.get_mesh_role(now),
             nat: self.peers.get_nat_behavior(),
+            first_missing_block: self.media.playout().current_block(),
             playback_report: self.media.poll_playback_report(is_ping_due, sources),
         })
     }

@@ -1,13 +1,20 @@
-//! `misreport`: false claims in pings, greetings, receipts and liveness replies.
+//! `misreport`: false claims in pings, greetings and receipts.
 
-use proofcast_proto::wire::{BlockSignal, Receipt, Signal};
-use proofcast_proto::{BlockId, ContentKind, ContentSet, DeliveryParameters, Time};
+use proofcast_proto::wire::{Acceptance, BlockSignal, Ping, Receipt, Signal};
+use proofcast_proto::{BlockId, ContentKind, ContentSet, DeliveryParameters};
 use proofcast_viewer::lab::Recipient;
 
 use super::context::Context;
 use super::{Behavior, Mode, flood};
 
 const INFLATED_UPLINK_KBPS: u32 = 10_000_000;
+
+/// Claims the longest silence, and asks for every archived block again.
+const FALSE_ACCEPTANCE: Acceptance = Acceptance {
+    is_splitter_silent: true,
+    duration_ms: u16::MAX,
+    first_missing_block: BlockId(0),
+};
 
 /// The splitter discards a receipt that misses two thirds of the bursts, so a liar stays below that.
 const MAX_DENIED_RATIO: f64 = 0.6;
@@ -41,21 +48,8 @@ pub(super) fn falsify_signal(
                 receipt.manifest_mask |= !manifest_mask;
             }
         }
-        (Mode::SplitterFailed, Signal::LivenessReply { .. }) => falsified = create_failure_claim(),
-        (
-            Mode::SplitterAlive,
-            Signal::LivenessReply {
-                probe_sent_at,
-                manifest,
-            },
-        ) => {
-            *probe_sent_at = Time::MIN;
-            // The first field of a manifest is its block number.
-            *manifest = context.captures.get_recent_manifest(0).map(|newest| {
-                let block = newest.header().block.get_next().0.to_be_bytes();
-                [&block, &newest.as_bytes()[block.len()..]].concat().into()
-            });
-        }
+        (Mode::SplitterFailed, Signal::Ping(ping)) => ping.acceptance = Some(FALSE_ACCEPTANCE),
+        (Mode::SplitterAlive, Signal::Ping(ping)) => ping.acceptance = None,
         _ => {}
     }
     (falsified != *signal).then_some(falsified)
@@ -141,8 +135,8 @@ fn get_sent_masks(context: &Context, receipt: &Receipt) -> (u64, u8) {
 }
 
 fn create_failure_claim() -> Signal {
-    Signal::LivenessReply {
-        probe_sent_at: Time::MAX,
-        manifest: None,
-    }
+    Signal::Ping(Ping {
+        acceptance: Some(FALSE_ACCEPTANCE),
+        ..Ping::default()
+    })
 }

@@ -112,13 +112,7 @@ mod tests {
             session: SessionId(0),
             session_key: [0; 32],
             route: Default::default(),
-            generation: GenerationCertificate::issue(
-                stream,
-                &key,
-                splitter,
-                Generation(1),
-                Generation(1),
-            ),
+            generation: GenerationCertificate::issue(stream, &key, splitter, Generation(1)),
             epoch: EpochStart::sign(
                 Time::ZERO,
                 &certificate.verify(stream).unwrap(),

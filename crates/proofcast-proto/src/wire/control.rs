@@ -211,6 +211,8 @@ pub struct Welcome {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Takeover {
     pub certificate: GenerationCertificate,
+    /// The generation that has consented to it. Its members follow although their splitter answers.
+    pub replaces: Option<crate::Generation>,
     /// The splitter's advertised address.
     pub address: SocketAddr,
     /// Viewers spread their [`RosterState`]s over this time.

@@ -36,8 +36,8 @@ pub use reader::Malformed;
 pub(crate) use reader::Reader;
 pub use refusal::{Refusal, TicketError};
 pub use signal::{
-    BlockSignal, DeliveryMode, Hello, MAX_RECEIPT_QUEUE_DELAY, MIN_PING_INTERVAL, MeshRole,
-    NatBehavior, PathReport, Ping, Pong, RECEIPT_INTERVAL, Receipt, ReportHalf, Signal,
+    Acceptance, BlockSignal, DeliveryMode, Hello, MAX_RECEIPT_QUEUE_DELAY, MIN_PING_INTERVAL,
+    MeshRole, NatBehavior, PathReport, Ping, Pong, RECEIPT_INTERVAL, Receipt, ReportHalf, Signal,
 };
 pub use stream_history::{SignedStreamHistory, StreamHistory};
 

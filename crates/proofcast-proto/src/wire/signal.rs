@@ -41,16 +41,10 @@ pub enum Signal {
     Pong(Pong),
     /// From a sampled viewer to the splitter, for the latest blocks.
     Receipts(Vec<Receipt>),
-    /// From a standby that misses heartbeats: asks for the newest manifest of `epoch`.
-    LivenessProbe {
-        epoch: Epoch,
-        sent_at: Time,
-    },
-    LivenessReply {
-        probe_sent_at: Time,
-        manifest: Option<Bytes>,
-    },
-    /// From a viewer to a splitter that still serves or probes an older epoch.
+    /// From a standby that misses heartbeats: it would serve the viewer. A ping answers it, with an
+    /// [`Acceptance`] if the viewer has lost its splitter.
+    Offer,
+    /// From a viewer to a splitter that serves an earlier epoch than the viewer has played.
     Superseded(Box<EpochCertificate>),
     /// From the splitter: asks for a ping now, to learn whether the viewer has crashed.
     PingRequest,
@@ -161,7 +155,8 @@ pub struct Ping {
     /// The last ones that the session's splitters have announced.
     pub generation: Generation,
     pub epoch: Epoch,
-
+    /// Set while the viewer would follow another splitter of its group.
+    pub acceptance: Option<Acceptance>,
     /// Of the viewer's control stream.
     pub acknowledgement: Option<Acknowledgement>,
     /// The shortest round trip to a splitter.
@@ -174,6 +169,17 @@ pub struct Ping {
     pub is_padded: bool,
     pub needs_padded_reply: bool,
     pub playback_report: Option<PlaybackReport>,
+}
+
+/// A viewer's word that it has lost its splitter, or that splitter's media.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Acceptance {
+    /// False if the splitter answers, but has had no media for [`Self::MEDIA_TIMEOUT`].
+    pub is_splitter_silent: bool,
+    /// For how long the viewer has been accepting.
+    pub duration_ms: u16,
+    /// The block for which playback waits.
+    pub first_missing_block: BlockId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -237,6 +243,14 @@ impl Signal {
                 })
         )
     }
+}
+
+impl Acceptance {
+    /// The interval between the acceptances of a viewer that has just lost its splitter.
+    pub const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
+
+    /// Exceeds the replacement of a sealer.
+    pub const MEDIA_TIMEOUT: Duration = Duration::from_millis(1_000);
 }
 
 impl Ping {

@@ -248,13 +248,8 @@ fn forge_welcome(network: &Network, replies: &[SplitterMessage], expiry_s: u64) 
         Certificate::issue_with_expiry(&root, Role::Splitter, subject, NonZeroU64::new(expiry_s));
     let (epoch, lineage) = (Epoch(genuine.epoch.0 + 1), genuine.lineage);
     let stream = network.stream;
-    welcome.generation = GenerationCertificate::issue(
-        stream,
-        &key,
-        splitter.clone(),
-        Generation(epoch.0),
-        Generation(lineage.0),
-    );
+    welcome.generation =
+        GenerationCertificate::issue(stream, &key, splitter.clone(), Generation(epoch.0));
     let certificate = EpochCertificate::issue(stream, &key, splitter, epoch, lineage, subject);
     welcome.epoch = EpochStart::sign(
         Time::ZERO,

@@ -314,25 +314,19 @@ fn unproven_address_gets_no_media_and_no_roster_entry() {
 fn extreme_times_from_the_wire_do_not_overflow() {
     for time in [Time::MIN, Time::MAX] {
         let mut network = Network::start();
-        let reply = Signal::LivenessReply {
-            probe_sent_at: time,
-            manifest: None,
-        };
-        let reply = Message::Signal(reply);
+        let ping = Message::Signal(Signal::Ping(Ping {
+            id: i16::MAX as u16,
+            acceptance: Some(Acceptance {
+                is_splitter_silent: true,
+                duration_ms: u16::MAX,
+                first_missing_block: BlockId(time.as_micros() as u64),
+            }),
+            ..Ping::default()
+        }));
         assert_eq!(
-            network.send_to_splitter(1, 1, &reply),
-            DatagramOutcome::Ignored
-        );
-        // Missed heartbeats make the standby probe the viewers, and only then does it read a reply.
-        network.is_dropped = |datagram| datagram.source == get_splitter_address(1);
-        network.active_index = 1;
-        network.run_for(150);
-        network.active_index = 0;
-        assert_eq!(
-            network.send_to_splitter(1, 1, &reply),
+            network.send_to_splitter(1, 1, &ping),
             DatagramOutcome::Accepted
         );
-
         network.is_dropped = |datagram| {
             datagram.destination == get_viewer_address(0)
                 && matches!(datagram.message, Message::Signal(Signal::Pong(_)))

@@ -835,18 +835,15 @@ pub fn create_takeover_segment(
     epoch: &VerifiedEpoch,
     now: Time,
 ) -> Message {
-    let (splitter, series) = (
-        epoch.certificate().splitter.clone(),
-        Generation(epoch.certificate().lineage.0),
-    );
+    let splitter = epoch.certificate().splitter.clone();
     let takeover = Takeover {
         certificate: GenerationCertificate::issue(
             epoch.stream(),
             key,
             splitter,
             Generation(epoch.number().0),
-            series,
         ),
+        replaces: None,
         address: get_splitter_address(0),
         resume_window_ms: u16::MAX,
     };

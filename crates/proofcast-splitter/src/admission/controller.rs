@@ -21,6 +21,7 @@ use super::source_address::{SourceAddress, get_address_prefix};
 use crate::config::{SplitterConfig, TicketVerifier};
 use crate::group_addresses::GroupAddresses;
 use crate::match_tracker::MatchState;
+use crate::record::Joiner;
 
 /// Each join costs a roster, and a key agreement at every teammate.
 const REJOINS_PER_SECOND: f64 = 0.2;
@@ -63,20 +64,6 @@ pub struct Applicant {
     pub max_peer_count: Option<u16>,
     /// When the viewer last played, by its own account.
     pub played_at: Option<Time>,
-}
-
-/// The sender of a join to a standby, as far as it cannot multiply itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Joiner {
-    Member {
-        session: SessionId,
-        has_udp: bool,
-    },
-    /// Any new viewer of a prefix to which the limits on prefixes apply.
-    Prefix(std::net::IpAddr),
-    Other {
-        placement_hash: u64,
-    },
 }
 
 /// The state of the group on which a decision depends.
@@ -243,10 +230,7 @@ impl AdmissionController {
         members: &MemberTable,
     ) -> Option<Joiner> {
         if let Some(record) = members.find_record(request.connection.peer_id) {
-            return Some(Joiner::Member {
-                session: record.session,
-                has_udp: record.state.address.is_some(),
-            });
+            return Some(Joiner::Member(record.session));
         }
         let Applicant {
             source,

@@ -11,7 +11,7 @@ use proofcast_proto::{PROTOCOL_VERSION, PeerId, SessionId, Time};
 
 use super::connection_table::Connection;
 use super::controller::{
-    AdmissionController, Applicant, Decision, JoinConditions, JoinRequest, Joiner, Service,
+    AdmissionController, Applicant, Decision, JoinConditions, JoinRequest, Service,
 };
 use super::deferred_joins::{DeferredJoins, select_checked_teams};
 use super::directory::FailureCounts;
@@ -23,7 +23,7 @@ use crate::event::SplitterEvent;
 use crate::expiring_map::ExpiringMap;
 use crate::message::ShardInput;
 use crate::outbox::Outbox;
-use crate::record::MemberRecord;
+use crate::record::{Joiner, MemberRecord};
 
 pub struct JoinProcessor {
     gate: HandshakeGate,

@@ -24,7 +24,6 @@ use super::placement::{Assignment, Placement};
 use super::redirect_limiter::RedirectLimiter;
 use super::remote_sessions::{AccountMessage, AccountQuery, RemoteSessions};
 use super::shard_lags::ShardLags;
-use crate::cluster::GroupRedirect;
 use crate::config::{MAX_TEAM_COUNT, SplitterConfig};
 use crate::event::SplitterEvent;
 use crate::group_addresses::{AddressVersion, GroupAddresses};
@@ -45,6 +44,9 @@ const MAX_MOVES_PER_TICK: usize = 200;
 /// teams grow gradually. Those groups see at most 2,000 joins a second.
 const DRAIN_PROBABILITY: f64 = 0.1;
 const MAX_REDIRECTS_PER_TICK: usize = 20;
+
+/// Bounds the joins with which a splitter without media tries a process that it cannot hear.
+const MAX_TRIAL_REDIRECT_COUNT: usize = 256;
 
 /// Exceeds the longest resume window after a takeover.
 const RESUME_TIMEOUT: Duration = millis(30_000);
@@ -216,6 +218,37 @@ impl Membership {
             team_index,
         });
         Ok(session)
+    }
+
+    /// Gives `record` a slot, unless its session has one. Returns false if the teams are full.
+    pub fn adopt_member(&mut self, now: Time, record: MemberRecord, outbox: &mut Outbox) -> bool {
+        if let Some(known) = self.members.find_record(record.peer_id) {
+            if known.session == record.session {
+                return true;
+            }
+            self.remove_member(now, known.session, None, outbox);
+        }
+        self.resize_teams(self.members.member_count() + 1, outbox);
+        let record = MemberRecord {
+            ordinal: self.select_ordinal(&record),
+            nonce: self.random.random(),
+            ..record
+        };
+        let (hash, peer_id) = (record.get_team_hash(), record.peer_id);
+        let Some(team_index) = (self.placement).select_team(&self.members, hash, record.is_monitor)
+        else {
+            return false;
+        };
+        self.insert_member(now, self.find_free_location(team_index), record, outbox);
+        outbox.push_event(SplitterEvent::Moved {
+            peer_id,
+            team_index,
+        });
+        true
+    }
+
+    pub fn list_served_members(&self) -> impl Iterator<Item = &MemberRecord> {
+        (self.members.list_records()).filter(|record| self.notices.contains_member(record.session))
     }
 
     /// Removes a member from its team, and tells it why if `refusal` is set.
@@ -470,20 +503,17 @@ impl Membership {
 
     pub fn redirect_members(
         &mut self,
-        redirect: &GroupRedirect,
+        server_indices: &[usize],
         addresses: &GroupAddresses,
         outbox: &mut Outbox,
     ) {
         let sessions = (self.members.list_records())
+            .filter(|record| record.state.address.is_none())
             .map(|record| record.session)
-            .filter(|session| self.notices.contains_member(*session));
-        let sessions = match redirect.member_count {
-            Some(count) => sessions.choose_multiple(&mut self.random, count),
-            None => sessions.collect(),
-        };
+            .choose_multiple(&mut self.random, MAX_TRIAL_REDIRECT_COUNT);
         for session in sessions {
             if let Some(notices) = self.notices.get_member(session) {
-                notices.send_redirect(session, &redirect.server_indices, addresses, outbox);
+                notices.send_redirect(session, server_indices, addresses, outbox);
             }
         }
     }
@@ -660,7 +690,11 @@ impl Membership {
             Some(EndPhase::Sealing) | None => {}
         }
         let has_resumed = self.notices.contains_member(session);
-        if !has_resumed && now - input.resumed_at > RESUME_TIMEOUT {
+        let is_overdue = |location| {
+            (self.members.get_entry_time(location)).max(Some(input.resumed_at))
+                < Some(now - RESUME_TIMEOUT)
+        };
+        if !has_resumed && self.members.get_location(session).is_some_and(is_overdue) {
             self.remove_member(now, session, None, outbox);
         }
         has_resumed

@@ -5,6 +5,7 @@ mod connection_table;
 mod controller;
 mod deferred_joins;
 mod departure_log;
+#[allow(dead_code)]
 mod directory;
 mod group_lags;
 mod handshake_gate;
@@ -46,9 +47,9 @@ pub use self::bans::DebtRecord;
 use self::bans::{BanEnforcer, ReportConditions};
 use self::connection_table::Connection;
 use self::controller::JoinConditions;
-pub use self::controller::{Joiner, Service};
+pub use self::controller::Service;
 use self::directory::Directory;
-pub use self::directory::{OwnRecord, decode_group_status};
+pub use self::directory::decode_group_status;
 use self::handshake_gate::JoinLoad;
 pub use self::handshake_gate::{HandshakeDecision, HandshakeRequest};
 use self::join_processor::JoinProcessor;
@@ -60,7 +61,6 @@ pub use self::prefix_budget::PrefixBudget;
 pub use self::remote_sessions::AccountMessage;
 pub use self::shard_lags::ShardLags;
 pub use self::source_address::{SourceAddress, get_address_prefix};
-use crate::cluster::GroupRedirect;
 use crate::config::SplitterConfig;
 use crate::event::{ConnectionEvent, DurableRecord, SplitterEvent};
 use crate::group_addresses::GroupAddresses;
@@ -68,7 +68,7 @@ use crate::load_budget::SpareLoad;
 use crate::match_tracker::{MatchState, MatchTracker};
 use crate::message::{MemberInput, Report, ShardInput};
 use crate::outbox::Outbox;
-use crate::record::MemberState;
+use crate::record::{MemberRecord, MemberState};
 use crate::server_message::TeamUpdate;
 use crate::status::{GroupStatus, SplitterCounters, StaleGroup};
 
@@ -99,7 +99,8 @@ pub enum AdmissionInput {
     RoleChanged {
         is_active: bool,
     },
-    Redirect(GroupRedirect),
+    /// Sends members without UDP to the processes with these server indices.
+    Redirect(Vec<usize>),
     Record(RecordInput),
     Debts(Vec<DebtRecord>),
     /// From the sealer.
@@ -253,8 +254,8 @@ impl Admission {
                     false => membership.disconnect_members(outbox),
                 }
             }
-            AdmissionInput::Redirect(redirect) => {
-                membership.redirect_members(&redirect, &self.addresses, outbox)
+            AdmissionInput::Redirect(server_indices) => {
+                membership.redirect_members(&server_indices, &self.addresses, outbox)
             }
             AdmissionInput::Record(input) => self.update_records(now, input, outbox),
             AdmissionInput::ServerConnected(index) => self.enforcer.send_debts(now, index, outbox),
@@ -364,6 +365,23 @@ impl Admission {
                 membership.apply_update(now, update, outbox);
             }
         }
+    }
+
+    /// Takes a member of another active splitter of the group. Returns whether it is a member here.
+    pub fn adopt_member(&mut self, now: Time, record: MemberRecord, outbox: &mut Outbox) -> bool {
+        let bans = self.records.bans();
+        bans.check_viewer(record.peer_id, record.account).is_ok()
+            && self.membership.adopt_member(now, record, outbox)
+    }
+
+    /// Yields the members that have joined or resumed here.
+    pub fn list_served_members(&self) -> impl Iterator<Item = &MemberRecord> {
+        self.membership.list_served_members()
+    }
+
+    /// When a viewer last opened a connection.
+    pub fn viewer_connected_at(&self) -> Option<Time> {
+        self.viewer_connected_at
     }
 
     pub fn request_handshake(&mut self, now: Time, request: HandshakeRequest) -> HandshakeDecision {

@@ -1,94 +1,64 @@
-//! The processes of one group: which is active, how a standby detects its failure, and what it replicates.
+//! The processes of one group: which is active, and what it replicates to the others.
 //!
-//! No decision here needs agreement. Two active processes never share an epoch, and viewers move only
-//! to a higher one. Once the two learn of each other, the one that more viewers follow stays active.
+//! The role knows no sealer, no epoch and no store, and needs no agreement. Each viewer decides whether
+//! it has lost its splitter, and two active splitters merge once they hear each other.
 
-mod beacon;
-mod election;
-mod epoch_conflict;
-mod failure_detector;
-mod feed_outage;
-mod generation;
-mod handover;
-mod leader_progress;
-mod reachability;
+mod acceptances;
+mod active;
+mod media_monitor;
+mod observation;
 mod replication;
 mod replicator;
-mod rivals;
 mod role;
-mod sealer_monitor;
 mod server_table;
 mod standby;
-#[cfg(test)]
-mod tests;
 
 use std::time::Duration;
 
-use proofcast_proto::{PublicKey, RevocationList, SessionId, Time, VerifiedEpoch, millis};
-use rand::SeedableRng;
+use proofcast_cluster::Replica;
+use proofcast_proto::wire::Acceptance;
+use proofcast_proto::{
+    Generation, GenerationCertificate, PublicKey, RevocationList, SessionId, Time, millis,
+};
 use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
-use self::beacon::BeaconSender;
-pub use self::beacon::{Beacon, BeaconReceiver};
-use self::epoch_conflict::EpochConflict;
-pub use self::epoch_conflict::RivalEvidence;
-use self::failure_detector::SILENCE_TIMEOUT;
-use self::feed_outage::FeedOutageTimer;
-pub use self::generation::{certify_generation, create_takeover};
-use self::handover::{Handover, has_running_server};
-use self::reachability::{ReachabilityMonitor, ServiceReport};
+use self::acceptances::{AcceptanceCounts, AcceptanceTable};
+use self::active::ActiveSplitter;
+use self::media_monitor::MediaMonitor;
+use self::observation::TAKEOVER_TIMEOUT;
 use self::replicator::Replicator;
-pub use self::role::Role;
-pub use self::sealer_monitor::SealerMonitor;
+pub use self::role::{Role, Scope, Transition};
 pub use self::server_table::ServerTable;
-pub use self::standby::Standby;
-use crate::admission::{Joiner, OwnRecord};
+use self::standby::Standby;
+use crate::beacon::{BeaconReceiver, BeaconSender};
 use crate::config::SplitterConfig;
 use crate::event::SplitterEvent;
 use crate::message::ShardInput;
 use crate::outbox::Outbox;
-use crate::served_epoch::ServedEpoch;
-use crate::server_message::{ActiveState, ContactReport, Heartbeat, MessageId};
-use crate::status::Readiness;
-use proofcast_cluster::{ControlInput, Predecessor};
+use crate::record::Joiner;
+use crate::server_message::{ActiveState, Heartbeat, MediaState, StandbyState};
+use crate::status::{ProcessState, Readiness};
 
-/// A starting process listens this long for an active one that it cannot rule out.
-const DISCOVERY_TIMEOUT: Duration = millis(1_500);
-
-/// This many members cannot all be silent for [`SILENCE_TIMEOUT`] by chance. Fewer get three times as long.
-const LARGE_AUDIENCE_SIZE: usize = 32;
+/// A standby can be healthy this long before its heartbeat says so here.
+const READINESS_DELAY: Duration = millis(300);
 
 pub struct Cluster {
     config: SplitterConfig,
     random: StdRng,
     role: Role,
     servers: ServerTable,
-
+    beacons: BeaconSender,
+    media: MediaMonitor,
+    acceptances: AcceptanceTable,
+    /// As of the last tick.
+    acceptance_counts: AcceptanceCounts,
+    demand_since: Option<Time>,
     started_at: Time,
     /// When this process last became active, or could not hear the others.
     resumed_at: Time,
-    /// When this process last became active. A renewal of its epoch does not count.
-    activated_at: Time,
-    /// Set once the process shuts down.
-    handover: Option<Handover>,
-    beacons: BeaconSender,
-    /// Set only while this process is active.
-    conflict: Option<EpochConflict>,
-    /// Whether this process became active for viewers that may be a minority of the group's.
-    serves_minority: bool,
-    feed_outage: FeedOutageTimer,
-    reachability: ReachabilityMonitor,
-    /// When a viewer last completed a handshake with this process, or this process became active.
-    viewer_connected_at: Time,
-    media_sealed_at: Option<Time>,
+    shutdown: Option<Shutdown>,
     takeover_count: u64,
-}
-
-/// Tells members of the active splitter to try other processes of its group.
-pub struct GroupRedirect {
-    pub server_indices: Vec<usize>,
-    /// `None` for all members.
-    pub member_count: Option<usize>,
 }
 
 /// The rest of this process, as far as it decides the role.
@@ -96,36 +66,37 @@ pub struct GroupRedirect {
 pub struct LocalState<'a> {
     pub has_bans: bool,
     pub is_certificate_expired: bool,
+    /// Whether the process would be healthy as a standby that has the members.
+    pub is_ready: bool,
     pub member_count: usize,
-    /// The members whose current pings name this process's epoch.
+    /// The members whose current pings name this process's generation.
     pub follower_count: usize,
-    /// When a ping last reached this process as the active splitter.
+    /// When a member's ping last reached this process.
     pub member_heard_at: Option<Time>,
-    pub sealer: &'a SealerMonitor,
     pub revocations: &'a RevocationList,
+}
+
+struct Shutdown {
+    started_at: Time,
+    has_reported_no_successor: bool,
 }
 
 impl Cluster {
     pub fn new(now: Time, config: SplitterConfig, seed: [u8; 32]) -> Self {
-        let random = StdRng::from_seed(seed);
         Self {
+            config,
+            random: StdRng::from_seed(seed),
             role: Role::Starting,
             servers: ServerTable::default(),
-
+            beacons: BeaconSender::default(),
+            media: MediaMonitor::new(now),
+            acceptances: AcceptanceTable::default(),
+            acceptance_counts: AcceptanceCounts::default(),
+            demand_since: None,
             started_at: now,
             resumed_at: now,
-            activated_at: now,
-            handover: None,
-            beacons: BeaconSender::default(),
-            conflict: None,
-            serves_minority: false,
-            feed_outage: FeedOutageTimer::new(now),
-            reachability: ReachabilityMonitor::default(),
-            viewer_connected_at: now,
-            media_sealed_at: None,
+            shutdown: None,
             takeover_count: 0,
-            config,
-            random,
         }
     }
 
@@ -133,8 +104,9 @@ impl Cluster {
         &self.role
     }
 
-    pub fn served_epoch_mut(&mut self) -> Option<&mut ServedEpoch> {
-        self.role.as_active_mut()
+    /// Returns `None` unless this process is active.
+    pub fn get_generation(&self) -> Option<Generation> {
+        Some(self.role.as_active()?.certificate.generation)
     }
 
     pub fn servers(&self) -> &ServerTable {
@@ -145,55 +117,31 @@ impl Cluster {
         self.resumed_at
     }
 
-    pub fn activated_at(&self) -> Time {
-        self.activated_at
-    }
-
-    /// Returns whether a new epoch only replaces one whose block numbers ran out, with no rival to outrank.
-    pub fn can_keep_generation(&self) -> bool {
-        self.role.is_active() && self.conflict.is_none()
-    }
-
     pub fn takeover_count(&self) -> u64 {
         self.takeover_count
     }
 
     pub fn is_shutting_down(&self) -> bool {
-        self.handover.is_some()
-    }
-
-    /// The standby that is to take over from this process.
-    pub fn successor_index(&self) -> Option<usize> {
-        self.handover.as_ref()?.successor_index()
+        self.shutdown.is_some()
     }
 
     pub fn is_shutdown_complete(&self, now: Time, has_pending_bans: bool) -> bool {
-        self.handover.as_ref().is_some_and(|handover| {
-            (!self.may_hand_over(now) && !has_pending_bans) || handover.is_expired(now)
+        let may_hand_over = self.role.is_active() && self.servers.has_running_server(now);
+        self.shutdown.as_ref().is_some_and(|shutdown| {
+            !(may_hand_over || has_pending_bans) || now - shutdown.started_at >= TAKEOVER_TIMEOUT
         })
     }
 
-    pub fn create_contact_report(&self, now: Time, local: LocalState) -> ContactReport {
-        ContactReport {
-            follower_count: local.follower_count,
-            viewer_connected_at: self.viewer_connected_at,
-            leader_silence: self.get_leader_silence(now),
+    /// Returns whether viewers wait for this process's media, so that it needs a sealer.
+    pub fn needs_stream(&self, now: Time, local: LocalState) -> bool {
+        match self.role {
+            Role::Starting | Role::Following(_) => false,
+            // Where every member has gone, the viewers of a cache may remain.
+            Role::Offering(..) => {
+                !self.acceptances.is_empty() || self.is_offer_unanswered(now, local)
+            }
+            Role::Active(_) | Role::Yielding(..) => true,
         }
-    }
-
-    /// Returns the member count, or 0 if so many members cannot all have been silent by chance.
-    pub fn count_heard_viewers(&self, now: Time, local: LocalState) -> usize {
-        let timeout = SILENCE_TIMEOUT
-            * if local.member_count >= LARGE_AUDIENCE_SIZE {
-                1
-            } else {
-                3
-            };
-        let heard_at = (self.role.as_active())
-            .and_then(|active| local.member_heard_at.max(Some(active.started_at())));
-        heard_at
-            .filter(|heard_at| now - *heard_at < timeout)
-            .map_or(0, |_| local.member_count)
     }
 
     /// Notes that this process could not hear the others until `now`, so their silence proves nothing.
@@ -202,25 +150,24 @@ impl Cluster {
     }
 
     pub fn handle_server_refused(&mut self, server_index: usize) {
-        if let Some(state) =
-            (self.servers.record_refusal(server_index)).and_then(|last| last.active)
-            && let Role::Standby(standby) = &mut self.role
-            && state.certificate == *standby.epoch().certificate()
-        {
-            standby.mark_leader_stopped();
-        }
+        self.servers.record_refusal(server_index);
     }
 
-    /// Returns whether `id` is later than every message that came from its sender.
-    pub fn record_message(&mut self, server_index: usize, key: PublicKey, id: MessageId) -> bool {
+    /// Notes the key with which the process at `server_index` has authenticated.
+    pub fn record_server_key(&mut self, server_index: usize, key: PublicKey) {
         self.beacons.record_server_key(server_index, key);
-        self.servers.record_message(server_index, id)
     }
 
-    /// Offers the teams to a standby.
-    pub fn begin_shutdown(&mut self, now: Time, outbox: &mut Outbox) {
-        self.handover.get_or_insert(Handover::new(now));
-        self.update_handover(now, outbox);
+    /// Notes that a block with media has reached this process.
+    pub fn record_media(&mut self, now: Time) {
+        self.media.record_media(now);
+    }
+
+    pub fn begin_shutdown(&mut self, now: Time) {
+        self.shutdown.get_or_insert(Shutdown {
+            started_at: now,
+            has_reported_no_successor: false,
+        });
     }
 
     /// Returns the sender's state if it is this standby's leader.
@@ -231,164 +178,204 @@ impl Cluster {
         heartbeat: Heartbeat,
     ) -> Option<&ActiveState> {
         self.servers.record_heartbeat(now, server_index, heartbeat);
-        let heartbeat = self.servers.get_heartbeat(now, server_index)?;
-        let state = heartbeat.active.as_ref()?;
-        match &mut self.role {
-            Role::Standby(standby) if *standby.epoch().certificate() == state.certificate => {
-                let media_idle = heartbeat.state.sealed_idle_ms.map(millis);
-                standby.handle_heartbeat(now, self.config.server_index, state, media_idle);
-                standby
-                    .set_leader_expired(heartbeat.state.readiness == Readiness::CertificateExpired);
+        let leader_index = self.role.as_standby()?.leader_index;
+        let state = (self.get_leader_state(now)).filter(|_| server_index == leader_index)?;
+        // Newcomers that return while others connect have a fault of their own.
+        if state.has_recent_connection {
+            self.acceptances.clear_newcomers();
+        }
+        self.role.as_standby_mut()?.heard_at = now;
+        self.get_leader_state(now)
+    }
 
-                let progress = standby.progress();
-                self.reachability.handle_report(ServiceReport {
-                    issued_at: progress.convert_time(state.sent_at),
-                    viewer_connected_at: progress
-                        .convert_time(heartbeat.contact.viewer_connected_at),
-                    viewer_count: heartbeat.contact.follower_count,
-                });
-                Some(state)
-            }
-            _ => None,
+    /// Takes a new beacon that a shard has verified for `generation`.
+    pub fn handle_beacon(&mut self, now: Time, generation: Generation) {
+        if let Some(standby) = self.role.as_standby_mut()
+            && standby.leader.generation == generation
+        {
+            standby.heard_at = now;
         }
     }
 
-    pub fn handle_liveness_reply(
+    /// Takes the ping of a member that follows another splitter, and has lost it or its media.
+    pub fn handle_acceptance(&mut self, now: Time, session: SessionId, acceptance: Acceptance) {
+        let offers_media =
+            self.get_media_state(now) == MediaState::Steady && self.get_leader_state(now).is_none();
+        if acceptance.is_splitter_silent || offers_media {
+            self.acceptances.record_ping(now, session, acceptance);
+        }
+    }
+
+    /// Takes a join that this process cannot answer because it is not active.
+    pub fn handle_join_attempt(&mut self, now: Time, joiner: Joiner) {
+        self.acceptances.record_join(now, joiner);
+    }
+
+    /// Runs once per tick. The result is to be passed to [`Self::apply_transition`].
+    pub fn poll_transition(
         &mut self,
         now: Time,
-        session: SessionId,
-        probe_sent_at: Time,
-        manifest: Option<bytes::Bytes>,
-    ) {
-        if let Role::Standby(standby) = &mut self.role {
-            standby.handle_liveness_reply(now, session, probe_sent_at, manifest);
-        }
+        local: LocalState,
+        is_member: impl Fn(SessionId) -> bool,
+    ) -> Option<Transition> {
+        self.acceptances.remove_expired(now, is_member);
+        self.acceptance_counts = self.acceptances.count_acceptances();
+        let observation = self.observe_group(now, local);
+        self.role.decide_transition(observation)
     }
 
-    /// Takes a join that this process cannot answer because it is not active. Without heartbeats, it
-    /// confirms the leader's silence where no member answers a probe.
-    pub fn handle_join_attempt(&mut self, now: Time, joiner: Option<Joiner>) {
-        if (self.role.as_standby()).is_some_and(Standby::are_joins_futile) {
-            return;
-        }
-        if let Some(joiner) = joiner {
-            self.reachability.handle_join(now, joiner);
-        }
-        if !self.has_leader_heartbeat(now)
-            && let Role::Standby(standby) = &mut self.role
-        {
-            standby.handle_join_attempt(now);
-        }
-    }
-
-    pub fn handle_viewer_connection(&mut self, now: Time) {
-        self.viewer_connected_at = now;
-    }
-
-    /// See [`ReachabilityMonitor::handle_record`].
-    pub fn handle_group_record(&mut self, now: Time, record: OwnRecord, outbox: &mut Outbox) {
-        if let Some(report) =
-            (self.reachability).handle_record(now, record.status, record.changed_at)
-            && !self.has_leader_heartbeat(now)
-        {
-            self.reachability.handle_report(report);
-            outbox.control_sealer(ControlInput::StoredEdge {
-                published_at: record.published_at,
-                edge: record.edge.clone(),
-            });
-        }
-    }
-
-    /// Asks the own sealer for an epoch. [`Self::become_active`] takes its answer.
-    pub fn request_epoch(&self, now: Time, outbox: &mut Outbox) {
-        outbox.control_sealer(ControlInput::Lead(self.describe_leader(now)));
-    }
-
-    pub fn become_active(&mut self, now: Time, served: ServedEpoch, outbox: &mut Outbox) {
-        let epoch = served.epoch().number();
-        if !self.role.is_active() {
-            self.activated_at = now;
-        }
-        if let Some(standby) = self.role.as_standby() {
-            self.serves_minority = standby.get_announcement_duration().is_some();
-            self.feed_outage = FeedOutageTimer::new(now);
-        }
-        self.takeover_count += u64::from(self.role.epoch().is_some());
-        self.role = Role::Active {
-            epoch: Box::new(served),
-            replicator: Replicator::new(epoch),
-        };
-        (self.resumed_at, self.viewer_connected_at, self.conflict) = (now, now, None);
-        outbox.push_event(SplitterEvent::RoleChanged {
-            is_active: true,
-            epoch,
-        });
-    }
-
-    pub fn become_standby(&mut self, now: Time, leader_epoch: VerifiedEpoch, outbox: &mut Outbox) {
-        let epoch = leader_epoch.number();
-        let predecessor = self.describe_leader(now);
-        outbox.control_sealer(ControlInput::Follow(
-            Box::new(leader_epoch.clone()),
-            predecessor,
-        ));
-        self.conflict = None;
-        self.reachability.handle_leader_change(now);
-        let beacons = BeaconReceiver::new(&self.config.key, leader_epoch.certificate());
-        self.role = Role::Standby(Box::new(Standby::new(
-            now,
-            leader_epoch,
-            self.role.is_active(),
-        )));
-        outbox.send_to_shard(ShardInput::BecomeStandby { epoch, beacons });
-        outbox.push_event(SplitterEvent::RoleChanged {
-            is_active: false,
-            epoch,
-        });
-    }
-
-    fn can_become_active(&self, local: LocalState) -> bool {
-        local.sealer.status().max_epoch > self.rival_epoch()
-            && local.has_bans
-            && !self.is_shutting_down()
-    }
-
-    fn describe_leader(&self, now: Time) -> Option<Predecessor> {
-        let is_leader_heard = self.servers.find_active_index(now).is_some();
-        Some(
-            self.role
-                .as_standby()?
-                .describe_leader(now, is_leader_heard),
-        )
-    }
-
-    fn may_hand_over(&self, now: Time) -> bool {
-        self.role.is_active() && has_running_server(now, &self.servers)
-    }
-
-    fn update_handover(&mut self, now: Time, outbox: &mut Outbox) {
-        if let Some(handover) = self.handover.as_mut().filter(|_| self.role.is_active()) {
-            handover.select_successor(now, &self.servers);
-            if handover.poll_missing_successor(now, &self.servers) {
-                outbox.push_event(SplitterEvent::NoSuccessor);
+    pub fn apply_transition(&mut self, now: Time, transition: Transition, outbox: &mut Outbox) {
+        self.role = match (
+            std::mem::replace(&mut self.role, Role::Starting),
+            transition,
+        ) {
+            (_, Transition::Follow(server_index)) => {
+                self.follow_splitter(now, server_index, outbox)
             }
+            (Role::Following(standby), Transition::Offer) => {
+                outbox.send_to_shard(ShardInput::SendOffers);
+                Role::Offering(standby, now)
+            }
+            (Role::Offering(standby, _), Transition::Withdraw) => Role::Following(standby),
+            (Role::Active(active), Transition::Yield(index)) => Role::Yielding(active, index),
+            (Role::Yielding(active, _), Transition::Resume) => Role::Active(active),
+            (role, Transition::Serve(scope)) => {
+                if scope != Scope::Acceptors {
+                    self.acceptances.clear_members();
+                }
+                match role.is_active() {
+                    true => role,
+                    false => self.begin_generation(now, role.as_standby()),
+                }
+            }
+            (role, _) => role,
+        };
+    }
+
+    /// Returns the members that this active splitter is to take over one by one.
+    pub fn take_stranded_members(&mut self) -> Vec<SessionId> {
+        match self.role {
+            Role::Active(_) => self.acceptances.take_stranded_members(),
+            _ => Vec::new(),
         }
     }
 
-    fn has_leader_heartbeat(&self, now: Time) -> bool {
-        self.role.as_standby().is_some_and(|standby| {
-            (self.servers.list_heartbeats(now))
-                .filter_map(|(_, heartbeat)| heartbeat.active.as_ref())
-                .any(|state| state.certificate == *standby.epoch().certificate())
-        })
+    /// Returns the processes that this active splitter's members without UDP should try now. It has no
+    /// media, and those processes may have some, but can tell neither it nor these members.
+    pub fn poll_redirect(&mut self, now: Time) -> Option<Vec<usize>> {
+        let is_silent = |index: &usize| {
+            self.servers.get_heartbeat(now, *index).is_none() && !self.servers.has_refused(*index)
+        };
+        let server_indices = Vec::from_iter(self.config.list_other_servers().filter(is_silent));
+        let has_served = now - self.resumed_at >= Acceptance::MEDIA_TIMEOUT;
+        (has_served && !server_indices.is_empty() && self.media.poll_redirect(now))
+            .then_some(server_indices)
     }
 
-    /// Returns for how long a standby has had no sign of its leader.
-    fn get_leader_silence(&self, now: Time) -> Option<Duration> {
-        let alive_at = self.role.as_standby()?.detector().alive_at();
-        Some(match self.has_leader_heartbeat(now) {
-            true => Duration::ZERO,
-            false => now - alive_at,
-        })
+    /// Reports once that this active splitter shuts down while no standby is healthy.
+    pub fn report_missing_successor(&mut self, now: Time, outbox: &mut Outbox) {
+        if let Some(shutdown) = self.shutdown.as_mut().filter(|_| self.role.is_active())
+            && (now - shutdown.started_at >= READINESS_DELAY
+                || !self.servers.has_running_server(now))
+            && (self.servers.list_heartbeats(now))
+                .all(|(_, heartbeat)| heartbeat.state.readiness != Readiness::Ready)
+            && !std::mem::replace(&mut shutdown.has_reported_no_successor, true)
+        {
+            outbox.push_event(SplitterEvent::NoSuccessor);
+        }
+    }
+
+    /// Returns the readiness as far as the role decides it.
+    pub fn get_readiness(&self, local: LocalState) -> Readiness {
+        match &self.role {
+            _ if self.is_shutting_down() => Readiness::ShuttingDown,
+            _ if !local.has_bans => Readiness::LoadingBans,
+            _ if local.is_certificate_expired => Readiness::CertificateExpired,
+            Role::Starting => Readiness::Starting,
+            Role::Following(standby) | Role::Offering(standby, _)
+                if !standby.replica.is_current() =>
+            {
+                Readiness::NoMembers
+            }
+            _ => Readiness::Ready,
+        }
+    }
+
+    /// The caller sets the fields that admission decides.
+    pub fn create_heartbeat(&self, now: Time, local: LocalState, state: ProcessState) -> Heartbeat {
+        Heartbeat {
+            state,
+            is_catching_up: false,
+            uptime: now - self.started_at,
+            media: self.get_media_state(now),
+            standby: self.role.as_standby().map(|standby| StandbyState {
+                leader: standby.leader.generation,
+                leader_silence: now - standby.heard_at,
+                needs_snapshot: standby.replica == Replica::NeedsSnapshot,
+                takeover_rank: self.get_takeover_rank(local),
+            }),
+            active: self.role.as_active().map(|active| ActiveState {
+                certificate: active.certificate.clone(),
+                predecessor: active.predecessor,
+                member_count: local.member_count,
+                audience_count: self.count_audience(local),
+                heard_indices: (self.servers.list_heartbeats(now))
+                    .map(|(index, _)| index)
+                    .collect(),
+                successor_index: self.role.successor_index(),
+                has_recent_connection: false,
+                open_team_count: 0,
+                is_draining: false,
+            }),
+        }
+    }
+
+    fn get_media_state(&self, now: Time) -> MediaState {
+        self.media.get_state(now)
+    }
+
+    /// The newcomers for which this process has become active need some seconds to return.
+    fn count_audience(&self, local: LocalState) -> usize {
+        (local.follower_count).max(self.acceptance_counts.stranded_newcomer_count)
+    }
+
+    fn follow_splitter(&mut self, now: Time, leader_index: usize, outbox: &mut Outbox) -> Role {
+        let state = (self.servers.get_heartbeat(now, leader_index))
+            .and_then(|heartbeat| heartbeat.active.as_ref())
+            .expect("`Transition::Follow` names an active splitter whose heartbeat is current");
+        let leader = state.certificate.clone();
+        self.acceptances = AcceptanceTable::default();
+        let beacons = BeaconReceiver::new(&self.config.key, &leader);
+        outbox.send_to_shard(ShardInput::BecomeStandby(beacons));
+        Role::Following(Box::new(Standby {
+            leader,
+            leader_index,
+            heard_at: now,
+            replica: Replica::default(),
+        }))
+    }
+
+    /// Generations are only compared for equality. A random number differs from that of any
+    /// process that this one cannot hear, and from its own before a restart.
+    fn begin_generation(&mut self, now: Time, standby: Option<&Standby>) -> Role {
+        let (config, generation) = (
+            &self.config,
+            Generation(self.random.random_range(1..=u32::MAX)),
+        );
+        let splitter = config.certificate.clone();
+        self.takeover_count += u64::from(standby.is_some());
+        self.resumed_at = now;
+        Role::Active(Box::new(ActiveSplitter {
+            certificate: GenerationCertificate::issue(
+                config.stream,
+                &config.key,
+                splitter,
+                generation,
+            ),
+            predecessor: standby.map(|standby| standby.leader.generation),
+            activated_at: now,
+            rival_heard_since: None,
+            replicator: Replicator::new(generation),
+        }))
     }
 }

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use crate::server_message::{ServerMessage, TeamUpdate, Update};
 use proofcast_cluster::SNAPSHOT_INTERVAL;
-use proofcast_proto::{Epoch, Time};
+use proofcast_proto::{Generation, Time};
 
 /// What a heartbeat interval adds to a snapshot: about 1 MB, which takes the thread a few milliseconds.
 const SNAPSHOT_TEAMS_PER_STEP: usize = 16;
 
 pub struct Replicator {
-    epoch: Epoch,
+    generation: Generation,
     /// By server index.
     streams: BTreeMap<usize, UpdateStream>,
     messages: Vec<(usize, ServerMessage)>,
@@ -24,22 +24,17 @@ struct UpdateStream {
 }
 
 impl Replicator {
-    pub fn new(epoch: Epoch) -> Self {
+    pub fn new(generation: Generation) -> Self {
         Self {
-            epoch,
+            generation,
             streams: BTreeMap::new(),
             messages: Vec::new(),
         }
     }
 
-    /// Restarts the sequence for a standby with `updates`, unless a snapshot is still on its way.
+    /// Restarts the sequence for a standby, unless a snapshot is still on its way.
     /// Returns whether it did. [`Self::continue_snapshots`] adds the teams.
-    pub fn send_snapshot(
-        &mut self,
-        now: Time,
-        server_index: usize,
-        updates: impl Iterator<Item = Update>,
-    ) -> bool {
+    pub fn send_snapshot(&mut self, now: Time, server_index: usize, team_count: usize) -> bool {
         if (self.streams.get(&server_index))
             .is_some_and(|stream| now - stream.started_at < SNAPSHOT_INTERVAL)
         {
@@ -50,9 +45,8 @@ impl Replicator {
             next_sequence: 0,
             next_team_index: Some(0),
         };
-        let messages =
-            updates.map(|update| (server_index, stream.create_message(self.epoch, update)));
-        self.messages.extend(messages);
+        let message = stream.create_message(self.generation, Update::TeamCount(team_count));
+        self.messages.push((server_index, message));
         self.streams.insert(server_index, stream);
         true
     }
@@ -68,12 +62,12 @@ impl Replicator {
             };
             let mut teams = list_teams_from(first_index).peekable();
             for team in teams.by_ref().take(SNAPSHOT_TEAMS_PER_STEP) {
-                let message = stream.create_message(self.epoch, Update::Team(team));
+                let message = stream.create_message(self.generation, Update::Team(team));
                 self.messages.push((*server_index, message));
             }
             stream.next_team_index = teams.peek().map(|team| team.team_index);
             if stream.next_team_index.is_none() {
-                let message = stream.create_message(self.epoch, Update::SnapshotEnd);
+                let message = stream.create_message(self.generation, Update::SnapshotEnd);
                 self.messages.push((*server_index, message));
             }
         }
@@ -82,7 +76,7 @@ impl Replicator {
     /// Sends an update to every standby that has been sent a snapshot.
     pub fn send_update(&mut self, create_update: impl Fn() -> Update) {
         for (server_index, stream) in &mut self.streams {
-            let message = stream.create_message(self.epoch, create_update());
+            let message = stream.create_message(self.generation, create_update());
             self.messages.push((*server_index, message));
         }
     }
@@ -94,11 +88,11 @@ impl Replicator {
 }
 
 impl UpdateStream {
-    fn create_message(&mut self, epoch: Epoch, update: Update) -> ServerMessage {
+    fn create_message(&mut self, generation: Generation, update: Update) -> ServerMessage {
         let sequence = self.next_sequence;
         self.next_sequence += 1;
         ServerMessage::Update {
-            epoch,
+            generation,
             sequence,
             update,
         }
@@ -124,9 +118,9 @@ mod tests {
 
     #[test]
     fn replica_is_current_from_the_end_of_a_snapshot_until_an_update_is_lost() {
-        let (mut replicator, mut replica) = (Replicator::new(Epoch(1)), Replica::default());
+        let (mut replicator, mut replica) = (Replicator::new(Generation(1)), Replica::default());
         for now in [Time::ZERO, Time::ZERO + SNAPSHOT_INTERVAL] {
-            replicator.send_snapshot(now, 1, [Update::TeamCount(0)].into_iter());
+            replicator.send_snapshot(now, 1, 0);
             deliver_messages(&mut replicator, &mut replica);
             assert_eq!(replica, Replica::Loading { next_sequence: 1 });
             replicator.continue_snapshots(|_| std::iter::empty());
@@ -136,7 +130,7 @@ mod tests {
             replicator.send_update(|| Update::TeamCount(1));
             replicator.take_messages();
             replicator.send_update(|| Update::TeamCount(2));
-            replicator.send_snapshot(now, 1, [Update::TeamCount(0)].into_iter());
+            replicator.send_snapshot(now, 1, 0);
             deliver_messages(&mut replicator, &mut replica);
             assert_eq!(replica, Replica::NeedsSnapshot);
         }

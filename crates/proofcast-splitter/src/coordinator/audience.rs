@@ -4,7 +4,6 @@ use proofcast_proto::wire::SplitterMessage;
 use proofcast_proto::{ConnectionId, Time};
 
 use super::Coordinator;
-use super::view::create_local_state;
 use crate::admission::{AcceptedJoin, AdmissionInput, HandshakeRequest, JoinOutcome, ShardLags};
 use crate::event::ConnectionEvent;
 use crate::served_epoch::ServedEpoch;
@@ -26,7 +25,6 @@ impl Coordinator {
         self.detect_pause(now);
         if let ConnectionEvent::Opened { .. } = event {
             self.outbox.charge_uplink(HANDSHAKE_SIZE);
-            self.cluster.handle_viewer_connection(now);
         }
         let service = self.create_view(now).get_service();
         if let Some(outcome) =
@@ -47,12 +45,11 @@ impl Coordinator {
         ] {
             self.update_admission(now, input);
         }
-        let (service, active) = (
+        let (service, is_active) = (
             self.create_view(now).get_service(),
-            self.cluster.role().as_active(),
+            self.cluster.role().is_active(),
         );
-        let next_block = active.map(ServedEpoch::next_block);
-        let is_active = active.is_some();
+        let next_block = self.served.as_ref().map(ServedEpoch::next_block);
         for outcome in self
             .admission
             .handle_tick(now, service, next_block, &mut self.outbox)
@@ -63,9 +60,8 @@ impl Coordinator {
             self.admission
                 .maintain_teams(now, self.cluster.resumed_at(), &mut self.outbox);
         }
-        let local = create_local_state(&self.admission, &self.sealer, self.shards.status());
-        if is_active && let Some(redirect) = self.cluster.poll_redirect(now, local) {
-            self.update_admission(now, AdmissionInput::Redirect(redirect));
+        if is_active && let Some(server_indices) = self.cluster.poll_redirect(now) {
+            self.update_admission(now, AdmissionInput::Redirect(server_indices));
         }
         if self.admission.poll_publication(now) {
             let status = self.create_view(now).get_group_status();
@@ -83,19 +79,15 @@ impl Coordinator {
             self.outbox.send_control(connection, message);
         }
         self.admission.send_welcome(join, welcome, &mut self.outbox);
-        if let Some(history) = self
-            .cluster
-            .role()
-            .as_active()
-            .and_then(ServedEpoch::history)
-        {
+        if let Some(history) = self.served.as_ref().and_then(ServedEpoch::history) {
             (self.outbox).send_control(connection, SplitterMessage::StreamHistory(history.clone()));
         }
     }
 
     fn complete_join(&mut self, now: Time, outcome: JoinOutcome) {
         match outcome {
-            JoinOutcome::NotActive(joiner) => self.cluster.handle_join_attempt(now, joiner),
+            JoinOutcome::NotActive(Some(joiner)) => self.cluster.handle_join_attempt(now, joiner),
+            JoinOutcome::NotActive(None) => {}
             JoinOutcome::Accepted(join) => self.send_welcome(now, join),
         }
     }

@@ -16,20 +16,21 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use proofcast_cluster::records::{RecordInput, RecordMessage, Sender};
-use proofcast_proto::{GenerationCertificate, Time, TimerTable};
+use proofcast_proto::{EpochCertificate, Time, TimerTable, VerifiedEpoch};
 use rand::Rng;
 
 use self::seal_statistics::SealStatistics;
-use self::view::{CoordinatorView, create_local_state};
+use self::view::CoordinatorView;
 use crate::admission::{Admission, AdmissionInput};
 use crate::block_archive::BlockArchive;
-use crate::cluster::{Cluster, SealerMonitor};
+use crate::cluster::Cluster;
 use crate::config::SplitterConfig;
 use crate::event::{Command, SplitterEvent, StoreEvent};
-use proofcast_cluster::{ControlInput, SealerInput};
+use proofcast_cluster::{CandidateStatus, ControlInput, MessageFilter, SealerInput};
 
 use crate::message::{MemberInput, ShardInput, ShardOutput, ShardStatus};
 use crate::outbox::Outbox;
+use crate::served_epoch::ServedEpoch;
 use crate::status::SplitterStatus;
 use crate::tick::{TICK_INTERVAL, was_paused};
 
@@ -38,14 +39,18 @@ use crate::tick::{TICK_INTERVAL, was_paused};
 /// and only then carries out those of [`Self::poll_event`].
 pub struct Coordinator {
     config: SplitterConfig,
-    sealer: SealerMonitor,
+    /// Of the own sealer, for the status. An edge has none.
+    sealer: Option<CandidateStatus>,
+    /// `None` until a sealer has been heard.
+    served: Option<ServedEpoch>,
+    /// The latest epoch that a viewer has shown.
+    shown_epoch: Option<VerifiedEpoch>,
     statistics: SealStatistics,
     blocks: BlockArchive,
     /// Whether the process has an HTTP origin.
     has_origin: bool,
     cluster: Cluster,
-    /// Of the latest time as the active splitter.
-    generation: Option<GenerationCertificate>,
+    messages: MessageFilter,
     admission: Admission,
     router: ShardRouter,
     shards: ShardReports,
@@ -76,11 +81,13 @@ impl Coordinator {
             timers.set_deadline(timer, now);
         }
         Ok(Self {
-            sealer: SealerMonitor::default(),
+            sealer: None,
+            served: None,
+            shown_epoch: None,
             statistics: SealStatistics::default(),
             blocks: BlockArchive::new(config.delivery.parameters()),
             has_origin: false,
-            generation: None,
+            messages: MessageFilter::default(),
             cluster: Cluster::new(now, config.clone(), random.random()),
             admission: Admission::new(now, &config, random.random()),
             router: ShardRouter::new(shard_count),
@@ -125,6 +132,25 @@ impl Coordinator {
             .contains_key(self.config.certificate.subject)
     }
 
+    /// Returns an epoch that a viewer has played, and that keeps it from following the served one.
+    pub fn get_later_epoch(&self) -> Option<&VerifiedEpoch> {
+        let served = self.served.as_ref()?.epoch().number();
+        let revocations = self.admission.trust().revocations();
+        (self.shown_epoch.as_ref())
+            .filter(|shown| shown.number() > served && !revocations.contains_epoch(shown))
+    }
+
+    fn record_shown_epoch(&mut self, certificate: &EpochCertificate) {
+        let trust = self.admission.trust();
+        if Some(certificate.epoch) > self.get_later_epoch().map(VerifiedEpoch::number)
+            && self.served.as_ref().map(ServedEpoch::lineage) == Some(certificate.lineage)
+            && trust.accepts_epoch(certificate)
+            && let Ok(epoch) = trust.revocations().verify_epoch(certificate)
+        {
+            self.shown_epoch = Some(epoch);
+        }
+    }
+
     /// It precedes every input, so that none is handled on bans from before a pause. A
     /// pause lasts until the next tick, so the messages that queued up during it refresh nothing.
     fn detect_pause(&mut self, now: Time) {
@@ -138,7 +164,7 @@ impl Coordinator {
     pub fn handle_command(&mut self, now: Time, command: Command) {
         self.detect_pause(now);
         match command {
-            Command::Shutdown => self.cluster.begin_shutdown(now, &mut self.outbox),
+            Command::Shutdown => self.cluster.begin_shutdown(now),
             Command::EnablePublications => self.has_origin = true,
             Command::SetDraining(is_draining) => {
                 self.update_admission(now, AdmissionInput::Draining(is_draining))
@@ -188,10 +214,6 @@ impl Coordinator {
             }
             StoreEvent::GroupRecord(record) => {
                 self.update_admission(now, AdmissionInput::GroupRecord(record));
-                if let Some(record) = self.admission.directory().get_own_record() {
-                    self.cluster
-                        .handle_group_record(now, record, &mut self.outbox);
-                }
             }
         }
     }
@@ -207,7 +229,7 @@ impl Coordinator {
         self.route_inputs();
         match output {
             ShardOutput::Event(event) => self.outbox.push_event(event),
-            ShardOutput::Beacon(epoch) => self.cluster.handle_beacon(now, epoch),
+            ShardOutput::Beacon(generation) => self.cluster.handle_beacon(now, generation),
             ShardOutput::Transfer(transfer) => self.router.handle_transfer(transfer),
             ShardOutput::MemberRemoved {
                 placement_hash,
@@ -228,25 +250,15 @@ impl Coordinator {
             ShardOutput::Report(session, report) => {
                 self.update_admission(now, AdmissionInput::Report(session, report))
             }
-            ShardOutput::LivenessReply {
+            // One that the shard took in an earlier role has been answered since.
+            ShardOutput::Acceptance { generation, .. }
+                if generation != self.cluster.get_generation() => {}
+            ShardOutput::Acceptance {
                 session,
-                probe_sent_at,
-                manifest,
-            } => self
-                .cluster
-                .handle_liveness_reply(now, session, probe_sent_at, manifest),
-            ShardOutput::Superseded(certificate, evidence) => {
-                let trust = self.admission.trust();
-                let local = create_local_state(&self.admission, &self.sealer, self.shards.status());
-                if self.cluster.is_superseded_by(&certificate)
-                    && trust.accepts_epoch(&certificate)
-                    && let Ok(epoch) = trust.revocations().verify_epoch(&certificate)
-                    && let Some(epoch) =
-                        self.cluster.handle_later_epoch(now, epoch, evidence, local)
-                {
-                    self.become_standby(now, epoch);
-                }
-            }
+                acceptance,
+                ..
+            } => self.cluster.handle_acceptance(now, session, acceptance),
+            ShardOutput::Superseded(certificate) => self.record_shown_epoch(&certificate),
             ShardOutput::Status(status) => self.shards.handle_status(now, shard_index, *status),
         }
     }
@@ -299,11 +311,11 @@ impl Coordinator {
         CoordinatorView {
             now,
             config: &self.config,
-            sealer: &self.sealer,
+            sealer: self.sealer.as_ref(),
             statistics: &self.statistics,
             blocks: &self.blocks,
             cluster: &self.cluster,
-            generation: self.generation.as_ref(),
+            served: self.served.as_ref(),
             admission: &self.admission,
             shard: self.shards.status(),
             control_byte_count: self.outbox.control_byte_count(),
@@ -317,7 +329,7 @@ impl Coordinator {
     fn update_records(&mut self, now: Time, input: RecordInput) {
         self.update_admission(now, AdmissionInput::Record(input));
         if self.is_own_key_revoked() {
-            self.cluster.begin_shutdown(now, &mut self.outbox);
+            self.cluster.begin_shutdown(now);
         }
     }
 }

@@ -6,7 +6,6 @@ use proofcast_cluster::HEARTBEAT_INTERVAL;
 use proofcast_proto::wire::decode_message;
 use proofcast_proto::{PublicKey, Time, millis};
 
-use super::view::create_local_state;
 use super::{Coordinator, Timer};
 use crate::admission::AdmissionInput;
 use crate::event::ServerEvent;
@@ -51,7 +50,6 @@ impl Coordinator {
             self.outbox
                 .send_to_group(&ServerMessage::OwnAddresses(addresses));
         }
-        self.cluster.send_updates(&mut self.outbox);
     }
 
     pub(super) fn send_heartbeat(&mut self, now: Time) {
@@ -60,8 +58,7 @@ impl Coordinator {
         let heartbeat = Box::new(self.create_view(now).create_heartbeat());
         self.outbox
             .send_to_group(&ServerMessage::Heartbeat(heartbeat));
-        let local = create_local_state(&self.admission, &self.sealer, self.shards.status());
-        (self.cluster).send_beacons(now, local, self.admission.addresses(), &mut self.outbox);
+        (self.cluster).send_beacons(now, self.admission.addresses(), &mut self.outbox);
     }
 
     fn handle_other_group(&mut self, now: Time, server_index: usize, event: ServerEvent) {
@@ -102,8 +99,9 @@ impl Coordinator {
             self.cluster.handle_interruption(now);
             false
         } else {
+            self.cluster.record_server_key(server_index, sender);
             // Debts commute, so an overtaken one counts.
-            self.cluster.record_message(server_index, sender, id)
+            self.messages.record_message(server_index, id)
                 || matches!(message, ServerMessage::Debts(_))
         };
         if is_accepted {
@@ -127,15 +125,21 @@ impl Coordinator {
                     addresses,
                 },
             ),
+            ServerMessage::Members(generation, records) => {
+                self.adopt_members(now, generation, records)
+            }
             ServerMessage::Update {
-                epoch,
+                generation,
                 sequence,
                 update,
-            } => match self.cluster.handle_update(now, epoch, sequence, update) {
-                Some(Update::TeamCount(count)) => {
+            } => match (
+                self.cluster.accept_update(generation, sequence, &update),
+                update,
+            ) {
+                (true, Update::TeamCount(count)) => {
                     self.update_admission(now, AdmissionInput::TeamCount(count))
                 }
-                Some(Update::Team(update)) => {
+                (true, Update::Team(update)) => {
                     self.update_admission(now, AdmissionInput::TeamUpdate(update))
                 }
                 _ => {}
@@ -153,10 +157,6 @@ impl Coordinator {
             self.update_admission(now, AdmissionInput::ServerConnected(server_index));
             self.timers.set_deadline(Timer::OwnAddresses, now);
         }
-        let local = create_local_state(&self.admission, &self.sealer, self.shards.status());
-        if let Some(epoch) = self.cluster.find_new_leader(now, &heartbeat, local) {
-            self.become_standby(now, epoch);
-        }
         if let Some(leader) = self.cluster.handle_heartbeat(now, server_index, heartbeat) {
             for input in [
                 AdmissionInput::OpenTeamCount(leader.open_team_count),
@@ -170,18 +170,11 @@ impl Coordinator {
     fn replicate_members(&mut self, now: Time) {
         let updates = self.admission.take_updates();
         let members = self.admission.members();
-        let start_snapshot = |epoch| {
-            let manifests = self
-                .blocks
-                .list_blocks(epoch)
-                .map(|block| Update::Manifest(block.manifest.clone()));
-            std::iter::once(Update::TeamCount(members.teams().len())).chain(manifests)
-        };
-        for server_index in self
-            .cluster
-            .replicate_members(now, updates, start_snapshot, |index| {
-                members.create_snapshot(index)
-            })
+        let (team_count, list_teams) = (members.teams().len(), |index| {
+            members.create_snapshot(index)
+        });
+        for server_index in
+            (self.cluster).replicate_members(now, updates, team_count, list_teams, &mut self.outbox)
         {
             self.update_admission(now, AdmissionInput::ServerConnected(server_index));
         }

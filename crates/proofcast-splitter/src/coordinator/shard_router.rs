@@ -109,13 +109,10 @@ impl ShardRouter {
             ShardInput::BeginEpoch(start) => {
                 self.broadcast_input(self.shard_count, || ShardInput::BeginEpoch(start.clone()))
             }
-            ShardInput::BecomeStandby { epoch, beacons } => {
-                self.broadcast_input(self.shard_count, || ShardInput::BecomeStandby {
-                    epoch,
-
-                    beacons: beacons.clone(),
-                })
-            }
+            ShardInput::BecomeStandby(beacons) => self.broadcast_input(self.shard_count, || {
+                ShardInput::BecomeStandby(beacons.clone())
+            }),
+            ShardInput::SendOffers => self.broadcast_input(used_count, || ShardInput::SendOffers),
             ShardInput::KeyRevoked(revocation) => self.broadcast_input(self.shard_count, || {
                 ShardInput::KeyRevoked(revocation.clone())
             }),

@@ -42,9 +42,7 @@ impl Coordinator {
                 }
             }
             SealerOutput::Subscription(_) => {}
-            SealerOutput::Control(ControlOutput::Status(status)) => {
-                self.sealer.handle_status(status)
-            }
+            SealerOutput::Control(ControlOutput::Status(status)) => self.sealer = Some(status),
             SealerOutput::Control(ControlOutput::Send(..)) => {}
             SealerOutput::Control(ControlOutput::ReserveEpochs { minimum, count }) => self
                 .outbox
@@ -87,10 +85,13 @@ impl Coordinator {
     }
 
     /// The caller adds what the block log knows.
-    pub fn create_node_report(&self) -> NodeReport {
+    pub fn create_node_report(&self, now: Time) -> NodeReport {
         NodeReport {
-            viewer_count: self.admission.members().member_count() as u32,
-            is_serving: self.cluster.role().is_active(),
+            viewer_count: self.shards.status().follower_count as u32,
+            is_serving: self.needs_stream(now),
+            later_epoch: self
+                .get_later_epoch()
+                .map(|epoch| epoch.certificate().clone().into()),
             ..NodeReport::default()
         }
     }
@@ -106,8 +107,14 @@ impl Coordinator {
                 has_origin: self.has_origin,
                 is_evacuating: admission.directory().is_evacuating_cache_viewers(now),
                 is_shutting_down: self.cluster.is_shutting_down(),
-                rival_epoch: self.cluster.rival_epoch().unwrap_or_default(),
+                rival_epoch: self
+                    .get_later_epoch()
+                    .map(|epoch| epoch.number())
+                    .unwrap_or_default(),
             }));
+        if self.served.is_none() && self.needs_stream(now) {
+            self.outbox.control_sealer(ControlInput::Lead(None));
+        }
     }
 
     pub fn handle_stream_event(
@@ -123,9 +130,15 @@ impl Coordinator {
                 epoch,
                 start,
                 clock,
-            } => self.become_active(now, ServedEpoch::new(now, *epoch, *start, clock)),
+            } => {
+                let served = self.served.insert(ServedEpoch::new(*epoch, *start, clock));
+                let start = served.create_start(now, self.config.create_key_schedule());
+                self.outbox
+                    .send_to_shard(ShardInput::BeginEpoch(Box::new(start)));
+                self.report_role();
+            }
             StreamEvent::StartupHeader(header) => {
-                if let Some(served) = self.cluster.served_epoch_mut() {
+                if let Some(served) = &mut self.served {
                     served.set_header(header);
                 }
             }
@@ -139,7 +152,7 @@ impl Coordinator {
                             .send_notice(record.session, Notice::StreamHistory(history.clone()));
                     }
                 }
-                if let Some(served) = self.cluster.served_epoch_mut() {
+                if let Some(served) = &mut self.served {
                     served.set_history(history);
                 }
             }
@@ -156,7 +169,7 @@ impl Coordinator {
             }
             StreamEvent::MatchEnd(end) => self.update_admission(now, AdmissionInput::MatchEnd(end)),
             StreamEvent::Attestation(request, proof) => {
-                let next_block = self.cluster.role().as_active().map(ServedEpoch::next_block);
+                let next_block = self.served.as_ref().map(ServedEpoch::next_block);
                 (self.admission).handle_attestation(
                     now,
                     (request, proof),
@@ -174,12 +187,14 @@ impl Coordinator {
         message: BlockMessage,
         is_own: bool,
     ) {
-        let Some(epoch) = self.cluster.role().as_active().map(ServedEpoch::epoch) else {
+        let Some(served) = &mut self.served else {
             return;
         };
-        let certificate = Box::new(epoch.certificate().clone());
-        self.cluster
-            .record_block(now, &block, message.start_position);
+        let certificate = Box::new(served.epoch().certificate().clone());
+        served.record_block(&block, message.start_position);
+        if !block.media.is_empty() {
+            self.cluster.record_media(now);
+        }
         (self.statistics).record_skip(
             message.dropped_byte_count,
             self.cluster.takeover_count() > 0,
@@ -221,7 +236,6 @@ impl Coordinator {
         let stream_kbps = message.stream_kbps;
         self.outbox
             .send_to_shard(ShardInput::DispatchBlock { block, stream_kbps });
-        self.cluster.send_updates(&mut self.outbox);
     }
 
     fn send_publication(&mut self, publication: Publication) {

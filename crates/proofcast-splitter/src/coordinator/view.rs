@@ -4,20 +4,21 @@ use proofcast_proto::Route;
 use std::time::Duration;
 
 use proofcast_proto::wire::{MediaPath, SplitterMessage, Welcome, WelcomeSignature};
-use proofcast_proto::{GenerationCertificate, Time, millis};
+use proofcast_proto::{Time, millis};
 
 use super::seal_statistics::SealStatistics;
 use crate::admission::{AcceptedJoin, Admission, Service};
 use crate::block_archive::{BlockArchive, StartRule};
-use crate::cluster::{Cluster, LocalState, SealerMonitor};
+use crate::cluster::{Cluster, LocalState};
 use crate::config::SplitterConfig;
 use crate::message::ShardStatus;
-use crate::server_message::{ActiveState, Heartbeat};
+use crate::served_epoch::ServedEpoch;
+use crate::server_message::Heartbeat;
 use crate::status::{
     GroupStatus, ProcessState, ProcessStatus, Readiness, SplitterCounters, SplitterRole,
     SplitterStatus, TeamStatus,
 };
-use proofcast_cluster::MAX_STREAM_KBPS;
+use proofcast_cluster::{CandidateStatus, FeedState, FeedStatus, MAX_STREAM_KBPS};
 
 /// A feed at exactly [`MAX_STREAM_KBPS`] measures up to this much more, because it arrives in bursts.
 const FEED_RATE_TOLERANCE_KBPS: u32 = MAX_STREAM_KBPS / 20;
@@ -26,6 +27,9 @@ const FEED_RATE_TOLERANCE_KBPS: u32 = MAX_STREAM_KBPS / 20;
 /// takeover they get this long to resubmit it before any new session is admitted. After a restart,
 /// the timeline needs as long to show where a returning viewer stopped.
 const REPORT_WINDOW: Duration = millis(600);
+
+/// A viewer that a standby redirects connects to a reachable splitter within this time.
+const CONNECT_TIMEOUT: Duration = millis(1_000);
 
 /// A new member is fetching its own start point for this long.
 const STARTUP_DURATION: Duration = millis(2_000);
@@ -37,11 +41,11 @@ const MIN_CONCURRENT_STARTS: usize = 7;
 pub struct CoordinatorView<'a> {
     pub now: Time,
     pub config: &'a SplitterConfig,
-    pub sealer: &'a SealerMonitor,
+    pub sealer: Option<&'a CandidateStatus>,
     pub statistics: &'a SealStatistics,
     pub blocks: &'a BlockArchive,
     pub cluster: &'a Cluster,
-    pub generation: Option<&'a GenerationCertificate>,
+    pub served: Option<&'a ServedEpoch>,
     pub admission: &'a Admission,
     /// Of all shards.
     pub shard: &'a ShardStatus,
@@ -51,7 +55,7 @@ pub struct CoordinatorView<'a> {
 
 pub fn create_local_state<'a>(
     admission: &'a Admission,
-    sealer: &'a SealerMonitor,
+    sealer: Option<&CandidateStatus>,
     shard: &ShardStatus,
 ) -> LocalState<'a> {
     let trust = admission.trust();
@@ -63,24 +67,42 @@ pub fn create_local_state<'a>(
         member_count: admission.members().member_count(),
         follower_count: shard.follower_count,
         member_heard_at: shard.member_heard_at,
-        sealer,
+        is_ready: get_sealer_readiness(sealer) == Readiness::Ready,
         revocations: trust.revocations(),
     }
 }
 
+/// Returns whether a standby's own sealer could continue the stream. An edge has none, and needs none.
+fn get_sealer_readiness(sealer: Option<&CandidateStatus>) -> Readiness {
+    match sealer.map(|status| (status.max_epoch, status.feed.state)) {
+        Some((None, _)) => Readiness::NoEpoch,
+        Some((_, FeedState::Dead)) => Readiness::NoFeed,
+        Some((_, FeedState::Aligning)) => Readiness::AligningFeed,
+        _ => Readiness::Ready,
+    }
+}
+
 impl CoordinatorView<'_> {
+    pub fn get_readiness(self) -> Readiness {
+        let local = create_local_state(self.admission, self.sealer, self.shard);
+        match self.cluster.get_readiness(local) {
+            Readiness::Ready if !self.cluster.role().is_active() => {
+                get_sealer_readiness(self.sealer)
+            }
+            Readiness::Ready if self.served.is_none() => Readiness::NoEpoch,
+            readiness => readiness,
+        }
+    }
+
     pub fn get_service(self) -> Service {
-        let Some(active) = self.cluster.role().as_active() else {
+        let (Some(active), Some(_)) = (self.cluster.role().as_active(), self.served) else {
             return Service::Standby {
                 active_index: self.cluster.servers().find_active_index(self.now),
             };
         };
-        // After a renewal, the rival's reporters have no session in which to resubmit.
-        let is_new_epoch = self.now - self.cluster.activated_at() < REPORT_WINDOW;
-        let is_takeover = active.epoch().number() != active.lineage();
-        match is_new_epoch {
+        match self.now - active.activated_at < REPORT_WINDOW {
             _ if self.admission.records().is_stale(self.now) => Service::Members,
-            true if is_takeover => Service::Members,
+            true if active.predecessor.is_some() => Service::Members,
             true => Service::MembersAndNewViewers,
             false => Service::Everyone,
         }
@@ -93,10 +115,7 @@ impl CoordinatorView<'_> {
             self.admission.members(),
             self.admission.addresses(),
         );
-        let (active, record) = (
-            self.cluster.role().as_active()?,
-            members.get_record(join.session)?,
-        );
+        let (active, record) = (self.served?, members.get_record(join.session)?);
         let team_index = members.get_location(join.session)?.team_index;
         let team = &members.teams()[team_index];
         // A newcomer fetches its start point from teammates that have finished fetching theirs.
@@ -125,7 +144,7 @@ impl CoordinatorView<'_> {
             session: record.session,
             session_key: record.session_key,
             route: Route::from_team_index(team_index),
-            generation: self.generation?.clone(),
+            generation: self.cluster.role().as_active()?.certificate.clone(),
             epoch: active.create_start(now, self.config.create_key_schedule()),
             standbys: addresses.list_standbys(join.connection.transport_address),
             delivery: self.config.delivery.parameters(),
@@ -149,42 +168,17 @@ impl CoordinatorView<'_> {
     }
 
     pub fn create_heartbeat(self) -> Heartbeat {
-        let Self {
-            now,
-            cluster,
-            admission,
-            ..
-        } = self;
+        let (now, admission) = (self.now, self.admission);
         let local = create_local_state(admission, self.sealer, self.shard);
-        let incomplete_block = self
-            .shard
-            .teams
-            .iter()
-            .filter_map(|team| team.incomplete_block)
-            .min();
-        Heartbeat {
-            candidacy: cluster.create_candidacy(now, local),
-            state: self.get_process_state(),
-            is_catching_up: admission.records().is_catching_up(now),
-            contact: cluster.create_contact_report(now, local),
-            active: cluster.role().as_active().map(|active| ActiveState {
-                certificate: active.epoch().certificate().clone(),
-                sent_at: now,
-                delivered_position: (self.blocks.find_undelivered_position(
-                    now,
-                    active.epoch().number(),
-                    incomplete_block,
-                ))
-                .unwrap_or(active.next_position()),
-                heard_indices: (cluster.servers().list_heartbeats(now))
-                    .map(|(index, _)| index)
-                    .collect(),
-                open_team_count: admission.open_team_count(),
-                heard_viewer_count: cluster.count_heard_viewers(now, local),
-                successor_index: cluster.successor_index(),
-                is_draining: admission.directory().is_draining(),
-            }),
+        let mut heartbeat = (self.cluster).create_heartbeat(now, local, self.get_process_state());
+        heartbeat.is_catching_up = admission.records().is_catching_up(now);
+        if let Some(state) = &mut heartbeat.active {
+            state.has_recent_connection =
+                admission.viewer_connected_at() > Some(now - CONNECT_TIMEOUT);
+            state.open_team_count = admission.open_team_count();
+            state.is_draining = admission.directory().is_draining();
         }
+        heartbeat
     }
 
     pub fn get_status(self) -> SplitterStatus {
@@ -220,15 +214,13 @@ impl CoordinatorView<'_> {
             splitter_index: self.config.server_index,
             is_ready: readiness == Readiness::Ready && !is_unreachable,
             epoch: self
-                .cluster
-                .role()
-                .epoch()
-                .map(|epoch| epoch.number())
+                .served
+                .map(|served| served.epoch().number())
                 .unwrap_or_default(),
             viewer_count: members.member_count(),
             feed_idle_ms: state.feed_idle_ms,
             feed_kbps: state.feed_kbps,
-            feed_lag_ms: self.sealer.feed().lag_ms,
+            feed_lag_ms: self.get_feed().lag_ms,
             teams: teams.collect(),
             group: self.get_group_status(),
             other_groups: directory.list_live_groups(self.now).cloned().collect(),
@@ -313,19 +305,15 @@ impl CoordinatorView<'_> {
 
     fn get_process_state(self) -> ProcessState {
         let (now, trust) = (self.now, self.admission.trust());
-        let (feed, stream) = (self.sealer.feed(), self.statistics.stream_meter());
+        let (feed, stream) = (self.get_feed(), self.statistics.stream_meter());
         let feed_kbps = feed.rate_kbps;
         ProcessState {
-            role: if self.cluster.role().is_active() {
-                SplitterRole::Active
-            } else {
-                SplitterRole::Standby
+            // Without an epoch it can serve nobody yet.
+            role: match self.cluster.role().is_active() && self.served.is_some() {
+                true => SplitterRole::Active,
+                false => SplitterRole::Standby,
             },
-            readiness: (self.cluster).get_readiness(create_local_state(
-                self.admission,
-                self.sealer,
-                self.shard,
-            )),
+            readiness: self.get_readiness(),
             feed_idle_ms: feed.arrived_at.map(|time| (now - time).as_millis() as u64),
             feed_kbps,
             is_feed_above_limit: feed_kbps > MAX_STREAM_KBPS + FEED_RATE_TOLERANCE_KBPS,
@@ -338,12 +326,16 @@ impl CoordinatorView<'_> {
         }
     }
 
+    fn get_feed(self) -> FeedStatus {
+        self.sealer.map(|status| status.feed).unwrap_or_default()
+    }
+
     fn get_counters(self) -> SplitterCounters {
         let shard = self.shard.counters;
         SplitterCounters {
             takeover_count: self.cluster.takeover_count(),
-            ingested_byte_count: self.sealer.feed().byte_count,
-            repaired_feed_byte_count: self.sealer.status().repaired_byte_count,
+            ingested_byte_count: self.get_feed().byte_count,
+            repaired_feed_byte_count: self.sealer.map_or(0, |status| status.repaired_byte_count),
             demotion_count: shard.demotion_count,
             redispatched_chunk_count: shard.redispatched_chunk_count,
 

@@ -1,6 +1,6 @@
 //! A shard's copy of what the coordinator has decided: the role, the epoch and the revocations.
 
-use crate::cluster::{Beacon, BeaconReceiver};
+use crate::beacon::{Beacon, BeaconReceiver};
 use proofcast_proto::wire::EpochStart;
 use proofcast_proto::{
     BlockId, BlockKey, BlockKeySchedule, Epoch, Generation, PublicKey, Revocation, SealedBlock,
@@ -9,6 +9,8 @@ use proofcast_proto::{
 #[derive(Default)]
 pub struct EpochState {
     role: ShardRole,
+    /// The key of the current epoch, and its next block.
+    stream: Option<(PublicKey, BlockId)>,
     latest_revocation: Option<Revocation>,
     /// Whether this process has sealed media since the match started.
     has_stream_started: bool,
@@ -18,60 +20,35 @@ pub struct EpochState {
 pub enum ShardRole {
     #[default]
     Starting,
-    Standby {
-        epoch: Epoch,
-
-        beacons: BeaconReceiver,
-    },
-    Active {
-        generation: Generation,
-        epoch_key: PublicKey,
-        next_block: BlockId,
-    },
+    Standby(BeaconReceiver),
+    Active(Generation),
 }
 
 impl EpochState {
-    pub fn role(&self) -> &ShardRole {
-        &self.role
-    }
-
     pub fn is_active(&self) -> bool {
-        self.next_block().is_some()
+        self.generation().is_some()
     }
 
     pub fn epoch(&self) -> Option<Epoch> {
-        match self.role {
-            ShardRole::Starting => None,
-            ShardRole::Standby { epoch, .. } => Some(epoch),
-            ShardRole::Active { next_block, .. } => Some(next_block.epoch()),
-        }
+        self.stream.map(|(_, next_block)| next_block.epoch())
     }
 
     pub fn generation(&self) -> Option<Generation> {
         match self.role {
-            ShardRole::Active { generation, .. } => Some(generation),
+            ShardRole::Active(generation) => Some(generation),
             _ => None,
         }
     }
 
+    /// Returns `None` unless this process is active and has an epoch.
     pub fn next_block(&self) -> Option<BlockId> {
-        match self.role {
-            ShardRole::Active { next_block, .. } => Some(next_block),
-            _ => None,
-        }
+        Some(self.stream.filter(|_| self.is_active())?.1)
     }
 
     /// Returns the keys of the current period and the next, if this process is active.
     pub fn derive_block_keys(&self, schedule: BlockKeySchedule) -> Option<Vec<BlockKey>> {
-        let ShardRole::Active {
-            epoch_key,
-            next_block,
-            ..
-        } = &self.role
-        else {
-            return None;
-        };
-        Some(schedule.derive_member_keys(*epoch_key, *next_block, 0))
+        let (epoch_key, next_block) = self.stream.filter(|_| self.is_active())?;
+        Some(schedule.derive_member_keys(epoch_key, next_block, 0))
     }
 
     pub fn has_stream_started(&self) -> bool {
@@ -85,12 +62,12 @@ impl EpochState {
             .filter(|_| self.epoch() != Some(epoch))
     }
 
-    /// Returns the leader's epoch if `beacon` is a new one of this standby's leader.
-    pub fn accept_beacon(&mut self, beacon: &Beacon) -> Option<Epoch> {
-        let ShardRole::Standby { epoch, beacons, .. } = &mut self.role else {
+    /// Returns the leader's generation if `beacon` is a new one of this standby's leader.
+    pub fn accept_beacon(&mut self, beacon: &Beacon) -> Option<Generation> {
+        let ShardRole::Standby(beacons) = &mut self.role else {
             return None;
         };
-        beacons.accept_beacon(beacon).then_some(*epoch)
+        beacons.accept_beacon(beacon).then(|| beacons.generation())
     }
 
     pub fn set_role(&mut self, role: ShardRole) {
@@ -98,17 +75,8 @@ impl EpochState {
     }
 
     pub fn begin_epoch(&mut self, start: &EpochStart) {
-        if let ShardRole::Active {
-            epoch_key,
-            next_block,
-            ..
-        } = &mut self.role
-        {
-            (*epoch_key, *next_block) = (
-                start.certificate.key,
-                start.description.unverified_value().first_block,
-            );
-        }
+        let first_block = start.description.unverified_value().first_block;
+        self.stream = Some((start.certificate.key, first_block));
     }
 
     pub fn record_revocation(&mut self, revocation: Revocation) {
@@ -121,7 +89,7 @@ impl EpochState {
 
     pub fn record_block(&mut self, block: &SealedBlock) {
         self.has_stream_started |= !block.media.is_empty();
-        if let ShardRole::Active { next_block, .. } = &mut self.role {
+        if let Some((_, next_block)) = &mut self.stream {
             *next_block = block.header.block.get_next();
         }
     }

@@ -1,4 +1,5 @@
-//! Counts a shard's *followers*: the members whose current pings name this process's generation.
+//! Counts a shard's *followers*: the members whose current pings name this process's generation, and do not
+//! report it as silent.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -17,7 +17,7 @@ use crate::config::{SplitterConfig, TeamConfig};
 use crate::group_addresses::select_address;
 use crate::message::Activation;
 use crate::record::{Location, MemberRecord, MemberState};
-use crate::team::{Member, Team};
+use crate::team::{Member, Presence, Team};
 use crate::tick::VISITS_PER_TEAM_AND_TICK;
 
 /// At kickoff every visit has changes to send. Beyond this count the visits slow down and the deltas
@@ -115,35 +115,38 @@ impl MemberTable {
         state
     }
 
-    /// Starts the delivery in every team, and queues the new generation and its epoch for every member.
-    pub fn announce_takeover(&mut self, now: Time, activation: &Activation) {
-        let urgency = self.get_announcement_urgency();
-        let epoch_start = Notice::EpochStart(activation.epoch.clone().into());
-        self.sessions
-            .open_streams(ControlStreamId(self.random.random()));
-        for team_index in self.teams.list_indices() {
-            let team = &mut self.teams[team_index];
-            team.start_delivery(now, &activation.silent_sessions);
-            for member in team.members().values() {
-                let address = select_address(&activation.own_addresses, member.state().address);
-                let takeover = Takeover {
-                    address: address.unwrap_or(activation.takeover.address),
-                    ..activation.takeover.clone()
-                };
-                self.sessions.push_notice(
-                    now,
-                    member.session(),
-                    &Notice::Takeover(takeover.into()),
-                    urgency,
-                );
-                self.sessions
-                    .push_notice(now, member.session(), &epoch_start, urgency);
-                // The member's move may not have reached it, or this process.
-                let route = Notice::Route(Route::from_team_index(team_index));
-                self.sessions
-                    .push_notice(now, member.session(), &route, Urgency::Routine);
-            }
+    /// Opens a new control stream with the member `id`, which begins with the generation of `activation`.
+    pub fn send_takeover(&mut self, now: Time, id: SessionId, activation: &Activation) {
+        let (urgency, stream_id) = (
+            self.get_announcement_urgency(),
+            ControlStreamId(self.random.random()),
+        );
+        let Some(session) = self.sessions.get_session(id) else {
+            return;
+        };
+        let Location { team_index, slot } = session.location();
+        let team = &mut self.teams[team_index];
+        team.reset_roster(slot);
+        team.handle_presence(now, slot, Presence::Presumed);
+        let address = select_address(
+            &activation.own_addresses,
+            team.members()[slot].state().address,
+        );
+        let takeover = Takeover {
+            address: address.unwrap_or(activation.takeover.address),
+            ..activation.takeover.clone()
+        };
+        session.reset_stream(Some(stream_id));
+        session.push_notice(now, &Notice::Takeover(takeover.into()), urgency);
+        let known_epoch = session.last_ping.map(|ping| ping.epoch);
+        if let Some(start) = &activation.epoch
+            && known_epoch != Some(start.certificate.epoch)
+        {
+            session.push_notice(now, &Notice::EpochStart(start.clone().into()), urgency);
         }
+        // The member's move may not have reached it, or this process.
+        let route = Notice::Route(Route::from_team_index(team_index));
+        self.sessions.push_notice(now, id, &route, Urgency::Routine);
     }
 
     pub fn announce_epoch(&mut self, now: Time, start: &EpochStart) {

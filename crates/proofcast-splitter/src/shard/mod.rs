@@ -16,6 +16,7 @@ mod playback_ledger;
 mod queue_detector;
 mod session;
 mod session_table;
+mod takeover;
 mod team_table;
 mod transmitter;
 
@@ -29,8 +30,8 @@ use proofcast_proto::wire::{
     SplitterMessage, encode_message,
 };
 use proofcast_proto::{
-    ConnectionId, ControlStreamId, DatagramOutcome, PeerId, Revocation, SessionId, StreamId, Time,
-    TimerTable, millis,
+    ConnectionId, ControlStreamId, DatagramOutcome, PeerId, Revocation, SealedBlock, SessionId,
+    StreamId, Time, TimerTable, millis,
 };
 use rand::Rng;
 
@@ -45,17 +46,15 @@ use self::playback_ledger::LedgerEntry;
 pub use self::playback_ledger::SourceTotals;
 use self::session::Session;
 use self::transmitter::Transmitter;
+use crate::beacon::Beacon;
 use crate::block_archive::BlockArchive;
-use crate::cluster::{Beacon, RivalEvidence};
 use crate::config::SplitterConfig;
 use crate::event::SplitterEvent;
 use crate::fallback_budget::Requester;
 use crate::load_budget::{Cost, LoadBudget};
-use crate::message::{
-    Activation, MemberInput, Report, ShardCounters, ShardInput, ShardOutput, ShardStatus,
-};
+use crate::message::{MemberInput, Report, ShardCounters, ShardInput, ShardOutput, ShardStatus};
 use crate::record::Location;
-use crate::team::{Member, Presence, Team, TeamLoad, TeamOutput, compute_ping_interval};
+use crate::team::{Member, Presence, Team, TeamLoad, TeamOutput};
 use crate::tick::{TICK_INTERVAL, was_paused};
 
 const STALL_CHECK_INTERVAL: Duration = millis(500);
@@ -165,19 +164,20 @@ impl Shard {
 
     pub fn handle_input(&mut self, now: Time, input: ShardInput) {
         match input {
-            ShardInput::BecomeActive(activation) => self.become_active(now, *activation),
+            ShardInput::BecomeActive(activation) => self.become_active(now, &activation),
             ShardInput::BeginEpoch(start) => {
                 self.epoch.begin_epoch(&start);
                 self.members.announce_epoch(now, &start);
                 self.transmitter
                     .push_segments(now, &mut self.members.sessions);
             }
-            ShardInput::BecomeStandby { epoch, beacons } => {
-                self.epoch.set_role(ShardRole::Standby { epoch, beacons });
+            ShardInput::BecomeStandby(beacons) => {
+                self.epoch.set_role(ShardRole::Standby(beacons));
                 self.transmitter.egress.clear_queues();
                 self.members.sessions.close_streams();
                 self.members.teams.iter_mut().for_each(Team::stop_delivery);
             }
+            ShardInput::SendOffers => self.send_offers(),
             ShardInput::SetTeamCount(count) => {
                 self.members.set_team_count(count);
                 let uplink_kbps = f64::from(self.uplink_kbps) * self.members.teams.get_share();
@@ -216,16 +216,15 @@ impl Shard {
                 self.report_status();
             }
             ShardInput::DispatchBlock { block, stream_kbps } => {
-                self.plan_block(now, stream_kbps);
+                self.load.stream_kbps = stream_kbps;
                 self.epoch.record_block(&block);
-                self.blocks.insert_block(block.clone(), now);
-                let direct_chunk_count = self.direct_chunk_count;
-                self.probe_paths(now, block.data_count());
-                for team_index in self.members.teams.list_indices() {
-                    self.members.teams[team_index].dispatch_block(now, &block);
-                    self.drain_team(now, team_index);
+                self.blocks
+                    .insert_block(block.clone(), block.header.sealed_at);
+                if self.epoch.is_active()
+                    && block.header.sealed_at >= self.get_oldest_dispatch_time(now)
+                {
+                    self.dispatch_block(now, &block, self.members.teams.list_indices());
                 }
-                self.allocate_fallback(now, &block, self.direct_chunk_count - direct_chunk_count);
             }
             ShardInput::ArchiveBlock { block, sealed_at } => {
                 self.blocks.insert_block(block, sealed_at)
@@ -244,10 +243,10 @@ impl Shard {
             return self.receive_datagram(now, Source::Udp(source), bytes);
         };
 
-        let Some(epoch) = self.epoch.accept_beacon(&beacon) else {
+        let Some(generation) = self.epoch.accept_beacon(&beacon) else {
             return DatagramOutcome::Ignored;
         };
-        self.outputs.push_back(ShardOutput::Beacon(epoch));
+        self.outputs.push_back(ShardOutput::Beacon(generation));
         DatagramOutcome::Accepted
     }
 
@@ -291,6 +290,22 @@ impl Shard {
         }
         self.update_link(now);
         self.report_status();
+    }
+
+    fn dispatch_block(
+        &mut self,
+        now: Time,
+        block: &SealedBlock,
+        team_indices: impl Iterator<Item = usize>,
+    ) {
+        self.plan_block(now, self.load.stream_kbps);
+        let direct_chunk_count = self.direct_chunk_count;
+        self.probe_paths(now, block.data_count());
+        for team_index in team_indices {
+            self.members.teams[team_index].dispatch_block(now, block);
+            self.drain_team(now, team_index);
+        }
+        self.allocate_fallback(now, block, self.direct_chunk_count - direct_chunk_count);
     }
 
     fn plan_block(&mut self, now: Time, stream_kbps: f64) {
@@ -437,10 +452,10 @@ impl Shard {
             MemberInput::Tunnel(connection, datagram) => {
                 _ = self.receive_datagram(now, Source::Tunnel(id, connection), &datagram)
             }
-            MemberInput::Probe(epoch) => self
-                .transmitter
-                .egress
-                .push_signal(id, session.create_probe(now, epoch)),
+            MemberInput::TakeOver(activation) if self.epoch.is_active() => {
+                self.members.send_takeover(now, id, &activation)
+            }
+            MemberInput::TakeOver(_) => {}
         }
     }
 
@@ -493,32 +508,6 @@ impl Shard {
         });
     }
 
-    fn become_active(&mut self, now: Time, activation: Activation) {
-        if !self.epoch.is_active() {
-            let members = self
-                .members
-                .teams
-                .iter()
-                .flat_map(|team| team.members().values());
-            let ids = Vec::from_iter(members.map(Member::session));
-            let requesters = ids.into_iter().filter_map(|id| self.create_requester(id));
-            let requesters = requesters.collect();
-            self.fallback.record_takeover(requesters);
-            self.budget = LoadBudget::default();
-        }
-        self.members.announce_takeover(now, &activation);
-        let deadline = (activation.announcement_duration).map(|duration| now + duration);
-        self.members.sessions.set_announcement_deadline(deadline);
-        self.epoch.set_role(ShardRole::Active {
-            generation: activation.takeover.certificate.generation,
-            epoch_key: activation.epoch.certificate.key,
-            next_block: activation.next_block,
-        });
-        (self.resumed_at, self.member_heard_at) = (now, Some(now));
-        self.transmitter
-            .push_segments(now, &mut self.members.sessions);
-    }
-
     fn announce_expulsions(&mut self, now: Time, team_index: usize, peer_ids: &[PeerId]) {
         self.members.announce_expulsions(now, team_index, peer_ids);
         self.send_segments(now);
@@ -568,17 +557,6 @@ impl Shard {
         let team = &mut self.members.teams[team_index];
         match session.open_signal(now, stream, datagram)? {
             Signal::Ping(ping) => {
-                if self.epoch.is_active() {
-                    self.member_heard_at = Some(now);
-                    // A ping under an earlier generation may have crossed the announcement of a renewal.
-                    if Some(ping.generation) >= self.epoch.generation() {
-                        self.followers.release_lease(session.follower_lease.take());
-                    }
-                    if Some(ping.generation) == self.epoch.generation() {
-                        let interval = compute_ping_interval(team.members().len());
-                        session.follower_lease = Some(self.followers.acquire_lease(now, interval));
-                    }
-                }
                 let context = PingContext {
                     epoch: &self.epoch,
                     session,
@@ -588,6 +566,7 @@ impl Shard {
                     queue_delay: self.budget.get_queue_delay(),
                 };
                 self.pings.handle_ping(now, context, id, path, &ping);
+                self.track_follower(now, id, &ping);
                 self.members.continue_stream(now, id, team_index, slot);
             }
             Signal::Receipts(receipts) if team.handle_receipts(now, slot, &receipts) => {}
@@ -616,27 +595,11 @@ impl Shard {
                 &mut self.outputs,
                 ShardOutput::Report(id, Report::Accusation(accusation, seal.map(|seal| *seal))),
             ),
-            Signal::LivenessReply {
-                probe_sent_at,
-                manifest,
-            } if session.take_probe_reply() => self.outputs.push_back(ShardOutput::LivenessReply {
-                session: id,
-                probe_sent_at,
-                manifest,
-            }),
             Signal::Superseded(certificate) if Some(certificate.epoch) > self.epoch.epoch() => {
-                let was_follower =
-                    (session.follower_lease.as_ref()).is_some_and(|lease| lease.is_valid(now));
-                self.followers.release_lease(session.follower_lease.take());
                 if !session.take_certificate_token(now, &mut self.certificate_budget) {
                     return Err(DatagramOutcome::RateLimited);
                 }
-                let evidence = match path {
-                    Path::Tunnel(_) if !was_follower => RivalEvidence::JoiningViewer,
-                    _ => RivalEvidence::Member,
-                };
-                self.outputs
-                    .push_back(ShardOutput::Superseded(certificate, evidence))
+                self.outputs.push_back(ShardOutput::Superseded(certificate))
             }
             _ => return Err(DatagramOutcome::Ignored),
         }
@@ -733,6 +696,7 @@ impl Shard {
                 TeamOutput::StateChanged { session, state } => self
                     .outputs
                     .push_back(ShardOutput::StateChanged(session, state)),
+                TeamOutput::TimedOut(id) if self.follows_other_splitter(now, id) => {}
                 TeamOutput::TimedOut(id) => self.outputs.push_back(ShardOutput::MemberLost(id)),
                 TeamOutput::Demoted(peer_id) => {
                     self.counters.demotion_count += 1;

@@ -10,7 +10,7 @@ use proofcast_proto::{ControlStream, Urgency};
 use proofcast_proto::{PeerId, SessionId, Time, millis};
 
 use super::egress::{Class, EgressScheduler, Path};
-use super::epoch_state::{EpochState, ShardRole};
+use super::epoch_state::EpochState;
 use super::playback_ledger::{PlaybackLedger, ReportOutcome};
 use super::session::Session;
 use crate::config::SplitterConfig;
@@ -118,7 +118,7 @@ impl PingResponder {
             if let Some(revocation) = epoch.select_revocation(ping.epoch) {
                 send_reply(session, Signal::Revocation(Box::new(revocation)));
             }
-            if !matches!(epoch.role(), ShardRole::Standby { .. }) {
+            if epoch.generation() == Some(ping.generation) {
                 team.handle_ping(now, location.slot, address, ping);
                 acknowledged_report = ping.playback_report.filter(|report| {
                     let outcome =

@@ -8,12 +8,13 @@ use std::time::Duration;
 use proofcast_proto::rate_limit::{FairBudget, TokenBucket, Usage};
 use proofcast_proto::wire::{Datagram, Link, MAX_SIGNALLING_SIZE, Message, Notice, Origin, Signal};
 use proofcast_proto::{
-    Acknowledgement, ConnectionId, ControlStream, ControlStreamId, DatagramOutcome, Epoch, PeerId,
+    Acknowledgement, ConnectionId, ControlStream, ControlStreamId, DatagramOutcome, PeerId,
     Segment, StreamId, Time, Urgency, millis,
 };
 
 use super::egress::Path;
 use super::follower_counter::FollowerLease;
+use super::takeover::PingSummary;
 use crate::record::{Location, MemberRecord, MemberState};
 
 /// Several times what an honest viewer sends, apart from its requests for media.
@@ -63,7 +64,6 @@ pub struct Session {
     connection: Option<ConnectionId>,
     /// The period of the block keys that were last sent on `stream`. Those of period 0 come with the epoch.
     block_key_period: u32,
-    unanswered_probe_count: u32,
     /// Awaits its other half.
     report_half: Option<Box<ReportHalf>>,
     /// Only the active splitter has one.
@@ -73,6 +73,7 @@ pub struct Session {
     /// Whether [`super::SessionTable`] polls `stream` on its next tick.
     pub is_scheduled: bool,
     pub follower_lease: Option<FollowerLease>,
+    pub last_ping: Option<PingSummary>,
 }
 
 impl Session {
@@ -94,12 +95,12 @@ impl Session {
             connection: None,
             block_key_period: 0,
             control_key: ControlKey::to_viewer(&record.session_key),
-            unanswered_probe_count: 0,
             report_half: None,
             stream: None,
             is_stream_used: false,
             is_scheduled: false,
             follower_lease: None,
+            last_ping: None,
         }
     }
 
@@ -235,18 +236,6 @@ impl Session {
                 .then(|| self.link.split_datagram(Origin::Splitter, datagram))
                 .flatten(),
         ))
-    }
-
-    pub fn create_probe(&mut self, sent_at: Time, epoch: Epoch) -> Signal {
-        self.unanswered_probe_count = self.unanswered_probe_count.saturating_add(1);
-        Signal::LivenessProbe { epoch, sent_at }
-    }
-
-    /// Returns whether a probe awaits a reply, and counts it as answered.
-    pub fn take_probe_reply(&mut self) -> bool {
-        let is_solicited = self.unanswered_probe_count > 0;
-        self.unanswered_probe_count -= u32::from(is_solicited);
-        is_solicited
     }
 
     pub fn push_notice(&mut self, now: Time, notice: &Notice, urgency: Urgency) {

@@ -8,7 +8,7 @@ use proofcast_proto::wire::RosterState;
 use std::time::Duration;
 
 use proofcast_proto::wire::{Notice, RosterUpdate};
-use proofcast_proto::{ControlStream, ControlStreamId, Segment, SessionId, Time, Urgency, millis};
+use proofcast_proto::{ControlStream, Segment, SessionId, Time, Urgency, millis};
 
 use super::session::Session;
 
@@ -21,8 +21,6 @@ pub struct SessionTable {
     sessions: SessionMap<Session>,
     /// The sessions whose streams may have a segment or a timer. Idle ones cost nothing per tick.
     scheduled: Vec<SessionId>,
-    /// From this time on, a takeover is announced only to members that join or have answered.
-    announcement_deadline: Option<Time>,
     /// Of the queue that all members have in common.
     queue_delay: Duration,
 }
@@ -44,21 +42,6 @@ impl SessionTable {
 
     pub fn remove_session(&mut self, id: SessionId) -> Option<Session> {
         self.sessions.remove(&id)
-    }
-
-    /// Opens a stream with each member that has none. Streams outlast a renewal of the generation.
-    pub fn open_streams(&mut self, stream_id: ControlStreamId) {
-        for session in self
-            .sessions
-            .values_mut()
-            .filter(|session| session.stream().is_none())
-        {
-            session.reset_stream(Some(stream_id));
-        }
-    }
-
-    pub fn set_announcement_deadline(&mut self, deadline: Option<Time>) {
-        self.announcement_deadline = deadline;
     }
 
     pub fn set_queue_delay(&mut self, queue_delay: Duration) {
@@ -165,13 +148,8 @@ impl SessionTable {
     /// Returns the segments that are due.
     pub fn collect_segments(&mut self, now: Time) -> Vec<(SessionId, Segment)> {
         let mut segments = Vec::new();
-        let is_announcing = (self.announcement_deadline).is_none_or(|deadline| now < deadline);
         self.scheduled.retain(|id| {
             self.sessions.get_mut(id).is_some_and(|session| {
-                if !is_announcing && !session.is_stream_used() {
-                    session.is_scheduled = false;
-                    return false;
-                }
                 segments.extend(std::iter::from_fn(|| {
                     Some((*id, session.poll_segment(now, self.queue_delay)?))
                 }));
@@ -192,7 +170,7 @@ impl SessionTable {
 
 #[cfg(test)]
 mod tests {
-    use proofcast_proto::Slot;
+    use proofcast_proto::{ControlStreamId, Slot};
 
     use super::*;
     use crate::record::{Location, MemberRecord};

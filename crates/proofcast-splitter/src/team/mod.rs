@@ -208,15 +208,12 @@ impl Team {
         members.map(|(_, member)| member.session()).collect()
     }
 
-    /// Starts delivery after a time in which no pings were passed in. Every member but those with
-    /// `silent_sessions` is presumed alive.
-    pub fn start_delivery(&mut self, now: Time, silent_sessions: &[SessionId]) {
+    /// Starts delivery after a time in which no pings were passed in. Every member counts as silent
+    /// until it is heard or presumed alive.
+    pub fn start_delivery(&mut self, now: Time) {
         self.counts = MemberCounts::default();
         for member in self.members.values_mut() {
-            member.record_presence(now, Presence::Presumed);
-            if silent_sessions.contains(&member.session()) {
-                member.record_presence(now, Presence::Silent);
-            }
+            member.record_presence(now, Presence::Silent);
         }
     }
 

@@ -5,12 +5,17 @@ use proofcast_proto::{
     Acknowledgement, ControlKey, ControlStream, ControlStreamId, Segment, Time, Urgency,
 };
 
+/// More than a viewer leaves while a takeover's segments can still be on their way.
+const MAX_LEFT_STREAM_COUNT: usize = 16;
+
 #[derive(Default)]
 pub(super) struct ControlChannel {
     /// `None` before the first admission.
     key: Option<ControlKey>,
     /// `None` until a splitter has opened one.
     stream: Option<ControlStream>,
+    /// Oldest first. A late or replayed takeover must not open one again, which would reuse its nonces.
+    left_stream_ids: Vec<ControlStreamId>,
     /// When to send the roster state, for which the splitter of `stream` waits.
     roster_state_due_at: Option<Time>,
 }
@@ -40,6 +45,7 @@ impl ControlChannel {
 
     pub fn open_stream(&mut self, id: ControlStreamId, roster_state_due_at: Option<Time>) {
         if self.stream_id() != Some(id) {
+            self.close_stream();
             self.stream = self.key.map(|key| ControlStream::new(id, key));
             self.roster_state_due_at = roster_state_due_at;
         }
@@ -50,6 +56,10 @@ impl ControlChannel {
     }
 
     pub fn close_stream(&mut self) {
+        self.left_stream_ids.extend(self.stream_id());
+        if self.left_stream_ids.len() > MAX_LEFT_STREAM_COUNT {
+            self.left_stream_ids.remove(0);
+        }
         (self.stream, self.roster_state_due_at) = (None, None);
     }
 
@@ -91,10 +101,14 @@ impl ControlChannel {
         if let Some(stream) = self.stream.as_mut().filter(|stream| stream.id() == id) {
             return Some(receive_notices(now, stream, segment));
         }
-        let mut stream = ControlStream::new(id, self.key?);
+        let mut stream = ControlStream::new(
+            id,
+            self.key.filter(|_| !self.left_stream_ids.contains(&id))?,
+        );
         let notices = receive_notices(now, &mut stream, segment);
         matches!(notices.first()?, Notice::Takeover(takeover) if accepts_takeover(takeover)).then(
             || {
+                self.close_stream();
                 (self.stream, self.roster_state_due_at) = (Some(stream), Some(now));
                 notices
             },

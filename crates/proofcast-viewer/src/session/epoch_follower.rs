@@ -369,12 +369,6 @@ impl EpochFollower {
 }
 
 impl AcceptedEpoch {
-    /// Returns the notice for the splitter of the current epoch, if this one supersedes it.
-    pub fn create_superseded_notice(&self) -> Option<Signal> {
-        (self.predecessor? < self.start.epoch.number())
-            .then(|| Signal::Superseded(Box::new(self.start.epoch.certificate().clone())))
-    }
-
     pub fn continues_stream(&self) -> bool {
         self.predecessor.is_some()
     }

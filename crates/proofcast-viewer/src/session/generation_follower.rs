@@ -1,6 +1,9 @@
-//! Decides which splitter serves the viewer, from welcomes and takeovers. No epoch has a part in it.
+//! Which splitter serves the viewer. No epoch has a part in it.
 
-use proofcast_proto::{GenerationCertificate, PublicKey, RevocationList};
+use proofcast_proto::wire::Takeover;
+use proofcast_proto::{GenerationCertificate, PublicKey};
+
+use crate::epoch_table::EpochTable;
 
 #[derive(Default)]
 pub(super) struct GenerationFollower {
@@ -8,41 +11,23 @@ pub(super) struct GenerationFollower {
     current: Option<GenerationCertificate>,
 }
 
-/// How an offered generation relates to the current one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Succession {
-    /// Its signature is wrong, or its key is revoked or expired.
-    Invalid,
-    Earlier,
-    Same,
-    Later,
-    /// It is of another series, or the viewer has no generation that it still trusts.
-    Unrelated,
-}
-
 impl GenerationFollower {
-    pub fn classify_generation(
-        &self,
-        offered: &GenerationCertificate,
-        revocations: &RevocationList,
-        unix_time_s: u64,
-    ) -> Succession {
+    /// Returns whether `offered` is genuine, and its key neither revoked nor expired.
+    pub fn is_valid(&self, offered: &GenerationCertificate, trust: &EpochTable) -> bool {
         let is_genuine = match self.current.as_ref() == Some(offered) {
-            true => !revocations.contains_key(offered.splitter.subject),
-            false => offered.verify(revocations).is_ok(),
+            true => !trust.revocations().contains_key(offered.splitter.subject),
+            false => offered.verify(trust.revocations()).is_ok(),
         };
-        match &self.current {
-            _ if !is_genuine || offered.splitter.is_expired(unix_time_s) => Succession::Invalid,
-            None => Succession::Unrelated,
-            Some(current) if current.series != offered.series => Succession::Unrelated,
-            Some(current) if current.generation < offered.generation => Succession::Later,
-            // The holder of a revoked key may have chosen a generation that no successor can exceed.
-            Some(current) if revocations.contains_key(current.splitter.subject) => {
-                Succession::Unrelated
-            }
-            Some(current) if current.generation == offered.generation => Succession::Same,
-            Some(_) => Succession::Earlier,
-        }
+        is_genuine && !offered.splitter.is_expired(trust.unix_time_s())
+    }
+
+    /// Returns whether the viewer's splitter has no claim against `takeover`, even if it answers.
+    pub fn is_uncontested(&self, takeover: &Takeover, trust: &EpochTable) -> bool {
+        self.current.as_ref().is_some_and(|current| {
+            takeover.replaces == Some(current.generation)
+                || takeover.certificate == *current
+                || trust.revocations().contains_key(current.splitter.subject)
+        })
     }
 
     pub fn follow_generation(&mut self, certificate: &GenerationCertificate) {

@@ -1,4 +1,4 @@
-//! Pings the splitters, takes their pongs and probes, and searches for another when they fall silent.
+//! Pings the splitters, takes their pongs and offers, and searches for another when they fall silent.
 
 use super::paths::ProbeResult;
 use super::{PingReport, SessionEvent, SplitterPaths, SplitterSession};
@@ -6,7 +6,7 @@ use crate::api::{ServiceState, ViewerEvent};
 use crate::egress::Train;
 use crate::messages::{PingUrgency, Recipient, StreamUpdate};
 use proofcast_proto::wire::{Pong, Refusal, Signal};
-use proofcast_proto::{DatagramOutcome, Epoch, Time, VerifiedManifest};
+use proofcast_proto::{DatagramOutcome, Time};
 use std::net::SocketAddr;
 
 impl SplitterSession {
@@ -113,16 +113,19 @@ impl SplitterSession {
         if let Some(sequence) = pong.acknowledged_report {
             self.update_stream(StreamUpdate::PlaybackReportAcknowledged { sequence });
         }
-        if let Some(block) = pong.next_block {
+        if let Some(block) = pong
+            .next_block
+            .filter(|_| result.is_from_active && !self.is_ahead_of_session())
+        {
             let epoch = self.epochs().current().map(|epoch| epoch.number());
-            if result.is_from_active && !self.is_ahead_of_session() && epoch == Some(block.epoch())
-            {
+            if epoch == Some(block.epoch()) {
                 let (has_started, unsealed_at) = (pong.has_stream_started, result.ping_sent_at);
                 self.update_stream(StreamUpdate::StreamState { has_started });
                 let event = (self.follower).handle_pong(now, &result, pong.received_at, block);
                 self.push_events(event);
                 self.update_stream(StreamUpdate::BlockUnsealed { block, unsealed_at });
             } else if let Some(notice) = self.follower.create_superseded_notice(block.epoch()) {
+                // The viewer has come from a splitter with another sealer.
                 self.send_signal(Recipient::SplitterAt(result.address), notice);
             }
         }
@@ -147,23 +150,11 @@ impl SplitterSession {
         DatagramOutcome::Accepted
     }
 
-    pub(super) fn handle_liveness_probe(
-        &mut self,
-        source: Option<SocketAddr>,
-        probed_epoch: Epoch,
-        probe_sent_at: Time,
-        newest_manifest: Option<&VerifiedManifest>,
-    ) -> DatagramOutcome {
-        let address = match (source, &self.paths) {
-            (Some(source), Some(paths)) if paths.contains_address(source) => source,
-            _ => return DatagramOutcome::Ignored,
+    pub(super) fn handle_offer(&mut self, source: Option<SocketAddr>) -> DatagramOutcome {
+        let (Some(source), Some(paths)) = (source, &mut self.paths) else {
+            return DatagramOutcome::Ignored;
         };
-        let notice = self.follower.create_superseded_notice(probed_epoch);
-        let reply = notice.unwrap_or_else(|| Signal::LivenessReply {
-            probe_sent_at,
-            manifest: newest_manifest.map(|manifest| manifest.as_bytes().clone()),
-        });
-        self.send_signal(Recipient::SplitterAt(address), reply);
+        paths.handle_offer(source);
         DatagramOutcome::Accepted
     }
 }

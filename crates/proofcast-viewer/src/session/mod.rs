@@ -29,7 +29,6 @@ use rand::rngs::StdRng;
 use proofcast_proto::wire::{Datagram, Message, Signal, SplitterMessage, decode_message};
 use proofcast_proto::{
     Certificate, ConnectionId, DatagramOutcome, DeliveryParameters, StreamId, StreamName, Time,
-    VerifiedManifest,
 };
 
 use crate::api::{PeerTransport, ServiceState, ViewerConfig, ViewerEvent, ViewerState};
@@ -65,8 +64,6 @@ pub(crate) struct SplitterSession {
     paths: Option<SplitterPaths>,
     prober: paths::AddressProber,
     generations: GenerationFollower,
-    /// The splitter that a takeover has replaced, until the epoch start that follows it.
-    predecessor_address: Option<SocketAddr>,
     follower: EpochFollower,
     played_match: PlayedMatch,
     channel: ControlChannel,
@@ -105,7 +102,6 @@ impl SplitterSession {
             paths: None,
             prober: paths::AddressProber::default(),
             generations: GenerationFollower::default(),
-            predecessor_address: None,
             follower: EpochFollower::new(config),
             played_match: PlayedMatch::default(),
             channel: ControlChannel::default(),
@@ -220,19 +216,13 @@ impl SplitterSession {
         now: Time,
         source: Option<SocketAddr>,
         signal: Signal,
-        peer_count: usize,
-        newest_manifest: Option<&VerifiedManifest>,
         random: &mut StdRng,
     ) -> DatagramOutcome {
         match signal {
             Signal::Pong(pong) => self.handle_pong(now, source.is_none(), &pong),
-            Signal::Segment(segment) => {
-                self.handle_segment(now, source, segment, peer_count, random)
-            }
+            Signal::Segment(segment) => self.handle_segment(now, source, segment, random),
             Signal::Revocation(revocation) => self.handle_revocation(now, *revocation, random),
-            Signal::LivenessProbe { epoch, sent_at } => {
-                self.handle_liveness_probe(source, epoch, sent_at, newest_manifest)
-            }
+            Signal::Offer => self.handle_offer(source),
             Signal::Removed { stream_id, refusal }
                 if self.channel.stream_id() == Some(stream_id) =>
             {

@@ -1,18 +1,14 @@
 //! Handles the control stream of the active splitter: new generations, new epochs and revocations.
 
-use super::generation_follower::Succession;
 use super::paths::AddressProber;
 use super::{SessionEvent, SplitterSession};
 use crate::api::ViewerEvent;
-use crate::messages::{Recipient, StreamUpdate};
-use proofcast_proto::wire::{EpochStart, Notice, Signal, Takeover};
-use proofcast_proto::{DatagramOutcome, GenerationCertificate, Revocation, Segment, Time, millis};
+use crate::messages::StreamUpdate;
+use proofcast_proto::wire::{EpochStart, Notice, Takeover};
+use proofcast_proto::{DatagramOutcome, Revocation, Segment, Time, millis};
 use rand::Rng;
 use rand::rngs::StdRng;
 use std::net::SocketAddr;
-
-/// The expected number of members that notify a superseded splitter. Attackers may send none.
-const SUPERSEDED_NOTICES_PER_TEAM: usize = 8;
 
 /// The delay from the revocation of the current epoch to a reconnection. A takeover normally
 /// redirects the viewer sooner.
@@ -24,22 +20,24 @@ impl SplitterSession {
         now: Time,
         source: Option<SocketAddr>,
         segment: Segment,
-        peer_count: usize,
         random: &mut StdRng,
     ) -> DatagramOutcome {
-        let epochs = self.follower.epochs();
-        let is_successor = |takeover: &Takeover| {
-            (self.generations).classify_generation(
-                &takeover.certificate,
-                epochs.revocations(),
-                epochs.unix_time_s(),
-            ) == Succession::Later
+        let (trust, generations, paths) =
+            (self.follower.epochs(), &self.generations, &mut self.paths);
+        let accepts_takeover = |takeover: &Takeover| {
+            let Some(paths) = paths else { return false };
+            if generations.is_uncontested(takeover, trust) || paths.accepts_takeover(now) {
+                return generations.is_valid(&takeover.certificate, trust);
+            }
+            // It is retransmitted, and the offer may have been lost.
+            paths.handle_offer(source.unwrap_or(takeover.address));
+            false
         };
-        let Some(notices) = self.channel.handle_segment(now, segment, is_successor) else {
+        let Some(notices) = self.channel.handle_segment(now, segment, accepts_takeover) else {
             return DatagramOutcome::Ignored;
         };
         for notice in notices {
-            self.handle_notice(now, source, notice, peer_count, random);
+            self.handle_notice(now, source, notice, random);
         }
         DatagramOutcome::Accepted
     }
@@ -49,13 +47,12 @@ impl SplitterSession {
         now: Time,
         source: Option<SocketAddr>,
         notice: Notice,
-        peer_count: usize,
         random: &mut StdRng,
     ) {
         let Some(paths) = &mut self.paths else { return };
         match notice {
             Notice::Takeover(takeover) => self.handle_takeover(now, source, &takeover, random),
-            Notice::EpochStart(start) => self.handle_epoch_start(now, &start, peer_count, random),
+            Notice::EpochStart(start) => self.handle_epoch_start(now, &start),
             Notice::NextEpoch(certificate) => self.follower.announce_epoch(&certificate),
             Notice::Route(route) => paths.set_route(route),
             Notice::Expel(peer_ids) => self.push_event(SessionEvent::Expelled(peer_ids)),
@@ -92,12 +89,7 @@ impl SplitterSession {
         }
     }
 
-    pub(super) fn classify_generation(&self, offered: &GenerationCertificate) -> Succession {
-        let epochs = self.epochs();
-        (self.generations).classify_generation(offered, epochs.revocations(), epochs.unix_time_s())
-    }
-
-    /// Moves the session to the splitter of a later generation. The epoch and playback are not affected.
+    /// Moves the session to the splitter of another generation. The epoch and playback are not affected.
     fn handle_takeover(
         &mut self,
         now: Time,
@@ -105,8 +97,10 @@ impl SplitterSession {
         takeover: &Takeover,
         random: &mut StdRng,
     ) {
-        let succession = self.classify_generation(&takeover.certificate);
-        let (Succession::Later, Some(paths)) = (succession, &mut self.paths) else {
+        let is_valid = self
+            .generations
+            .is_valid(&takeover.certificate, self.follower.epochs());
+        let (true, Some(paths)) = (is_valid, &mut self.paths) else {
             return;
         };
         let previous_address = paths.active_address();
@@ -127,19 +121,11 @@ impl SplitterSession {
         self.push_event(SessionEvent::SplitterChanged);
         if address != previous_address {
             self.connector.close_all();
-            self.predecessor_address = Some(previous_address);
         }
     }
 
     /// Follows the stream into a later epoch. The session and its splitter are not affected.
-    fn handle_epoch_start(
-        &mut self,
-        now: Time,
-        start: &EpochStart,
-        peer_count: usize,
-        random: &mut StdRng,
-    ) {
-        let predecessor_address = self.predecessor_address.take();
+    fn handle_epoch_start(&mut self, now: Time, start: &EpochStart) {
         // A stream that a welcome has resumed can still hold the start of an epoch before the welcome's.
         if !self.is_ahead_of_session()
             && self.follower.is_current_lineage(&start.certificate)
@@ -154,16 +140,7 @@ impl SplitterSession {
             // A cache has led the viewer elsewhere, or the epoch is invalid. A welcome decides.
             return self.reconnect_control(now);
         }
-        let is_new = paths.epoch() != start.certificate.epoch;
         paths.set_epoch(start.certificate.epoch);
-        // Behind a partition, the previous splitter keeps its tunneled members until it is told.
-        if let Some(address) = predecessor_address
-            && is_new
-            && random.random_range(0..=peer_count) < SUPERSEDED_NOTICES_PER_TEAM
-        {
-            let notice = Signal::Superseded(Box::new(start.certificate.clone()));
-            self.send_signal(Recipient::SplitterAt(address), notice);
-        }
         self.push_events(events);
     }
 

@@ -1,7 +1,6 @@
 use proofcast_proto::cache::{LiveDocument, VerifiedLiveDocument};
 use proofcast_proto::wire::*;
 use proofcast_proto::*;
-use rand::Rng;
 
 use super::*;
 use crate::test_support::*;
@@ -24,7 +23,7 @@ fn send_control(
 
 fn send_signal(session: &mut SplitterSession, time_ms: u64, signal: Signal) -> DatagramOutcome {
     let (now, source) = (get_time(time_ms), Some(get_address(902)));
-    session.handle_signal(now, source, signal, 0, None, &mut create_random(1))
+    session.handle_signal(now, source, signal, &mut create_random(1))
 }
 
 fn send_notice(
@@ -153,35 +152,64 @@ fn only_a_permanent_refusal_stops_the_session() {
 }
 
 #[test]
-fn takeover_needs_a_certified_later_generation_and_is_never_undone() {
-    let mut session = create_admitted_session();
+fn takeover_needs_a_certificate_and_a_silent_or_consenting_splitter() {
     let mut uncertified = create_takeover(2);
     uncertified.certificate.generation = Generation(3);
-    let takeovers = [
-        uncertified,
-        create_takeover(2),
-        create_takeover(2),
-        create_takeover(1),
-    ];
-    let mut random = create_random(1);
-    let results = takeovers.map(|takeover| {
-        let mut stream = create_stream(ControlStreamId(random.random()));
-        let outcome = send_notice(
-            &mut session,
-            0,
-            &mut stream,
-            Notice::Takeover(takeover.into()),
+    let create_handover = |number| Takeover {
+        replaces: Some(Generation(number)),
+        ..create_takeover(2)
+    };
+    for (takeover, time_ms, expected) in [
+        (create_takeover(2), 299, false),
+        (create_takeover(2), 300, true),
+        (uncertified, 300, false),
+        (create_handover(1), 0, true),
+        (create_handover(7), 0, false),
+    ] {
+        let (mut session, mut stream) = (
+            create_admitted_session(),
+            create_stream(ControlStreamId([2; 6])),
         );
         send_notice(
             &mut session,
-            0,
+            time_ms,
             &mut stream,
-            Notice::EpochStart(create_epoch_start(2).into()),
+            Notice::Takeover(takeover.into()),
         );
-        outcome == DatagramOutcome::Accepted
+        let has_moved = session.paths().unwrap().active_address() == get_address(902);
+        assert_eq!(has_moved, expected, "time_ms={time_ms}");
+    }
+}
+
+#[test]
+fn replayed_takeover_opens_no_stream_again() {
+    let mut session = create_admitted_session();
+    let results = [(2, 1_000), (3, 2_000), (2, 3_000)].map(|(number, time_ms)| {
+        let mut stream = create_stream(ControlStreamId([number as u8; 6]));
+        send_notice(
+            &mut session,
+            time_ms,
+            &mut stream,
+            Notice::Takeover(create_takeover(number).into()),
+        )
     });
+    assert_eq!(
+        results.map(|outcome| outcome == DatagramOutcome::Accepted),
+        [true, true, false]
+    );
+}
+
+#[test]
+fn welcome_of_an_earlier_epoch_is_answered_with_the_later_one() {
+    let (mut session, mut random) = (create_admitted_session(), create_random(1));
+    let mut stream = create_stream(ControlStreamId([2; 6]));
+    for notice in [
+        Notice::Takeover(create_takeover(2).into()),
+        Notice::EpochStart(create_epoch_start(2).into()),
+    ] {
+        send_notice(&mut session, 300, &mut stream, notice);
+    }
     drain_events(&mut session);
-    assert_eq!(results, [false, true, false, false]);
     assert_eq!(session.paths().unwrap().active_address(), get_address(902));
     session.reconnect_control(Time::ZERO);
     let connection = ConnectionId(2);
@@ -562,40 +590,6 @@ mod hostile_splitter {
                 Notice::EpochStart(start.into()),
             );
             assert_eq!(session.epochs().current().unwrap().number(), expected);
-        }
-    }
-
-    #[test]
-    fn earlier_generation_gets_no_viewer_back_unless_its_successor_is_revoked() {
-        for is_revoked in [false, true] {
-            let (mut session, key) = (create_admitted_session(), create_key(1));
-            let certificate = GenerationCertificate::issue(
-                get_stream(),
-                &key,
-                create_splitter_certificate(1),
-                Generation(u32::MAX),
-                Generation(1),
-            );
-            let takeover = Notice::Takeover(Box::new(Takeover {
-                certificate,
-                ..create_takeover(2)
-            }));
-            send_notice(
-                &mut session,
-                0,
-                &mut create_stream(ControlStreamId([2; 6])),
-                takeover,
-            );
-            session.reconnect_control(Time::ZERO);
-            if is_revoked {
-                session
-                    .insert_revocation(Revocation::issue(&create_key(ROOT_KEY), key.public_key()));
-            }
-            open_connection(&mut session, ConnectionId(2));
-            assert_eq!(
-                send_altered_welcome(&mut session, ConnectionId(2), |_| {}),
-                is_revoked
-            );
         }
     }
 

@@ -2,7 +2,6 @@
 
 use super::control_channel::ControlChannel;
 use super::epoch_follower::AcceptedEpoch;
-use super::generation_follower::Succession;
 use super::paths::AddressProber;
 use super::welcome_verifier::WelcomeVerifier;
 use super::{SessionEvent, SplitterPaths, SplitterSession};
@@ -18,9 +17,8 @@ enum WelcomeVerdict {
     Unauthentic(WelcomeError),
     /// A certificate, a signature of the sealer or a parameter is invalid.
     Invalid,
-    /// Its splitter gets this notice of the current epoch, so that it steps down or takes a later one.
+    /// Its splitter gets this notice of the current epoch, so that its sealer takes a later one.
     EarlierEpoch(Signal),
-    EarlierGeneration,
     /// It would supply a match after the played one. The next join names that, and so gets its signed end.
     LaterMatch,
 }
@@ -48,9 +46,9 @@ impl SplitterSession {
                 self.answer_welcome(now, connection, welcome, notice);
                 self.connector.await_renewal(now, connection);
             }
-            WelcomeVerdict::Invalid
-            | WelcomeVerdict::EarlierGeneration
-            | WelcomeVerdict::LaterMatch => self.decline_admission(now, connection, welcome),
+            WelcomeVerdict::Invalid | WelcomeVerdict::LaterMatch => {
+                self.decline_admission(now, connection, welcome)
+            }
         }
     }
 
@@ -68,12 +66,11 @@ impl SplitterSession {
         let follows_end = self.is_cache_check_finished
             && self.played_match.has_ended()
             && !accepted.continues_stream();
-        match self.classify_generation(&welcome.generation) {
-            Succession::Invalid => WelcomeVerdict::Invalid,
-            // A later epoch would show that the splitter has outlasted its successor.
-            Succession::Earlier if accepted.create_superseded_notice().is_none() => {
-                WelcomeVerdict::EarlierGeneration
-            }
+        match self
+            .generations
+            .is_valid(&welcome.generation, self.epochs())
+        {
+            false => WelcomeVerdict::Invalid,
             _ if follows_end || self.played_match.precedes(welcome.match_number) => {
                 WelcomeVerdict::LaterMatch
             }
@@ -88,12 +85,6 @@ impl SplitterSession {
         welcome: &Welcome,
         accepted: AcceptedEpoch,
     ) {
-        // A splitter that still answers may be cut off from its successor.
-        if self.paths().is_some_and(|paths| paths.is_healthy(now))
-            && let Some(notice) = accepted.create_superseded_notice()
-        {
-            self.send_last_signal(notice);
-        }
         // The viewer's network blocks UDP in another session too, until a pong shows otherwise.
         let was_tunneled = self.paths().is_some_and(SplitterPaths::is_tunneled);
         let has_lost_tunnel = self.paths().is_some_and(|paths| paths.has_lost_tunnel(now));

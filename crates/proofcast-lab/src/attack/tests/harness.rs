@@ -103,7 +103,6 @@ impl Harness {
                 &key,
                 certificate.splitter.clone(),
                 Generation(1),
-                Generation(1),
             ),
             epoch: EpochStart::sign(
                 now,

@@ -5,7 +5,6 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use bytes::Bytes;
 use proofcast_proto::wire::Refusal;
 use proofcast_proto::{BlockId, Content, ContentKind, Epoch, Time};
 
@@ -20,7 +19,6 @@ pub struct Measurements {
     /// By team index: the first and the latest relay turn of each epoch.
     turn_spans: Vec<Mutex<BTreeMap<Epoch, (Time, Time)>>>,
     newest_block: AtomicU64,
-    newest_manifest: Mutex<Option<Bytes>>,
     media_byte_count: AtomicU64,
     control_byte_count: AtomicU64,
 }
@@ -39,7 +37,6 @@ impl Measurements {
             totals: Mutex::default(),
             turn_spans: (0..team_count).map(|_| Mutex::default()).collect(),
             newest_block: AtomicU64::new(0),
-            newest_manifest: Mutex::default(),
             media_byte_count: AtomicU64::new(0),
             control_byte_count: AtomicU64::new(0),
         }
@@ -111,19 +108,13 @@ impl Measurements {
             .entry(block.epoch())
             .or_insert((now, now))
             .1 = now;
-        if content.kind() == ContentKind::Manifest
-            && self.newest_block.fetch_max(block.0, Relaxed) < block.0
-        {
-            *lock_mutex(&self.newest_manifest) = Some(content.payload().clone());
+        if content.kind() == ContentKind::Manifest {
+            self.newest_block.fetch_max(block.0, Relaxed);
         }
     }
 
     pub fn get_newest_block(&self) -> BlockId {
         BlockId(self.newest_block.load(Relaxed))
-    }
-
-    pub fn get_newest_manifest(&self) -> Option<Bytes> {
-        lock_mutex(&self.newest_manifest).clone()
     }
 
     pub fn get_counts(&self) -> LoadCounts {
@@ -213,7 +204,7 @@ mod tests {
                 StreamId::from_root_key(PublicKey([0; 32])),
                 ContentKind::Chunk,
                 number,
-                Bytes::new(),
+                bytes::Bytes::new(),
             );
             measurements.record_turn(Time::from_micros(time_ms * 1_000), team_index, &content);
             measurements

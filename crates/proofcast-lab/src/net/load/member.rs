@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofcast_proto::wire::{
-    BlockSignal, Datagram, Link, MIN_PING_INTERVAL, MemberMessage, Message, Notice, Origin, Ping,
-    PlaybackReport, Pong, RECEIPT_INTERVAL, Refusal, Resume, Signal, Takeover, Welcome,
-    decode_message, encode_message,
+    Acceptance, BlockSignal, Datagram, Link, MIN_PING_INTERVAL, MemberMessage, Message, Notice,
+    Origin, Ping, PlaybackReport, Pong, RECEIPT_INTERVAL, Refusal, Resume, Signal, Takeover,
+    Welcome, decode_message, encode_message,
 };
 use proofcast_proto::{
     ContentSet, ControlKey, ControlStream, ControlStreamId, MatchNumber, Route, Segment, SessionId,
@@ -50,6 +50,8 @@ pub struct LoadMember {
     ping: Ping,
     /// When the oldest ping that the active splitter has not answered was sent.
     pong_awaited_since: Option<Time>,
+    /// Whether an offer has arrived since the last pong of the active splitter.
+    is_offered: bool,
     is_path_complete: bool,
 
     timers: TimerTable<Timer>,
@@ -102,6 +104,7 @@ impl LoadMember {
                 ..Ping::default()
             },
             pong_awaited_since: None,
+            is_offered: false,
             is_path_complete: false,
 
             timers,
@@ -211,6 +214,20 @@ impl LoadMember {
 
     fn poll_ping(&mut self, now: Time) -> Option<(SocketAddr, Signal)> {
         let index = (self.paths.iter()).position(|path| now >= path.next_ping_at)?;
+        // It accepts with its first retry, and so up to 100 ms later than a viewer.
+        if let Some(since) = self
+            .pong_awaited_since
+            .filter(|_| index == 0 && self.is_offered)
+        {
+            self.ping.acceptance = Some(Acceptance {
+                is_splitter_silent: true,
+                duration_ms: (now - since).as_millis() as u16,
+                first_missing_block: self.measurements.get_newest_block().get_next(),
+            });
+            self.paths[1..]
+                .iter_mut()
+                .for_each(|path| path.next_ping_at = now);
+        }
         let path = &mut self.paths[index];
         path.next_ping_at = now
             + if index == 0 {
@@ -278,14 +295,10 @@ impl LoadMember {
                 self.handle_segment(now, source, segment)
             }
             Signal::PingRequest => self.paths[0].next_ping_at = now,
-            Signal::LivenessProbe { sent_at, .. } => {
-                let reply = Signal::LivenessReply {
-                    probe_sent_at: sent_at,
-                    manifest: self.measurements.get_newest_manifest(),
-                };
-                self.signals.push_back((source, reply));
+            Signal::Offer => {
+                self.is_offered = true;
+                self.paths[0].next_ping_at = now;
             }
-
             _ => {}
         }
     }
@@ -308,6 +321,7 @@ impl LoadMember {
         let interval = millis(pong.ping_interval_ms.into()).max(MIN_PING_INTERVAL);
         path.next_ping_at = now + interval;
         (self.pong_awaited_since, self.is_path_complete) = (None, true);
+        (self.is_offered, self.ping.acceptance) = (false, None);
         self.ping.playback_report = pong
             .acknowledged_report
             .map(|sequence| PlaybackReport {
@@ -337,7 +351,7 @@ impl LoadMember {
         if self.stream.as_ref().is_none_or(|stream| stream.id() != id) {
             match notices.first() {
                 Some(Notice::Takeover(takeover))
-                    if takeover.certificate.generation > self.ping.generation =>
+                    if takeover.certificate.generation != self.ping.generation =>
                 {
                     self.follow_takeover(now, source, takeover)
                 }
@@ -363,6 +377,7 @@ impl LoadMember {
         self.paths.swap(0, index.unwrap_or(0));
         (self.paths[0].next_ping_at, self.pong_awaited_since) = (now, None);
         self.ping.generation = takeover.certificate.generation;
+        (self.is_offered, self.ping.acceptance) = (false, None);
         let delay = millis(rand::random_range(0..=takeover.resume_window_ms).into());
         self.timers.set_deadline(Timer::RosterState, now + delay);
     }

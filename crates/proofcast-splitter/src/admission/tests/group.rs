@@ -19,9 +19,10 @@ use crate::config::{Limits, SplitterConfig};
 use crate::event::{Ban, ConnectionEvent, SplitterEvent};
 
 use crate::outbox::Outbox;
-use crate::server_message::{MessageId, ServerMessage};
+use crate::server_message::ServerMessage;
 use crate::test_support::create_config;
 use crate::tick::TICK_INTERVAL;
+use proofcast_cluster::MessageId;
 
 pub const TICKS_PER_SECOND: usize = 100;
 pub const ATTACKER_PREFIX_COUNT: usize = 16;
@@ -345,7 +346,12 @@ fn create_welcome(config: &SplitterConfig) -> Welcome {
         session: SessionId(0),
         session_key: [0; 32],
         route: Default::default(),
-        generation: crate::cluster::certify_generation(config, &certificate),
+        generation: proofcast_proto::GenerationCertificate::issue(
+            config.stream,
+            &config.key,
+            config.certificate.clone(),
+            proofcast_proto::Generation(1),
+        ),
         epoch: EpochStart::sign(
             Time::ZERO,
             &certificate.verify(stream).unwrap(),

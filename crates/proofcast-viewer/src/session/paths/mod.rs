@@ -1,5 +1,6 @@
 //! The viewer's datagram paths to its splitters: pings, address proof, MTU probing, TLS fallback.
 
+mod acceptance;
 mod address_prober;
 mod pause_detector;
 mod pong;
@@ -14,8 +15,8 @@ use proofcast_proto::wire::{
     NatBehavior, Origin, Ping, PlaybackReport, RECEIPT_INTERVAL, Resume, Signal, Welcome,
 };
 use proofcast_proto::{
-    Acknowledgement, Backoff, ControlStreamId, DatagramOutcome, Epoch, Generation, MatchNumber,
-    SessionId, StreamId, Time, TimerTable, millis,
+    Acknowledgement, Backoff, BlockId, ControlStreamId, DatagramOutcome, Epoch, Generation,
+    MatchNumber, SessionId, StreamId, Time, TimerTable, millis,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -95,6 +96,10 @@ pub(crate) struct SplitterPaths {
     round_trip: Option<Duration>,
     /// When the newest manifest arrived.
     manifest_received_at: Time,
+    /// The same for a block that is not empty.
+    media_received_at: Time,
+    /// Since when the viewer would follow another splitter of its group.
+    accepting_since: Option<Time>,
     /// The active splitter first, then its predecessors. A search for a successor starts at the end.
     paths: Vec<Path>,
     pending_pings: VecDeque<PendingPing>,
@@ -131,6 +136,8 @@ pub(crate) struct PingReport {
     pub mesh_role: MeshRole,
     pub nat: NatBehavior,
     pub playback_report: Option<PlaybackReport>,
+    /// The block for which playback waits.
+    pub first_missing_block: BlockId,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -187,6 +194,8 @@ impl SplitterPaths {
             ping_interval: MIN_PING_INTERVAL,
             round_trip: None,
             manifest_received_at: now,
+            media_received_at: now,
+            accepting_since: None,
             mtu: MtuProbe::new(now),
             ping_backoff: Backoff::new(PING_RETRY_INTERVAL, MAX_PING_RETRY_DELAY),
             random: Box::new(StdRng::seed_from_u64(welcome.session.0)),
@@ -215,7 +224,7 @@ impl SplitterPaths {
         self.match_number
     }
 
-    /// A new standby is pinged at once, which opens the viewer's NAT for its probes and its takeover.
+    /// A new standby is pinged at once, which opens the viewer's NAT for its offers and its takeover.
     pub fn replace_standbys(&mut self, now: Time, standbys: &[SocketAddr]) {
         let active_address = self.active_address();
         self.paths
@@ -230,6 +239,8 @@ impl SplitterPaths {
         if index != 0 {
             // The predecessor may be down during a rebinding, and must not report it on its return.
             self.paths[0].cookie = None;
+            // If it runs, it learns that the viewer has left.
+            self.paths[0].next_ping_at = now;
             self.paths[..=index].rotate_right(1);
             self.delays = PathDelayEstimator::default();
             (self.queue_report, self.is_refused, self.selected_at) = (None, false, now);
@@ -398,6 +409,9 @@ impl SplitterPaths {
 
     pub fn record_manifest(&mut self, now: Time, block_size: usize) {
         self.manifest_received_at = now;
+        if block_size > 0 {
+            self.media_received_at = now;
+        }
         self.mtu.record_block(now, block_size);
     }
 
@@ -475,6 +489,7 @@ impl SplitterPaths {
         }
         self.report.playback_report = report.playback_report;
         self.advance_pings(now);
+        self.update_acceptance(now, report.first_missing_block);
         self.detect_silence(now);
         if self.timers.poll_expired(Timer::UdpTimeout, now) {
             self.start_tunnel(now);

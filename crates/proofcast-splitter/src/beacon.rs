@@ -1,12 +1,12 @@
 //! Datagrams by which the active splitter shows its standbys that it lives.
 //!
 //! One lost segment stalls every later heartbeat until TCP has retransmitted it, which takes seconds on
-//! a full uplink. Beacons are lost independently, and a takeover needs ten in a row to be lost.
+//! a full uplink. Beacons are lost independently, and an offer needs five in a row to be lost.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use proofcast_proto::{EpochCertificate, PublicKey, SecretKey, Time};
+use proofcast_proto::{Generation, GenerationCertificate, PublicKey, SecretKey, Time};
 
 use crate::group_addresses::GroupAddresses;
 
@@ -26,13 +26,14 @@ pub struct Beacon {
 pub struct BeaconSender {
     /// By server index: the splitter key, and the MAC key once it is derived.
     recipients: BTreeMap<usize, (PublicKey, Option<BeaconKey>)>,
-    /// The public epoch key to which the MAC keys are bound.
-    epoch_key: Option<PublicKey>,
+    /// The generation to which the MAC keys are bound.
+    generation: Option<Generation>,
 }
 
-/// A standby's end, for one epoch.
+/// A standby's end, for one generation.
 #[derive(Clone)]
 pub struct BeaconReceiver {
+    generation: Generation,
     key: Option<BeaconKey>,
     last_sent_at: Time,
 }
@@ -67,16 +68,16 @@ impl BeaconSender {
         &mut self,
         now: Time,
         own_key: &SecretKey,
-        epoch: &EpochCertificate,
+        generation: Generation,
         addresses: &GroupAddresses,
     ) -> Vec<(Vec<u8>, SocketAddr)> {
-        let is_new_epoch = self.epoch_key.replace(epoch.key) != Some(epoch.key);
+        let is_new_generation = self.generation.replace(generation) != Some(generation);
         let beacons = self
             .recipients
             .iter_mut()
             .filter_map(|(index, (server_key, key))| {
-                if is_new_epoch || key.is_none() {
-                    *key = derive_key(own_key, server_key, epoch.key);
+                if is_new_generation || key.is_none() {
+                    *key = derive_key(own_key, server_key, generation);
                 }
                 let Beacon { sent_at, tag } = Beacon::new(key.as_ref()?, now);
                 Some((
@@ -89,11 +90,16 @@ impl BeaconSender {
 }
 
 impl BeaconReceiver {
-    pub fn new(own_key: &SecretKey, leader: &EpochCertificate) -> Self {
+    pub fn new(own_key: &SecretKey, leader: &GenerationCertificate) -> Self {
         Self {
-            key: derive_key(own_key, &leader.splitter.subject, leader.key),
+            generation: leader.generation,
+            key: derive_key(own_key, &leader.splitter.subject, leader.generation),
             last_sent_at: Time::MIN,
         }
+    }
+
+    pub fn generation(&self) -> Generation {
+        self.generation
     }
 
     /// Returns whether `beacon` is genuine and later than all before it.
@@ -109,13 +115,13 @@ impl BeaconReceiver {
     }
 }
 
-/// The processes of a group may share one splitter key, so `epoch_key` tells their beacons apart.
+/// The processes of a group may share one splitter key, so `generation` tells their beacons apart.
 fn derive_key(
     own_key: &SecretKey,
     other_key: &PublicKey,
-    epoch_key: PublicKey,
+    generation: Generation,
 ) -> Option<BeaconKey> {
-    own_key.derive_shared_key(other_key, "proofcast 4 beacon", &epoch_key.0)
+    own_key.derive_shared_key(other_key, "proofcast 4 beacon", &generation.0.to_be_bytes())
 }
 
 #[cfg(test)]
@@ -123,22 +129,23 @@ mod tests {
     use super::*;
 
     #[test]
-    fn beacon_is_valid_once_and_only_from_the_leader_in_its_epoch() {
+    fn beacon_is_valid_once_and_only_from_the_leader_in_its_generation() {
         let [standby, leader, other] = [1, 2, 3].map(|seed| SecretKey::from_bytes(&[seed; 32]));
-        let [epoch, other_epoch] = [4, 5].map(|byte| PublicKey([byte; 32]));
+        let [generation, other_generation] = [4, 5].map(Generation);
         let mut receiver = BeaconReceiver {
-            key: derive_key(&standby, &leader.public_key(), epoch),
+            generation,
+            key: derive_key(&standby, &leader.public_key(), generation),
             last_sent_at: Time::MIN,
         };
         let results = [
-            (&other, epoch, 9),
-            (&leader, other_epoch, 9),
-            (&leader, epoch, 1),
-            (&leader, epoch, 1),
-            (&leader, epoch, 2),
+            (&other, generation, 9),
+            (&leader, other_generation, 9),
+            (&leader, generation, 1),
+            (&leader, generation, 1),
+            (&leader, generation, 2),
         ]
-        .map(|(sender, epoch, micros)| {
-            let key = derive_key(sender, &standby.public_key(), epoch).unwrap();
+        .map(|(sender, generation, micros)| {
+            let key = derive_key(sender, &standby.public_key(), generation).unwrap();
             receiver.accept_beacon(&Beacon::new(&key, Time::from_micros(micros)))
         });
         assert_eq!(results, [false, false, true, false, true]);

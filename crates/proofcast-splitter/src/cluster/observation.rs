@@ -1,0 +1,244 @@
+//! Derives the inputs of [`Role::decide_transition`] from heartbeats and acceptances.
+
+use std::time::Duration;
+
+use proofcast_cluster::HEARTBEAT_TIMEOUT;
+use proofcast_proto::{Time, millis};
+
+use super::active::ActiveSplitter;
+use super::role::{Demand, LeaderState, Observation};
+use super::server_table::Successor;
+use super::standby::Standby;
+use super::{Cluster, LocalState, Role};
+use crate::server_message::{ActiveState, Heartbeat, MediaState, TakeoverRank};
+use crate::status::Readiness;
+
+/// A starting process listens this long for an active one that it cannot rule out.
+pub const DISCOVERY_TIMEOUT: Duration = millis(1_500);
+
+/// A takeover, with the first pings of its members, is complete within this time.
+pub const TAKEOVER_TIMEOUT: Duration = millis(3_000);
+
+/// Within this time the viewers have reacted to an offer or a takeover, and heartbeats show the result.
+/// A standby leaves it to each better one, and two active splitters wait for it before they compare.
+const SETTLING_DURATION: Duration = millis(500);
+
+impl Cluster {
+    pub(super) fn observe_group(&mut self, now: Time, local: LocalState) -> Observation {
+        let leader = (self.role.as_standby()).map_or(LeaderState::Silent, |standby| {
+            self.observe_leader(now, standby, local)
+        });
+        let demand = self.measure_demand(now, leader, local);
+        self.demand_since = (demand != Demand::None).then(|| self.demand_since.unwrap_or(now));
+        let is_due = self.demand_since.is_some_and(|since| {
+            now - since >= SETTLING_DURATION * self.count_better_standbys(now, local) as u32
+        });
+        let has_rival = self.servers.find_active_index(now).is_some();
+        if let Some(active) = self.role.as_active_mut() {
+            active.rival_heard_since = has_rival.then(|| active.rival_heard_since.unwrap_or(now));
+        }
+        Observation {
+            is_eligible: self.is_eligible(local),
+            is_first: self.is_first_process(now),
+            leader,
+            demand: if is_due { demand } else { Demand::None },
+            better_index: self.find_better_splitter(now, leader, local),
+            successor_index: self.select_successor(now, local),
+        }
+    }
+
+    pub(super) fn is_eligible(&self, local: LocalState) -> bool {
+        local.has_bans && !local.is_certificate_expired && !self.is_shutting_down()
+    }
+
+    /// Returns `None` unless this process is a standby that can become active.
+    pub(super) fn get_takeover_rank(&self, local: LocalState) -> Option<TakeoverRank> {
+        let standby = self.role.as_standby().filter(|_| self.is_eligible(local))?;
+        Some(match (standby.replica.is_current(), local.member_count) {
+            (true, _) => TakeoverRank::Current,
+            (false, 1..) => TakeoverRank::Stale,
+            (false, 0) => TakeoverRank::Empty,
+        })
+    }
+
+    /// Returns the leader's last heartbeat, unless that is overdue.
+    pub(super) fn get_leader_state(&self, now: Time) -> Option<&ActiveState> {
+        let standby = self.role.as_standby()?;
+        let heartbeat = self.servers.get_heartbeat(now, standby.leader_index)?;
+        (heartbeat.active.as_ref()).filter(|state| state.certificate == standby.leader)
+    }
+
+    fn observe_leader(&self, now: Time, standby: &Standby, local: LocalState) -> LeaderState {
+        let is_named = (self.get_leader_state(now))
+            .is_some_and(|state| state.successor_index == Some(self.config.server_index));
+        let is_revoked = (local.revocations).contains_key(standby.leader.splitter.subject);
+        if (is_named && standby.replica.is_current())
+            || (is_revoked && self.count_better_standbys(now, local) == 0)
+        {
+            LeaderState::Resigned
+        } else if now - standby.heard_at.max(self.resumed_at) < HEARTBEAT_TIMEOUT {
+            LeaderState::Heard
+        } else {
+            LeaderState::Silent
+        }
+    }
+
+    fn measure_demand(&self, now: Time, leader: LeaderState, local: LocalState) -> Demand {
+        let counts = self.acceptance_counts;
+        let stranded_count = counts.stranded_member_count + counts.stranded_newcomer_count;
+        if leader == LeaderState::Heard {
+            // A splitter that viewers cannot reach still counts those whose leases have not expired.
+            let others_count = (local.member_count).saturating_sub(counts.stranded_member_count);
+            let is_outnumbered = (self.get_leader_state(now))
+                .is_some_and(|state| stranded_count > state.audience_count.min(others_count));
+            return match is_outnumbered {
+                true => Demand::Quorum,
+                false => Demand::None,
+            };
+        }
+        // A third of the members exceeds the hostile share.
+        if counts.member_count * 3 > local.member_count {
+            return Demand::Quorum;
+        }
+        let is_vacant = match &self.role {
+            Role::Offering(standby, _) if self.servers.has_refused(standby.leader_index) => {
+                local.member_count == 0 || self.is_offer_unanswered(now, local)
+            }
+            _ => local.member_count == 0 && self.is_offer_unanswered(now, local),
+        };
+        match stranded_count > 0 || is_vacant {
+            true => Demand::Minority,
+            false => Demand::None,
+        }
+    }
+
+    /// Returns whether no member has reacted to this process's offer, although each has had the time.
+    pub(super) fn is_offer_unanswered(&self, now: Time, local: LocalState) -> bool {
+        matches!(self.role, Role::Offering(_, since)
+            if now - since >= SETTLING_DURATION * 2 && local.member_heard_at < Some(since))
+    }
+
+    fn count_better_standbys(&self, now: Time, local: LocalState) -> usize {
+        let Some(rank) = self.get_takeover_rank(local) else {
+            return 0;
+        };
+        let own = Successor {
+            rank,
+            is_unready: !local.is_ready,
+            server_index: self.config.server_index,
+        };
+        let better = (self.servers.list_successors(now)).filter(|other| *other < own);
+        better.count()
+    }
+
+    fn is_first_process(&self, now: Time) -> bool {
+        let uptime = now - self.started_at;
+        let is_ruled_out = |index| match self.servers.get_heartbeat(now, index) {
+            Some(Heartbeat {
+                standby: Some(state),
+                ..
+            }) => uptime.min(state.leader_silence) >= TAKEOVER_TIMEOUT,
+            Some(other) => other.uptime < uptime || uptime >= TAKEOVER_TIMEOUT,
+            None => self.servers.has_refused(index) || now - self.resumed_at >= DISCOVERY_TIMEOUT,
+        };
+        self.config.list_other_servers().all(is_ruled_out)
+    }
+
+    fn find_better_splitter(
+        &self,
+        now: Time,
+        leader: LeaderState,
+        local: LocalState,
+    ) -> Option<usize> {
+        let is_better = |server_index, heartbeat: &Heartbeat, state: &ActiveState| match &self.role
+        {
+            Role::Starting => true,
+            Role::Following(standby) | Role::Offering(standby, _) => {
+                // The snapshot of a process that has just started would erase the sessions.
+                let has_members = state.member_count * 2 >= local.member_count;
+                leader != LeaderState::Heard
+                    && state.certificate != standby.leader
+                    && (has_members || now - standby.heard_at >= TAKEOVER_TIMEOUT)
+            }
+            Role::Yielding(_, successor_index) if *successor_index == server_index => true,
+            Role::Active(own) | Role::Yielding(own, _) => {
+                let has_settled = (own.rival_heard_since)
+                    .is_some_and(|since| now - since.max(self.resumed_at) >= SETTLING_DURATION);
+                let takes_members = state.heard_indices.contains(&self.config.server_index);
+                has_settled
+                    && (takes_members || local.follower_count == 0)
+                    && self.is_outranked(now, own, (server_index, heartbeat, state), local)
+            }
+        };
+        (self.servers.list_active_splitters(now))
+            .filter(|(index, heartbeat, state)| is_better(*index, heartbeat, state))
+            .max_by_key(|(.., state)| state.audience_count)
+            .map(|(server_index, ..)| server_index)
+    }
+
+    /// Both active splitters evaluate this on the same figures, so exactly one of them is outranked.
+    fn is_outranked(
+        &self,
+        now: Time,
+        own: &ActiveSplitter,
+        (rival_index, heartbeat, rival): (usize, &Heartbeat, &ActiveState),
+        local: LocalState,
+    ) -> bool {
+        let (own_media, own_count) = (self.get_media_state(now), self.count_audience(local));
+        let has_replaced_rival = own.predecessor == Some(rival.certificate.generation);
+        let is_replaced = rival.predecessor == Some(own.certificate.generation);
+        // A predecessor still counts the members that have left it while it could not hear them.
+        let discount =
+            |count: usize, is_replaced, member_count: usize, taken_count| match is_replaced {
+                true => count.min(member_count.saturating_sub(taken_count)),
+                false => count,
+            };
+        let is_rival_eligible = !matches!(
+            heartbeat.state.readiness,
+            Readiness::ShuttingDown | Readiness::CertificateExpired
+        );
+        let own_claim = (
+            !local.is_certificate_expired && !self.is_shutting_down(),
+            (own_media, heartbeat.media) == (MediaState::Steady, MediaState::Absent),
+            discount(
+                own_count,
+                is_replaced,
+                local.member_count,
+                rival.audience_count,
+            ),
+            has_replaced_rival,
+            rival_index,
+        );
+        let rival_claim = (
+            is_rival_eligible,
+            (heartbeat.media, own_media) == (MediaState::Steady, MediaState::Absent),
+            discount(
+                rival.audience_count,
+                has_replaced_rival,
+                rival.member_count,
+                own_count,
+            ),
+            is_replaced,
+            self.config.server_index,
+        );
+        rival_claim > own_claim
+    }
+
+    /// A standby that has been named may be taking over, so it stays named while it can.
+    fn select_successor(&self, now: Time, local: LocalState) -> Option<usize> {
+        let generation = self.role.as_active()?.certificate.generation;
+        let lacks_media = self.get_media_state(now) == MediaState::Absent;
+        let is_suitable = |successor: &Successor| {
+            (self.servers.get_heartbeat(now, successor.server_index)).is_some_and(|heartbeat| {
+                successor.rank == TakeoverRank::Current
+                    && heartbeat.standby.map(|state| state.leader) == Some(generation)
+                    && (!self.is_eligible(local)
+                        || (lacks_media && heartbeat.media == MediaState::Steady))
+            })
+        };
+        let named_index = self.role.successor_index();
+        (self.servers.list_successors(now).filter(is_suitable))
+            .min_by_key(|successor| (Some(successor.server_index) != named_index, *successor))
+            .map(|successor| successor.server_index)
+    }
+}
