@@ -1,15 +1,14 @@
 //! What a sealer and the splitter of its own process tell each other beyond the subscription.
 //!
-//! That splitter decides which process seals, knows the match, and has the links to the other processes
-//! and to the store. No other subscriber may send these messages.
+//! That splitter knows the match and its viewers. No other subscriber may send these messages.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use proofcast_proto::wire::MatchTimes;
-use proofcast_proto::{Epoch, Time, VerifiedEpoch, millis};
+use proofcast_proto::{Epoch, RenditionIndex, Time, millis};
 
-use crate::{LiveEdge, MatchState, SealerMessage, Skew, SubscriberMessage};
+use crate::{MatchState, SealerMessage, Skew, SubscriberMessage};
 
 /// How much the skew between two feeds varies from one packet to the next.
 pub const ARRIVAL_JITTER: Duration = millis(100);
@@ -31,39 +30,29 @@ pub enum SealerInput {
 }
 
 pub enum SealerOutput {
-    Subscription(SealerMessage),
+    Subscription(RenditionIndex, SealerMessage),
     Control(ControlOutput),
 }
 
 pub enum ControlInput {
-    /// Seal under a new epoch. The answer is [`SealerMessage::EpochStarted`], if the sealer has one.
-    Lead(Option<Predecessor>),
-    /// Stop sealing, and replicate the timeline of this epoch's sealer.
-    Follow(Box<VerifiedEpoch>, Option<Predecessor>),
     /// Sent on every tick.
     Process(ProcessState),
-    /// The edge in the group's record, while the leader's own messages do not arrive.
-    StoredEdge {
-        /// On the leader's clock.
-        published_at: Time,
-        edge: LiveEdge,
-    },
     /// The first epoch of the range that [`ControlOutput::ReserveEpochs`] asked for.
     EpochsReserved(Epoch),
     /// The store's answer in place of a range.
     SingleEpochReserved(Epoch),
     /// A link to another process is up, and may have dropped messages.
     LinkOpened,
-    /// The process with this server index is known to have stopped.
+    /// The process with this candidate index is known to have stopped.
     CandidateStopped(usize),
     /// An authenticated [`ControlOutput::Send`] of that process, later than all before it.
     Received(usize, Bytes),
 }
 
 pub enum ControlOutput {
-    /// Sent on every tick, and after each change of role.
+    /// Sent on every tick.
     Status(CandidateStatus),
-    /// To the sealers of the processes with these server indices.
+    /// To the sealers of the processes with these candidate indices.
     Send(Vec<usize>, Bytes),
     /// Reserve `count` consecutive epochs above `minimum` in the store.
     ReserveEpochs {
@@ -71,28 +60,6 @@ pub enum ControlOutput {
         count: u32,
     },
     FeedEnded,
-}
-
-/// What a standby has learned of the sealer that it followed, from heartbeats and from viewers.
-pub struct Predecessor {
-    /// Each with its seal time on the local clock, newest first.
-    pub manifests: Vec<(Bytes, Time)>,
-    /// The position from which a successor sends again, if anything is known of it.
-    pub resume_position: Option<u64>,
-    /// Otherwise it sends again what was due from this time on.
-    pub resume_at: Time,
-    /// Set if it may have sealed on, and no viewer has shown how far.
-    pub last_sighting: Option<Sighting>,
-    pub had_viewers: bool,
-}
-
-#[derive(Clone, Copy)]
-pub struct Sighting {
-    /// It had sealed up to this position at `seen_at`.
-    pub position: u64,
-    pub seen_at: Time,
-    /// It has stopped by this time.
-    pub stopped_at: Time,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -107,19 +74,17 @@ pub struct ProcessState {
     /// Whether viewers without a session should follow another group.
     pub is_evacuating: bool,
     pub is_shutting_down: bool,
-    /// Of a rival that only viewers may have shown. The sealer's next epoch must exceed it.
-    pub rival_epoch: Epoch,
+    pub is_certificate_expired: bool,
 }
 
 /// How well this process's sealer could continue the stream.
 #[derive(Clone, Copy, Default)]
 pub struct CandidateStatus {
-    /// The highest epoch that it could use without the store, if any exceeds all that it knows.
-    pub max_epoch: Option<Epoch>,
-    /// Whether it has every update of its leader's timeline.
-    pub has_current_timeline: bool,
-    /// Whether the leader's stream lags the own feed too far, and does not catch up.
-    pub is_leader_behind: bool,
+    pub is_sealer: bool,
+    /// Whether it seals, and another candidate runs that could take that over. A shutdown waits for that.
+    pub is_handover_possible: bool,
+    /// Whether it could start an epoch without the store.
+    pub has_next_epoch: bool,
     pub feed: FeedStatus,
     /// Bytes that the own feed lost and another process supplied.
     pub repaired_byte_count: u64,

@@ -28,8 +28,7 @@ pub use crate::block_config::{
 };
 pub use crate::control::{
     ARRIVAL_JITTER, CandidateStatus, ControlInput, ControlOutput, FEED_TIMEOUT, FeedState,
-    FeedStatus, MAX_REPAIR_LAG, Predecessor, ProcessState, RETENTION, SealerInput, SealerOutput,
-    Sighting,
+    FeedStatus, MAX_REPAIR_LAG, ProcessState, RETENTION, SealerInput, SealerOutput,
 };
 pub use crate::envelope::{Channel, MessageFilter, MessageId};
 pub use crate::match_state::MatchState;
@@ -47,4 +46,4 @@ pub use crate::subscription::{
     BlockData, BlockMessage, LiveDocumentMessage, PendingRequests, RequestId, SealerMessage,
     SubscriberMessage,
 };
-pub use crate::timing::{HEARTBEAT_INTERVAL, HEARTBEAT_TIMEOUT, TICK_INTERVAL};
+pub use crate::timing::{BLOCK_TIMEOUT, HEARTBEAT_INTERVAL, HEARTBEAT_TIMEOUT, TICK_INTERVAL};

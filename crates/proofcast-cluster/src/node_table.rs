@@ -74,6 +74,14 @@ impl NodeTable {
         &self.core_indices
     }
 
+    /// Identifies the configured core nodes and their order.
+    pub fn compute_core_digest(&self) -> u64 {
+        let cores = (self.core_indices.iter()).filter(|index| **index < self.configured_count);
+        let entries = Vec::from_iter(cores.map(|index| &self.entries[*index]));
+        let hash = blake3::hash(&proofcast_proto::wire::encode_message(&entries));
+        u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+
     pub fn find_candidate_index(&self, node_index: usize) -> Option<usize> {
         (self.core_indices.iter()).position(|index| *index == node_index)
     }

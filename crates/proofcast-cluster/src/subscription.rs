@@ -8,11 +8,11 @@ use proofcast_media::StartupHeader;
 use proofcast_proto::wire::{EpochStart, SignedStreamHistory};
 use proofcast_proto::{
     Accusation, BlockId, BlockKeySchedule, CertifiedMatchEnd, EpochCertificate, Manifest,
-    SealedBlock, Signature, Signed, Time, VerifiedEpoch, VerifiedManifest,
+    SealedBlock, Signature, Signed, VerifiedEpoch, VerifiedManifest,
 };
 use serde::{Deserialize, Serialize};
 
-/// From the sealer, in order. All but the answers and [`Self::InheritedBlock`] belong to the latest
+/// From the sealer, in order. All but the answers belong to the latest
 /// [`Self::EpochStarted`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum SealerMessage {
@@ -28,14 +28,6 @@ pub enum SealerMessage {
         needs_announcement: bool,
     },
     Block(Box<BlockMessage>),
-    /// A recent block of an earlier sealer, for repairs. It has no chunk signatures.
-    InheritedBlock {
-        certificate: Box<EpochCertificate>,
-        data: BlockData,
-        /// On the sender's clock.
-        sealed_at: Time,
-        is_published: bool,
-    },
     /// The certificate of an epoch that may follow, so that viewers can relay its first turns.
     NextEpoch(Box<EpochCertificate>),
     MatchEnd(Box<CertifiedMatchEnd>),
@@ -58,6 +50,8 @@ pub struct RequestId(pub u64);
 pub struct BlockMessage {
     pub data: BlockData,
     pub stream_kbps: f64,
+    /// For candidates: each packet's time in the timeline, and the losses before it. It is opaque elsewhere.
+    pub packet_notes: Bytes,
     /// The position of the stream's latest start point, unless the next block has a later one.
     pub start_position: Option<u64>,
     /// The bytes before this block that passed their play deadline unsealed.

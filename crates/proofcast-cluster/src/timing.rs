@@ -8,5 +8,8 @@ pub const TICK_INTERVAL: Duration = millis(10);
 
 pub const HEARTBEAT_INTERVAL: Duration = millis(40);
 
+/// After this long without a block, a node has lost its sealer. That seals one every 170 ms, even without media.
+pub const BLOCK_TIMEOUT: Duration = millis(350);
+
 /// After this long without a heartbeat, a process counts as unreachable.
 pub const HEARTBEAT_TIMEOUT: Duration = millis(200);

@@ -6,8 +6,8 @@ use crate::config::SealerConfig;
 use crate::ingest::{BlockSealer, Timeline, TimelineEnd, convert_to_index};
 use proofcast_cluster::BlockConfig;
 use proofcast_proto::{
-    Accusation, BlockId, BlockKeySchedule, CHUNK_SIZE, DeliveryParameters, Epoch, EpochCertificate,
-    Proof, SealedBlock, SecretKey, Time, VerifiedEpoch, millis,
+    Accusation, BlockId, BlockKeySchedule, CHUNK_SIZE, DeliveryParameters, Proof, SealedBlock,
+    SecretKey, Time, VerifiedEpoch, millis,
 };
 
 /// A viewer ignores turns of an epoch whose announcement has not reached it.
@@ -27,42 +27,26 @@ pub struct ActiveEpoch {
 }
 
 impl ActiveEpoch {
-    /// `predecessor` is the lineage to continue and the position to resume at, after a takeover.
+    /// `resume_position` is `None` for the first epoch of a lineage.
     pub fn new(
         now: Time,
         config: &SealerConfig,
+        epoch: VerifiedEpoch,
         key: SecretKey,
-        epoch: Epoch,
-        predecessor: Option<(Epoch, u64)>,
-        timeline: &Timeline,
+        resume_position: Option<u64>,
     ) -> Self {
-        let (lineage, first_position) = predecessor.unwrap_or((epoch, 0));
-        let certificate = EpochCertificate::issue(
-            config.stream,
-            &config.key,
-            config.certificate.clone(),
-            epoch,
-            lineage,
-            key.public_key(),
-        );
-        let first_block = BlockId::new(
-            epoch,
-            predecessor.map_or(config.first_block_sequence, |_| 0),
-        );
+        let first_position = resume_position.unwrap_or(0);
+        let first_sequence = resume_position.map_or(config.first_block_sequence, |_| 0);
+        let first_block = BlockId::new(epoch.number(), first_sequence);
         Self {
-            epoch: (certificate.verify(config.stream))
-                .expect("the splitter certificate was validated at start"),
+            epoch,
             key,
             key_schedule: config.key_schedule,
             blocks: config.blocks,
             first_block,
             first_position,
             next_block: first_block,
-            sealer: BlockSealer::new(
-                convert_to_index(first_position),
-                timeline,
-                now + ANNOUNCEMENT_LEAD,
-            ),
+            sealer: BlockSealer::new(convert_to_index(first_position), now + ANNOUNCEMENT_LEAD),
             started_at: now,
         }
     }

@@ -1,6 +1,6 @@
 //! Gives a process unused epochs, also while the store is down.
 //!
-//! The store reserves a range of epochs for the whole group, in which each process has the values of
+//! The store reserves a range of epochs for all candidates, in which each process has the values of
 //! one residue. No agreement is needed to take the next one. A restarted process does not know which
 //! values it used before, so it first reserves a range of its own, which lies above them all.
 //! In a long crash loop it gets a single epoch instead, which it shares with nobody.
@@ -15,9 +15,10 @@ use crate::epoch_range::EpochRange;
 const RANGE_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
 pub struct EpochAllocator {
-    server_index: u32,
-    server_count: u8,
-    /// The highest range that any process of the group is known to have reserved.
+    candidate_index: u32,
+    candidate_count: u16,
+    candidate_digest: u64,
+    /// The highest range that any process with the same list of candidates is known to have reserved.
     range: Option<EpochRange>,
     highest_used: Epoch,
     /// The last single epoch and the time of its reservation.
@@ -28,10 +29,11 @@ pub struct EpochAllocator {
 }
 
 impl EpochAllocator {
-    pub fn new(server_index: usize, server_count: usize) -> Self {
+    pub fn new(candidate_index: usize, candidate_count: usize, candidate_digest: u64) -> Self {
         Self {
-            server_index: server_index as u32,
-            server_count: server_count as u8,
+            candidate_index: candidate_index as u32,
+            candidate_count: candidate_count as u16,
+            candidate_digest,
             range: None,
             highest_used: Epoch::default(),
             single: None,
@@ -46,7 +48,8 @@ impl EpochAllocator {
         self.single = None;
         self.merge_range(Some(EpochRange {
             first,
-            server_count: self.server_count,
+            candidate_count: self.candidate_count,
+            candidate_digest: self.candidate_digest,
         }));
     }
 
@@ -56,7 +59,9 @@ impl EpochAllocator {
     }
 
     pub fn merge_range(&mut self, range: Option<EpochRange>) {
-        self.range = self.range.max(range);
+        // Another list gives the same indices to other processes.
+        self.range =
+            (self.range).max(range.filter(|range| range.candidate_digest == self.candidate_digest));
         self.has_reserved |=
             (self.range.zip(self.single)).is_some_and(|(range, (single, _))| range.first > single);
     }
@@ -76,7 +81,7 @@ impl EpochAllocator {
         }) {
             return None;
         }
-        let count = EpochRange::count_epochs(self.server_count);
+        let count = EpochRange::count_epochs(self.candidate_count);
         let last = self.range.map_or(0, EpochRange::last);
         let is_needed = (self.get_next_in_range()).is_none_or(|next| last - next.0 + 1 < count / 2);
         (is_needed && !std::mem::replace(&mut self.is_requested, true))
@@ -89,22 +94,11 @@ impl EpochAllocator {
         (self.get_next_in_range()).or(single.filter(|epoch| *epoch > self.highest_used))
     }
 
-    /// Returns the highest epoch that [`Self::get_next_epoch`] can return without another reservation.
-    pub fn get_max_epoch(&self) -> Option<Epoch> {
-        let in_range = self
-            .get_next_in_range()
-            .zip(self.range)
-            .map(|(next, range)| {
-                Epoch(range.last() - (range.last() - next.0) % u32::from(range.server_count))
-            });
-        in_range.or(self.get_next_epoch())
-    }
-
     fn get_next_in_range(&self) -> Option<Epoch> {
         let range = self.range.filter(|_| self.has_reserved)?;
         let stride =
-            Some(u32::from(range.server_count)).filter(|count| self.server_index < *count)?;
-        let first = range.first.0.checked_add(self.server_index)?;
+            Some(u32::from(range.candidate_count)).filter(|count| self.candidate_index < *count)?;
+        let first = range.first.0.checked_add(self.candidate_index)?;
         let distance = self.highest_used.0.checked_add(1)?.saturating_sub(first);
         let epoch = first.checked_add(distance.checked_next_multiple_of(stride)?)?;
         (epoch <= range.last()).then_some(Epoch(epoch))
@@ -119,7 +113,6 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
-    use crate::epoch_range::TAKEOVERS_PER_RANGE;
 
     fn answer_request(allocator: &mut EpochAllocator, counter: &mut u32) {
         if let Some((minimum, count)) = allocator.poll_request(Time::ZERO) {
@@ -130,18 +123,18 @@ mod tests {
 
     #[test]
     fn running_processes_take_over_from_each_other_without_the_store() {
-        for server_count in [2, 3, 16] {
+        for candidate_count in [2, 3, 16, 80, 640] {
             let mut counter = 0;
             let mut group = Vec::from_iter(
-                (0..server_count).map(|index| EpochAllocator::new(index, server_count)),
+                (0..candidate_count).map(|index| EpochAllocator::new(index, candidate_count, 0)),
             );
             (group.iter_mut()).for_each(|allocator| answer_request(allocator, &mut counter));
-            let (range, mut current) = (group[server_count - 1].range(), Epoch(0));
+            let (range, mut current) = (group[candidate_count - 1].range(), Epoch(0));
             // Descending indices advance furthest.
-            for index in (0..server_count)
+            for index in (0..candidate_count)
                 .rev()
                 .cycle()
-                .take(TAKEOVERS_PER_RANGE as usize)
+                .take(EpochRange::count_takeovers(candidate_count as u16) as usize)
             {
                 group[index].merge_range(range);
                 group[index].record_use(current);
@@ -155,7 +148,7 @@ mod tests {
     #[test]
     fn single_epoch_serves_until_it_is_superseded_or_the_retry_is_due() {
         for is_superseded in [false, true] {
-            let mut allocator = EpochAllocator::new(1, 2);
+            let mut allocator = EpochAllocator::new(1, 2, 0);
             allocator.handle_single_epoch(Time::ZERO, Epoch(7));
             assert_eq!(allocator.get_next_epoch(), Some(Epoch(7)));
             allocator.record_use(Epoch(7 + u32::from(is_superseded)));
@@ -186,15 +179,23 @@ mod tests {
 
     fn assert_unique_epochs(mut answer_request: impl FnMut(&mut EpochAllocator, &mut u32)) {
         let mut random = StdRng::seed_from_u64(1);
-        let mut groups = [(); 2].map(|()| [0, 1, 2].map(|index| EpochAllocator::new(index, 3)));
+        let mut groups = [(); 2].map(|()| [0, 1, 2].map(|index| EpochAllocator::new(index, 3, 0)));
         let (mut counter, mut used_epochs) = (0, HashSet::new());
-        for _ in 0..200_000 {
+        for _ in 0..300_000 {
             let group = &mut groups[random.random_range(0..2)];
             let [index, other_index] = [(); 2].map(|()| random.random_range(0..3));
             let (range, highest_used) = (group[other_index].range, group[other_index].highest_used);
             let allocator = &mut group[index];
             match random.random_range(0..100) {
-                0 => *allocator = EpochAllocator::new(index, random.random_range(3..5)),
+                0 => {
+                    // A longer list also moves every index.
+                    let added_count = random.random_range(0..2);
+                    *allocator = EpochAllocator::new(
+                        index + added_count,
+                        3 + added_count,
+                        added_count as u64,
+                    );
+                }
                 1..5 => answer_request(allocator, &mut counter),
                 5..30 => allocator.merge_range(range),
                 30..55 => allocator.record_use(highest_used),

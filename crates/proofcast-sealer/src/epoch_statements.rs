@@ -6,7 +6,7 @@ use std::time::Duration;
 use proofcast_cluster::SealerMessage;
 use proofcast_media::StartupHeader;
 use proofcast_proto::wire::EpochStart;
-use proofcast_proto::{CertifiedMatchEnd, MatchEnd, MatchNumber, Signed, Time};
+use proofcast_proto::{Catalog, CertifiedMatchEnd, MatchEnd, MatchNumber, Signed, Time};
 
 use crate::active_epoch::ActiveEpoch;
 use crate::outbox::Outbox;
@@ -28,13 +28,19 @@ struct MatchEndSchedule {
 
 impl EpochStatements {
     /// Sends the epoch's start, and its first startup header.
-    pub fn start(active: &ActiveEpoch, header: StartupHeader, outbox: &mut Outbox) -> Self {
-        let start = EpochStart::sign(
+    pub fn start(
+        active: &ActiveEpoch,
+        catalog: Catalog,
+        header: StartupHeader,
+        outbox: &mut Outbox,
+    ) -> Self {
+        let start = EpochStart::sign_with_catalog(
             active.started_at(),
             active.epoch(),
             active.key(),
             active.first_block(),
             active.first_position(),
+            catalog,
         );
         outbox.send_to_subscribers(SealerMessage::EpochStarted(Box::new(start)));
         let mut statements = Self {

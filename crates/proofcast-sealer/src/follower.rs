@@ -1,131 +1,131 @@
-//! A candidate that replicates the leader's timeline, and reports its own feed to it.
+//! One rendition at a candidate that does not seal: it builds the timeline from the block log, compares
+//! that with its own feed, and reports the feed if the sealer asks for it.
 
 use std::time::Duration;
 
-use proofcast_cluster::{FEED_TIMEOUT, Predecessor, Replica};
-use proofcast_proto::{
-    BlockKeySchedule, ClockOffset, Manifest, Time, VerifiedEpoch, VerifiedManifest, millis,
-};
+use proofcast_cluster::{BLOCK_TIMEOUT, FEED_TIMEOUT};
+use proofcast_proto::wire::decode_message;
+use proofcast_proto::{SealedBlock, SourceHistory, Time, millis};
 
-use crate::ingest::{FeedReport, Ingest, KnownBlock, convert_to_position};
-use crate::leader_lag::LeaderLag;
-use crate::message::{EdgeReport, RoleReport, TimelineUpdate};
+use crate::ingest::{FeedReport, Ingest, PacketNotes};
+use crate::stream_lag::StreamLag;
 
-/// Exceeds the time until a heartbeat confirms a first report.
-const REPORT_RESTART_INTERVAL: Duration = millis(250);
+/// Exceeds the time until the sealer stops asking for a first report that is on its way.
+const REPORT_RESTART_INTERVAL: Duration = millis(600);
+
+/// The sealer's history only extends the own into the past, so most of them need no verification.
+const HISTORY_INTERVAL: Duration = millis(1_000);
 
 pub struct Follower {
-    /// The leader's.
-    epoch: VerifiedEpoch,
-    clock: ClockOffset,
-    replica: Replica,
-    has_had_snapshot: bool,
-    /// The first packet of the own feed that has not been reported.
-    report_cursor: Option<u64>,
+    /// When the newest block arrived.
+    block_at: Option<Time>,
+    /// Where a successor continues.
+    next_position: u64,
+    /// The sealer's history, which ends in the next block.
+    pending_history: Option<SourceHistory>,
+    history_at: Time,
+    /// The sealer that asks for reports, and the first packet of the own feed that it has not been sent.
+    reporting: Option<(usize, Option<u64>)>,
     first_report_sent_at: Time,
-    /// When the leader last confirmed that this process's messages reach it.
+    /// When a sealer last asked for reports.
     heard_at: Time,
-    lag: LeaderLag,
+    lag: StreamLag,
 }
 
 impl Follower {
-    pub fn new(now: Time, epoch: VerifiedEpoch) -> Self {
+    pub fn new(now: Time, next_position: u64) -> Self {
         Self {
-            epoch,
-            clock: ClockOffset::default(),
-            replica: Replica::default(),
-            has_had_snapshot: false,
-            report_cursor: None,
+            block_at: None,
+            next_position,
+            pending_history: None,
+            history_at: Time::MIN,
+            reporting: None,
             first_report_sent_at: now,
             heard_at: now,
-            lag: LeaderLag::default(),
+            lag: StreamLag::default(),
         }
     }
 
-    pub fn epoch(&self) -> &VerifiedEpoch {
-        &self.epoch
+    pub fn next_position(&self) -> u64 {
+        self.next_position
     }
 
-    pub fn replica(&self) -> Replica {
-        self.replica
+    /// The new sealer gets its own time to hear this candidate, and to catch up.
+    pub fn handle_epoch(&mut self, now: Time) {
+        (self.heard_at, self.history_at, self.lag) = (now, Time::MIN, StreamLag::default());
     }
 
-    /// Takes the `role` in a heartbeat of the followed epoch.
-    pub fn handle_heartbeat(&mut self, now: Time, own_index: usize, role: &RoleReport) {
-        let RoleReport::Leader {
-            sent_at,
-            heard_candidates,
-        } = role
-        else {
-            return;
-        };
-        self.clock.add_sample(*sent_at, now);
-        if let Some((_, needs_first_report)) =
-            (heard_candidates.iter()).find(|(index, _)| *index == own_index)
+    pub fn needs_history(&self, now: Time) -> bool {
+        now - self.history_at >= HISTORY_INTERVAL
+    }
+
+    pub fn handle_history(&mut self, now: Time, history: SourceHistory) {
+        (self.pending_history, self.history_at) = (Some(history), now);
+    }
+
+    /// The header of `block` has the seal time on the local clock.
+    pub fn handle_block(
+        &mut self,
+        now: Time,
+        block: &SealedBlock,
+        packet_notes: &[u8],
+        ingest: &mut Ingest,
+    ) {
+        let (header, sealed_at) = (block.header, block.header.sealed_at);
+        self.block_at = Some(now);
+        self.next_position = header.position + block.media.len() as u64;
+        let notes: PacketNotes = decode_message(packet_notes).unwrap_or_default();
+        ingest.handle_block(header.position, &block.media, sealed_at, &notes);
+        if let Some(history) = self.pending_history.take() {
+            ingest.handle_timeline_history(history);
+        }
+        self.lag
+            .measure_lag(now, sealed_at, notes.is_repairing, ingest);
+    }
+
+    /// Keeps the timeline's positions while no block arrives, since another node may still get them.
+    pub fn bridge_silence(&mut self, now: Time, ingest: &mut Ingest) {
+        if self.block_at <= Some(now - BLOCK_TIMEOUT)
+            && let Some(position) = ingest.append_expired_packets(now)
         {
-            self.heard_at = now;
-            self.report_cursor.take_if(|_| {
-                *needs_first_report && now - self.first_report_sent_at >= REPORT_RESTART_INTERVAL
-            });
+            self.next_position = position;
         }
     }
 
-    pub fn handle_timeline(&mut self, now: Time, update: TimelineUpdate, ingest: &mut Ingest) {
-        if update.epoch == self.epoch.number()
-            && (self.replica).advance_sequence(update.sequence, update.is_last)
-        {
-            self.clock.add_sample(update.sent_at, now);
-            self.has_had_snapshot |= self.replica.is_current();
-            let convert_time = |time| self.clock.convert_time(time);
-            ingest.handle_timeline_batch(update.batch, update.is_last, convert_time);
+    /// Returns when the newest block arrived.
+    pub fn get_block_time(&self) -> Option<Time> {
+        self.block_at
+    }
+
+    pub fn is_feed_ahead(&self) -> bool {
+        self.lag.is_feed_ahead()
+    }
+
+    /// See [`StreamLag::is_stream_behind`]. Without blocks nothing is known of the stream.
+    pub fn is_stream_behind(&self, now: Time, ingest: &Ingest) -> bool {
+        self.get_block_time() > Some(now - BLOCK_TIMEOUT)
+            && (self.lag).is_stream_behind(now, ingest, self.heard_at + FEED_TIMEOUT)
+    }
+
+    pub fn restart_reports(&mut self, now: Time) {
+        if now - self.first_report_sent_at >= REPORT_RESTART_INTERVAL {
+            self.reporting = None;
         }
     }
 
-    pub fn handle_edge(&mut self, report: EdgeReport) {
-        let sent_at = self.clock.convert_time(report.sent_at);
-        self.lag.handle_report(EdgeReport { sent_at, ..report });
-    }
-
-    /// See [`LeaderLag::check_lag`].
-    pub fn check_leader_lag(&mut self, now: Time, ingest: &Ingest) -> bool {
-        (self.lag).check_lag(now, ingest, now - self.heard_at < FEED_TIMEOUT)
-    }
-
-    /// Returns the next report of the own feed. Reports start once the timeline shows where the
-    /// leader needs the feed from.
-    pub fn poll_feed_report(&mut self, now: Time, ingest: &Ingest) -> Option<FeedReport> {
-        if self.report_cursor.is_none() {
-            self.first_report_sent_at = now;
-        }
-        self.has_had_snapshot
-            .then(|| ingest.create_feed_report(now, &mut self.report_cursor))
-    }
-
-    /// Returns the leader's blocks that the timeline of `ingest` lacks or that were sealed after `since`,
-    /// newest first.
-    pub fn verify_blocks(
-        &self,
-        predecessor: &Predecessor,
-        key_schedule: Option<BlockKeySchedule>,
+    /// Returns the next report of the own feed for the sealer at `sealer_index`.
+    pub fn create_feed_report(
+        &mut self,
+        now: Time,
+        sealer_index: usize,
         ingest: &Ingest,
-        since: Time,
-    ) -> Vec<KnownBlock> {
-        let end_position = convert_to_position(ingest.timeline().packets().end_index());
-        let blocks = predecessor
-            .manifests
-            .iter()
-            .filter_map(|(bytes, sealed_at)| {
-                let parsed = Manifest::parse(bytes.clone()).ok()?;
-                let (header, key) = (parsed.header(), self.epoch.certificate().key);
-                if header.position + parsed.length() as u64 <= end_position && *sealed_at <= since {
-                    return None;
-                }
-                Some(KnownBlock {
-                    manifest: VerifiedManifest::verify(&self.epoch, header.block, bytes.clone())?,
-                    block_key: key_schedule.map(|schedule| schedule.derive_key(key, header.block)),
-                    sealed_at: *sealed_at,
-                })
-            });
-        blocks.collect()
+    ) -> FeedReport {
+        self.heard_at = now;
+        self.reporting.take_if(|(index, _)| *index != sealer_index);
+        let (_, cursor) = self.reporting.get_or_insert_with(|| {
+            self.first_report_sent_at = now;
+            (sealer_index, None)
+        });
+        ingest.create_feed_report(now, cursor)
     }
 }

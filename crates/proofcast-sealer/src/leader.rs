@@ -1,25 +1,22 @@
-//! The candidate that seals: what it signs under its epoch, and sends with each block.
+//! One rendition at the candidate that seals: what it signs under its epoch, and sends with each block.
 
 use proofcast_cluster::{
-    BlockMessage, LiveDocumentMessage, MAX_START_POINT_AGE, MediaProgress, ProcessState,
-    SealerMessage,
+    BlockMessage, LiveDocumentMessage, MAX_START_POINT_AGE, ProcessState, SealerMessage,
 };
 use proofcast_proto::cache::LiveDocument;
-use proofcast_proto::{BlockId, SealedBlock, Time};
+use proofcast_proto::wire::encode_message;
+use proofcast_proto::{BlockId, Catalog, SealedBlock, Time};
 
 use crate::active_epoch::ActiveEpoch;
 use crate::epoch_statements::EpochStatements;
+use crate::ingest::{PacketNotes, convert_to_index};
 use crate::media_source::MediaSource;
-use crate::message::{CandidateMessage, EdgeReport};
 use crate::outbox::Outbox;
 use crate::publisher::Publication;
-use crate::timeline_replicator::TimelineReplicator;
 
 pub struct Leader {
     epoch: ActiveEpoch,
     statements: EpochStatements,
-    replicator: TimelineReplicator,
-    progress: MediaProgress,
     /// The block with the latest start point, and its seal time.
     start_block: Option<(BlockId, Time)>,
 }
@@ -32,12 +29,20 @@ pub struct NewBlock {
 
 impl Leader {
     /// Announces `epoch` to the subscribers.
-    pub fn start(epoch: ActiveEpoch, source: &MediaSource, outbox: &mut Outbox) -> Self {
+    pub fn start(
+        epoch: ActiveEpoch,
+        catalog: Catalog,
+        source: &MediaSource,
+        outbox: &mut Outbox,
+    ) -> Self {
         let leader = Self {
-            statements: EpochStatements::start(&epoch, source.create_startup_header(), outbox),
+            statements: EpochStatements::start(
+                &epoch,
+                catalog,
+                source.create_startup_header(),
+                outbox,
+            ),
             epoch,
-            replicator: TimelineReplicator::default(),
-            progress: MediaProgress::default(),
             start_block: None,
         };
         leader.send_history(source, false, outbox);
@@ -46,16 +51,6 @@ impl Leader {
 
     pub fn epoch(&self) -> &ActiveEpoch {
         &self.epoch
-    }
-
-    /// See [`TimelineReplicator::start_snapshot`].
-    pub fn start_snapshot(&mut self, now: Time, server_index: usize) -> bool {
-        self.replicator.start_snapshot(now, server_index)
-    }
-
-    pub fn send_timeline(&mut self, now: Time, source: &MediaSource, outbox: &mut Outbox) {
-        let (epoch, timeline) = (self.epoch.epoch().number(), source.ingest().timeline());
-        self.replicator.send_batches(now, epoch, timeline, outbox);
     }
 
     pub fn update_header(&mut self, source: &MediaSource, outbox: &mut Outbox) {
@@ -86,7 +81,6 @@ impl Leader {
         self.epoch.get_seal_time(source.ingest().estimate_end())
     }
 
-    /// Sends the block to the subscribers, and its packets to the followers.
     pub fn send_block(
         &mut self,
         new: NewBlock,
@@ -104,23 +98,20 @@ impl Leader {
             Some(position) if position < self.epoch.next_position() => Some((block, now)),
             _ => None,
         };
-        self.progress.record_media(now, &new.block.media);
+        let indices = convert_to_index(new.block.header.position)
+            ..convert_to_index(self.epoch.next_position());
+        let mut notes = PacketNotes::new(now, source.ingest().timeline().packets(), indices);
+        notes.is_repairing = source.ingest().is_repairing();
         outbox.send_to_subscribers(SealerMessage::Block(Box::new(BlockMessage {
             data: new.block.into(),
             stream_kbps: source.ingest().timeline().rate_kbps(),
+            packet_notes: encode_message(&notes),
             start_position,
             dropped_byte_count: new.dropped_byte_count,
             is_published: publication.is_some_and(|publication| publication.has_media),
             live_document: publication
                 .map(|publication| self.sign_live_document(now, publication, source, process)),
         })));
-        let report = EdgeReport {
-            sent_at: now,
-            edge: self.progress.progress().create_edge(),
-            is_repairing: source.ingest().is_repairing(),
-        };
-        outbox.send_to_group(&CandidateMessage::Edge(block.epoch(), report));
-        self.send_timeline(now, source, outbox);
     }
 
     fn send_history(&self, source: &MediaSource, needs_announcement: bool, outbox: &mut Outbox) {

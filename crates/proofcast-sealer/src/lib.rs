@@ -1,13 +1,16 @@
-//! The sealer state machine: aligns the feeds of a group's processes into one timeline, and seals and
-//! signs each block once for the whole audience. It alone holds epoch keys.
+//! The sealer state machine: aligns the feeds of the core nodes into one timeline, and seals and signs
+//! each block once for the whole audience. It alone holds epoch keys.
 //!
-//! Every process with a feed runs one, as a *candidate*. One of them *leads*, and the others *follow*
-//! its timeline, so that any of them can continue at the exact byte.
+//! Every core node runs one, as a *candidate*. One of them is elected to seal. The others *follow* its
+//! timeline in their block logs, so that any of them can continue at the exact byte.
 
 mod active_epoch;
+mod candidate;
 mod candidate_table;
 mod config;
+mod election;
 mod epoch_allocator;
+mod epoch_keys;
 mod epoch_range;
 mod epoch_statements;
 mod feed_event;
@@ -15,15 +18,16 @@ mod follower;
 mod history_announcer;
 mod ingest;
 mod leader;
-mod leader_lag;
 mod media_source;
 mod message;
 mod outbox;
 mod publisher;
+mod rendition;
 mod sealer;
+mod stream_lag;
+mod term;
 #[cfg(test)]
 mod tests;
-mod timeline_replicator;
 
 pub use crate::config::SealerConfig;
 pub use crate::feed_event::FeedEvent;

@@ -7,10 +7,9 @@ use proofcast_proto::wire::StreamHistory;
 use proofcast_proto::{PACKET_SIZE, Time};
 
 use crate::active_epoch::ActiveEpoch;
-use crate::candidate_table::CandidateTable;
 use crate::history_announcer::HistoryAnnouncer;
 use crate::ingest::Ingest;
-use crate::message::CandidateMessage;
+use crate::message::RenditionMessage;
 use crate::outbox::Outbox;
 
 #[derive(Default)]
@@ -85,34 +84,18 @@ impl MediaSource {
         self.shared_header.merge(header);
     }
 
-    /// Requests the payloads that the timeline lacks.
-    pub fn handle_tick(&mut self, now: Time, candidates: &CandidateTable, outbox: &mut Outbox) {
+    /// Requests the payloads that only other candidates have.
+    pub fn handle_tick(&mut self, now: Time, sealer_index: Option<usize>, outbox: &mut Outbox) {
         for request in self.ingest.handle_tick(now) {
-            let recipients = match request.server_index.or(candidates.find_leader_index(now)) {
-                Some(server_index) => vec![server_index],
-                None => Vec::from_iter(candidates.list_heartbeats(now).map(|(index, _)| index)),
-            };
-            let message = CandidateMessage::PayloadRequest(request.fingerprints);
-            outbox.send_to_candidates(recipients, &message);
+            let recipients = Vec::from_iter(request.server_index.or(sealer_index));
+            outbox.send_to_candidates(
+                recipients,
+                RenditionMessage::PayloadRequest(request.fingerprints),
+            );
         }
     }
 
     pub fn extend_timeline(&mut self, now: Time) {
         self.repaired_byte_count += self.ingest.extend_timeline(now);
-    }
-
-    pub fn become_replica(&mut self, is_new_lineage: bool) {
-        self.ingest.become_replica(is_new_lineage);
-    }
-
-    /// Notes at a takeover which processes are about to report copies of the stream, and that the
-    /// predecessor reports no more.
-    pub fn expect_feeds(&mut self, now: Time, candidates: &CandidateTable) {
-        self.ingest.adopt_held_packets();
-        for (server_index, heartbeat) in candidates.list_heartbeats(now) {
-            if heartbeat.has_stream_copy {
-                self.ingest.expect_feed(now, server_index);
-            }
-        }
     }
 }

@@ -1,71 +1,109 @@
-//! What the sealers of a group tell each other.
+//! What the candidates tell each other. The stream itself reaches them through their block logs.
+
+use std::time::Duration;
 
 use bytes::Bytes;
-use proofcast_cluster::LiveEdge;
 use proofcast_media::StartupHeader;
-use proofcast_proto::{Epoch, Fingerprint, SourceHistory, Time};
+use proofcast_proto::{BlockId, Epoch, EpochCertificate, Fingerprint, RenditionIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::epoch_range::EpochRange;
-use crate::ingest::{FeedReport, PacketBatch};
+use crate::ingest::FeedReport;
 
 #[derive(Serialize, Deserialize)]
 pub enum CandidateMessage {
-    Heartbeat(Heartbeat),
-    Timeline(TimelineUpdate),
-    /// From the leader of this epoch, after each block.
-    Edge(Epoch, EdgeReport),
-    /// From a follower to its leader.
+    Heartbeat(Box<Heartbeat>),
+    /// To the sealer from its likely successor: the certificates under which that would seal.
+    NextEpoch(Vec<EpochCertificate>),
+    Rendition(RenditionIndex, RenditionMessage),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum RenditionMessage {
+    /// From a reporter to the sealer.
     FeedReport(FeedReport),
-    /// The leader's own feed, while that has packets which the timeline still lacks.
+    /// From the sealer, which has missed a report.
+    RestartReports,
+    /// The sealer's own feed, while that has packets which the timeline still lacks.
     HeldFeedReport(FeedReport),
+    /// From a reporter, which may have seen what an encoder sends only once.
     StartupHeader(StartupHeader),
     PayloadRequest(Vec<Fingerprint>),
     PayloadReply(Bytes),
-    /// From the leader of this epoch, in answer to the history of a feed that is no known copy.
-    TimelineHistory(Epoch, SourceHistory),
 }
 
-#[derive(Serialize, Deserialize)]
+/// Names a process in messages, because candidate indices differ while a site gains a core node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CandidateId {
+    /// In its own config. It orders candidates that are otherwise equal.
+    pub index: usize,
+    pub process_id: u32,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Heartbeat {
     /// The highest range that the sender knows.
     pub epoch_range: Option<EpochRange>,
-    /// Whether its feed continues the timeline, so that a successor waits for its first report.
-    pub has_stream_copy: bool,
-    /// The epoch that it leads or follows.
-    pub epoch: Option<Epoch>,
-    pub role: RoleReport,
+    /// The newest block of the sender's block log, and the time since that arrived.
+    pub newest_block: Option<BlockId>,
+    pub block_idle: Duration,
+    pub viewer_count: u32,
+    /// Whether the next heartbeat follows within [`proofcast_cluster::HEARTBEAT_INTERVAL`].
+    pub is_frequent: bool,
+    pub candidacy: Candidacy,
+    /// The sender if it seals, or else the sealer with the highest epoch that it hears.
+    pub sealer: Option<SealerReport>,
+    /// Set if the sender seals.
+    pub assignment: Option<Assignment>,
 }
 
-#[derive(Serialize, Deserialize)]
-pub enum RoleReport {
-    Starting,
-    Follower {
-        needs_snapshot: bool,
-    },
-    Leader {
-        sent_at: Time,
-        /// Each candidate whose messages arrive, and whether its feed reports must start over.
-        heard_candidates: Vec<(usize, bool)>,
-    },
+/// The part of a heartbeat whose changes are sent at once.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Candidacy {
+    pub id: CandidateId,
+    pub feed_rank: FeedRank,
+    /// Whether the stream lacks media that the sender's feed has had for a while.
+    pub is_feed_ahead: bool,
+    pub is_eligible: bool,
+    pub is_shutting_down: bool,
+    /// See [`proofcast_cluster::NodeReport::is_serving`].
+    pub is_serving: bool,
+    /// Of a viewer that cannot follow the sender's stream.
+    pub rival_epoch: Epoch,
 }
 
-/// Sequence 0 starts a snapshot. A follower that sees a gap in the sequence asks for a new one.
-#[derive(Serialize, Deserialize)]
-pub struct TimelineUpdate {
+/// What a candidate's feed would give viewers after a takeover, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum FeedRank {
+    Copy,
+    /// By [`proofcast_cluster::FEED_TIMEOUT`] or more.
+    LaggingCopy,
+    SeparateEncoder,
+    /// It has not matched the timeline yet.
+    Unaligned,
+    NoFeed,
+    /// The candidate has seen no epoch, so it would start a new lineage.
+    NoTimeline,
+}
+
+/// What two sealers compare when they meet.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct SealerReport {
     pub epoch: Epoch,
-    pub sequence: u64,
-    pub sent_at: Time,
-    pub batch: PacketBatch,
-    /// Whether the timeline ends with `batch`.
-    pub is_last: bool,
+    /// The epoch whose sealer it has replaced although that still ran.
+    pub replaced_epoch: Option<Epoch>,
+    pub has_media: bool,
+    /// On all the nodes that follow it.
+    pub viewer_count: u32,
 }
 
-/// The newest media that the leader has sealed.
-#[derive(Serialize, Deserialize)]
-pub struct EdgeReport {
-    pub sent_at: Time,
-    pub edge: LiveEdge,
-    /// Whether it holds its timeline back for packets that only a lagging feed may have.
-    pub is_repairing: bool,
+/// The jobs that a sealer gives to other candidates.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Assignment {
+    /// The candidates that send it summaries of their feeds.
+    pub reporters: Vec<CandidateId>,
+    /// The candidate that announces its next epoch.
+    pub successor: Option<CandidateId>,
+    /// Whether that candidate is to take over now.
+    pub is_handover_due: bool,
 }

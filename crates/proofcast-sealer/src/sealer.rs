@@ -1,99 +1,124 @@
-//! One process's sealer: routes its inputs, and changes its role.
+//! One process's sealer: routes its inputs to the election and to the renditions.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use proofcast_cluster::{
-    CandidateStatus, ControlInput, ControlOutput, HEARTBEAT_INTERVAL, Predecessor, ProcessState,
-    Replica, SealerInput, SealerMessage, SealerOutput, SubscriberMessage, TICK_INTERVAL,
+    CandidateStatus, ControlInput, ControlOutput, HEARTBEAT_INTERVAL, NodeReport, ProcessState,
+    SealerInput, SealerMessage, SealerOutput, StreamEvent, TICK_INTERVAL,
 };
 use proofcast_proto::wire::decode_message;
-use proofcast_proto::{SecretKey, Time, TimerTable, VerifiedEpoch, millis};
+use proofcast_proto::{
+    Epoch, EpochCertificate, PerRendition, RenditionIndex, Time, TimerTable, millis,
+};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::active_epoch::ActiveEpoch;
-use crate::candidate_table::CandidateTable;
+use crate::candidate::{Candidate, LocalState};
 use crate::config::SealerConfig;
-use crate::epoch_allocator::EpochAllocator;
+use crate::election::Action;
+use crate::epoch_keys::EpochKeys;
 use crate::feed_event::FeedEvent;
-use crate::follower::Follower;
-use crate::ingest::convert_to_position;
-use crate::leader::Leader;
-use crate::media_source::MediaSource;
-use crate::message::{CandidateMessage, EdgeReport, Heartbeat, RoleReport};
-use crate::outbox::Outbox;
-use crate::publisher::Publisher;
+use crate::message::{CandidateMessage, FeedRank};
+use crate::rendition::Rendition;
 
-const STARTUP_HEADER_INTERVAL: Duration = millis(1_000);
+/// The successor repeats its next epoch at this interval. The sealer passes on a changed one no more
+/// often, because every viewer is sent it.
+const NEXT_EPOCH_INTERVAL: Duration = millis(2_000);
 
 /// After each `handle_*` call, a driver takes the results of [`Self::poll_output`].
 pub struct Sealer {
     config: SealerConfig,
     random: StdRng,
-    role: Role,
-    epochs: EpochAllocator,
-    candidates: CandidateTable,
-    source: MediaSource,
-    publisher: Publisher,
+    candidate: Candidate,
+    renditions: PerRendition<Rendition>,
+    /// The keys that this candidate has announced as the likely successor.
+    next_keys: Option<EpochKeys>,
+    /// The next epoch that this sealer has last passed on, and when.
+    announcement: Option<(Vec<EpochCertificate>, Time)>,
     process: ProcessState,
     timers: TimerTable<Timer>,
-    outbox: Outbox,
-}
-
-enum Role {
-    Starting,
-    Follower(Box<Follower>),
-    Leader(Box<Leader>),
+    outputs: VecDeque<ControlOutput>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Timer {
     Tick,
-    Heartbeat,
-    StartupHeader,
+    FeedReport,
+    NextEpoch,
 }
 
 impl Sealer {
     /// `seed` gives the epoch keys, so it must be unpredictable outside a simulation.
     pub fn new(now: Time, config: SealerConfig, seed: [u8; 32]) -> Self {
         let mut timers = TimerTable::default();
-        for timer in [Timer::Tick, Timer::Heartbeat, Timer::StartupHeader] {
+        for timer in [Timer::Tick, Timer::FeedReport, Timer::NextEpoch] {
             timers.set_deadline(timer, now);
         }
+        let mut random = StdRng::from_seed(seed);
         Self {
-            random: StdRng::from_seed(seed),
-            role: Role::Starting,
-            epochs: EpochAllocator::new(config.server_index, config.server_count),
-            candidates: CandidateTable::default(),
-            source: MediaSource::default(),
-            publisher: Publisher::Idle,
+            candidate: Candidate::new(now, &config, random.random()),
+            random,
+            renditions: PerRendition::from_fn(config.ladder.rendition_count(), |index| {
+                Rendition::new(now, &config, index)
+            }),
+            next_keys: None,
+            announcement: None,
             process: ProcessState::default(),
             timers,
-            outbox: Outbox::new(&config),
+            outputs: VecDeque::new(),
             config,
         }
     }
 
+    pub fn is_sealing(&self) -> bool {
+        self.candidate.term().is_some()
+    }
+
     /// # Panics
-    /// If the media is not a whole number of MPEG-TS packets.
-    pub fn handle_feed(&mut self, now: Time, event: FeedEvent) {
-        match event {
-            FeedEvent::Media {
-                packets,
-                is_start_point,
-            } => self.source.handle_media(now, &packets, is_start_point),
-            FeedEvent::FileOpened => self.source.handle_file_opened(now),
-            FeedEvent::StartupHeader(header) => {
-                self.source.merge_own_header(header);
-                self.update_header();
-            }
-            FeedEvent::Ended => self.outbox.send_control(ControlOutput::FeedEnded),
+    /// If the media is not a whole number of MPEG-TS packets, or `rendition` is not in the ladder.
+    pub fn handle_feed(&mut self, now: Time, rendition: RenditionIndex, event: FeedEvent) {
+        let is_end = matches!(event, FeedEvent::Ended);
+        self.renditions[rendition].handle_feed(now, event);
+        if is_end && self.renditions.values().all(Rendition::has_feed_ended) {
+            self.outputs.push_back(ControlOutput::FeedEnded);
         }
+    }
+
+    /// Takes what the node's block log has accepted, this sealer's own blocks included.
+    pub fn handle_stream_event(
+        &mut self,
+        now: Time,
+        rendition: RenditionIndex,
+        event: &StreamEvent,
+    ) {
+        match event {
+            StreamEvent::EpochStarted { epoch, .. } => self.candidate.record_epoch(epoch.number()),
+            StreamEvent::Block { block, .. } => {
+                self.candidate.record_block(now, block.header.block)
+            }
+            _ => {}
+        }
+        if let Some(rendition) = self.renditions.get_mut(rendition) {
+            rendition.handle_stream_event(now, event);
+        }
+    }
+
+    /// Takes this node's report on every tick. Its `later_epoch` must be verified.
+    pub fn handle_own_report(&mut self, report: &NodeReport) {
+        self.candidate.handle_own_report(report);
+    }
+
+    /// Takes the report of the edge at `node_index`. Those of core nodes are part of their heartbeats.
+    pub fn handle_edge_report(&mut self, now: Time, node_index: usize, report: NodeReport) {
+        self.candidate.handle_edge_report(now, node_index, report);
     }
 
     pub fn handle_input(&mut self, now: Time, input: SealerInput) {
         match input {
-            SealerInput::Subscriber(message) => self.answer_subscriber(message),
+            SealerInput::Subscriber(message) => {
+                self.renditions[RenditionIndex::LOWEST].answer_subscriber(message)
+            }
             SealerInput::Control(input) => self.handle_control(now, input),
         }
     }
@@ -102,339 +127,220 @@ impl Sealer {
         if self.timers.poll_periodic(Timer::Tick, now, TICK_INTERVAL) {
             self.handle_tick(now);
         }
-        if let Role::Leader(leader) = &mut self.role
-            && let Some(block) = leader.poll_block(now, &mut self.source)
-        {
-            let sealed_by = now + self.config.blocks.parameters.play_deadline();
-            (self.publisher).advance_phase(now, self.process.match_state, sealed_by);
-            let publication =
-                (self.publisher.get_publication()).filter(|_| self.process.has_origin);
-            let (source, outbox) = (&mut self.source, &mut self.outbox);
-            leader.send_block(block, publication, source, &self.process, outbox);
+        for rendition in self.renditions.values_mut() {
+            rendition.seal_due_block(now, &self.process);
         }
     }
 
     /// The other timers are checked on the tick, so they cost no wakeup.
     pub fn poll_timeout(&self) -> Time {
         let tick_at = (self.timers.get_deadline(Timer::Tick)).expect("the tick timer never stops");
-        match &self.role {
-            Role::Leader(leader) => {
-                (leader.get_seal_time(&self.source)).map_or(tick_at, |due_at| due_at.min(tick_at))
-            }
-            _ => tick_at,
-        }
+        (self
+            .renditions
+            .values()
+            .filter_map(Rendition::get_seal_time))
+        .fold(tick_at, Time::min)
     }
 
+    /// A heartbeat that shows a new epoch precedes that epoch's start.
     pub fn poll_output(&mut self) -> Option<SealerOutput> {
-        self.outbox.poll_output()
-    }
-
-    fn answer_subscriber(&mut self, message: SubscriberMessage) {
-        let active = self.role.as_active();
-        let answer = match message {
-            SubscriberMessage::Accusation(request, accusation) => {
-                let proof = active.and_then(|active| active.attest_unissued(*accusation));
-                SealerMessage::Attestation(request, proof.map(|proof| proof.to_bytes().into()))
-            }
-        };
-        self.outbox.send_to_subscribers(answer);
+        (self.candidate.poll_output())
+            .or_else(|| self.outputs.pop_front().map(SealerOutput::Control))
+            .or_else(|| {
+                self.renditions
+                    .values_mut()
+                    .find_map(Rendition::poll_output)
+            })
     }
 
     fn handle_control(&mut self, now: Time, input: ControlInput) {
         match input {
-            ControlInput::Lead(predecessor) => self.start_epoch(now, predecessor),
-            ControlInput::Follow(epoch, predecessor) => self.follow_epoch(now, *epoch, predecessor),
-            ControlInput::Process(process) => self.handle_process(now, process),
-            ControlInput::StoredEdge { published_at, edge } => {
-                if let Role::Follower(follower) = &mut self.role {
-                    follower.handle_edge(EdgeReport {
-                        sent_at: published_at,
-                        edge,
-                        is_repairing: false,
-                    });
-                }
+            ControlInput::Process(process) => {
+                self.process = process;
+                (self.renditions.values_mut())
+                    .for_each(|rendition| rendition.handle_process(now, &process));
             }
             ControlInput::EpochsReserved(first) => {
-                self.epochs.handle_reservation(first);
-                self.report_status(now);
+                self.candidate.epochs_mut().handle_reservation(first)
             }
             ControlInput::SingleEpochReserved(epoch) => {
-                self.epochs.handle_single_epoch(now, epoch);
-                self.report_status(now);
+                self.candidate.epochs_mut().handle_single_epoch(now, epoch)
             }
-            ControlInput::LinkOpened => self.source.ingest_mut().restart_held_reports(),
-            ControlInput::CandidateStopped(server_index) => {
-                self.candidates.remove_candidate(server_index);
-                self.source.ingest_mut().remove_feed(server_index);
+            ControlInput::LinkOpened => {
+                self.candidate.restart_heartbeats();
+                (self.renditions.values_mut()).for_each(Rendition::handle_link_opened);
             }
-            ControlInput::Received(server_index, bytes) => {
-                if let Ok(message) = decode_message(&bytes) {
-                    self.handle_message(now, server_index, message);
+            ControlInput::CandidateStopped(candidate_index) => {
+                self.candidate.handle_stop(candidate_index);
+                self.remove_feed(candidate_index);
+            }
+            ControlInput::Received(candidate_index, bytes) => match decode_message(&bytes) {
+                Ok(CandidateMessage::Heartbeat(heartbeat)) => {
+                    (self.candidate).handle_heartbeat(now, candidate_index, *heartbeat)
                 }
-            }
-        }
-    }
-
-    fn handle_process(&mut self, now: Time, process: ProcessState) {
-        self.process = process;
-        self.epochs.record_use(process.rival_epoch);
-        match &mut self.role {
-            Role::Leader(leader) => leader.sign_match_ends(now, &process, &mut self.outbox),
-            _ if process.has_records => {
-                let sealed_by = now + self.config.blocks.parameters.play_deadline();
-                (self.publisher).advance_phase(now, process.match_state, sealed_by);
-            }
-            _ => {}
-        }
-    }
-
-    fn handle_message(&mut self, now: Time, server_index: usize, message: CandidateMessage) {
-        let ingest = self.source.ingest_mut();
-        match (message, &mut self.role) {
-            (CandidateMessage::Heartbeat(heartbeat), _) => {
-                self.handle_heartbeat(now, server_index, heartbeat)
-            }
-            (CandidateMessage::Timeline(update), Role::Follower(follower)) => {
-                follower.handle_timeline(now, update, ingest)
-            }
-            (CandidateMessage::Edge(epoch, report), Role::Follower(follower))
-                if epoch == follower.epoch().number() =>
-            {
-                follower.handle_edge(report)
-            }
-            (CandidateMessage::FeedReport(report), Role::Leader(_)) => {
-                let history = (report.has_history())
-                    .then(|| ingest.timeline().history().source().summarize());
-                ingest.handle_feed_report(now, server_index, report);
-                if let Some((epoch, history)) = self.role.epoch().zip(history) {
-                    let reply = CandidateMessage::TimelineHistory(epoch.number(), history);
-                    self.outbox.send_to_candidates(vec![server_index], &reply);
+                Ok(CandidateMessage::NextEpoch(certificates)) => {
+                    self.pass_on_next_epoch(now, certificates)
                 }
-            }
-            (CandidateMessage::TimelineHistory(epoch, history), Role::Follower(follower))
-                if epoch == follower.epoch().number() =>
-            {
-                ingest.handle_timeline_history(history)
-            }
-            (CandidateMessage::HeldFeedReport(report), Role::Starting | Role::Follower(_)) => {
-                ingest.handle_held_report(now, report)
-            }
-            (CandidateMessage::StartupHeader(header), _) => {
-                self.source.merge_shared_header(&header);
-                self.update_header();
-            }
-            (CandidateMessage::PayloadRequest(fingerprints), _) => {
-                let reply =
-                    CandidateMessage::PayloadReply(ingest.handle_payload_request(&fingerprints));
-                self.outbox.send_to_candidates(vec![server_index], &reply);
-            }
-            (CandidateMessage::PayloadReply(packets), _) => {
-                ingest.handle_payload_reply(now, &packets)
-            }
-            _ => {}
-        }
-    }
-
-    fn handle_heartbeat(&mut self, now: Time, server_index: usize, heartbeat: Heartbeat) {
-        if heartbeat.epoch_range > self.epochs.range() {
-            self.epochs.merge_range(heartbeat.epoch_range);
-            // The splitter is about to judge the sender's epoch, which may lie in that range.
-            self.report_status(now);
-        }
-        self.epochs.record_use(heartbeat.epoch.unwrap_or_default());
-        let is_same_epoch = heartbeat.epoch == self.role.epoch().map(VerifiedEpoch::number);
-        match (&mut self.role, &heartbeat.role) {
-            (Role::Follower(follower), role) if is_same_epoch => {
-                follower.handle_heartbeat(now, self.config.server_index, role)
-            }
-            (Role::Leader(leader), RoleReport::Follower { needs_snapshot }) => {
-                let is_requested = is_same_epoch && *needs_snapshot;
-                if is_requested && leader.start_snapshot(now, server_index) {
-                    self.source.ingest_mut().restart_held_reports();
+                Ok(CandidateMessage::Rendition(index, message)) => {
+                    if let Some(rendition) = self.renditions.get_mut(index) {
+                        rendition.handle_message(now, candidate_index, message);
+                    }
                 }
-            }
-            _ => {}
-        }
-        if (self.candidates).record_heartbeat(now, server_index, heartbeat) {
-            self.timers.set_deadline(Timer::StartupHeader, now);
+                Err(_) => {}
+            },
         }
     }
 
     fn handle_tick(&mut self, now: Time) {
-        if let Some((minimum, count)) = self.epochs.poll_request(now) {
-            (self.outbox).send_control(ControlOutput::ReserveEpochs { minimum, count });
+        let sealer_index = self.candidate.find_sealer(now).map(|(index, _)| index);
+        (self.renditions.values_mut())
+            .for_each(|rendition| rendition.handle_tick(now, sealer_index));
+        let local = self.create_local_state(now);
+        let action = self.candidate.poll_action(now, &local);
+        for candidate_index in self.candidate.update_assignment(now) {
+            self.remove_feed(candidate_index);
         }
-        if self.role.as_active().is_some_and(ActiveEpoch::is_exhausted)
-            && !self.process.is_shutting_down
-        {
-            self.start_epoch(now, None);
+        match action {
+            Some(Action::TakeOver { .. }) => self.take_over(now),
+            Some(Action::RenewEpoch) => self.start_epoch(now, false),
+            Some(Action::Stop) => {
+                (self.renditions.values_mut()).for_each(|rendition| rendition.stop_sealing(now))
+            }
+            None => {}
         }
-        if self.role.as_active().is_some() && self.source.ingest().is_waiting() {
-            self.source.extend_timeline(now);
+        self.candidate.send_due_heartbeat(now, &local);
+        if (self.timers).poll_periodic(Timer::FeedReport, now, HEARTBEAT_INTERVAL) {
+            self.send_feed_reports(now);
         }
-        (self.source).handle_tick(now, &self.candidates, &mut self.outbox);
-        if (self.timers).poll_periodic(Timer::Heartbeat, now, HEARTBEAT_INTERVAL) {
-            self.send_heartbeat(now);
-            self.send_feed_report(now);
-        }
-        if (self.timers).poll_periodic(Timer::StartupHeader, now, STARTUP_HEADER_INTERVAL) {
-            let header = self.source.create_startup_header();
-            (self.outbox).send_to_group(&CandidateMessage::StartupHeader(header));
-        }
-        if let Role::Leader(leader) = &mut self.role {
-            leader.send_timeline(now, &self.source, &mut self.outbox);
-        }
+        self.announce_next_epoch(now);
         self.report_status(now);
     }
 
-    fn start_epoch(&mut self, now: Time, predecessor: Option<Predecessor>) {
-        let Some(number) = self.epochs.get_next_epoch() else {
+    fn create_local_state(&self, now: Time) -> LocalState {
+        let list_renditions = || self.renditions.values();
+        LocalState {
+            process: self.process,
+            feed_rank: (list_renditions().map(|rendition| rendition.get_feed_rank(now)))
+                .fold(FeedRank::NoTimeline, FeedRank::min),
+            has_media: list_renditions().any(|rendition| rendition.has_media(now)),
+            is_feed_ahead: list_renditions().any(Rendition::is_feed_ahead),
+            is_stream_behind: list_renditions().any(|rendition| rendition.is_stream_behind(now)),
+            is_epoch_exhausted: list_renditions().any(Rendition::is_epoch_exhausted),
+        }
+    }
+
+    fn take_over(&mut self, now: Time) {
+        let reporter_indices = self.list_report_recipients(now);
+        let copy_indices = Vec::from_iter(
+            (self.candidate.table().list_heartbeats(now))
+                .filter(|(index, heartbeat)| {
+                    reporter_indices.contains(index)
+                        && heartbeat.candidacy.feed_rank <= FeedRank::LaggingCopy
+                        && !heartbeat.candidacy.is_shutting_down
+                        && heartbeat.assignment.is_none()
+                })
+                .map(|(index, _)| index),
+        );
+        for rendition in self.renditions.values_mut() {
+            rendition.prepare_takeover(now, &copy_indices, &self.process);
+        }
+        let has_predecessor = self.get_lineage().is_some();
+        self.start_epoch(now, has_predecessor && !self.candidate.has_audience());
+    }
+
+    fn start_epoch(&mut self, now: Time, extends_backlog: bool) {
+        let number = self.candidate.term().expect("the candidate seals").epoch();
+        let lineage = self.get_lineage().unwrap_or(number);
+        let keys = (self.next_keys.take())
+            .filter(|keys| keys.is_for_epoch(number, lineage))
+            .unwrap_or_else(|| EpochKeys::new(&self.config, number, lineage, &mut self.random));
+        let catalog = keys.create_catalog(&self.config);
+        for (rendition, key) in self.renditions.values_mut().zip(keys.into_keys()) {
+            rendition.start_epoch(now, &self.config, key, catalog.clone(), extends_backlog);
+            rendition.handle_process(now, &self.process);
+        }
+        self.announcement = None;
+    }
+
+    fn get_lineage(&self) -> Option<Epoch> {
+        self.renditions
+            .values()
+            .filter_map(Rendition::lineage)
+            .max()
+    }
+
+    fn remove_feed(&mut self, candidate_index: usize) {
+        (self.renditions.values_mut()).for_each(|rendition| rendition.remove_feed(candidate_index));
+    }
+
+    /// Returns the sealer's reporters, or the sealer if this candidate is one of them.
+    fn list_report_recipients(&self, now: Time) -> Vec<usize> {
+        match (self.candidate.term(), self.candidate.find_sealer(now)) {
+            (Some(term), _) => self
+                .candidate
+                .table()
+                .find_indices(&term.assignment().reporters),
+            (None, Some((sealer_index, assignment)))
+                if assignment.reporters.contains(&self.candidate.id()) =>
+            {
+                vec![sealer_index]
+            }
+            (None, _) => Vec::new(),
+        }
+    }
+
+    fn send_feed_reports(&mut self, now: Time) {
+        let recipients = self.list_report_recipients(now);
+        (self.renditions.values_mut())
+            .for_each(|rendition| rendition.send_feed_reports(now, &recipients));
+    }
+
+    /// Sends the sealer this candidate's next epoch, if it is the likely successor.
+    fn announce_next_epoch(&mut self, now: Time) {
+        let Some((((sealer_index, _), number), lineage)) = (self.candidate.find_sealer(now))
+            .filter(|(_, assignment)| assignment.successor == Some(self.candidate.id()))
+            .zip(self.candidate.epochs().get_next_epoch())
+            .zip(self.get_lineage())
+        else {
             return;
         };
-        self.epochs.record_use(number);
-        if let Some(sighting) = predecessor.as_ref().and_then(|known| known.last_sighting) {
-            self.source.ingest_mut().record_sighting(now, sighting);
+        let is_outdated = (self
+            .next_keys
+            .take_if(|keys| !keys.is_for_epoch(number, lineage)))
+        .is_some();
+        if (self.timers).poll_periodic(Timer::NextEpoch, now, NEXT_EPOCH_INTERVAL) || is_outdated {
+            let keys = (self.next_keys).get_or_insert_with(|| {
+                EpochKeys::new(&self.config, number, lineage, &mut self.random)
+            });
+            let message = CandidateMessage::NextEpoch(keys.list_certificates());
+            self.candidate.send_message(vec![sealer_index], &message);
         }
-        self.adopt_blocks(now, predecessor.as_ref());
-        let sealed_by = now + self.config.blocks.parameters.play_deadline();
-        (self.publisher).handle_activation(self.process.match_state, sealed_by);
-        self.source.expect_feeds(now, &self.candidates);
-        let timeline = self.source.ingest().timeline();
-        let position = match (self.role.as_active(), &predecessor) {
-            (Some(active), _) => active.next_position(),
-            (None, Some(known)) => known.resume_position.unwrap_or_else(|| {
-                convert_to_position(timeline.packets().find_index(known.resume_at))
-            }),
-            (None, None) => 0,
-        };
-        let continuation = (self.role.epoch()).map(|epoch| (epoch.certificate().lineage, position));
-        let key = SecretKey::from_bytes(&self.random.random());
-        let mut active = ActiveEpoch::new(now, &self.config, key, number, continuation, timeline);
-        if predecessor.is_some_and(|known| !known.had_viewers) {
-            active.extend_backlog_deadline();
-        }
-        let mut leader = Leader::start(active, &self.source, &mut self.outbox);
-        leader.sign_match_ends(now, &self.process, &mut self.outbox);
-        self.set_role(now, Role::Leader(Box::new(leader)));
     }
 
-    fn follow_epoch(&mut self, now: Time, epoch: VerifiedEpoch, predecessor: Option<Predecessor>) {
-        self.epochs.record_use(epoch.number());
-        self.adopt_blocks(now, predecessor.as_ref());
-        let lineage = self.role.epoch().map(|own| own.certificate().lineage);
-        (self.source).become_replica(lineage != Some(epoch.certificate().lineage));
-        self.set_role(now, Role::Follower(Box::new(Follower::new(now, epoch))));
-    }
-
-    fn set_role(&mut self, now: Time, role: Role) {
-        self.role = role;
-        self.send_heartbeat(now);
-        self.report_status(now);
-    }
-
-    /// Adds the former leader's blocks to the timeline, and sends the recent ones, which viewers may still request.
-    fn adopt_blocks(&mut self, now: Time, predecessor: Option<&Predecessor>) {
-        let (Role::Follower(follower), Some(predecessor)) = (&self.role, predecessor) else {
-            return;
-        };
-        let (ingest, stream) = (self.source.ingest_mut(), self.config.stream);
-        let since = now - self.config.blocks.parameters.play_deadline();
-        let blocks = follower.verify_blocks(predecessor, self.config.key_schedule, ingest, since);
-        ingest.adopt_blocks(stream, blocks.iter());
-        for known in blocks.iter().filter(|known| known.sealed_at > since) {
-            if let Some(block) = known.rebuild_block(stream, ingest.timeline()) {
-                self.outbox
-                    .send_to_subscribers(SealerMessage::InheritedBlock {
-                        certificate: Box::new(follower.epoch().certificate().clone()),
-                        data: block.into(),
-                        sealed_at: known.sealed_at,
-                        is_published: self.process.has_origin && self.publisher != Publisher::Idle,
-                    });
+    fn pass_on_next_epoch(&mut self, now: Time, certificates: Vec<EpochCertificate>) {
+        let is_due = (self.announcement.as_ref()).is_none_or(|(announced, sent_at)| {
+            *announced != certificates && now - *sent_at >= NEXT_EPOCH_INTERVAL
+        });
+        if is_due && self.is_sealing() {
+            for (rendition, certificate) in self.renditions.values_mut().zip(&certificates) {
+                rendition
+                    .send_to_subscribers(SealerMessage::NextEpoch(Box::new(certificate.clone())));
             }
-        }
-    }
-
-    fn update_header(&mut self) {
-        if let Role::Leader(leader) = &mut self.role {
-            leader.update_header(&self.source, &mut self.outbox);
-        }
-    }
-
-    fn send_heartbeat(&mut self, now: Time) {
-        let ingest = self.source.ingest();
-        let role = match &self.role {
-            Role::Starting => RoleReport::Starting,
-            Role::Follower(follower) => RoleReport::Follower {
-                needs_snapshot: follower.replica() == Replica::NeedsSnapshot,
-            },
-            Role::Leader(_) => RoleReport::Leader {
-                sent_at: now,
-                heard_candidates: (self.candidates.list_heartbeats(now))
-                    .map(|(index, _)| (index, ingest.needs_first_report(index)))
-                    .collect(),
-            },
-        };
-        self.outbox
-            .send_to_group(&CandidateMessage::Heartbeat(Heartbeat {
-                epoch_range: self.epochs.range(),
-                has_stream_copy: !self.process.is_shutting_down && ingest.has_stream_copy(now),
-                epoch: self.role.epoch().map(VerifiedEpoch::number),
-                role,
-            }));
-    }
-
-    fn send_feed_report(&mut self, now: Time) {
-        match &mut self.role {
-            Role::Starting => {}
-            Role::Follower(follower) => {
-                if let Some(leader_index) = self.candidates.find_leader_index(now)
-                    && let Some(report) = follower.poll_feed_report(now, self.source.ingest())
-                {
-                    let message = CandidateMessage::FeedReport(report);
-                    self.outbox.send_to_candidates(vec![leader_index], &message);
-                }
-            }
-            Role::Leader(_) => {
-                if let Some(report) = self.source.ingest_mut().poll_held_report(now) {
-                    (self.outbox).send_to_group(&CandidateMessage::HeldFeedReport(report));
-                }
-            }
+            self.announcement = Some((certificates, now));
         }
     }
 
     fn report_status(&mut self, now: Time) {
-        let (has_current_timeline, is_leader_behind) = match &mut self.role {
-            Role::Follower(follower) => (
-                follower.replica().is_current(),
-                follower.check_leader_lag(now, self.source.ingest()),
-            ),
-            _ => (false, false),
-        };
-        self.outbox
-            .send_control(ControlOutput::Status(CandidateStatus {
-                max_epoch: self.epochs.get_max_epoch(),
-                has_current_timeline,
-                is_leader_behind,
-                feed: self.source.get_feed_status(now),
-                repaired_byte_count: self.source.repaired_byte_count(),
+        let lowest = &self.renditions[RenditionIndex::LOWEST];
+        self.outputs
+            .push_back(ControlOutput::Status(CandidateStatus {
+                is_sealer: self.is_sealing(),
+                is_handover_possible: self.candidate.is_handover_possible(now),
+                has_next_epoch: self.candidate.epochs().get_next_epoch().is_some(),
+                feed: lowest.get_feed_status(now),
+                repaired_byte_count: (self.renditions.values())
+                    .map(Rendition::repaired_byte_count)
+                    .sum(),
             }));
-    }
-}
-
-impl Role {
-    fn as_active(&self) -> Option<&ActiveEpoch> {
-        match self {
-            Self::Leader(leader) => Some(leader.epoch()),
-            _ => None,
-        }
-    }
-
-    /// The epoch that the sealer leads or follows.
-    fn epoch(&self) -> Option<&VerifiedEpoch> {
-        match self {
-            Self::Starting => None,
-            Self::Follower(follower) => Some(follower.epoch()),
-            Self::Leader(leader) => Some(leader.epoch().epoch()),
-        }
     }
 }

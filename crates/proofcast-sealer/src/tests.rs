@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use proofcast_cluster::{
-    BlockConfig, ControlInput, ProcessState, RequestId, SealerInput, SealerMessage, SealerOutput,
-    SubscriberMessage,
+    BlockConfig, ControlInput, NodeReport, ProcessState, RequestId, SealerInput, SealerMessage,
+    SealerOutput, SubscriberMessage,
 };
 use proofcast_proto::wire::{decode_message, encode_message};
 use proofcast_proto::{
@@ -30,20 +30,27 @@ impl Subscription {
             certificate: Certificate::issue(&root, Role::Splitter, key.public_key()),
             key,
             key_schedule: is_ticketed.then(|| BlockKeySchedule::new(&[3; 32], stream)),
-            server_index: 0,
-            server_count: 1,
+            ladder: Default::default(),
+            candidate_index: 0,
+            candidate_count: 1,
+            candidate_digest: 0,
+            is_single_group: true,
             first_block_sequence,
             blocks: BlockConfig::default(),
         };
         let mut sealer = Sealer::new(Time::ZERO, config.clone(), [4; 32]);
         let process = ProcessState {
             has_origin: true,
+            has_records: true,
             ..ProcessState::default()
         };
+        sealer.handle_own_report(&NodeReport {
+            is_serving: true,
+            ..NodeReport::default()
+        });
         for input in [
             ControlInput::EpochsReserved(Epoch(100)),
             ControlInput::Process(process),
-            ControlInput::Lead(None),
         ] {
             sealer.handle_input(Time::ZERO, SealerInput::Control(input));
         }
@@ -66,12 +73,12 @@ impl Subscription {
                 packets,
                 is_start_point: false,
             };
-            self.sealer.handle_feed(self.now, event);
+            self.sealer.handle_feed(self.now, Default::default(), event);
             self.sealer.handle_timeout(self.now);
         }
         let outputs = std::iter::from_fn(|| self.sealer.poll_output());
         Vec::from_iter(outputs.filter_map(|output| match output {
-            SealerOutput::Subscription(message) => {
+            SealerOutput::Subscription(_, message) => {
                 Some(decode_message(&encode_message(&message)).unwrap())
             }
             SealerOutput::Control(_) => None,

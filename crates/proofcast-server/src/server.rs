@@ -2,8 +2,7 @@
 
 use proofcast_cluster::records::Sender;
 use proofcast_cluster::{
-    Channel, ControlInput, ControlOutput, Node, NodeConfig, NodeReport, SealerInput, SealerMessage,
-    SealerOutput,
+    Channel, ControlInput, ControlOutput, Node, NodeConfig, NodeReport, SealerInput, SealerOutput,
 };
 use proofcast_proto::wire::decode_message;
 use proofcast_proto::{ConnectionId, PublicKey, RenditionIndex, Time};
@@ -41,8 +40,11 @@ impl Server {
             key: config.key.clone(),
             certificate: config.certificate.clone(),
             key_schedule: config.create_key_schedule(),
-            server_index: candidate_index,
-            server_count: table.list_cores().len(),
+            ladder: config.ladder.clone(),
+            candidate_index,
+            candidate_count: table.list_cores().len(),
+            candidate_digest: table.compute_core_digest(),
+            is_single_group: (table.list_cores().iter()).all(|index| table.is_in_own_group(*index)),
             first_block_sequence: config.first_block_sequence,
             blocks: config.delivery.get_block_config(),
         });
@@ -66,8 +68,8 @@ impl Server {
 
     /// See [`Sealer::handle_feed`].
     pub fn handle_feed(&mut self, now: Time, rendition: RenditionIndex, event: FeedEvent) {
-        if let (Some(sealer), RenditionIndex::LOWEST) = (&mut self.sealer, rendition) {
-            sealer.handle_feed(now, event);
+        if let Some(sealer) = &mut self.sealer {
+            sealer.handle_feed(now, rendition, event);
         }
         self.exchange_messages(now);
     }
@@ -158,6 +160,9 @@ impl Server {
             block_idle: self.node.get_block_idle(now),
             ..self.coordinator.create_node_report(now)
         };
+        if let Some(sealer) = &mut self.sealer {
+            sealer.handle_own_report(&report);
+        }
         self.node.handle_tick(now, report);
     }
 
@@ -189,8 +194,15 @@ impl Server {
             }
             Channel::Subscription if !self.coordinator.is_key_revoked(key) => {
                 let is_trusted = |certificate: &_| self.coordinator.is_epoch_trusted(certificate);
-                let _edge_report =
+                let report =
                     (self.node).handle_subscription_message(now, node_index, bytes, is_trusted);
+                if let Some((sealer, mut report)) = self.sealer.as_mut().zip(report) {
+                    report.later_epoch.take_if(|certificate| {
+                        self.coordinator
+                            .is_key_revoked(certificate.splitter.subject)
+                    });
+                    sealer.handle_edge_report(now, node_index, report);
+                }
             }
             Channel::Candidate | Channel::Subscription => {}
         }
@@ -210,14 +222,12 @@ impl Server {
                     SealerInput::Subscriber(message) => {
                         (self.node).handle_request(now, RenditionIndex::LOWEST, message)
                     }
-                    SealerInput::Control(input) => {
-                        if matches!(input, ControlInput::Follow(..)) {
-                            self.node.stop_sealing();
-                        }
-                        self.control_sealer(now, input)
-                    }
+                    SealerInput::Control(input) => self.control_sealer(now, input),
                 }
             } else if let Some((rendition, event)) = self.node.poll_stream_event() {
+                if let Some(sealer) = &mut self.sealer {
+                    sealer.handle_stream_event(now, rendition, &event);
+                }
                 self.coordinator.handle_stream_event(now, rendition, event);
             } else if let Some((node_index, envelope)) = self.node.poll_transmit() {
                 self.coordinator.send_envelope(node_index, envelope);
@@ -228,6 +238,9 @@ impl Server {
             } else if let Some(output) = self.sealer.as_mut().and_then(Sealer::poll_output) {
                 self.handle_sealer_output(now, output);
             } else {
+                if !self.sealer.as_ref().is_some_and(Sealer::is_sealing) {
+                    self.node.stop_sealing();
+                }
                 return;
             }
         }
@@ -238,10 +251,8 @@ impl Server {
             SealerOutput::Control(ControlOutput::Send(indices, message)) => {
                 self.node.send_to_candidates(&indices, message)
             }
-            SealerOutput::Subscription(message)
-                if !matches!(message, SealerMessage::InheritedBlock { .. }) =>
-            {
-                (self.node).handle_sealer_message(now, RenditionIndex::LOWEST, message)
+            SealerOutput::Subscription(rendition, message) => {
+                self.node.handle_sealer_message(now, rendition, message)
             }
             output => self.coordinator.handle_sealer_output(now, output),
         }

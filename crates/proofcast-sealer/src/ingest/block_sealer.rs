@@ -37,12 +37,8 @@ const MIN_BLOCK_INTERVAL: Duration = millis(25);
 const MIN_START_POINT_INTERVAL: Duration = millis(333);
 
 pub struct BlockSealer {
-    /// The first packet of the next block. It is past the timeline's end while a lagging feed catches up.
+    /// The first packet of the next block.
     next_index: u64,
-    /// The timeline's end at the takeover. Only packets before it, and expired ones, can lack their payloads.
-    inherited_end_index: u64,
-    /// Whether those waited for a lagging feed. Viewers have then waited too, so no deadline applies.
-    has_awaited_payload: bool,
     /// Packets from before this time have twice the play deadline.
     extended_until: Time,
     sealed_at: Option<Time>,
@@ -67,7 +63,6 @@ pub struct TimelineEnd {
 enum Remainder {
     LivePackets,
     Backlog,
-    MissingPayload,
 }
 
 pub struct BlockMedia {
@@ -78,11 +73,9 @@ pub struct BlockMedia {
 }
 
 impl BlockSealer {
-    pub fn new(first_index: u64, timeline: &Timeline, earliest_seal_at: Time) -> Self {
+    pub fn new(first_index: u64, earliest_seal_at: Time) -> Self {
         Self {
             next_index: first_index,
-            inherited_end_index: timeline.packets().end_index(),
-            has_awaited_payload: false,
             extended_until: Time::MIN,
             sealed_at: None,
             earliest_seal_at,
@@ -120,7 +113,6 @@ impl BlockSealer {
                 precedes_start_point || end_index >= self.next_index + count_block_packets(config)
             }
             Remainder::Backlog => true,
-            Remainder::MissingPayload => end_index > self.inherited_end_index,
         };
         match self.sealed_at {
             Some(sealed_at) if !is_full => {
@@ -150,21 +142,14 @@ impl BlockSealer {
         config: &BlockConfig,
     ) -> BlockMedia {
         let packets = timeline.packets();
-        let is_awaited = self.has_awaited_payload && self.next_index < self.inherited_end_index;
-        let timely_index = if is_awaited {
-            packets.start_index()
-        } else {
-            let play_deadline = config.parameters.play_deadline();
-            let is_extended = (packets.get_packet(self.next_index))
-                .is_some_and(|packet| packet.time < self.extended_until);
-            packets.find_index(now - play_deadline * (1 + u32::from(is_extended)))
-        };
+        let is_extended = (packets.get_packet(self.next_index))
+            .is_some_and(|packet| packet.time < self.extended_until);
+        let max_age = config.parameters.play_deadline() * (1 + u32::from(is_extended));
+        let timely_index = packets.find_index(now - max_age);
         let dropped_count = timely_index.saturating_sub(self.next_index.max(packets.start_index()));
         let mut start = self.next_index.max(timely_index);
-        // The timeline grows only once no feed can supply the inherited packets' payloads any more.
-        while packets.end_index() > self.inherited_end_index
-            && (packets.get_packet(start)).is_some_and(|packet| packet.payload.is_none())
-        {
+        // An expired packet of another feed has only its position.
+        while (packets.get_packet(start)).is_some_and(|packet| packet.payload.is_none()) {
             start += 1;
         }
         let first_time = packets.get_packet(start).map_or(now, |packet| packet.time);
@@ -180,14 +165,11 @@ impl BlockSealer {
         {
             self.next_start_point_at = first_time + MIN_START_POINT_INTERVAL;
         }
-        self.remainder = if self.next_index < end {
-            Remainder::MissingPayload
-        } else if cut_index < packets.end_index() {
+        self.remainder = if self.next_index < end || cut_index < packets.end_index() {
             Remainder::Backlog
         } else {
             Remainder::LivePackets
         };
-        self.has_awaited_payload |= self.remainder == Remainder::MissingPayload;
         self.sealed_at = Some(now);
         let rate_kbps = select_seal_rate(now, timeline, self.next_index, config);
         self.earliest_seal_at = now + compute_send_duration(media.len(), rate_kbps);
@@ -201,11 +183,7 @@ impl BlockSealer {
                 has_discontinuity: (packets.iterate_from(start).take(packet_count))
                     .any(|(_, packet)| packet.summary.boundary.is_loss()),
                 sealed_at: now,
-                age_ms: if is_awaited {
-                    0
-                } else {
-                    (now - first_time).as_millis() as u16
-                },
+                age_ms: (now - first_time).as_millis() as u16,
             },
             media,
             dropped_byte_count: convert_to_position(dropped_count),

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::packet_log::{Boundary, LoggedPacket, PacketBatch, PacketLog};
 use super::timeline::Timeline;
 use super::timeline_lock::TimelineLock;
-use super::{ARRIVAL_JITTER, FEED_TIMEOUT, MAX_REPAIR_LAG, MAX_SKEW, REPORTER_TIMEOUT};
+use super::{ARRIVAL_JITTER, FEED_TIMEOUT, MAX_SKEW};
 use proofcast_cluster::Skew;
 use proofcast_cluster::StreamProgress;
 use proofcast_proto::{ClockOffset, Fingerprint, SourceHistory, Time, millis};
@@ -176,26 +176,6 @@ impl FeedBuffer {
         self.packets.is_steady_at(time, window)
     }
 
-    /// Returns whether the payload of `packet`, which has `index` in the timeline, may still come
-    /// from this feed: it has the packet, or is a live copy that has not reached it.
-    pub fn may_supply_payload(&self, now: Time, index: u64, packet: &LoggedPacket) -> bool {
-        let known_until = self.get_known_until(now);
-        match (
-            self.packets.find_packet(packet.summary.fingerprint),
-            self.lock.skew(),
-        ) {
-            _ if now - known_until >= REPORTER_TIMEOUT => false,
-            (Some(copy), _) => now - copy.time.max(packet.time) < MAX_REPAIR_LAG,
-            (None, Some(skew)) => {
-                skew.lag() <= MAX_REPAIR_LAG
-                    && self.lock.timeline_index() <= index
-                    && known_until < skew.to_feed_time(packet.time) + self.get_tolerance(skew)
-                    && self.is_live_at(known_until)
-            }
-            (None, None) => false,
-        }
-    }
-
     /// Returns how much later than `skew` predicts a packet may arrive. A lag is measured at the
     /// feed's own position, and the timeline may have sped up since.
     pub fn get_tolerance(&self, skew: Skew) -> Duration {
@@ -348,10 +328,6 @@ impl FeedBuffer {
 }
 
 impl FeedReport {
-    pub fn has_history(&self) -> bool {
-        (self.history.as_ref()).is_some_and(|history| !history.is_empty())
-    }
-
     pub fn is_first(&self) -> bool {
         self.is_first
     }

@@ -1,14 +1,15 @@
-//! The ingests of a group, which exchange reports, batches and payloads without delay.
+//! The ingests of a group, which exchange reports, blocks and payloads without delay.
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use proofcast_proto::wire::{decode_message, encode_message};
 use proofcast_proto::{PACKET_SIZE, Time, millis};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use super::tests::create_packet;
-use super::{BlockSealer, FeedState, Ingest};
+use super::tests::{create_packet, create_timed_packet};
+use super::{BlockSealer, FeedState, Ingest, PacketNotes, convert_to_index};
 
 /// Each encoder writes one packet per step.
 const STEP_MS: u64 = 10;
@@ -28,7 +29,10 @@ struct Group {
     /// A standby that exchanges nothing.
     silent_index: Option<usize>,
     report_cursors: [Option<u64>; 3],
-    timeline_cursors: [u64; 3],
+    /// Each block's position, media, seal time and notes.
+    blocks: Vec<(u64, Bytes, Time, PacketNotes)>,
+    /// The count of blocks that each process has.
+    block_counts: [usize; 3],
     sealer: BlockSealer,
     /// The numbers of the sealed packets.
     output: Vec<u64>,
@@ -57,7 +61,7 @@ fn packets_that_only_a_standby_has_are_not_inserted_into_a_complete_feed() {
 }
 
 #[test]
-fn successor_waits_for_inherited_payloads_although_another_feed_is_ahead() {
+fn successor_with_a_lagging_feed_continues_after_the_newest_block() {
     for is_lost_by_third_feed in [false, true] {
         let get_number = |index: usize, step: u64| {
             let is_lost = |number: &u64| is_lost_by_third_feed && index == 2 && *number == 470;
@@ -67,7 +71,6 @@ fn successor_waits_for_inherited_payloads_although_another_feed_is_ahead() {
         group.run_until(460, get_number);
         group.connected_step = u64::MAX;
         group.run_until(500, get_number);
-        group.output.truncate(460);
         group.take_over();
         group.run_until(900, get_number);
         assert_eq!(group.list_run_starts(), [0]);
@@ -408,8 +411,9 @@ impl Group {
             connected_step: 0,
             silent_index: None,
             report_cursors: [None; 3],
-            timeline_cursors: [0; 3],
-            sealer: BlockSealer::new(0, ingests[0].timeline(), Time::ZERO),
+            blocks: Vec::new(),
+            block_counts: [0; 3],
+            sealer: BlockSealer::new(0, Time::ZERO),
             output: Vec::new(),
             ingests,
         }
@@ -445,11 +449,7 @@ impl Group {
                 let [start, end] = [step, step + 1]
                     .map(|step| get_numbers(index, step).map_or(0, |numbers| numbers.end));
                 for number in start..end {
-                    let mut packet = create_packet(VIDEO_PID, number, number);
-                    let pcr = (number * STEP_MS * 90) << 15;
-                    packet[3] |= 0x20;
-                    packet[4..6].copy_from_slice(&[7, 0x10]);
-                    packet[6..12].copy_from_slice(&pcr.to_be_bytes()[2..]);
+                    let packet = create_timed_packet(number);
                     let is_start_point = number % START_POINT_INTERVAL == 0;
                     ingest.handle_media(now, &packet.to_vec().into(), is_start_point);
                 }
@@ -458,21 +458,22 @@ impl Group {
         }
     }
 
-    /// The successor gets the whole timeline, but no further payloads.
+    /// The successor gets every block.
     fn take_over(&mut self) {
         self.replicate_timeline(self.active_index + 1);
         self.active_index += 1;
         let (now, successor) = (self.get_time(), &mut self.ingests[self.active_index]);
         successor.adopt_held_packets();
         successor.expect_feed(now, 2);
-        self.sealer = BlockSealer::new(self.output.len() as u64, successor.timeline(), now);
+        self.sealer = BlockSealer::new(successor.timeline().packets().end_index(), now);
         (self.connected_step, self.report_cursors) = (self.step + 70, [None; 3]);
     }
 
     fn replicate_timeline(&mut self, index: usize) {
-        let timeline = self.ingests[self.active_index].timeline().packets();
-        let batch = timeline.create_batch(&mut self.timeline_cursors[index]);
-        self.ingests[index].handle_timeline_batch(batch, true, |time| time);
+        for (position, media, sealed_at, notes) in &self.blocks[self.block_counts[index]..] {
+            self.ingests[index].handle_block(*position, media, *sealed_at, notes);
+        }
+        self.block_counts[index] = self.blocks.len();
     }
 
     fn exchange_messages(&mut self, now: Time) {
@@ -514,6 +515,10 @@ impl Group {
         let numbers = (block.media.chunks(PACKET_SIZE))
             .map(|packet| u64::from_be_bytes(packet[20..28].try_into().unwrap()));
         self.output.extend(numbers);
+        let position = block.header.position;
+        let indices = convert_to_index(position)..convert_to_index(self.sealer.next_position());
+        let notes = PacketNotes::new(now, active.timeline().packets(), indices);
+        self.blocks.push((position, block.media.into(), now, notes));
     }
 
     fn get_feed_states(&self) -> [FeedState; 2] {

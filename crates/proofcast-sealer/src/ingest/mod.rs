@@ -1,18 +1,18 @@
-//! From the feeds of a group's processes to one timeline of positioned packets.
+//! From the feeds of the core nodes to one timeline of positioned packets.
 //!
-//! Each standby reports summaries of its feed to the active splitter, which locks every feed to the
-//! timeline and appends from the best one. A feed fault therefore changes the source and not the
-//! role. Standbys replicate the timeline and lock their own feeds to it, so a successor knows where
-//! to continue before any failure. They also copy the packets that the active splitter holds back.
+//! Each reporter sends summaries of its feed to the sealer, which locks every feed to the timeline and
+//! appends from the best one. A feed fault therefore changes the source and not the sealer. Followers
+//! rebuild the timeline from its blocks and lock their own feeds to it, so a successor knows where to
+//! continue before any failure. Reporters also copy the packets that the sealer holds back.
 
 mod block_sealer;
-mod block_search;
 mod feed_buffer;
 mod feed_health;
 #[cfg(test)]
 mod group_tests;
 mod loss_detector;
 mod packet_log;
+mod packet_notes;
 mod payload_fetcher;
 mod source_selector;
 mod substitute;
@@ -22,29 +22,28 @@ mod timeline;
 mod timeline_history;
 mod timeline_lock;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use proofcast_media::split_packets;
 
 pub use self::block_sealer::{BlockSealer, TimelineEnd};
-pub use self::block_search::KnownBlock;
-use self::block_search::find_block;
 use self::feed_buffer::FeedBuffer;
 pub use self::feed_buffer::FeedReport;
 use self::loss_detector::LossDetector;
-pub use self::packet_log::PacketBatch;
 use self::packet_log::{Boundary, LoggedPacket, PacketSummary};
+pub use self::packet_notes::PacketNotes;
 use self::payload_fetcher::{MAX_REQUEST_LENGTH, PayloadFetcher, PayloadRequest};
 use self::source_selector::{Continuity, Decision, Feeds, Selection, Source, SourceSelector};
 #[cfg(test)]
-pub use self::tests::create_packet;
+pub use self::tests::{create_packet, create_timed_packet};
 pub use self::timeline::{Timeline, convert_to_index, convert_to_position};
 use proofcast_cluster::{
-    ARRIVAL_JITTER, FEED_TIMEOUT, FeedState, FeedStatus, MAX_REPAIR_LAG, RETENTION, Sighting, Skew,
+    ARRIVAL_JITTER, FEED_TIMEOUT, FeedState, FeedStatus, MAX_REPAIR_LAG, RETENTION, Skew,
     StepClock, StreamProgress,
 };
-use proofcast_proto::{Fingerprint, StreamId, Time, millis};
+use proofcast_proto::{Fingerprint, Time, millis};
 
 /// Feeds that are further apart count as separate encoders.
 const MAX_SKEW: Duration = millis(8_000);
@@ -59,9 +58,6 @@ const REPORTER_TIMEOUT: Duration = millis(1_000);
 
 /// A new timeline starts this far back, to include what arrived while the role or the source was decided.
 const INITIAL_BACKLOG: Duration = millis(2_500);
-
-/// Payloads of the timeline are fetched back to this age, which covers what a successor sends again.
-const PAYLOAD_WINDOW: Duration = millis(1_200);
 
 /// Reports of the own feed continue this long after a packet was last held, because a first one is large.
 const HELD_REPORT_DURATION: Duration = millis(2_000);
@@ -212,22 +208,59 @@ impl Ingest {
         }
     }
 
-    /// Replicates the active splitter's timeline, which ends with `batch` if `is_last` is set.
-    pub fn handle_timeline_batch(
+    /// Makes `media` the timeline's content at `position`. The sealer has cut it at `sealed_at`.
+    pub fn handle_block(
         &mut self,
-        batch: PacketBatch,
-        is_last: bool,
-        convert_time: impl FnOnce(Time) -> Time,
+        position: u64,
+        media: &Bytes,
+        sealed_at: Time,
+        notes: &PacketNotes,
     ) {
-        let (first_index, end_index) = (batch.first_index(), batch.end_index());
-        let packets = batch.into_packets(convert_time);
-        self.sealed_end.take_if(|_| is_last);
-        if self.timeline.overwrite_packets(first_index, packets)
-            | (is_last && self.timeline.truncate(end_index))
+        let packets = (split_packets(media).zip(notes.list_notes(sealed_at))).map(
+            |(packet, (time, boundary, is_start_point))| LoggedPacket {
+                summary: PacketSummary {
+                    boundary,
+                    is_start_point,
+                    ..PacketSummary::new(packet)
+                },
+                time,
+                payload: Some(media.slice_ref(packet.as_bytes())),
+            },
+        );
+        self.sealed_end = None;
+        if !media.is_empty()
+            && (self.timeline).overwrite_packets(convert_to_index(position), packets)
         {
             (self.feeds.values_mut()).for_each(|feed| feed.lock_mut().restart_search());
         }
         self.update_locks();
+        self.update_history();
+    }
+
+    /// Appends the packets of a locked own feed that are too old to be sealed, so that the lock outlasts a
+    /// cut from the sealer. Returns the position after them, if there are any.
+    pub fn append_expired_packets(&mut self, now: Time) -> Option<u64> {
+        let mut position = None;
+        while self.count_own_pending().is_some()
+            && let (Some(skew), index) = (self.skew(), self.own_feed().lock().feed_index())
+            && let Some(packet) = self.own_feed().packets().get_packet(index)
+            && let due_at = skew.to_timeline_time(packet.time)
+            && now - due_at > INITIAL_BACKLOG
+        {
+            self.append_packet(&Selection {
+                source: Source::Own,
+                index,
+                due_at,
+                delay: Skew::default(),
+                continuity: match packet.summary.boundary.is_loss() {
+                    true => Continuity::AfterLoss,
+                    false => Continuity::Contiguous,
+                },
+                is_expired: true,
+            });
+            position = Some(convert_to_position(self.timeline.packets().end_index()));
+        }
+        position
     }
 
     /// Returns the requested packets that this process has.
@@ -241,7 +274,6 @@ impl Ingest {
 
     pub fn handle_payload_reply(&mut self, now: Time, packets: &Bytes) {
         self.fetcher.handle_reply(now, packets);
-        self.resolve_payloads(now);
     }
 
     /// Runs once per tick in every role. Returns the payloads to fetch.
@@ -257,9 +289,8 @@ impl Ingest {
         self.update_history();
         (self.feeds.values_mut()).for_each(|feed| feed.skip_stale_packets(&self.timeline));
         self.selector.measure_lags(now, &self.feeds, &self.timeline);
-        let mut missing = self.resolve_payloads(now);
-        missing.extend(self.resolve_held_payloads());
-        let mut requests = (self.fetcher).request_missing_payloads(now, &self.feeds, &missing);
+        let missing = self.resolve_held_payloads();
+        let mut requests = Vec::from_iter(self.fetcher.request_held_payloads(now, missing));
         if let Progress::Fetching {
             server_index,
             feed_index,
@@ -297,58 +328,33 @@ impl Ingest {
         self.fetcher.cancel_requests(server_index);
     }
 
-    /// Prepares to replicate another process's timeline, which has other positions if `is_new_lineage`.
-    pub fn become_replica(&mut self, is_new_lineage: bool) {
+    /// Prepares to follow another process's timeline, which has other positions if `is_new_lineage`.
+    pub fn become_follower(&mut self, is_new_lineage: bool) {
         self.feeds.retain(|source, _| {
             *source == Source::Own || (*source == Source::Predecessor && !is_new_lineage)
         });
         (self.held_at, self.held_report_cursor) = (None, None);
         (self.selector, self.progress) = (SourceSelector::default(), Progress::Waiting);
+        self.timeline.restart_clock();
         if is_new_lineage {
             (self.timeline, self.sealed_end) = Default::default();
             *self.feeds.entry(Source::Own).or_default().lock_mut() = Default::default();
         }
     }
 
-    /// Notes how far a predecessor may have sealed since `sighting`, at any stream rate.
-    pub fn record_sighting(&mut self, now: Time, sighting: Sighting) {
-        let count = BlockSealer::count_max_packets(now - sighting.seen_at);
-        self.record_sealed_end(
-            convert_to_index(sighting.position) + count,
-            sighting.stopped_at,
-        );
-    }
-
-    /// Notes that a predecessor may have sealed up to `index`, and did so by `time`.
-    fn record_sealed_end(&mut self, index: u64, time: Time) {
-        self.sealed_end = self.sealed_end.max(Some((index, time)));
-    }
-
-    /// Prepares a takeover from a process that sealed `blocks`, newest first. The timeline gains
-    /// those that were not replicated, if the own feed has them.
-    pub fn adopt_blocks<'a>(
-        &mut self,
-        stream: StreamId,
-        blocks: impl Iterator<Item = &'a KnownBlock>,
-    ) {
-        let end_index = self.timeline.packets().end_index();
-        let mut blocks = blocks
-            .take_while(|block| block.end_index() > end_index)
-            .peekable();
-        if let Some(newest) = blocks.peek() {
-            self.record_sealed_end(newest.end_index(), newest.sealed_at);
-        }
-        match find_block(stream, self.own_feed(), blocks) {
-            Some((block, feed_index)) => self.copy_block(block, feed_index),
-            None if self.timeline.packets().end_time().is_none() => _ = self.skip_to_sealed_end(),
-            None => {}
+    /// Notes that a predecessor may have sealed on from `position` during `period`, at any stream rate.
+    pub fn record_unseen_period(&mut self, position: u64, period: Range<Time>) {
+        if self.count_own_pending().is_none() {
+            let count = BlockSealer::count_max_packets(period.end - period.start);
+            self.sealed_end = Some((
+                convert_to_index(position) + count,
+                period.end - FEED_TIMEOUT,
+            ));
         }
     }
 
     /// Appends every packet that is due. Returns the count of bytes that the own feed lacked.
     pub fn extend_timeline(&mut self, now: Time) -> u64 {
-        self.resolve_payloads(now);
-        let is_payload_expected = self.is_payload_expected(now);
         let mut repaired_count = 0;
         self.progress = loop {
             self.update_locks();
@@ -368,11 +374,6 @@ impl Ingest {
                 Decision::Idle if self.count_own_pending() == Some(0) => break Progress::CaughtUp,
                 Decision::Idle => break Progress::Waiting,
             };
-            // The sealer skips the inherited packets that lack payloads once the timeline has grown.
-            if is_payload_expected {
-                self.selector.record_wait(now);
-                break Progress::Repairing;
-            }
             if selection.continuity >= Continuity::AfterOutage && self.skip_to_sealed_end() {
                 continue;
             }
@@ -439,6 +440,22 @@ impl Ingest {
         (next.map(|packet| now - packet.time)).or(is_behind.then_some(Duration::ZERO))
     }
 
+    /// Returns since when the own feed, if it is live, could have continued the timeline.
+    pub fn find_continuation_time(&self, now: Time) -> Option<Time> {
+        let (packets, skew) = (self.own_feed().packets(), self.skew().unwrap_or_default());
+        let stopped_at = self.timeline.packets().end_time();
+        let expected_at = stopped_at.map_or(Time::MIN, |time| skew.to_feed_time(time));
+        let mut arrived_at =
+            (packets.get_packet(packets.find_index(expected_at + ARRIVAL_JITTER)))?.time;
+        // This feed would leave a gap, so the sealer gets the time to wait for a lagging one.
+        if let Some(stopped_at) = stopped_at.filter(|_| self.feed_started_at > expected_at) {
+            arrived_at = (arrived_at.max(self.feed_started_at))
+                .max(stopped_at + MAX_REPAIR_LAG - FEED_TIMEOUT);
+        }
+        (self.has_live_feed(now) && self.find_unlocked_lag(now).is_none())
+            .then(|| arrived_at.max(skew.to_timeline_time(arrived_at)))
+    }
+
     pub fn estimate_end(&self) -> TimelineEnd {
         let (timeline, feed) = (self.timeline.packets(), self.own_feed());
         let pending_count = self.count_own_pending().filter(|_| !self.is_waiting());
@@ -476,12 +493,11 @@ impl Ingest {
         }
     }
 
-    /// Returns whether the own feed is known to continue the timeline.
-    pub fn has_stream_copy(&self, now: Time) -> bool {
-        self.skew().is_some() && self.get_feed_state(now) == FeedState::Usable
+    pub fn has_live_feed(&self, now: Time) -> bool {
+        self.own_feed().is_live_at(now)
     }
 
-    fn get_feed_state(&self, now: Time) -> FeedState {
+    pub fn get_feed_state(&self, now: Time) -> FeedState {
         let Some(end_time) = self.timeline.packets().end_time() else {
             return FeedState::Usable;
         };
@@ -625,55 +641,5 @@ impl Ingest {
         self.timeline
             .restart_at(index, Some(time).max(self.timeline.packets().end_time()));
         true
-    }
-
-    /// Appends `block`, which the own feed holds at `feed_index`, after the packets that precede it.
-    fn copy_block(&mut self, block: &KnownBlock, feed_index: u64) {
-        let packets = self.feeds[&Source::Own].packets();
-        let Some(first) = packets.get_packet(feed_index) else {
-            return;
-        };
-        let skew = Skew::between(first.time, block.start_time());
-        let end = feed_index + block.end_index() - block.start_index();
-        let missing_count = block.end_index() - self.timeline.packets().end_index();
-        let earliest = (packets.find_index(first.time - PAYLOAD_WINDOW))
-            .max(end.saturating_sub(missing_count));
-        // The packets before a loss have unknown positions.
-        let start = (packets.iterate_from(earliest))
-            .take_while(|(index, _)| *index <= feed_index)
-            .filter(|(_, packet)| packet.summary.boundary.is_loss())
-            .last()
-            .map_or(earliest, |(index, _)| index);
-        let mut arrived_at = first.time;
-        let copies =
-            (packets.iterate_from(start).take((end - start) as usize)).map(|(_, packet)| {
-                arrived_at = packet.time;
-                let mut copy = packet.clone();
-                (copy.time, copy.summary.boundary) =
-                    (skew.to_timeline_time(packet.time), Boundary::Clean);
-                copy
-            });
-        (self.timeline).overwrite_packets(block.end_index() - (end - start), copies);
-        let lock = self.feeds.entry(Source::Own).or_default().lock_mut();
-        lock.set_to_end(end, arrived_at, self.timeline.packets());
-    }
-
-    fn resolve_payloads(&mut self, now: Time) -> Vec<Fingerprint> {
-        let packets = self.timeline.packets();
-        let end_time = packets.end_time().filter(|time| now - *time < RETENTION);
-        let first_index = packets.find_index(end_time.unwrap_or(now) - PAYLOAD_WINDOW);
-        (self.timeline).resolve_payloads(first_index, |fingerprint| {
-            self.fetcher.find_payload(&self.feeds, fingerprint)
-        })
-    }
-
-    /// Returns whether some feed may still supply a payload that the inherited packets lack.
-    fn is_payload_expected(&self, now: Time) -> bool {
-        (self.timeline.list_unresolved_packets()).any(|(index, packet)| {
-            self.selector.is_report_awaited(now, &self.feeds)
-                || self.feeds.iter().any(|(source, feed)| {
-                    *source != Source::Predecessor && feed.may_supply_payload(now, index, packet)
-                })
-        })
     }
 }

@@ -33,7 +33,7 @@ pub struct PayloadFetcher {
 }
 
 pub struct PayloadRequest {
-    /// `None` if any process that has the timeline's packets may answer.
+    /// `None` for the sealer.
     pub server_index: Option<usize>,
     pub fingerprints: Vec<Fingerprint>,
 }
@@ -45,24 +45,13 @@ impl PayloadFetcher {
         (own_payload.or_else(|| self.fetched.find_payload(fingerprint))).cloned()
     }
 
-    /// Requests each of the timeline's `missing` payloads from a standby that has reported it, or else
-    /// from any process.
-    pub fn request_missing_payloads(
+    /// Requests the sealer's held packets that are `missing` here.
+    pub fn request_held_payloads(
         &mut self,
         now: Time,
-        feeds: &Feeds,
-        missing: &[Fingerprint],
-    ) -> Vec<PayloadRequest> {
-        let mut requests = Vec::new();
-        for (source, feed) in feeds {
-            if let Source::Server(server_index) = *source {
-                let reported = (missing.iter().copied())
-                    .filter(|fingerprint| feed.packets().find_packet(*fingerprint).is_some());
-                requests.extend(self.create_request(now, Some(server_index), reported));
-            }
-        }
-        requests.extend(self.create_request(now, None, missing.iter().copied()));
-        requests
+        missing: Vec<Fingerprint>,
+    ) -> Option<PayloadRequest> {
+        self.create_request(now, None, missing)
     }
 
     /// Requests the payloads from `feed_index` on in the feed of `server_index`.
@@ -99,8 +88,8 @@ impl PayloadFetcher {
         }
     }
 
-    /// Requests those of `missing` that are not outstanding. A request to any process may have come
-    /// before the packet, so it does not delay one to a process that is known to have it.
+    /// Requests those of `missing` that are not outstanding. One to the former sealer does not delay
+    /// one to a reporter.
     fn create_request(
         &mut self,
         now: Time,

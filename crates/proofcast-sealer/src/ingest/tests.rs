@@ -22,6 +22,15 @@ pub fn create_packet(pid: u16, counter: u64, content: u64) -> RawPacket {
     packet
 }
 
+/// Returns the packet `number` of a stream that has one every 10 ms, each with a PCR.
+pub fn create_timed_packet(number: u64) -> RawPacket {
+    let mut packet = create_packet(0x100, number, number);
+    packet[3] |= 0x20;
+    packet[4..6].copy_from_slice(&[7, 0x10]);
+    packet[6..12].copy_from_slice(&((number * 900) << 15).to_be_bytes()[2..]);
+    packet
+}
+
 /// Returns a stream with a PCR in every fifth packet, and identical payloads in between.
 fn create_filler_stream(indices: std::ops::Range<u64>, pcr_offset: u64) -> Vec<RawPacket> {
     let create = |index: u64| {
@@ -125,7 +134,7 @@ fn each_keyframe_starts_a_block_unless_every_frame_is_flagged() {
     // In packets, which arrive every 10 ms.
     for (start_point_interval, expected_start_count) in [(200, 5), (47, 21), (2, 30)] {
         let mut ingest = Ingest::new();
-        let mut sealer = BlockSealer::new(0, ingest.timeline(), Time::ZERO);
+        let mut sealer = BlockSealer::new(0, Time::ZERO);
         let mut first_indices = Vec::new();
         for index in 0..1_000 {
             let now = Time::ZERO + PACKET_INTERVAL * index as u32;
@@ -187,27 +196,4 @@ fn two_lossy_feeds_give_a_timeline_with_the_packets_of_both() {
         }
     }
     assert!(active.timeline().packets().copy_payloads(0..2_500) == stream[..2_500].concat());
-}
-
-#[test]
-fn inherited_packets_are_sealed_when_a_lagging_feed_supplies_their_payloads() {
-    let stream = create_filler_stream(0..20, 0);
-    let mut ingest = Ingest::new();
-    ingest.handle_timeline_batch(create_log(&stream).create_batch(&mut 0), true, |time| time);
-    let mut sealer = BlockSealer::new(0, ingest.timeline(), Time::ZERO);
-    let mut cut_media = |ingest: &mut Ingest, now| {
-        ingest.extend_timeline(now);
-        sealer
-            .cut_block(
-                now,
-                Default::default(),
-                ingest.timeline(),
-                &Default::default(),
-            )
-            .media
-    };
-    assert!(cut_media(&mut ingest, Time::ZERO + millis(600)).is_empty());
-    let now = Time::ZERO + millis(4_000);
-    ingest.handle_media(now, &stream.concat().into(), false);
-    assert!(cut_media(&mut ingest, now) == stream.concat());
 }

@@ -1,27 +1,26 @@
 //! The stream as viewers get it. A packet's index times its size is its position in the manifests.
 
-use bytes::Bytes;
 use proofcast_media::{Packet, split_packets};
 
 use super::packet_log::{LoggedPacket, PacketLog};
 use super::timeline_history::TimelineHistory;
-use proofcast_cluster::StreamProgress;
-use proofcast_proto::{Fingerprint, PACKET_SIZE, SourceHistory, Time};
+use proofcast_cluster::{StepClock, StreamProgress};
+use proofcast_proto::{PACKET_SIZE, SourceHistory, Time};
 
 const RATE_DECAY_SECONDS: f64 = 1.5;
 
 /// Half a second at the highest stream rate.
 const MAX_PID_DISTANCE: usize = 8_192;
 
-/// The active splitter appends to its timeline, and each standby holds a replica.
+/// The sealer appends to its timeline, and each follower rebuilds it from the blocks.
 #[derive(Default)]
 pub struct Timeline {
     packets: PacketLog,
     /// It outlasts the packets, so that a copy is recognized however much it lags.
     progress: StreamProgress,
     history: TimelineHistory,
-    /// No packet before this index still waits for its payload.
-    unresolved_index: u64,
+    /// For the packets of blocks. Those of feeds bring their steps.
+    step_clock: StepClock,
     decayed_byte_count: f64,
 }
 
@@ -38,16 +37,12 @@ impl Timeline {
         &self.history
     }
 
-    /// Records the packets up to the first that waits for its payload. `own_feed` is the history of
-    /// the own feed and the count of its packets after the timeline's end, if it is locked there.
+    /// Records the new packets. `own_feed` is the history of the own feed and the count of its packets
+    /// after the timeline's end, if it is locked there.
     pub fn update_history(&mut self, own_feed: Option<(&SourceHistory, u64)>) {
-        let end_index = (self.list_unresolved_packets().next())
-            .map_or(self.packets.end_index(), |(index, _)| index);
-        self.history.record_packets(&self.packets, end_index);
-        if let Some((own, pending_count)) =
-            own_feed.filter(|_| end_index == self.packets.end_index())
-        {
-            self.history.adopt_own_feed(own, end_index + pending_count);
+        self.history.record_packets(&self.packets);
+        if let Some((own, pending_count)) = own_feed {
+            (self.history).adopt_own_feed(own, self.packets.end_index() + pending_count);
         }
     }
 
@@ -62,16 +57,6 @@ impl Timeline {
     /// The stream rate up to the newest packet.
     pub fn rate_kbps(&self) -> f64 {
         self.decayed_byte_count / RATE_DECAY_SECONDS / 125.0
-    }
-
-    pub fn has_all_payloads(&self) -> bool {
-        self.unresolved_index == self.packets.end_index()
-    }
-
-    /// Yields the packets that wait for their payloads, with their indices.
-    pub fn list_unresolved_packets(&self) -> impl Iterator<Item = (u64, &LoggedPacket)> {
-        (self.packets.iterate_from(self.unresolved_index))
-            .filter(|(_, packet)| packet.payload.is_none())
     }
 
     /// Returns whether the continuity counter of `packet` follows that of its PID's last packet.
@@ -95,7 +80,6 @@ impl Timeline {
         let elapsed = packet.time - self.packets.end_time().unwrap_or(packet.time);
         self.decayed_byte_count *= (-elapsed.as_secs_f64() / RATE_DECAY_SECONDS).exp();
         self.decayed_byte_count += PACKET_SIZE as f64;
-        self.unresolved_index += u64::from(self.has_all_payloads() && packet.payload.is_some());
         let summary = packet.summary;
         (self.progress).record_packet(packet.time, summary.step, || summary.fingerprint);
         self.packets.push_packet(packet);
@@ -104,66 +88,41 @@ impl Timeline {
     /// Forgets every packet, and continues at `index` after a packet that was due at `end_time`.
     pub fn restart_at(&mut self, index: u64, end_time: Option<Time>) {
         self.packets = PacketLog::starting_at(index, end_time);
-        self.unresolved_index = self.packets.end_index();
     }
 
-    /// Makes `packets` the content from `first_index` on. Returns whether that removed any packet.
+    /// Notes that the next block does not follow the last one that [`Self::overwrite_packets`] has taken.
+    pub fn restart_clock(&mut self) {
+        self.step_clock = StepClock::default();
+    }
+
+    /// Makes a block's `packets` the content from `first_index` on. Returns whether that removed any packet.
     pub fn overwrite_packets(
         &mut self,
         first_index: u64,
         packets: impl IntoIterator<Item = LoggedPacket>,
     ) -> bool {
-        let mut has_removed = first_index > self.packets.end_index();
+        let mut has_removed =
+            !(self.packets.start_index()..=self.packets.end_index()).contains(&first_index);
         if has_removed {
+            self.history.truncate(first_index);
             self.restart_at(first_index, None);
         }
-        for (index, packet) in (first_index..).zip(packets) {
+        for (index, mut packet) in (first_index..).zip(packets) {
             if (self.packets.get_packet(index))
                 .is_some_and(|known| known.summary.fingerprint != packet.summary.fingerprint)
             {
-                has_removed |= self.truncate(index);
+                self.packets.truncate(index);
+                self.history.truncate(index);
+                has_removed = true;
             }
             if index == self.packets.end_index() {
+                for bytes in split_packets(packet.payload.as_deref().unwrap_or_default()) {
+                    packet.summary.step = self.step_clock.compute_step(packet.time, bytes);
+                }
                 self.push_packet(packet);
             }
         }
         has_removed
-    }
-
-    /// Ends the timeline at `end_index`. Returns whether that moved its end.
-    pub fn truncate(&mut self, end_index: u64) -> bool {
-        let is_longer = self.packets.end_index() > end_index;
-        if end_index < self.packets.start_index() {
-            self.restart_at(end_index, None);
-        }
-        self.packets.truncate(end_index);
-        self.unresolved_index = self.unresolved_index.min(end_index);
-        is_longer
-    }
-
-    /// Gives the packets from `first_index` on their payloads, and returns those that `find_payload` lacks.
-    pub fn resolve_payloads(
-        &mut self,
-        first_index: u64,
-        find_payload: impl Fn(Fingerprint) -> Option<Bytes>,
-    ) -> Vec<Fingerprint> {
-        let indices = self.unresolved_index.max(first_index)..self.packets.end_index();
-        self.unresolved_index = indices.end;
-        let mut missing = Vec::new();
-        for index in indices {
-            let packet = self.packets.get_packet(index);
-            let Some(packet) = packet.filter(|packet| packet.payload.is_none()) else {
-                continue;
-            };
-            match find_payload(packet.summary.fingerprint) {
-                Some(payload) => self.packets.set_payload(index, payload),
-                None => {
-                    missing.push(packet.summary.fingerprint);
-                    self.unresolved_index = self.unresolved_index.min(index);
-                }
-            }
-        }
-        missing
     }
 }
 

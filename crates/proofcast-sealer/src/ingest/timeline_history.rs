@@ -34,15 +34,17 @@ impl TimelineHistory {
         self.feed_changed_at
     }
 
-    /// Records the new `packets` before `end_index`.
-    pub fn record_packets(&mut self, packets: &PacketLog, end_index: u64) {
-        if packets.end_index() < self.next_index {
+    /// Notes that the timeline's packets from `index` on are replaced. Samples cannot be taken back.
+    pub fn truncate(&mut self, index: u64) {
+        if index < self.next_index {
             *self = Self::default();
         }
+    }
+
+    /// Records the new `packets`.
+    pub fn record_packets(&mut self, packets: &PacketLog) {
         let source_change_index = packets.find_last_source_change();
-        let new_packets =
-            (packets.iterate_from(self.next_index)).take_while(|(index, _)| *index < end_index);
-        for (index, logged) in new_packets {
+        for (index, logged) in packets.iterate_from(self.next_index) {
             // Only the own feed's history can show what has happened in skipped packets.
             let follows_skip = logged.payload.is_some() && index > self.history.end_index();
             if source_change_index == Some(index) || follows_skip {
@@ -63,7 +65,7 @@ impl TimelineHistory {
                 self.changed_at = Some(logged.time);
             }
         }
-        self.next_index = self.next_index.max(end_index);
+        self.next_index = self.next_index.max(packets.end_index());
     }
 
     /// Replaces the history with that of the same timeline at the active splitter, if that is longer.

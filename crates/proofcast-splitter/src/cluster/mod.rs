@@ -125,10 +125,10 @@ impl Cluster {
         self.shutdown.is_some()
     }
 
-    pub fn is_shutdown_complete(&self, now: Time, has_pending_bans: bool) -> bool {
+    pub fn is_shutdown_complete(&self, now: Time, has_pending_work: bool) -> bool {
         let may_hand_over = self.role.is_active() && self.servers.has_running_server(now);
         self.shutdown.as_ref().is_some_and(|shutdown| {
-            !(may_hand_over || has_pending_bans) || now - shutdown.started_at >= TAKEOVER_TIMEOUT
+            !(may_hand_over || has_pending_work) || now - shutdown.started_at >= TAKEOVER_TIMEOUT
         })
     }
 

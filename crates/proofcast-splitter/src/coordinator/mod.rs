@@ -114,8 +114,11 @@ impl Coordinator {
 
     /// Returns whether a splitter that is shutting down has handed over, and the driver may stop.
     pub fn is_shutdown_complete(&self, now: Time) -> bool {
-        self.cluster
-            .is_shutdown_complete(now, self.admission.records().pending_ban_count() > 0)
+        let has_pending_work = self.admission.records().pending_ban_count() > 0
+            || self
+                .sealer
+                .is_some_and(|status| status.is_handover_possible);
+        self.cluster.is_shutdown_complete(now, has_pending_work)
     }
 
     /// Returns the record which tells later starts not to wait for this host. A driver that passes in

@@ -4,8 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofcast_cluster::{
-    BlockMessage, ControlInput, ControlOutput, NodeReport, ProcessState, SealerMessage,
-    SealerOutput, StreamEvent,
+    BlockMessage, ControlInput, ControlOutput, NodeReport, ProcessState, SealerOutput, StreamEvent,
 };
 use proofcast_proto::wire::Notice;
 use proofcast_proto::{EpochCertificate, PublicKey, RenditionIndex, SealedBlock, Time, millis};
@@ -23,25 +22,7 @@ impl Coordinator {
     pub fn handle_sealer_output(&mut self, now: Time, output: SealerOutput) {
         self.detect_pause(now);
         match output {
-            SealerOutput::Subscription(SealerMessage::InheritedBlock {
-                certificate,
-                data,
-                sealed_at,
-                is_published,
-            }) => {
-                if let Ok(epoch) = certificate.verify(self.config.stream)
-                    && let Some(block) = data.verify(&epoch, self.config.create_key_schedule())
-                {
-                    let block = Arc::new(block);
-                    if is_published {
-                        let block = block.clone();
-                        self.send_publication(Publication::Block { certificate, block });
-                    }
-                    self.outbox
-                        .send_to_shard(ShardInput::ArchiveBlock { block, sealed_at });
-                }
-            }
-            SealerOutput::Subscription(_) => {}
+            SealerOutput::Subscription(..) => {}
             SealerOutput::Control(ControlOutput::Status(status)) => self.sealer = Some(status),
             SealerOutput::Control(ControlOutput::Send(..)) => {}
             SealerOutput::Control(ControlOutput::ReserveEpochs { minimum, count }) => self
@@ -107,14 +88,9 @@ impl Coordinator {
                 has_origin: self.has_origin,
                 is_evacuating: admission.directory().is_evacuating_cache_viewers(now),
                 is_shutting_down: self.cluster.is_shutting_down(),
-                rival_epoch: self
-                    .get_later_epoch()
-                    .map(|epoch| epoch.number())
-                    .unwrap_or_default(),
+                is_certificate_expired: (admission.trust().get_certificate_remaining_s())
+                    .is_some_and(i64::is_negative),
             }));
-        if self.served.is_none() && self.needs_stream(now) {
-            self.outbox.control_sealer(ControlInput::Lead(None));
-        }
     }
 
     pub fn handle_stream_event(

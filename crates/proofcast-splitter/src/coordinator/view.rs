@@ -74,8 +74,8 @@ pub fn create_local_state<'a>(
 
 /// Returns whether a standby's own sealer could continue the stream. An edge has none, and needs none.
 fn get_sealer_readiness(sealer: Option<&CandidateStatus>) -> Readiness {
-    match sealer.map(|status| (status.max_epoch, status.feed.state)) {
-        Some((None, _)) => Readiness::NoEpoch,
+    match sealer.map(|status| (status.has_next_epoch, status.feed.state)) {
+        Some((false, _)) => Readiness::NoEpoch,
         Some((_, FeedState::Dead)) => Readiness::NoFeed,
         Some((_, FeedState::Aligning)) => Readiness::AligningFeed,
         _ => Readiness::Ready,

@@ -1,0 +1,102 @@
+//! One candidate's uninterrupted time as the sealer: its epochs, and the jobs that it gives to the others.
+
+use std::time::Duration;
+
+use proofcast_proto::{Epoch, Time, millis};
+
+use crate::candidate_table::CandidateTable;
+use crate::message::{Assignment, FeedRank};
+
+/// Each reporter costs the sealer an eighth of a stream, and sends its heartbeats to every candidate.
+pub const MAX_REPORTER_COUNT: usize = 3;
+
+/// A handover waits this long for a feed to lock. One that leads also gets the packets that it lacks.
+const ALIGNMENT_TIMEOUT: Duration = millis(2_250);
+
+/// Nodes report an earlier epoch for at most a round trip, in which it is not renewed this often.
+const RECENT_EPOCH_COUNT: usize = 4;
+
+pub struct Term {
+    first_epoch: Epoch,
+    /// Newest first.
+    recent_epochs: Vec<Epoch>,
+    replaced_epoch: Option<Epoch>,
+    assignment: Assignment,
+}
+
+impl Term {
+    /// See [`crate::message::SealerReport::replaced_epoch`].
+    pub fn new(epoch: Epoch, replaced_epoch: Option<Epoch>) -> Self {
+        Self {
+            first_epoch: epoch,
+            recent_epochs: vec![epoch],
+            replaced_epoch,
+            assignment: Assignment::default(),
+        }
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.recent_epochs[0]
+    }
+
+    pub fn recent_epochs(&self) -> &[Epoch] {
+        &self.recent_epochs
+    }
+
+    pub fn replaced_epoch(&self) -> Option<Epoch> {
+        self.replaced_epoch
+    }
+
+    pub fn assignment(&self) -> &Assignment {
+        &self.assignment
+    }
+
+    pub fn has_used_epoch(&self, epoch: Epoch) -> bool {
+        epoch == self.first_epoch || self.recent_epochs.contains(&epoch)
+    }
+
+    pub fn record_renewal(&mut self, epoch: Epoch) {
+        self.recent_epochs.insert(0, epoch);
+        self.recent_epochs.truncate(RECENT_EPOCH_COUNT);
+    }
+
+    /// Selects the best feeds. Returns the live reporters that better ones have replaced.
+    pub fn select_reporters(&mut self, now: Time, candidates: &CandidateTable) -> Vec<usize> {
+        let previous = std::mem::take(&mut self.assignment.reporters);
+        let mut keys = Vec::from_iter(candidates.list_heartbeats(now).map(|(_, heartbeat)| {
+            let candidacy = heartbeat.candidacy;
+            let is_new = !previous.contains(&candidacy.id);
+            (
+                !candidacy.is_feed_ahead,
+                candidacy.feed_rank,
+                is_new,
+                candidacy.id,
+            )
+        }));
+        keys.sort_unstable();
+        let mut ids = keys.into_iter().map(|(.., id)| id);
+        (self.assignment.reporters).extend(ids.by_ref().take(MAX_REPORTER_COUNT));
+        self.assignment.reporters.sort_unstable();
+        candidates.find_indices(&Vec::from_iter(ids.filter(|id| previous.contains(id))))
+    }
+
+    /// Names the best successor. One that was told to take over may be doing so, and stays named while it can.
+    pub fn select_successor(
+        &mut self,
+        now: Time,
+        candidates: &CandidateTable,
+        handover_since: Option<Time>,
+    ) {
+        let assignment = &mut self.assignment;
+        let named = (candidates.list_successors(now))
+            .find(|rank| assignment.is_handover_due && Some(rank.id) == assignment.successor);
+        let successor = named.or(candidates.list_successors(now).min());
+        assignment.successor = successor.map(|rank| rank.id);
+        assignment.is_handover_due =
+            (successor.zip(handover_since)).is_some_and(|(rank, since)| {
+                named.is_some()
+                    || rank.feed <= FeedRank::SeparateEncoder
+                    || now - since >= ALIGNMENT_TIMEOUT
+            });
+    }
+}
