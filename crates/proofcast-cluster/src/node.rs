@@ -48,7 +48,7 @@ pub struct NodeConfig {
 }
 
 /// How the stream reaches a node, for its status.
-#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct SubscriptionStatus {
     /// The count of links between the node and the sealer, or `None` while it has no path to one.
     pub hop_count: Option<u8>,

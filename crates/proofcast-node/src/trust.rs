@@ -37,15 +37,16 @@ pub enum TrustError {
     Expired(Duration),
 }
 
-/// Certifies `subject` as a splitter for `validity` from now.
+/// Certifies `subject` as a splitter or an edge for `validity` from now.
 pub fn issue_splitter_certificate(
     root: &SecretKey,
+    role: Role,
     subject: PublicKey,
     validity: Duration,
 ) -> Certificate {
     let expiry = get_unix_time(SystemTime::now()).saturating_add(validity);
     let expiry = NonZeroU64::new(expiry.as_secs()).unwrap_or(NonZeroU64::MIN);
-    Certificate::issue_with_expiry(root, Role::Splitter, subject, Some(expiry))
+    Certificate::issue_with_expiry(root, role, subject, Some(expiry))
 }
 
 impl TrustStore {
@@ -110,7 +111,8 @@ mod tests {
     #[test]
     fn wrong_clock_matters_only_while_it_has_been_past_the_expiry_since_the_start() {
         let key = SecretKey::from_bytes(&[1; 32]);
-        let certificate = issue_splitter_certificate(&key, key.public_key(), DEFAULT_VALIDITY);
+        let certificate =
+            issue_splitter_certificate(&key, Role::Splitter, key.public_key(), DEFAULT_VALIDITY);
         let (past, now) = (SystemTime::UNIX_EPOCH, SystemTime::now());
         let future = now + DEFAULT_VALIDITY * 2;
         for (start_wall_time, wall_time, expected) in [

@@ -12,6 +12,9 @@ pub struct SplitterArguments {
     /// The splitter's key file, which is created if absent
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
+    /// Certify the key for an edge node: it can serve viewers, but cannot sign media or certify epochs
+    #[arg(long)]
+    edge: bool,
     /// The time until the certificate expires, such as 90d or 12h [default: 400d]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     valid_for: Option<Duration>,
@@ -41,7 +44,12 @@ struct IssuerArguments {
 pub fn certify_splitter(arguments: SplitterArguments) -> anyhow::Result<()> {
     let validity = arguments.valid_for.unwrap_or(DEFAULT_VALIDITY);
     anyhow::ensure!(validity.as_secs() > 0, "--valid-for must be at least 1s");
-    let issue = |root: &_, subject| issue_splitter_certificate(root, subject, validity);
+    let role = if arguments.edge {
+        Role::Edge
+    } else {
+        Role::Splitter
+    };
+    let issue = |root: &_, subject| issue_splitter_certificate(root, role, subject, validity);
     arguments
         .issuer
         .issue_certificate(issue, &arguments.key, KeyKind::Splitter)

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use proofcast_proto::cache::CdnUrl;
-use proofcast_proto::{StreamId, StreamLink, StreamName};
+use proofcast_proto::{Role, StreamId, StreamLink, StreamName};
 
 use super::{ConfigFile, ConfigFileError};
 use crate::key_file::{
@@ -62,8 +62,12 @@ pub fn initialize_directory(
     let root_key = load_or_create_key(&root_key_path, KeyKind::Root)?;
     let splitter_key = create_key(&config.key_file, KeyKind::Splitter)?;
     create_key(&config.placement_key_file, KeyKind::Placement)?;
-    let certificate =
-        issue_splitter_certificate(&root_key, splitter_key.public_key(), DEFAULT_VALIDITY);
+    let certificate = issue_splitter_certificate(
+        &root_key,
+        Role::Splitter,
+        splitter_key.public_key(),
+        DEFAULT_VALIDITY,
+    );
     write_certificate(&config.certificate_file, &certificate)?;
     config.stream = StreamId::new(root_key.public_key(), stream_name);
     let link = config.create_link()?;

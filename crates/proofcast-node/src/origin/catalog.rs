@@ -15,6 +15,10 @@ const BLOCK_RETENTION: Duration = Duration::from_secs(12);
 /// viewers learn the end position.
 const LIVE_RETENTION: Duration = Duration::from_secs(5);
 
+/// A running match's document is older only at a node that has lost the stream, and a cache then asks
+/// the next origin. It is the document's `max-age`.
+const MAX_LIVE_AGE: Duration = Duration::from_secs(1);
+
 /// The unsealed blocks for which a request waits. They take at most 200 ms each.
 const LOOKAHEAD_BLOCK_COUNT: u64 = 4;
 
@@ -31,6 +35,8 @@ pub(super) enum Lookup {
     Found(Bytes),
     /// The block will be sealed soon.
     Pending,
+    /// Its epoch has ended before it, so a cache need ask no other origin.
+    Gone,
     Missing,
 }
 
@@ -76,17 +82,17 @@ impl Catalog {
         }
     }
 
-    /// Keeps the blocks, which stay valid.
-    pub(super) fn remove_live_edge(&mut self) {
-        self.live_edge = None;
-    }
-
     pub(super) fn find_body(&self, now: Instant, path: CachePath) -> Lookup {
         if let CachePath::Block(block) = path
             && let Some((body, published_at)) = self.blocks.get(&block)
             && now - *published_at < BLOCK_RETENTION
         {
             return Lookup::Found(body.clone());
+        }
+        if let CachePath::Block(block) = path
+            && self.is_after_end_of_epoch(block)
+        {
+            return Lookup::Gone;
         }
         let Some(edge) =
             (self.live_edge.as_ref()).filter(|edge| now - edge.published_at < LIVE_RETENTION)
@@ -101,11 +107,19 @@ impl Catalog {
             }
             // Only members have the keys, and they need no live document.
             _ if self.has_tickets => Lookup::Missing,
+            (_, Some(_)) if now - edge.published_at >= MAX_LIVE_AGE => Lookup::Missing,
             (CachePath::Live, _) if edge.serves_any_lineage => Lookup::Found(edge.body.clone()),
             (CachePath::LiveOfLineage(lineage), _) if lineage == edge.lineage => {
                 Lookup::Found(edge.body.clone())
             }
             _ => Lookup::Missing,
         }
+    }
+
+    fn is_after_end_of_epoch(&self, block: BlockId) -> bool {
+        let previous = self.blocks.range(..block).next_back();
+        let next = self.blocks.range(block..).next();
+        previous.is_some_and(|(id, _)| id.epoch() == block.epoch())
+            && next.is_some_and(|(id, _)| id.epoch() > block.epoch())
     }
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use axum::http::StatusCode;
 
 /// Every status that an origin sends.
-const STATUS_CODES: [u16; 7] = [200, 204, 206, 404, 405, 416, 503];
+const STATUS_CODES: [u16; 8] = [200, 204, 206, 404, 405, 410, 416, 503];
 
 #[derive(Default)]
 pub struct OriginCounters {

@@ -1,4 +1,4 @@
-//! A splitter's HTTP origin, from which caches take blocks and the live document.
+//! A node's HTTP origin, from which caches take blocks and the live document.
 //!
 //! The state machine's thread only queues updates. It shares no lock with a request.
 
@@ -27,15 +27,9 @@ use crate::http_server::serve_public_http;
 /// An origin on a thread of its own, which ends when this handle is dropped.
 pub struct Origin {
     /// Unbounded, because each update takes microseconds and about a dozen arrive a second.
-    updates: mpsc::UnboundedSender<OriginUpdate>,
+    updates: mpsc::UnboundedSender<Publication>,
     local_address: SocketAddr,
     counters: Arc<OriginCounters>,
-}
-
-enum OriginUpdate {
-    Publication(Publication),
-    /// The process has become a standby.
-    Deactivated,
 }
 
 impl Origin {
@@ -75,22 +69,17 @@ impl Origin {
     }
 
     pub(crate) fn handle_splitter_event(&self, event: &SplitterEvent) {
-        let update = match event {
-            SplitterEvent::Publish(publication) => OriginUpdate::Publication(publication.clone()),
-            SplitterEvent::RoleChanged {
-                is_active: false, ..
-            } => OriginUpdate::Deactivated,
-            _ => return,
-        };
-        // The splitter serves its teams even if the origin's thread has panicked.
-        let _ = self.updates.send(update);
+        if let SplitterEvent::Publish(publication) = event {
+            // The splitter serves its teams even if the origin's thread has panicked.
+            let _ = self.updates.send(publication.clone());
+        }
     }
 }
 
 async fn run_service(
     service: Arc<OriginService>,
     listener: TcpListener,
-    mut updates: mpsc::UnboundedReceiver<OriginUpdate>,
+    mut updates: mpsc::UnboundedReceiver<Publication>,
 ) {
     let handler = service.clone();
     let router = Router::new().fallback(|request: Request| async move {
@@ -98,7 +87,7 @@ async fn run_service(
         handler.handle_request(&head).await
     });
     tokio::spawn(serve_public_http(listener, router));
-    while let Some(update) = updates.recv().await {
-        service.apply_update(update);
+    while let Some(publication) = updates.recv().await {
+        service.insert_publication(publication);
     }
 }

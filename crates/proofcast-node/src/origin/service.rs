@@ -10,10 +10,11 @@ use axum::response::Response;
 use bytes::Bytes;
 use proofcast_proto::cache::CachePath;
 use proofcast_proto::{MAX_RENDITION_COUNT, PerRendition, RenditionIndex, StreamId};
+use proofcast_splitter::Publication;
 use tokio::sync::{Semaphore, watch};
 
 use super::catalog::{Catalog, Lookup};
-use super::{OriginCounters, OriginUpdate, response};
+use super::{OriginCounters, response};
 
 /// Covers the catalog's lookahead. It is below `proxy_read_timeout` in deploy/nginx/proofcast.conf.
 const MAX_WAIT: Duration = Duration::from_millis(900);
@@ -44,13 +45,9 @@ impl OriginService {
         &self.counters
     }
 
-    pub(super) fn apply_update(&self, update: OriginUpdate) {
-        match update {
-            OriginUpdate::Publication(publication) => self.catalogs[publication.get_rendition()]
-                .send_modify(|catalog| catalog.insert_publication(Instant::now(), publication)),
-            OriginUpdate::Deactivated => (self.catalogs.values())
-                .for_each(|catalog| catalog.send_modify(Catalog::remove_live_edge)),
-        }
+    pub(super) fn insert_publication(&self, publication: Publication) {
+        self.catalogs[publication.get_rendition()]
+            .send_modify(|catalog| catalog.insert_publication(Instant::now(), publication));
     }
 
     pub(super) async fn handle_request(&self, request: &Parts) -> Response {
@@ -95,6 +92,7 @@ impl OriginService {
         match find_body(&catalog.borrow()) {
             Lookup::Found(body) => Ok(body),
             Lookup::Pending => Err(StatusCode::SERVICE_UNAVAILABLE),
+            Lookup::Gone => Err(StatusCode::GONE),
             Lookup::Missing => Err(StatusCode::NOT_FOUND),
         }
     }

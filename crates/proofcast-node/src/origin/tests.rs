@@ -7,7 +7,6 @@ use proofcast_proto::cache::{BlockObject, CachePath};
 use proofcast_proto::*;
 use proofcast_splitter::Publication;
 
-use super::OriginUpdate;
 use super::service::{MAX_WAITER_COUNT, OriginService};
 
 const STREAM: StreamId = StreamId::from_root_key(PublicKey([1; 32]));
@@ -15,34 +14,34 @@ const EPOCH: Epoch = Epoch(7);
 
 fn create_service() -> OriginService {
     let service = OriginService::new(STREAM, false);
-    publish_block(&service, 0);
+    publish_block(&service, BlockId::new(EPOCH, 0));
     service
 }
 
-fn publish_block(service: &OriginService, sequence: u32) {
+fn publish_block(service: &OriginService, block: BlockId) {
     let key = SecretKey::from_bytes(&[1; 32]);
     let splitter = Certificate::issue(&key, Role::Splitter, key.public_key());
     let certificate =
         EpochCertificate::issue(STREAM, &key, splitter, EPOCH, EPOCH, key.public_key());
     let header = BlockHeader {
-        block: BlockId::new(EPOCH, sequence),
+        block,
         position: 0,
         has_discontinuity: false,
         sealed_at: Time::ZERO,
         age_ms: 0,
     };
     let block = SealedBlock::seal(STREAM, &key, header, vec![0x47; CHUNK_SIZE].into(), 0);
-    service.apply_update(OriginUpdate::Publication(Publication::Block {
+    service.insert_publication(Publication::Block {
         certificate: certificate.into(),
         block: block.into(),
-    }));
-    service.apply_update(OriginUpdate::Publication(Publication::LiveDocument {
+    });
+    service.insert_publication(Publication::LiveDocument {
         rendition: Default::default(),
         lineage: EPOCH,
         next_block: Some(header.block.get_next()),
         serves_any_lineage: true,
         body: Bytes::from("live"),
-    }));
+    });
 }
 
 async fn send_request(
@@ -92,9 +91,12 @@ async fn only_requests_for_the_next_blocks_wait() {
         names.map(get_status),
         [found, None, None, missing, missing, found, found, missing]
     );
-    service.apply_update(OriginUpdate::Deactivated);
-    assert_eq!(get_status(names[0]), found);
-    assert!(names[1..].iter().all(|name| get_status(name) == missing));
+    publish_block(&service, BlockId::new(Epoch(9), 0));
+    let gone = Some(410);
+    assert_eq!(
+        names.map(get_status),
+        [found, gone, gone, gone, missing, found, found, missing]
+    );
 }
 
 #[tokio::test]
@@ -118,7 +120,7 @@ async fn waiting_is_bounded_in_count_and_time() {
         send_request(&service, "7/0.block", None).await.status(),
         200
     );
-    publish_block(&service, 1);
+    publish_block(&service, BlockId::new(EPOCH, 1));
     for waiter in waiters {
         assert_eq!(waiter.await.status(), 200);
     }

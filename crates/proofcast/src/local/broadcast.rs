@@ -51,6 +51,33 @@ impl LocalBroadcast {
         Ok(broadcast)
     }
 
+    /// Appends `count` edges to `splitters`, lists them in the config as the group `name`, and starts
+    /// none of them. The link stays as it is.
+    pub fn add_edge_group(&mut self, name: &str, count: usize) -> Result<()> {
+        let mut addresses = Vec::new();
+        for _ in 0..count {
+            let edge = LocalSplitter {
+                is_edge: true,
+                ..LocalSplitter::new()?
+            };
+            addresses.push(edge.listen_address.to_string());
+            self.splitters.push(edge);
+        }
+        if !self.get_path("edge.cert").exists() {
+            self.run_command(
+                "certify-splitter --edge --root-key root.key --key edge.key --output edge.cert",
+            )?;
+        }
+        let path = self.get_path("splitter.toml");
+        let config = std::fs::read_to_string(&path)?
+            .replace("# core_groups =", "core_groups =")
+            .replace(
+                "\n[groups]\n",
+                &format!("\n[groups]\n{name} = {addresses:?}\n"),
+            );
+        Ok(std::fs::write(path, config)?)
+    }
+
     /// Puts `cdn_url` in the config and the link, and returns the origin address that each splitter
     /// has from its next start.
     pub fn configure_cache(&mut self, cdn_url: &str) -> Result<Vec<SocketAddr>> {
@@ -126,12 +153,26 @@ impl LocalBroadcast {
 
     /// Starts or restarts a splitter on the feed.
     pub fn spawn_splitter(&mut self, index: usize) -> Result<()> {
+        if self.splitters[index].is_edge {
+            let config = std::fs::read_to_string(self.get_path("splitter.toml"))?
+                .replace("\"splitter.key", "\"edge.key")
+                .replace("\"splitter.cert", "\"edge.cert");
+            std::fs::write(self.get_path("edge.toml"), config)?;
+            return self.spawn_splitter_with(index, "--config edge.toml");
+        }
         let input_address = self.splitters[index].input_address;
         self.feed.add_destination(input_address);
         self.spawn_splitter_with_input(index, &format!("udp://{input_address}"))
     }
 
     pub fn spawn_splitter_with_input(&mut self, index: usize, input_url: &str) -> Result<()> {
+        self.spawn_splitter_with(
+            index,
+            &format!("--config splitter.toml --input {input_url}"),
+        )
+    }
+
+    fn spawn_splitter_with(&mut self, index: usize, arguments: &str) -> Result<()> {
         self.splitters[index].process = None;
         let LocalSplitter {
             listen_address,
@@ -142,7 +183,7 @@ impl LocalBroadcast {
         let origin_argument =
             origin_address.map_or(String::new(), |address| format!("--origin {address}"));
         let process = self.spawn_command(&format!(
-            "splitter --config splitter.toml --listen {listen_address} --admin {admin_address} --input {input_url} {origin_argument}"
+            "splitter {arguments} --listen {listen_address} --admin {admin_address} {origin_argument}"
         ))?;
         self.splitters[index].process = Some(process);
         Ok(())

@@ -27,6 +27,8 @@ pub struct LocalSplitter {
     pub input_address: SocketAddr,
     /// `None` for a broadcast without a cache.
     pub origin_address: Option<SocketAddr>,
+    /// An edge has no feed, and starts with `edge.toml` and its own key.
+    pub is_edge: bool,
 }
 
 pub struct LocalViewer {
@@ -49,6 +51,7 @@ impl LocalSplitter {
             admin_address: allocate_address()?,
             input_address: allocate_address()?,
             origin_address: None,
+            is_edge: false,
         })
     }
 

@@ -13,6 +13,7 @@ use proofcast_proto::{BlockId, BlockKey, StreamLink};
 use proofcast_viewer::ViewerStatus;
 
 use crate::admission::{TICKET_SECRET, format_ticket_argument};
+use crate::distant_origin::spawn_distant_origin;
 use crate::harness::{Harness, create_broadcast, edit_config};
 use crate::nginx::Nginx;
 
@@ -26,6 +27,13 @@ fn count_responses(splitter: &LocalSplitter, status: u16) -> Result<u64> {
     let prefix = format!("proofcast_origin_requests_total{{code=\"{status}\"}} ");
     let value = metrics.lines().find_map(|line| line.strip_prefix(&prefix));
     Ok(value.context("the metric is missing")?.parse()?)
+}
+
+fn count_all_responses(harness: &Harness, status: u16) -> Result<u64> {
+    let running = (harness.splitters.iter()).filter(|splitter| splitter.process.is_some());
+    running
+        .map(|splitter| count_responses(splitter, status))
+        .sum()
 }
 
 fn list_blocks(first: BlockId) -> impl Iterator<Item = BlockId> {
@@ -60,7 +68,7 @@ fn nginx_fetches_each_block_once_and_follows_a_failover() -> Result<()> {
     let nginx = Nginx::start(&mut harness)?;
     harness.start_nodes(0)?;
     let live = nginx.wait_for_live_document(CachePath::Live, |_| true)?;
-    let initial_count = count_responses(&harness.splitters[0], 200)?;
+    let initial_count = count_all_responses(&harness, 200)?;
     std::thread::scope(|scope| {
         for _ in 0..CLIENT_COUNT {
             scope.spawn(|| wait_for_blocks(&nginx, live.next_block).unwrap());
@@ -84,7 +92,7 @@ fn nginx_fetches_each_block_once_and_follows_a_failover() -> Result<()> {
     assert_eq!(response.status(), 416);
     assert!((response.headers().get_all("cache-control").iter()).any(|value| value == "no-store"));
     assert_eq!(
-        count_responses(&harness.splitters[0], 200)? - initial_count,
+        count_all_responses(&harness, 200)? - initial_count,
         BLOCK_COUNT
     );
 
@@ -122,6 +130,32 @@ fn nginx_fetches_each_block_once_and_follows_a_failover() -> Result<()> {
     let last = nginx.wait_for_live_document(path, |document| document.end_position.is_some())?;
     assert!(nginx.verify_block(last.next_block).is_err());
     Ok(())
+}
+
+#[test]
+fn cache_viewers_lose_nothing_with_40_distant_origins_and_a_lost_sealer() -> Result<()> {
+    let mut harness = Harness::new(2)?;
+    harness.add_edge_group("edge", 2)?;
+    let _nginx = Nginx::start_with(&mut harness, |origins| {
+        // The first process is not listed, so that its crash is only the loss of the sealer.
+        (origins[1..].iter().cycle().take(40))
+            .map(|origin| spawn_distant_origin(*origin, Duration::from_millis(70)))
+            .collect()
+    })?;
+    (0..4).try_for_each(|index| harness.start_splitter(index))?;
+    for _ in 0..3 {
+        let viewer = harness.start_cache_only_viewer()?;
+        harness.viewers.push(viewer);
+    }
+    harness.wait_for_playback(1)?;
+    let initial_count = count_all_responses(&harness, 404)?;
+    harness.assert_identical_output(8)?;
+    // One search of all origins would give 39.
+    let miss_count = count_all_responses(&harness, 404)? - initial_count;
+    assert!(miss_count < 39, "{miss_count} responses with status 404");
+
+    harness.signal_splitter(0, Signal::SIGKILL)?;
+    harness.assert_identical_output(4)
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod c_library;
 mod cache;
 mod command_line;
 mod delivery;
+mod distant_origin;
 #[allow(dead_code, reason = "the store's tests use the rest")]
 #[path = "../../../proofcast-store/tests/store/etcd_cluster.rs"]
 mod etcd_cluster;

@@ -32,6 +32,14 @@ pub struct Nginx {
 impl Nginx {
     /// Call it before the splitters start. It supplies only the files that an operator edits.
     pub fn start(broadcast: &mut LocalBroadcast) -> Result<Self> {
+        Self::start_with(broadcast, Ok)
+    }
+
+    /// `select_origins` maps the splitters' origin addresses to those that nginx lists.
+    pub fn start_with(
+        broadcast: &mut LocalBroadcast,
+        select_origins: impl FnOnce(Vec<SocketAddr>) -> Result<Vec<SocketAddr>>,
+    ) -> Result<Self> {
         let (address, tls_address) = (allocate_address()?, allocate_address()?);
         let mut openssl = Command::new("openssl");
         openssl.args(OPENSSL_ARGUMENTS.split_whitespace());
@@ -40,7 +48,7 @@ impl Nginx {
         let listeners = format!(
             "listen {address}; listen {tls_address} ssl; ssl_certificate cache.pem; ssl_certificate_key cache.key;"
         );
-        let origins = broadcast.configure_cache(&format!("http://{address}"))?;
+        let origins = select_origins(broadcast.configure_cache(&format!("http://{address}"))?)?;
         let shipped_origins = include_str!("../../../../deploy/nginx/proofcast/origins.conf");
         let lines = shipped_origins
             .lines()
