@@ -90,7 +90,7 @@ fn write_cache_seeds(certificate: &EpochCertificate, manifest: &[u8]) -> io::Res
     let block = SealedBlock::seal(LINK.stream, &key, header, CLIP_PREFIX.into(), 0);
     let document = LiveDocument {
         history: Default::default(),
-        is_evacuating: false,
+
         match_times: Default::default(),
         certificate: certificate.clone(),
         match_number: Default::default(),

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use proofcast_proto::wire::EpochStart;
 use proofcast_proto::{
-    BlockId, BlockKeySchedule, ClockOffset, Epoch, EpochCertificate, PerRendition, RenditionIndex,
-    StreamId, Time, VerifiedEpoch, millis,
+    BlockId, ClockOffset, Epoch, EpochCertificate, PerRendition, RenditionIndex, StreamId, Time,
+    VerifiedEpoch, millis,
 };
 
 use crate::link_message::{LogEntry, Route};
@@ -24,7 +24,7 @@ const MAX_STATEMENTS_PER_BLOCK: usize = 32;
 
 pub struct BlockLog {
     stream: StreamId,
-    key_schedule: Option<BlockKeySchedule>,
+    has_tickets: bool,
     epochs: PerRendition<Option<FollowedEpoch>>,
     /// The blocks within [`RETENTION`], and the statements that a subscriber needs with them.
     entries: VecDeque<StoredEntry>,
@@ -63,10 +63,10 @@ struct FollowedEpoch {
 }
 
 impl BlockLog {
-    pub fn new(now: Time, stream: StreamId, key_schedule: Option<BlockKeySchedule>) -> Self {
+    pub fn new(now: Time, stream: StreamId, has_tickets: bool) -> Self {
         Self {
             stream,
-            key_schedule,
+            has_tickets,
             epochs: PerRendition::from_fn(1, |_| None),
             entries: VecDeque::new(),
             next_index: 0,
@@ -269,7 +269,9 @@ impl BlockLog {
         let current = (self.get_followed(entry.rendition)).map(|followed| followed.epoch.number());
         let is_successor =
             Some(number) > current && self.accepts_epoch(now, number, sent_at - start.sent_at);
+        // A node whose config lacks the tickets would give the keys to anyone.
         if (source != Source::OwnSealer && !is_successor)
+            || start.block_keys.is_empty() == self.has_tickets
             || start.certificate.rendition() != entry.rendition
         {
             return None;
@@ -308,7 +310,7 @@ impl BlockLog {
         let mut block = (message
             .data
             .clone()
-            .verify(&followed.epoch, self.key_schedule))
+            .verify(&followed.epoch, &message.block_keys))
         .filter(|block| block.header.block == entry.block)
         .filter(|block| block.chunk_signatures.len() == block.chunks.len())?;
         // Relays would refuse a turn with a wrong signature, and be demoted for it.

@@ -69,10 +69,6 @@ pub struct ProcessState {
     pub has_records: bool,
     pub match_times: MatchTimes,
     pub unix_ms: Option<u64>,
-    /// Whether the process has an HTTP origin, and so needs live documents.
-    pub has_origin: bool,
-    /// Whether viewers without a session should follow another group.
-    pub is_evacuating: bool,
     pub is_shutting_down: bool,
     pub is_certificate_expired: bool,
 }

@@ -6,8 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use proofcast_proto::wire::decode_message;
 use proofcast_proto::{
-    BlockId, BlockKeySchedule, DeliveryParameters, EpochCertificate, RenditionIndex, StreamId,
-    Time, VerifiedEpoch,
+    BlockId, DeliveryParameters, EpochCertificate, RenditionIndex, StreamId, Time, VerifiedEpoch,
 };
 
 use crate::block_log::{BlockLog, Source};
@@ -42,8 +41,7 @@ pub struct Node {
 pub struct NodeConfig {
     pub table: NodeTable,
     pub stream: StreamId,
-    /// `None` for a stream without tickets.
-    pub key_schedule: Option<BlockKeySchedule>,
+    pub has_tickets: bool,
     pub delivery: DeliveryParameters,
 }
 
@@ -62,7 +60,7 @@ impl Node {
     pub fn new(now: Time, config: NodeConfig, process_id: u32) -> Self {
         Self {
             delivery: config.delivery,
-            log: BlockLog::new(now, config.stream, config.key_schedule),
+            log: BlockLog::new(now, config.stream, config.has_tickets),
             is_sealing: false,
             upstreams: UpstreamTable::new(&config.table, process_id),
             subscribers: SubscriberTable::new(config.delivery.play_deadline()),

@@ -1,14 +1,14 @@
 //! What a sealer and a splitter that subscribes to it tell each other.
 //!
-//! Every message is serializable, and none holds a secret key. Whatever reaches a viewer is signed under
+//! Every message is serializable, and none holds a signing key. Whatever reaches a viewer is signed under
 //! the epoch key, so a subscriber can withhold it but not alter it.
 
 use bytes::Bytes;
 use proofcast_media::StartupHeader;
 use proofcast_proto::wire::{EpochStart, SignedStreamHistory};
 use proofcast_proto::{
-    Accusation, BlockId, BlockKeySchedule, CertifiedMatchEnd, EpochCertificate, Manifest,
-    SealedBlock, Signature, Signed, VerifiedEpoch, VerifiedManifest,
+    Accusation, BlockId, BlockKey, CertifiedMatchEnd, EpochCertificate, Manifest, SealedBlock,
+    Signature, Signed, VerifiedEpoch, VerifiedManifest,
 };
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 /// [`Self::EpochStarted`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum SealerMessage {
-    /// It has no block keys. A subscriber derives those for its members.
+    /// It has the keys of the first blocks.
     EpochStarted(Box<EpochStart>),
     /// Follows the start of an epoch, and each change.
     StartupHeader(Signed<StartupHeader>),
@@ -49,6 +49,8 @@ pub struct RequestId(pub u64);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BlockMessage {
     pub data: BlockData,
+    /// On a ticketed stream, the keys that members need now. A revoked node learns no later one.
+    pub block_keys: Vec<BlockKey>,
     pub stream_kbps: f64,
     /// For candidates: each packet's time in the timeline, and the losses before it. It is opaque elsewhere.
     pub packet_notes: Bytes,
@@ -91,19 +93,15 @@ impl From<SealedBlock> for BlockData {
 
 impl BlockData {
     /// Returns the block, if the key of `epoch` has signed its manifest and that lists its media.
-    /// `key_schedule` is `None` for a stream without tickets.
-    pub fn verify(
-        self,
-        epoch: &VerifiedEpoch,
-        key_schedule: Option<BlockKeySchedule>,
-    ) -> Option<SealedBlock> {
+    /// `block_keys` is empty for a stream without tickets.
+    pub fn verify(self, epoch: &VerifiedEpoch, block_keys: &[BlockKey]) -> Option<SealedBlock> {
         let id = Manifest::parse(self.manifest.clone()).ok()?.header().block;
         let manifest = VerifiedManifest::verify(epoch, id, self.manifest)
             .filter(|manifest| manifest.length() == self.media.len())?;
-        let key = key_schedule.map(|schedule| schedule.derive_key(epoch.certificate().key, id));
+        let key = block_keys.iter().find(|key| key.covers_block(id));
         Some(SealedBlock {
             chunk_signatures: self.chunk_signatures,
-            ..SealedBlock::rebuild(epoch.stream(), key.as_ref(), &manifest, self.media)?
+            ..SealedBlock::rebuild(epoch.stream(), key, &manifest, self.media)?
         })
     }
 }

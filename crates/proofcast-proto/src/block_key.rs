@@ -16,7 +16,7 @@ pub struct BlockKey {
     secret: [u8; 32],
 }
 
-/// Derives every [`BlockKey`] of a stream. Only splitters hold it.
+/// Derives every [`BlockKey`] of an epoch. Only its sealer holds it.
 #[derive(Clone, Copy)]
 pub struct BlockKeySchedule([u8; 32]);
 
@@ -26,6 +26,10 @@ impl BlockKey {
 
     /// What encryption adds to a chunk.
     pub const TAG_SIZE: usize = 16;
+
+    pub fn first_block(&self) -> BlockId {
+        self.first_block
+    }
 
     pub fn covers_block(&self, block: BlockId) -> bool {
         get_period_start(block) == self.first_block
@@ -53,7 +57,7 @@ impl fmt::Debug for BlockKey {
 }
 
 impl BlockKeySchedule {
-    /// `secret` is shared by all splitters of `stream`, and may be that of other streams too.
+    /// `secret` may be that of other streams too.
     pub fn new(secret: &[u8; 32], stream: StreamId) -> Self {
         let material = [*secret, stream.to_bytes()];
         Self(blake3::derive_key(

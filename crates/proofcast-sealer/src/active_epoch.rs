@@ -6,12 +6,15 @@ use crate::config::SealerConfig;
 use crate::ingest::{BlockSealer, Timeline, TimelineEnd, convert_to_index};
 use proofcast_cluster::BlockConfig;
 use proofcast_proto::{
-    Accusation, BlockId, BlockKeySchedule, CHUNK_SIZE, DeliveryParameters, Proof, SealedBlock,
-    SecretKey, Time, VerifiedEpoch, millis,
+    Accusation, BlockId, BlockKey, BlockKeySchedule, CHUNK_SIZE, DeliveryParameters, Proof,
+    SealedBlock, SecretKey, Time, VerifiedEpoch, millis,
 };
 
 /// A viewer ignores turns of an epoch whose announcement has not reached it.
 const ANNOUNCEMENT_LEAD: Duration = millis(30);
+
+/// A new member may start this many blocks before the live edge.
+const KEY_BACKLOG_BLOCK_COUNT: u32 = 192;
 
 pub struct ActiveEpoch {
     epoch: VerifiedEpoch,
@@ -39,9 +42,10 @@ impl ActiveEpoch {
         let first_sequence = resume_position.map_or(config.first_block_sequence, |_| 0);
         let first_block = BlockId::new(epoch.number(), first_sequence);
         Self {
+            key_schedule: (config.has_tickets)
+                .then(|| BlockKeySchedule::new(&key.to_bytes(), epoch.stream())),
             epoch,
             key,
-            key_schedule: config.key_schedule,
             blocks: config.blocks,
             first_block,
             first_position,
@@ -86,6 +90,14 @@ impl ActiveEpoch {
 
     pub fn started_at(&self) -> Time {
         self.started_at
+    }
+
+    /// Returns the keys that a member needs now, or none on a stream without tickets.
+    pub fn list_block_keys(&self) -> Vec<BlockKey> {
+        self.key_schedule.map_or_else(Vec::new, |schedule| {
+            let epoch_key = self.epoch.certificate().key;
+            schedule.derive_member_keys(epoch_key, self.next_block, KEY_BACKLOG_BLOCK_COUNT)
+        })
     }
 
     /// Returns an unverified proof, if this epoch has not issued the number of `accusation`.

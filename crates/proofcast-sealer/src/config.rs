@@ -1,7 +1,7 @@
 //! The settings of one sealer.
 
 use proofcast_cluster::BlockConfig;
-use proofcast_proto::{BlockKeySchedule, Certificate, Ladder, SecretKey, StreamId};
+use proofcast_proto::{Certificate, Ladder, SecretKey, StreamId};
 
 #[derive(Clone)]
 pub struct SealerConfig {
@@ -12,8 +12,8 @@ pub struct SealerConfig {
     pub key: SecretKey,
     /// It must be valid for `stream` and `key`.
     pub certificate: Certificate,
-    /// `None` for a stream without tickets, whose blocks are not encrypted.
-    pub key_schedule: Option<BlockKeySchedule>,
+    /// Whether the blocks are encrypted.
+    pub has_tickets: bool,
     /// This process's index among the `candidate_count` core nodes of all groups.
     pub candidate_index: usize,
     pub candidate_count: usize,

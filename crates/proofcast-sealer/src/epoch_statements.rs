@@ -34,7 +34,7 @@ impl EpochStatements {
         header: StartupHeader,
         outbox: &mut Outbox,
     ) -> Self {
-        let start = EpochStart::sign_with_catalog(
+        let mut start = EpochStart::sign_with_catalog(
             active.started_at(),
             active.epoch(),
             active.key(),
@@ -42,6 +42,7 @@ impl EpochStatements {
             active.first_position(),
             catalog,
         );
+        start.block_keys = active.list_block_keys();
         outbox.send_to_subscribers(SealerMessage::EpochStarted(Box::new(start)));
         let mut statements = Self {
             header: None,

@@ -104,6 +104,7 @@ impl Leader {
         notes.is_repairing = source.ingest().is_repairing();
         outbox.send_to_subscribers(SealerMessage::Block(Box::new(BlockMessage {
             data: new.block.into(),
+            block_keys: self.epoch.list_block_keys(),
             stream_kbps: source.ingest().timeline().rate_kbps(),
             packet_notes: encode_message(&notes),
             start_position,
@@ -148,7 +149,7 @@ impl Leader {
             history: source.create_history(),
             next_block: active.next_block(),
             end_position: publication.is_last.then(|| active.next_position()),
-            is_evacuating: publication.is_running && process.is_evacuating,
+
             match_times: process.match_times,
         };
         LiveDocumentMessage {

@@ -299,10 +299,7 @@ impl Rendition {
             return;
         };
         (self.publisher).advance_phase(now, process.match_state, now + self.play_deadline);
-        let publication = self
-            .publisher
-            .get_publication()
-            .filter(|_| process.has_origin);
+        let publication = self.publisher.get_publication();
         leader.send_block(
             block,
             publication,

@@ -7,8 +7,8 @@ use proofcast_cluster::{
 };
 use proofcast_proto::wire::{decode_message, encode_message};
 use proofcast_proto::{
-    Accusation, BlockId, BlockKeySchedule, Certificate, Content, ContentKind, Epoch, Proof,
-    RelayStatement, Role, SecretKey, StreamId, Time, VerifiedEpoch, millis,
+    Accusation, BlockId, Certificate, Content, ContentKind, Epoch, Proof, RelayStatement, Role,
+    SecretKey, StreamId, Time, VerifiedEpoch, millis,
 };
 
 use crate::ingest::create_packet;
@@ -29,7 +29,7 @@ impl Subscription {
             stream,
             certificate: Certificate::issue(&root, Role::Splitter, key.public_key()),
             key,
-            key_schedule: is_ticketed.then(|| BlockKeySchedule::new(&[3; 32], stream)),
+            has_tickets: is_ticketed,
             ladder: Default::default(),
             candidate_index: 0,
             candidate_count: 1,
@@ -40,7 +40,6 @@ impl Subscription {
         };
         let mut sealer = Sealer::new(Time::ZERO, config.clone(), [4; 32]);
         let process = ProcessState {
-            has_origin: true,
             has_records: true,
             ..ProcessState::default()
         };
@@ -103,11 +102,11 @@ fn subscriber_rebuilds_the_stream_across_the_end_of_an_epoch() {
             let SealerMessage::Block(message) = message else {
                 continue;
             };
-            let (epoch, schedule) = (epochs.last().unwrap(), subscription.config.key_schedule);
+            let (epoch, keys) = (epochs.last().unwrap(), &message.block_keys);
             if epochs.len() == 2 {
-                assert!(message.data.clone().verify(&epochs[0], schedule).is_none());
+                assert!(message.data.clone().verify(&epochs[0], keys).is_none());
             }
-            let block = message.data.verify(epoch, schedule).unwrap();
+            let block = message.data.verify(epoch, keys).unwrap();
             assert_eq!(block.is_encrypted(), is_ticketed && !block.media.is_empty());
             assert!(message.is_published && message.live_document.is_some());
             for (chunk, signature) in block.chunks.iter().zip(&block.chunk_signatures) {

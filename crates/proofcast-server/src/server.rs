@@ -9,7 +9,8 @@ use proofcast_proto::{ConnectionId, PublicKey, RenditionIndex, Time};
 use proofcast_sealer::{FeedEvent, Sealer, SealerConfig};
 use proofcast_splitter::{
     Command, ConfigError, ConnectionEvent, Coordinator, HandshakeDecision, HandshakeRequest,
-    ServerEvent, ShardInput, ShardOutput, SplitterConfig, SplitterEvent, StoreEvent,
+    ServerEvent, ShardInput, ShardOutput, ShardStatus, SplitterConfig, SplitterEvent,
+    SplitterStatus, StoreEvent,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -39,7 +40,7 @@ impl Server {
             stream: config.stream,
             key: config.key.clone(),
             certificate: config.certificate.clone(),
-            key_schedule: config.create_key_schedule(),
+            has_tickets: config.ticket_verifier.is_some(),
             ladder: config.ladder.clone(),
             candidate_index,
             candidate_count: table.list_cores().len(),
@@ -51,7 +52,7 @@ impl Server {
         let node_config = NodeConfig {
             table,
             stream: config.stream,
-            key_schedule: config.create_key_schedule(),
+            has_tickets: config.ticket_verifier.is_some(),
             delivery: config.delivery.parameters(),
         };
         Ok(Self {
@@ -61,7 +62,21 @@ impl Server {
         })
     }
 
-    /// For the status, and for the state of a shutdown.
+    /// The figures of the teams are those of `shards`, or else as of the last tick.
+    pub fn get_status(&self, now: Time, shards: Option<&ShardStatus>) -> SplitterStatus {
+        let status = match shards {
+            Some(shards) => self.coordinator.get_status_with(now, shards),
+            None => self.coordinator.get_status(now),
+        };
+        SplitterStatus {
+            is_core: self.sealer.is_some(),
+            is_sealer: self.node.is_sealing(),
+            subscription: self.node.get_status(),
+            ..status
+        }
+    }
+
+    /// For the state of a shutdown.
     pub fn coordinator(&self) -> &Coordinator {
         &self.coordinator
     }

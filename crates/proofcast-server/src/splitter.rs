@@ -130,8 +130,7 @@ impl Splitter {
     pub fn get_status(&self, now: Time) -> SplitterStatus {
         let statuses = Vec::from_iter(self.shards.iter().map(Shard::get_status));
         self.server
-            .coordinator()
-            .get_status_with(now, &ShardStatus::merge_all(&statuses))
+            .get_status(now, Some(&ShardStatus::merge_all(&statuses)))
     }
 
     /// See [`proofcast_splitter::Coordinator::is_shutdown_complete`].

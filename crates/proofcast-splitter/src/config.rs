@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 
 use proofcast_cluster::records::RecordConfig;
 use proofcast_cluster::{NodeEntry, NodeTable};
-use proofcast_proto::BlockKeySchedule;
 use proofcast_proto::wire::{AccountSealKey, TicketError};
 use proofcast_proto::{AccountId, Certificate, OutOfRange, Role, SecretKey, StreamId, check_range};
 
@@ -190,12 +189,6 @@ impl SplitterConfig {
             table: self.create_node_table(),
             catch_up_timeout: Duration::from_secs(self.limits.catch_up_timeout_s.into()),
         }
-    }
-
-    /// Returns `None` for a stream without tickets, whose blocks are public.
-    pub fn create_key_schedule(&self) -> Option<BlockKeySchedule> {
-        (self.ticket_verifier.as_ref())
-            .map(|_| BlockKeySchedule::new(&self.placement_secret, self.stream))
     }
 
     pub(crate) fn list_other_servers(&self) -> impl Iterator<Item = usize> + use<> {

@@ -66,11 +66,8 @@ pub enum ShardInput {
         block: Arc<SealedBlock>,
         stream_kbps: f64,
     },
-    /// A predecessor's block, for repair.
-    ArchiveBlock {
-        block: Arc<SealedBlock>,
-        sealed_at: Time,
-    },
+    /// The keys of a ticketed stream have changed.
+    BlockKeys(Vec<proofcast_proto::BlockKey>),
 }
 
 /// What the coordinator has decided or received for one member.

@@ -1,12 +1,11 @@
-//! The epoch whose blocks the active splitter serves, as its subscription has shown it. It has no secret key.
+//! The epoch that a splitter serves or would serve, as its node's block log has shown it.
 
 use proofcast_cluster::SealerClock;
 use proofcast_media::StartupHeader;
 use proofcast_proto::wire::{EpochStart, SignedStreamHistory};
-use proofcast_proto::{BlockId, BlockKeySchedule, Epoch, SealedBlock, Signed, Time, VerifiedEpoch};
-
-/// A new member may start this many blocks before the live edge.
-const KEY_BACKLOG_BLOCK_COUNT: u32 = 192;
+use proofcast_proto::{
+    BlockId, BlockKey, Epoch, EpochCertificate, SealedBlock, Signed, Time, VerifiedEpoch,
+};
 
 pub struct ServedEpoch {
     epoch: VerifiedEpoch,
@@ -17,6 +16,7 @@ pub struct ServedEpoch {
     start_position: Option<u64>,
     header: Option<Signed<StartupHeader>>,
     history: Option<SignedStreamHistory>,
+    next_epoch: Option<EpochCertificate>,
 }
 
 impl ServedEpoch {
@@ -31,6 +31,7 @@ impl ServedEpoch {
             start_position: None,
             header: None,
             history: None,
+            next_epoch: None,
         }
     }
 
@@ -62,15 +63,14 @@ impl ServedEpoch {
         self.history.as_ref()
     }
 
-    /// Returns the announcement for a member. `key_schedule` is `None` for a stream without tickets.
-    pub fn create_start(&self, now: Time, key_schedule: Option<BlockKeySchedule>) -> EpochStart {
-        let block_keys = key_schedule.map_or_else(Vec::new, |schedule| {
-            let epoch_key = self.epoch.certificate().key;
-            schedule.derive_member_keys(epoch_key, self.next_block, KEY_BACKLOG_BLOCK_COUNT)
-        });
+    pub fn next_epoch(&self) -> Option<&EpochCertificate> {
+        self.next_epoch.as_ref()
+    }
+
+    /// Returns the announcement for a member.
+    pub fn create_start(&self, now: Time) -> EpochStart {
         EpochStart {
             sent_at: self.clock.to_sealer_time(now),
-            block_keys,
             ..self.start.clone()
         }
     }
@@ -81,6 +81,15 @@ impl ServedEpoch {
 
     pub fn set_history(&mut self, history: Option<SignedStreamHistory>) {
         self.history = history;
+    }
+
+    pub fn set_next_epoch(&mut self, certificate: EpochCertificate) {
+        self.next_epoch = Some(certificate);
+    }
+
+    /// Returns whether the keys have changed.
+    pub fn update_block_keys(&mut self, keys: &[BlockKey]) -> bool {
+        std::mem::replace(&mut self.start.block_keys, keys.to_vec()) != keys
     }
 
     pub fn record_block(&mut self, block: &SealedBlock, start_position: Option<u64>) {

@@ -12,6 +12,17 @@ use crate::match_tracker::MatchState;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SplitterStatus {
     pub role: SplitterRole,
+    /// Empty for the default stream.
+    #[serde(default)]
+    pub stream_name: String,
+    /// Whether the process has a feed and the store. Otherwise it is an edge.
+    #[serde(default)]
+    pub is_core: bool,
+    /// Whether the process seals the stream for all groups.
+    #[serde(default)]
+    pub is_sealer: bool,
+    #[serde(default)]
+    pub subscription: proofcast_cluster::SubscriptionStatus,
     /// Whether the process serves, or could take over now.
     pub is_ready: bool,
     pub readiness: Readiness,

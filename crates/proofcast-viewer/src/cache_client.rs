@@ -41,8 +41,6 @@ pub(crate) struct CacheClient {
     live_retry_tokens: [Option<u32>; 2],
     last_live_request: Option<(Time, CachePath)>,
     live_backoff: Backoff,
-    /// Whether the last live document has asked the viewer to follow another group.
-    is_evacuating: bool,
     /// A member's session decides when to leave a lineage, and needs an early document of any for that.
     has_session: bool,
     block_received_at: Option<Time>,
@@ -81,14 +79,10 @@ impl CacheClient {
             live_retry_tokens: [None; 2],
             last_live_request: None,
             live_backoff: Backoff::new(STALLED_POLL_INTERVAL, POLL_INTERVAL),
-            is_evacuating: false,
+
             has_session: false,
             block_received_at: None,
         }
-    }
-
-    pub fn set_evacuating(&mut self, is_evacuating: bool) {
-        self.is_evacuating = is_evacuating;
     }
 
     pub fn set_has_session(&mut self, has_session: bool) {
@@ -124,7 +118,7 @@ impl CacheClient {
             self.block_received_at
                 .is_some_and(|time| now - time < duration)
         };
-        let is_stalled = self.is_evacuating || !has_block_within(STALLED_POLL_INTERVAL);
+        let is_stalled = !has_block_within(STALLED_POLL_INTERVAL);
         let interval = match is_stalled {
             true => STALLED_POLL_INTERVAL,
             false => POLL_INTERVAL,
@@ -133,9 +127,8 @@ impl CacheClient {
         // A member's request from before its silence has no effect on the order.
         let last_path =
             last_path.filter(|_| !self.has_session || requested_at > Some(now - POLL_INTERVAL));
-        // The two documents alternate, because no other group may be available.
-        let needs_other_lineage = (self.is_evacuating
-            || (self.has_session && is_stalled)
+        // The two documents alternate, because there may be no other lineage.
+        let needs_other_lineage = ((self.has_session && is_stalled)
             || !has_block_within(LINEAGE_TIMEOUT))
             && last_path != Some(CachePath::Live);
         let outstanding =
@@ -215,7 +208,6 @@ impl CacheClient {
         self.requests.clear();
         self.blocks.clear();
         self.block_received_at = None;
-        self.is_evacuating = false;
     }
 
     /// Viewers in the same state select the same token, so the cache still merges their requests.

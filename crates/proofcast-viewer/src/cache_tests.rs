@@ -35,7 +35,7 @@ fn encode_live_document(time_ms: u64) -> Bytes {
     let next_sequence = (time_ms / BLOCK_INTERVAL_MS) as u32 + 1;
     let document = LiveDocument {
         history: Default::default(),
-        is_evacuating: false,
+
         match_times: Default::default(),
         certificate: create_epoch_start(1).certificate,
         match_number: MatchNumber(1),

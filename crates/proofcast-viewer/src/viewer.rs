@@ -693,15 +693,12 @@ impl ViewerProtocol for Viewer {
             Some(CacheResponse::LiveDocument(path, body)) => {
                 let revocations = self.session.epochs().revocations();
                 if let Ok(live) = VerifiedLiveDocument::verify(&body, revocations, unix_time_s) {
-                    if (self.session).handle_live_document(
+                    (self.session).handle_live_document(
                         now,
                         unix_time_s,
                         &live,
                         path == CachePath::Live,
-                    ) && let Some(cache) = &mut self.cache
-                    {
-                        cache.set_evacuating(live.is_evacuating);
-                    }
+                    );
                     self.route_session_events(now);
                 }
             }

@@ -80,8 +80,24 @@ impl Plan {
         self.list_group_hosts(group_index).chain(others).collect()
     }
 
-    pub fn is_core_host(&self, _host_index: usize) -> bool {
-        true
+    /// The core groups are the first `core_group_count`. By default they are the fewest with two
+    /// processes, and one more if that puts the core into a second region.
+    pub fn is_core_host(&self, host_index: usize) -> bool {
+        let group_index = self.hosts[host_index].group_index;
+        if let Some(count) = self.scenario.deployment.core_group_count {
+            return group_index < count;
+        }
+        let count = if self.list_group_hosts(0).count() > 1 {
+            1
+        } else {
+            2
+        };
+        let get_region = |index| self.find_region(super::Node::Host(index));
+        let first_remote = (self.hosts.iter().enumerate())
+            .filter(|(index, _)| get_region(*index) != get_region(0))
+            .map(|(_, host)| host.group_index)
+            .min();
+        group_index < count || first_remote == Some(group_index)
     }
 
     pub fn create_node_entry(&self, host_index: usize) -> NodeEntry {
@@ -103,11 +119,16 @@ impl Plan {
         ));
         let teams = (0..scenario.deployment.max_team_count)
             .filter(|index| self.get_team_group(*index) == host.group_index);
+        let role = if self.is_core_host(host_index) {
+            Role::Splitter
+        } else {
+            Role::Edge
+        };
         let mut delivery = scenario.protocol.create_delivery_config();
         delivery.play_deadline_ms = scenario.stream.play_deadline_ms as u32;
         SplitterConfig {
             stream: self.stream,
-            certificate: Certificate::issue(&self.root_key, Role::Splitter, key.public_key()),
+            certificate: Certificate::issue(&self.root_key, role, key.public_key()),
             key,
             placement_secret: derive_seed(scenario.seed, "placement secret", 0),
             group_name: self.create_node_entry(host_index).group_name,

@@ -182,6 +182,8 @@ pub struct Deployment {
     pub splitter_host_count: usize,
     /// The total over all groups; standbys are assigned to active hosts in round-robin order.
     pub standby_host_count: usize,
+    /// The first groups, which have feeds and the store. See [`crate::plan::Plan::is_core_host`].
+    pub core_group_count: Option<usize>,
     pub splitter_uplink_kbps: f64,
     /// The splitters' `limits.uplink_kbps`, if it differs from what their links carry.
     pub configured_uplink_kbps: Option<u32>,
@@ -205,6 +207,7 @@ impl Default for Deployment {
             monitors_per_team: 1,
             splitter_host_count: 1,
             standby_host_count: 0,
+            core_group_count: None,
             splitter_uplink_kbps: 100_000.0,
             configured_uplink_kbps: None,
             splitter_delay_ms: 5.0,

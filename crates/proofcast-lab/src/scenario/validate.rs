@@ -164,6 +164,11 @@ impl Scenario {
                 1.0..=64.0,
             ),
             (
+                "core_group_count",
+                deployment.core_group_count.unwrap_or(1) as f64,
+                1.0..=64.0,
+            ),
+            (
                 "standby_host_count",
                 deployment.standby_host_count as f64,
                 0.0..=128.0,

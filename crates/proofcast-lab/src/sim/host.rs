@@ -27,6 +27,7 @@ pub(super) struct Host<'a> {
     pub endpoint: Endpoint<'a>,
     pub process: Option<SplitterProcess<'a>>,
     /// The spooled records that the last process left for the next.
+    is_core: bool,
     spool: Spool,
     /// When the next process starts, if none is running then.
     start_at: Time,
@@ -50,11 +51,13 @@ impl<'a> Host<'a> {
             index,
             endpoint,
             process: None,
+            is_core: context.plan.is_core_host(index),
             spool: Spool::default(),
             start_at: START_AT + context.plan.hosts[index].get_start_delay(),
             paused_until: Time::MIN,
             feed_lost_until: Time::MIN,
-            feed_link: (limits.has_feed_on_link).then(|| FeedLink::new(context, index)),
+            feed_link: (limits.has_feed_on_link && context.plan.is_core_host(index))
+                .then(|| FeedLink::new(context, index)),
             next_write_index: 0,
             wall_clock_offset_s: 0.0,
         }
@@ -91,7 +94,7 @@ impl<'a> Host<'a> {
         if let Some(throttle_end) = self.endpoint.cpu.get_throttle_end() {
             self.paused_until = self.paused_until.max(throttle_end);
         }
-        let unread_write = self.context.source.writes().get(self.next_write_index);
+        let unread_write = self.get_unread_write();
         if let Some(write) = unread_write.filter(|_| self.process.is_some()) {
             let load = &mut self.endpoint.load.second;
             load.max_feed_delay = load.max_feed_delay.max(now - write.at);
@@ -232,9 +235,15 @@ impl<'a> Host<'a> {
         self.endpoint.send_segments(now, outbox);
     }
 
+    /// An edge has no feed.
+    fn get_unread_write(&self) -> Option<&'a crate::source::Write> {
+        let write = self.context.source.writes().get(self.next_write_index);
+        write.filter(|_| self.is_core)
+    }
+
     /// Returns when the next write of the source has reached this host.
     fn get_write_arrival(&self) -> Time {
-        let write = self.context.source.writes().get(self.next_write_index);
+        let write = self.get_unread_write();
         write.map_or(Time::MAX, |write| match &self.feed_link {
             Some(feed_link) => feed_link.get_arrival(self.next_write_index),
             None => self.context.plan.get_feed_arrival(write.at, self.index),

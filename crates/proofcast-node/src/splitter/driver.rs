@@ -224,7 +224,7 @@ impl SplitterDriver {
         );
 
         Ok(Self {
-            status: watch::Sender::new(server.coordinator().get_status(clock.now())),
+            status: watch::Sender::new(server.get_status(clock.now(), None)),
             server,
             clock,
             get_wall_time: options.get_wall_time,
@@ -390,7 +390,7 @@ impl SplitterDriver {
             );
             let unix_ms = crate::clock::get_unix_time((self.get_wall_time)()).as_millis() as u64;
             (self.server).handle_command(now, Command::SetWallClock { unix_ms });
-            let mut status = self.server.coordinator().get_status(now);
+            let mut status = self.server.get_status(now, None);
             for group in &mut status.stale_groups {
                 group.is_configured = self.other_group_names.contains(&group.last_status.name);
             }

@@ -37,8 +37,6 @@ pub struct LiveDocument {
     /// Set once the match has ended: it stops before this position.
     pub end_position: Option<u64>,
 
-    /// Whether the group is drained or lacks the stream, so that its viewers should follow another.
-    pub is_evacuating: bool,
     pub match_times: MatchTimes,
 }
 

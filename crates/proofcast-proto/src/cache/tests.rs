@@ -49,7 +49,7 @@ fn seal_block(epoch: &VerifiedEpoch, media_size: usize, is_encrypted: bool) -> S
 fn sign_document(epoch: &VerifiedEpoch) -> Bytes {
     let document = LiveDocument {
         history: Default::default(),
-        is_evacuating: false,
+
         match_times: Default::default(),
         certificate: epoch.certificate().clone(),
         match_number: MatchNumber(1),
@@ -177,7 +177,7 @@ fn live_document_must_be_recent_and_from_a_trusted_key() {
         get_error(&body, &revocations, 31),
         Some(BodyError::Stale { age_s: 31 })
     );
-    // The two empty fields of `match_times` follow `is_evacuating`.
+    // The two empty fields of `match_times` follow `end_position`.
     let altered = [&flip_last_bit(&body[..body.len() - 2])[..], &[0, 0]].concat();
     let error = get_error(&altered, &revocations, 0);
     assert_eq!(error, Some(KeyError::InvalidSignature.into()));

@@ -188,6 +188,8 @@ pub struct Pong {
     pub cookie: [u8; 8],
     /// When the ping arrived, on the splitter's clock.
     pub received_at: Time,
+    /// The same instant on the clock of the seal times, as the splitter estimates it.
+    pub sealer_time: Time,
     /// A standby sends `None`.
     pub generation: Option<Generation>,
     /// The next block to be sealed. A standby sends `None`.

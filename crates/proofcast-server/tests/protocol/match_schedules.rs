@@ -542,24 +542,17 @@ fn viewer_without_a_session_that_slept_through_the_end_ends_at_its_next_join() {
 }
 
 #[test]
-fn cache_viewer_leaves_a_group_that_is_drained_or_has_no_feed() {
-    for (is_drained, has_feed, timeout_ms) in [
-        (true, true, 3_000),
-        (true, false, 3_000),
-        (false, false, 13_000),
-    ] {
+fn cache_viewer_plays_on_when_a_group_is_drained_or_has_no_feed() {
+    for (is_drained, has_feed) in [(true, true), (true, false), (false, false)] {
         let mut broadcast = Broadcast::start(1, false);
         let index = broadcast.add_viewer(false);
         broadcast.run_for(4_000);
-        let get_epoch =
-            |broadcast: &Broadcast| broadcast.network.viewers[index].viewer.get_status().epoch;
-        assert_eq!(get_epoch(&broadcast), Some(broadcast.get_status(0).epoch));
         broadcast.set_draining(0, is_drained);
         broadcast.network.feed_lags[0] = has_feed.then_some(0);
-        broadcast.run_for(timeout_ms);
-        assert_eq!(get_epoch(&broadcast), Some(broadcast.get_status(1).epoch));
-        broadcast.run_for(1_000);
+        broadcast.run_for(4_000);
         assert!(broadcast.network.now - broadcast.played_times[&index].1 < millis(500));
+        broadcast.network.feed_lags[0] = None;
+        broadcast.network.assert_playback(index);
     }
 }
 

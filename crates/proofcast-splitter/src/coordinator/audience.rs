@@ -1,6 +1,6 @@
 //! Viewers' connections, from the handshake to the welcome, and the upkeep of the teams.
 
-use proofcast_proto::wire::SplitterMessage;
+use proofcast_proto::wire::{Notice, SplitterMessage};
 use proofcast_proto::{ConnectionId, Time};
 
 use super::Coordinator;
@@ -74,11 +74,14 @@ impl Coordinator {
         let Some(welcome) = view.create_welcome(&join) else {
             return;
         };
-        let connection = join.connection.id;
+        let (connection, session) = (join.connection.id, join.session);
         if let Some(message) = view.sign_welcome(&join, &welcome) {
             self.outbox.send_control(connection, message);
         }
         self.admission.send_welcome(join, welcome, &mut self.outbox);
+        if let Some(certificate) = self.served.as_ref().and_then(ServedEpoch::next_epoch) {
+            (self.outbox).send_notice(session, Notice::NextEpoch(Box::new(certificate.clone())));
+        }
         if let Some(history) = self.served.as_ref().and_then(ServedEpoch::history) {
             (self.outbox).send_control(connection, SplitterMessage::StreamHistory(history.clone()));
         }

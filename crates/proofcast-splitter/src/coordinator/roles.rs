@@ -154,8 +154,7 @@ impl Coordinator {
                 resume_window_ms: resume_window_ms as u16,
             },
             own_addresses: addresses.own_addresses().to_vec(),
-            epoch: (self.served.as_ref())
-                .map(|served| served.create_start(now, self.config.create_key_schedule())),
+            epoch: (self.served.as_ref()).map(|served| served.create_start(now)),
             resend_since,
         }))
     }

@@ -126,11 +126,8 @@ impl ShardRouter {
                     stream_kbps,
                 })
             }
-            ShardInput::ArchiveBlock { block, sealed_at } => {
-                self.broadcast_input(self.shard_count, || ShardInput::ArchiveBlock {
-                    block: block.clone(),
-                    sealed_at,
-                })
+            ShardInput::BlockKeys(keys) => {
+                self.broadcast_input(self.shard_count, || ShardInput::BlockKeys(keys.clone()))
             }
         }
     }

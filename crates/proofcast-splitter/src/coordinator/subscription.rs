@@ -85,8 +85,7 @@ impl Coordinator {
                 has_records: admission.records().is_loaded(),
                 match_times: admission.get_match_times(now),
                 unix_ms: admission.records().get_unix_ms(now),
-                has_origin: self.has_origin,
-                is_evacuating: admission.directory().is_evacuating_cache_viewers(now),
+
                 is_shutting_down: self.cluster.is_shutting_down(),
                 is_certificate_expired: (admission.trust().get_certificate_remaining_s())
                     .is_some_and(i64::is_negative),
@@ -108,7 +107,7 @@ impl Coordinator {
                 clock,
             } => {
                 let served = self.served.insert(ServedEpoch::new(*epoch, *start, clock));
-                let start = served.create_start(now, self.config.create_key_schedule());
+                let start = served.create_start(now);
                 self.outbox
                     .send_to_shard(ShardInput::BeginEpoch(Box::new(start)));
                 self.report_role();
@@ -123,10 +122,7 @@ impl Coordinator {
                 needs_announcement,
             } => {
                 if let Some(history) = history.as_ref().filter(|_| needs_announcement) {
-                    for record in self.admission.members().list_records() {
-                        (self.outbox)
-                            .send_notice(record.session, Notice::StreamHistory(history.clone()));
-                    }
+                    self.notify_members(&Notice::StreamHistory(history.clone()));
                 }
                 if let Some(served) = &mut self.served {
                     served.set_history(history);
@@ -138,9 +134,9 @@ impl Coordinator {
                 is_own,
             } => self.serve_block(now, block, *message, is_own),
             StreamEvent::NextEpoch(certificate) => {
-                for record in self.admission.members().list_records() {
-                    (self.outbox)
-                        .send_notice(record.session, Notice::NextEpoch(certificate.clone()));
+                self.notify_members(&Notice::NextEpoch(certificate.clone()));
+                if let Some(served) = &mut self.served {
+                    served.set_next_epoch(*certificate);
                 }
             }
             StreamEvent::MatchEnd(end) => self.update_admission(now, AdmissionInput::MatchEnd(end)),
@@ -168,6 +164,10 @@ impl Coordinator {
         };
         let certificate = Box::new(served.epoch().certificate().clone());
         served.record_block(&block, message.start_position);
+        if served.update_block_keys(&message.block_keys) {
+            self.outbox
+                .send_to_shard(ShardInput::BlockKeys(message.block_keys));
+        }
         if !block.media.is_empty() {
             self.cluster.record_media(now);
         }
@@ -198,14 +198,12 @@ impl Coordinator {
             self.send_publication(Publication::Block { certificate, block });
         }
         if let Some(document) = message.live_document {
-            let accepts_viewers = self.admission.directory().accepts_cache_viewers(now);
             self.send_publication(Publication::LiveDocument {
                 rendition,
                 lineage,
                 next_block: document.next_block,
                 // The last document starts no playback, and ends the viewers of a lineage that has died.
-                serves_any_lineage: document.next_block.is_none()
-                    || (document.is_running && accepts_viewers),
+                serves_any_lineage: document.next_block.is_none() || document.is_running,
                 body: document.body,
             });
         }
@@ -214,7 +212,17 @@ impl Coordinator {
             .send_to_shard(ShardInput::DispatchBlock { block, stream_kbps });
     }
 
+    fn notify_members(&mut self, notice: &Notice) {
+        if self.cluster.role().is_active() {
+            for record in self.admission.members().list_records() {
+                self.outbox.send_notice(record.session, notice.clone());
+            }
+        }
+    }
+
     fn send_publication(&mut self, publication: Publication) {
-        self.outbox.push_event(SplitterEvent::Publish(publication));
+        if self.has_origin {
+            self.outbox.push_event(SplitterEvent::Publish(publication));
+        }
     }
 }

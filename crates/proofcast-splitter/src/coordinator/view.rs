@@ -145,7 +145,7 @@ impl CoordinatorView<'_> {
             session_key: record.session_key,
             route: Route::from_team_index(team_index),
             generation: self.cluster.role().as_active()?.certificate.clone(),
-            epoch: active.create_start(now, self.config.create_key_schedule()),
+            epoch: active.create_start(now),
             standbys: addresses.list_standbys(join.connection.transport_address),
             delivery: self.config.delivery.parameters(),
             start_block,
@@ -201,6 +201,11 @@ impl CoordinatorView<'_> {
         let is_catching_up = records.is_catching_up(self.now);
         let readiness = state.clone().with_catch_up(is_catching_up).readiness;
         SplitterStatus {
+            stream_name: self.config.stream.name().as_str().to_owned(),
+            // `Server` has these.
+            is_core: false,
+            is_sealer: false,
+            subscription: Default::default(),
             role: state.role,
             readiness,
             is_catching_up,

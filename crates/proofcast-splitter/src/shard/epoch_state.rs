@@ -1,16 +1,18 @@
 //! A shard's copy of what the coordinator has decided: the role, the epoch and the revocations.
 
 use crate::beacon::{Beacon, BeaconReceiver};
+use proofcast_cluster::SealerClock;
 use proofcast_proto::wire::EpochStart;
-use proofcast_proto::{
-    BlockId, BlockKey, BlockKeySchedule, Epoch, Generation, PublicKey, Revocation, SealedBlock,
-};
+use proofcast_proto::{BlockId, BlockKey, Epoch, Generation, Revocation, SealedBlock, Time};
 
 #[derive(Default)]
 pub struct EpochState {
     role: ShardRole,
-    /// The key of the current epoch, and its next block.
-    stream: Option<(PublicKey, BlockId)>,
+    /// Of the current epoch.
+    next_block: Option<BlockId>,
+    /// Empty on a stream without tickets.
+    block_keys: Vec<BlockKey>,
+    clock: SealerClock,
     latest_revocation: Option<Revocation>,
     /// Whether this process has sealed media since the match started.
     has_stream_started: bool,
@@ -30,7 +32,7 @@ impl EpochState {
     }
 
     pub fn epoch(&self) -> Option<Epoch> {
-        self.stream.map(|(_, next_block)| next_block.epoch())
+        self.next_block.map(BlockId::epoch)
     }
 
     pub fn generation(&self) -> Option<Generation> {
@@ -42,13 +44,23 @@ impl EpochState {
 
     /// Returns `None` unless this process is active and has an epoch.
     pub fn next_block(&self) -> Option<BlockId> {
-        Some(self.stream.filter(|_| self.is_active())?.1)
+        self.next_block.filter(|_| self.is_active())
     }
 
-    /// Returns the keys of the current period and the next, if this process is active.
-    pub fn derive_block_keys(&self, schedule: BlockKeySchedule) -> Option<Vec<BlockKey>> {
-        let (epoch_key, next_block) = self.stream.filter(|_| self.is_active())?;
-        Some(schedule.derive_member_keys(epoch_key, next_block, 0))
+    pub fn clock(&self) -> SealerClock {
+        self.clock
+    }
+
+    /// Yields the keys of the current period and the next, if this process is active.
+    pub fn list_block_keys(&self) -> impl Iterator<Item = BlockKey> {
+        let next_block = self.next_block();
+        (self.block_keys.iter().copied()).filter(move |key| {
+            next_block.is_some_and(|next| key.covers_block(next) || key.first_block() > next)
+        })
+    }
+
+    pub fn set_block_keys(&mut self, keys: Vec<BlockKey>) {
+        self.block_keys = keys;
     }
 
     pub fn has_stream_started(&self) -> bool {
@@ -74,9 +86,10 @@ impl EpochState {
         self.role = role;
     }
 
-    pub fn begin_epoch(&mut self, start: &EpochStart) {
-        let first_block = start.description.unverified_value().first_block;
-        self.stream = Some((start.certificate.key, first_block));
+    pub fn begin_epoch(&mut self, now: Time, start: &EpochStart) {
+        self.next_block = Some(start.description.unverified_value().first_block);
+        self.block_keys.clone_from(&start.block_keys);
+        self.clock = SealerClock::new(now, start.sent_at);
     }
 
     pub fn record_revocation(&mut self, revocation: Revocation) {
@@ -89,8 +102,7 @@ impl EpochState {
 
     pub fn record_block(&mut self, block: &SealedBlock) {
         self.has_stream_started |= !block.media.is_empty();
-        if let Some((_, next_block)) = &mut self.stream {
-            *next_block = block.header.block.get_next();
-        }
+        self.next_block = Some(block.header.block.get_next());
+        self.clock = SealerClock::from_block(block);
     }
 }

@@ -166,7 +166,7 @@ impl Shard {
         match input {
             ShardInput::BecomeActive(activation) => self.become_active(now, &activation),
             ShardInput::BeginEpoch(start) => {
-                self.epoch.begin_epoch(&start);
+                self.epoch.begin_epoch(now, &start);
                 self.members.announce_epoch(now, &start);
                 self.transmitter
                     .push_segments(now, &mut self.members.sessions);
@@ -226,9 +226,7 @@ impl Shard {
                     self.dispatch_block(now, &block, self.members.teams.list_indices());
                 }
             }
-            ShardInput::ArchiveBlock { block, sealed_at } => {
-                self.blocks.insert_block(block, sealed_at)
-            }
+            ShardInput::BlockKeys(keys) => self.epoch.set_block_keys(keys),
         }
     }
 

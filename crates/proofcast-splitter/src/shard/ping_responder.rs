@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use proofcast_proto::BlockKey;
-use proofcast_proto::BlockKeySchedule;
 use proofcast_proto::wire::Notice;
 use proofcast_proto::wire::{Message, Ping, Pong, Resume, Signal, compute_cookie};
 use proofcast_proto::{ControlStream, Urgency};
@@ -24,7 +23,6 @@ const MAX_REFUSAL_DELAY: Duration = millis(100);
 
 pub struct PingResponder {
     cookie_secret: [u8; 32],
-    key_schedule: Option<BlockKeySchedule>,
     playback_ledger: PlaybackLedger,
 }
 
@@ -44,7 +42,6 @@ impl PingResponder {
         Self {
             // A viewer reads a changed cookie as a NAT rebinding, so no restart may change it.
             cookie_secret: blake3::derive_key("proofcast 1 cookie", &config.placement_secret),
-            key_schedule: config.create_key_schedule(),
             playback_ledger: PlaybackLedger::default(),
         }
     }
@@ -55,12 +52,16 @@ impl PingResponder {
 
     /// On a ticketed stream, sends the member the next period's block key once a period has begun.
     fn send_block_keys(&self, now: Time, epoch: &EpochState, session: &mut Session) {
-        if let Some((schedule, next_block)) = self.key_schedule.zip(epoch.next_block())
+        if let Some(next_block) = epoch.next_block()
+            && epoch.list_block_keys().next().is_some()
             && session.update_block_key_period(next_block.sequence() / BlockKey::PERIOD_BLOCK_COUNT)
-            && let Some(keys) = epoch.derive_block_keys(schedule)
         {
             let urgency = Urgency::Urgent(ControlStream::DEFAULT_TIMEOUT);
-            session.push_notice(now, &Notice::BlockKeys(keys), urgency);
+            session.push_notice(
+                now,
+                &Notice::BlockKeys(epoch.list_block_keys().collect()),
+                urgency,
+            );
         }
     }
 
@@ -137,6 +138,7 @@ impl PingResponder {
             ping_id: ping.id,
             cookie: cookie.unwrap_or_default(),
             received_at: now,
+            sealer_time: epoch.clock().to_sealer_time(now),
             generation: epoch.generation(),
             next_block: epoch.next_block(),
             max_burst_delay_ms: reply.max_burst_delay.as_millis() as u16,

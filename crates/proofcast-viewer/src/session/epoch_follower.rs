@@ -284,7 +284,7 @@ impl EpochFollower {
         events
     }
 
-    /// Takes a pong's statement that `next_block` was unsealed at `sent_at`, on the splitter's clock.
+    /// Takes a pong's statement that `next_block` was unsealed at `sent_at`, on the sealer's clock.
     pub fn handle_pong(
         &mut self,
         now: Time,

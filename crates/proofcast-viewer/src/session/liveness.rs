@@ -121,7 +121,7 @@ impl SplitterSession {
             if epoch == Some(block.epoch()) {
                 let (has_started, unsealed_at) = (pong.has_stream_started, result.ping_sent_at);
                 self.update_stream(StreamUpdate::StreamState { has_started });
-                let event = (self.follower).handle_pong(now, &result, pong.received_at, block);
+                let event = (self.follower).handle_pong(now, &result, pong.sealer_time, block);
                 self.push_events(event);
                 self.update_stream(StreamUpdate::BlockUnsealed { block, unsealed_at });
             } else if let Some(notice) = self.follower.create_superseded_notice(block.epoch()) {

@@ -114,6 +114,7 @@ fn create_pong(ping: Ping, cookie_byte: u8) -> Signal {
         ping_id: ping.id,
         cookie: [cookie_byte; 8],
         received_at: Time::ZERO,
+        sealer_time: Time::ZERO,
         generation: Some(Generation(1)),
         next_block: Some(get_block_id(1)),
         max_burst_delay_ms: 500,
@@ -457,7 +458,7 @@ fn send_live_document(
         startup_header: Default::default(),
         next_block: block,
         end_position: None,
-        is_evacuating: false,
+
         match_times: Default::default(),
     };
     let body = document.sign(get_stream(), &create_key(EPOCH_KEY));
