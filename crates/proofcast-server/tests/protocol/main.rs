@@ -18,6 +18,7 @@ mod member_floods;
 mod membership;
 mod mutation;
 mod network;
+mod offers;
 mod path_changes;
 mod real_encodes;
 mod renditions;

@@ -61,6 +61,8 @@ pub struct Network {
     pub is_dropped: fn(&SentDatagram) -> bool,
     pub drops_connection_attempts: bool,
     pub drops_server_messages: bool,
+    /// Whether datagrams pass between splitters, whatever happens to their messages.
+    pub delivers_beacons: bool,
     /// Whether each splitter is a group of its own, so that the other has the server index 1.
     pub has_two_groups: bool,
     pub drops_commits: bool,
@@ -255,6 +257,7 @@ impl Network {
             is_dropped: |_| false,
             drops_connection_attempts: false,
             drops_server_messages: false,
+            delivers_beacons: false,
             has_two_groups: false,
             drops_commits: false,
             unreachable_index: None,
@@ -582,6 +585,12 @@ impl Network {
     }
 
     fn transmit_datagram(&mut self, source: SocketAddr, destination: SocketAddr, bytes: &[u8]) {
+        if self.delivers_beacons
+            && source.ip() == destination.ip()
+            && source.ip() == get_splitter_address(0).ip()
+        {
+            self.deliver_datagram(source, destination, bytes);
+        }
         // A viewer that a test gave an oversized turn relays an oversized datagram.
         let Ok(Datagram { message, .. }) = Datagram::parse(self.stream, bytes) else {
             return;
