@@ -55,19 +55,9 @@ pub struct Heartbeat {
     pub state: ProcessState,
     pub is_catching_up: bool,
     pub uptime: Duration,
-    pub media: MediaState,
     /// A process that is starting has neither this nor `active`.
     pub standby: Option<StandbyState>,
     pub active: Option<ActiveState>,
-}
-
-/// Whether blocks with media reach a process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum MediaState {
-    Absent,
-    /// It has just begun or just stopped, which another process may not have seen yet.
-    Recent,
-    Steady,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! Takeovers in an edge group, whose sealer runs elsewhere and never changes.
 
 use proofcast_proto::wire::{Acceptance, Message, Notice, Ping, Signal};
-use proofcast_splitter::{Command, SplitterRole};
+use proofcast_splitter::{Command, SplitterRole, StoreEvent};
 use proofcast_viewer::{PeerTransport, ViewerEvent};
 
 use crate::network::*;
@@ -195,17 +195,16 @@ fn standby_replaces_a_splitter_that_it_hears_and_viewers_do_not() {
 }
 
 #[test]
-fn viewers_leave_a_splitter_without_the_stream() {
-    for is_cut_from_standby in [false, true] {
+fn viewers_leave_a_splitter_only_if_no_upstream_gives_it_the_stream() {
+    for (is_cut_from_standby, expected) in [(false, FIRST), (true, SECOND)] {
         let mut network = start_group(2);
         network.cut_link(0, FIRST);
         if is_cut_from_standby {
             network.cut_link(FIRST, SECOND);
         }
         network.run_for(3_000);
-        network.cut_links.remove(&(FIRST, SECOND));
-        network.cut_links.remove(&(SECOND, FIRST));
-        assert_seamless_playback(&mut network, &[SECOND]);
+        network.cut_links.clear();
+        assert_seamless_playback(&mut network, &[expected]);
     }
 }
 
@@ -232,6 +231,8 @@ fn create_group(edge_count: usize) -> Network {
     let mut network = Network::create_configured_site(1, &groups, |config| {
         config.limits.prefix_join_burst = Some(100)
     });
+    let read_at = network.now;
+    network.splitters[0].handle_store(read_at, StoreEvent::BansLoaded { read_at });
     network.splitters[0].handle_command(network.now, Command::SetDraining(true));
     network
 }

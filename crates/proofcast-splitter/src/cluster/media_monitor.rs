@@ -5,8 +5,6 @@ use std::time::Duration;
 use proofcast_proto::wire::Acceptance;
 use proofcast_proto::{Time, millis};
 
-use crate::server_message::MediaState;
-
 /// Each redirect doubles the interval until the next, up to this, because the encoder may have stopped for all.
 const MAX_REDIRECT_INTERVAL: Duration = millis(8_000);
 
@@ -25,22 +23,17 @@ impl MediaMonitor {
     }
 
     pub fn record_media(&mut self, now: Time) {
-        let run = (self.run).filter(|_| self.get_state(now) != MediaState::Absent);
+        let run = (self.run).filter(|_| self.has_media(now));
         self.run = Some((run.map_or(now, |(first_at, _)| first_at), now));
     }
 
-    pub fn get_state(&self, now: Time) -> MediaState {
-        match self.run {
-            Some((first_at, last_at)) if now - last_at < Acceptance::MEDIA_TIMEOUT => {
-                let is_steady = last_at - first_at >= Acceptance::MEDIA_TIMEOUT
-                    && now - last_at < Acceptance::MEDIA_TIMEOUT / 2;
-                match is_steady {
-                    true => MediaState::Steady,
-                    false => MediaState::Recent,
-                }
-            }
-            _ => MediaState::Absent,
-        }
+    /// Returns false while the media has just begun or just stopped, which the viewers of another process
+    /// may not have seen yet.
+    pub fn is_steady(&self, now: Time) -> bool {
+        self.run.is_some_and(|(first_at, last_at)| {
+            last_at - first_at >= Acceptance::MEDIA_TIMEOUT
+                && now - last_at < Acceptance::MEDIA_TIMEOUT / 2
+        })
     }
 
     /// Returns whether members should try the group's other processes now, because this one has no media.
@@ -48,11 +41,14 @@ impl MediaMonitor {
         let interval = (self.run).map_or(MAX_REDIRECT_INTERVAL, |(_, last_at)| {
             (self.redirected_at - last_at).min(MAX_REDIRECT_INTERVAL)
         });
-        let is_due =
-            self.get_state(now) == MediaState::Absent && now - self.redirected_at >= interval;
+        let is_due = !self.has_media(now) && now - self.redirected_at >= interval;
         if is_due {
             self.redirected_at = now;
         }
         is_due
+    }
+
+    fn has_media(&self, now: Time) -> bool {
+        (self.run).is_some_and(|(_, last_at)| now - last_at < Acceptance::MEDIA_TIMEOUT)
     }
 }

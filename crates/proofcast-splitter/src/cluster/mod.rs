@@ -37,7 +37,7 @@ use crate::event::SplitterEvent;
 use crate::message::ShardInput;
 use crate::outbox::Outbox;
 use crate::record::Joiner;
-use crate::server_message::{ActiveState, Heartbeat, MediaState, StandbyState};
+use crate::server_message::{ActiveState, Heartbeat, StandbyState};
 use crate::status::{ProcessState, Readiness};
 
 /// A standby can be healthy this long before its heartbeat says so here.
@@ -199,8 +199,7 @@ impl Cluster {
 
     /// Takes the ping of a member that follows another splitter, and has lost it or its media.
     pub fn handle_acceptance(&mut self, now: Time, session: SessionId, acceptance: Acceptance) {
-        let offers_media =
-            self.get_media_state(now) == MediaState::Steady && self.get_leader_state(now).is_none();
+        let offers_media = self.media.is_steady(now) && self.get_leader_state(now).is_none();
         if acceptance.is_splitter_silent || offers_media {
             self.acceptances.record_ping(now, session, acceptance);
         }
@@ -307,7 +306,6 @@ impl Cluster {
             state,
             is_catching_up: false,
             uptime: now - self.started_at,
-            media: self.get_media_state(now),
             standby: self.role.as_standby().map(|standby| StandbyState {
                 leader: standby.leader.generation,
                 leader_silence: now - standby.heard_at,
@@ -328,10 +326,6 @@ impl Cluster {
                 is_draining: false,
             }),
         }
-    }
-
-    fn get_media_state(&self, now: Time) -> MediaState {
-        self.media.get_state(now)
     }
 
     /// The newcomers for which this process has become active need some seconds to return.

@@ -10,7 +10,7 @@ use super::role::{Demand, LeaderState, Observation};
 use super::server_table::Successor;
 use super::standby::Standby;
 use super::{Cluster, LocalState, Role};
-use crate::server_message::{ActiveState, Heartbeat, MediaState, TakeoverRank};
+use crate::server_message::{ActiveState, Heartbeat, TakeoverRank};
 use crate::status::Readiness;
 
 /// A starting process listens this long for an active one that it cannot rule out.
@@ -167,7 +167,7 @@ impl Cluster {
                 let takes_members = state.heard_indices.contains(&self.config.server_index);
                 has_settled
                     && (takes_members || local.follower_count == 0)
-                    && self.is_outranked(now, own, (server_index, heartbeat, state), local)
+                    && self.is_outranked(own, (server_index, heartbeat, state), local)
             }
         };
         (self.servers.list_active_splitters(now))
@@ -179,12 +179,11 @@ impl Cluster {
     /// Both active splitters evaluate this on the same figures, so exactly one of them is outranked.
     fn is_outranked(
         &self,
-        now: Time,
         own: &ActiveSplitter,
         (rival_index, heartbeat, rival): (usize, &Heartbeat, &ActiveState),
         local: LocalState,
     ) -> bool {
-        let (own_media, own_count) = (self.get_media_state(now), self.count_audience(local));
+        let own_count = self.count_audience(local);
         let has_replaced_rival = own.predecessor == Some(rival.certificate.generation);
         let is_replaced = rival.predecessor == Some(own.certificate.generation);
         // A predecessor still counts the members that have left it while it could not hear them.
@@ -199,7 +198,6 @@ impl Cluster {
         );
         let own_claim = (
             !local.is_certificate_expired && !self.is_shutting_down(),
-            (own_media, heartbeat.media) == (MediaState::Steady, MediaState::Absent),
             discount(
                 own_count,
                 is_replaced,
@@ -211,7 +209,6 @@ impl Cluster {
         );
         let rival_claim = (
             is_rival_eligible,
-            (heartbeat.media, own_media) == (MediaState::Steady, MediaState::Absent),
             discount(
                 rival.audience_count,
                 has_replaced_rival,
@@ -226,14 +223,11 @@ impl Cluster {
 
     /// A standby that has been named may be taking over, so it stays named while it can.
     fn select_successor(&self, now: Time, local: LocalState) -> Option<usize> {
-        let generation = self.role.as_active()?.certificate.generation;
-        let lacks_media = self.get_media_state(now) == MediaState::Absent;
+        let generation = self.get_generation().filter(|_| !self.is_eligible(local))?;
         let is_suitable = |successor: &Successor| {
             (self.servers.get_heartbeat(now, successor.server_index)).is_some_and(|heartbeat| {
                 successor.rank == TakeoverRank::Current
                     && heartbeat.standby.map(|state| state.leader) == Some(generation)
-                    && (!self.is_eligible(local)
-                        || (lacks_media && heartbeat.media == MediaState::Steady))
             })
         };
         let named_index = self.role.successor_index();
