@@ -17,6 +17,8 @@ pub enum Channel {
     Subscription,
     /// Durable records and the match state.
     Records,
+    /// Which groups live and have room, and the sessions of accounts in them.
+    Directory,
 }
 
 /// Follows a message whose order matters. A connection that was replaced can still deliver, after its successor.
@@ -32,11 +34,12 @@ pub struct MessageId {
 pub struct MessageFilter(BTreeMap<usize, MessageId>);
 
 impl Channel {
-    const ALL: [Self; 4] = [
+    const ALL: [Self; 5] = [
         Self::Group,
         Self::Candidate,
         Self::Subscription,
         Self::Records,
+        Self::Directory,
     ];
 
     pub fn encode(self, message: &impl Serialize) -> Bytes {

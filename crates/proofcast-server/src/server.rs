@@ -219,7 +219,10 @@ impl Server {
                     sealer.handle_edge_report(now, node_index, report);
                 }
             }
-            Channel::Candidate | Channel::Subscription => {}
+            Channel::Directory if self.coordinator.is_key_trusted(key) => {
+                (self.coordinator).handle_directory_message(now, node_index, bytes)
+            }
+            Channel::Candidate | Channel::Subscription | Channel::Directory => {}
         }
     }
 

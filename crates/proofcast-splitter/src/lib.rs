@@ -19,6 +19,7 @@ mod group_addresses;
 mod load_budget;
 mod match_tracker;
 mod message;
+mod move_claim;
 mod outbox;
 mod record;
 mod served_epoch;

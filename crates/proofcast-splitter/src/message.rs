@@ -13,11 +13,12 @@ use proofcast_proto::wire::{
     Acceptance, AccountSeal, DatagramCounts, EpochStart, Notice, Refusal, Resume, Takeover,
 };
 use proofcast_proto::{
-    Accusation, ConnectionId, EpochCertificate, Generation, PeerId, Revocation, SealedBlock,
-    SessionId, Time,
+    Accusation, BlockId, ConnectionId, EpochCertificate, Generation, PeerId, Revocation,
+    SealedBlock, SessionId, Time,
 };
 
 use crate::load_budget::SpareLoad;
+use crate::move_claim::{GroupId, MoveClaim};
 use crate::record::{Location, MemberRecord, MemberState};
 use crate::shard::SourceTotals;
 use crate::team::TeamSummary;
@@ -56,6 +57,8 @@ pub enum ShardInput {
     },
     KeyRevoked(Box<Revocation>),
     MatchStarted,
+    /// The groups whose teams may move here.
+    SetLostGroups(Vec<GroupId>),
     /// From a viewer that has returned after the end of its match.
     CountLateReports {
         peer_id: PeerId,
@@ -100,6 +103,16 @@ pub enum MemberInput {
     Tunnel(ConnectionId, Bytes),
     /// Announces this generation to it, on a new control stream.
     TakeOver(Arc<Activation>),
+    /// It has just been inserted, with its team from a lost group.
+    Hosted(MoveArrival),
+}
+
+pub struct MoveArrival {
+    /// Of its request, unless that came in a join.
+    pub source: Option<SocketAddr>,
+    /// The first block that it lacks, by its own account.
+    pub next_block: BlockId,
+    pub team_size: usize,
 }
 
 /// From a shard to the coordinator.
@@ -128,6 +141,8 @@ pub enum ShardOutput {
     },
     /// A viewer's unverified evidence of a later epoch.
     Superseded(Box<EpochCertificate>),
+    /// From this address, by the member of a lost group that lacks this block and the later ones.
+    MoveRequest(Box<(MoveClaim, BlockId)>, SocketAddr),
     /// Sent on every tick.
     Status(Box<ShardStatus>),
 }

@@ -34,6 +34,8 @@ pub struct MemberRecord {
     pub is_monitor: bool,
     /// See [`proofcast_proto::wire::RosterEntry::is_receive_only`].
     pub is_receive_only: bool,
+    /// Whether it has entered its team with that team's move from a lost group. No hash then moves it.
+    pub is_hosted: bool,
     pub max_peer_count: Option<u16>,
     /// Drawn at each entry into a team.
     pub nonce: u32,
@@ -112,6 +114,7 @@ impl MemberRecord {
             ordinal: None,
             is_monitor: false,
             is_receive_only: false,
+            is_hosted: false,
             max_peer_count: None,
             nonce: 0,
             state: MemberState::default(),

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use proofcast_proto::{Generation, GenerationCertificate, Slot};
 
-use crate::admission::{AccountMessage, DebtRecord};
+use crate::admission::DebtRecord;
 use crate::record::MemberRecord;
 use crate::status::ProcessState;
 
@@ -28,8 +28,6 @@ pub enum ServerMessage {
     Members(Generation, Vec<MemberRecord>),
     /// Where viewers reach the sender, for a receiver that cannot resolve its name.
     OwnAddresses(Vec<SocketAddr>),
-    /// Between groups.
-    Account(AccountMessage),
 }
 
 /// A change of the active splitter's state.

@@ -295,7 +295,7 @@ impl Viewer {
                         self.run_pipeline(now, |media, view, _| media.handle_content(view, arrival))
                     })
             }
-            (Origin::Splitter, _, message) if self.session.paths().is_some() => {
+            (Origin::Splitter, _, message) if self.session.follows_source(source) => {
                 if source.is_none() {
                     self.session.record_tunneled_datagram(now);
                 }

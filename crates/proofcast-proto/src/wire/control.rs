@@ -97,8 +97,12 @@ pub enum Notice {
     },
     /// Replaces [`Welcome::standbys`].
     Standbys(Vec<SocketAddr>),
-    /// The splitters to try if the own group fails, those of the member's next group first.
-    OtherGroups(Vec<SocketAddr>),
+    /// The splitters of each other group, in the order in which to try the groups if the own one fails.
+    OtherGroups(Vec<Vec<SocketAddr>>),
+    /// Replaces the member's token for a [`super::MoveRequest`].
+    MoveToken(super::MoveToken),
+    /// The group stops, or has lost the stream. The team is to move without waiting for its silence.
+    Move,
     /// Join at one of these splitters instead. The member keeps watching until it has.
     Redirect(Vec<SocketAddr>),
     /// Sent once `end` has a position, under the key of the last [`EpochStart`].
@@ -162,6 +166,10 @@ pub struct Join {
     pub failed_addresses: Vec<SocketAddr>,
     /// Set by a viewer behind a gateway, which needs a [`WelcomeSignature`].
     pub nonce: Option<JoinNonce>,
+    /// Lets another group resume the session, if the viewer's own is lost.
+    pub move_request: Option<Box<super::MoveRequest>>,
+    /// Whether the viewer still waits for its own group, and so accepts no new session.
+    pub is_move_only: bool,
 }
 
 /// What a viewer that is already watching holds. One without a session sets only `match_number`.
@@ -318,6 +326,8 @@ impl Default for Join {
             waiting_pass: None,
             failed_addresses: Vec::new(),
             nonce: None,
+            move_request: None,
+            is_move_only: false,
         }
     }
 }

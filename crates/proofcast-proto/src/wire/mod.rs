@@ -5,6 +5,7 @@ mod control;
 mod datagram;
 mod gateway;
 mod link;
+mod move_token;
 mod playback_report;
 mod reader;
 mod refusal;
@@ -31,6 +32,7 @@ pub use gateway::{
 pub use link::Link;
 pub use link::PendingFragment;
 pub use link::compute_cookie;
+pub use move_token::{MoveRequest, MoveToken, MoveTokenKey};
 pub use playback_report::{MediaPath, PlaybackReport};
 pub use reader::Malformed;
 pub(crate) use reader::Reader;

@@ -71,6 +71,8 @@ pub enum Signal {
         sent_at: Time,
     },
     PathReport(PathReport),
+    /// From a viewer to the splitters of other groups, while its own are silent.
+    Move(Box<super::MoveRequest>),
 }
 
 /// A viewer's answer to a [`Signal::PathProbe`].

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use proofcast_proto::wire::{Refusal, TicketError};
 use proofcast_proto::{AccountId, MatchNumber};
 use proofcast_splitter::{
-    Command, DurableRecord, Limits, MatchState, Readiness, ServerEvent, SplitterConfig,
-    SplitterEvent, SplitterStatus, StoreEvent, decode_group_status,
+    Command, DurableRecord, Limits, MatchState, Readiness, SplitterConfig, SplitterEvent,
+    SplitterStatus, StoreEvent, decode_group_status,
 };
 use proofcast_viewer::ViewerEvent;
 use rand::rngs::StdRng;
@@ -22,10 +22,7 @@ const STORE_POLL_INTERVAL_MS: u64 = 250;
 /// Every viewer plays this long after a fault of one group began.
 const RECOVERY_TIMEOUT_MS: u64 = 10_000;
 
-/// Viewers leave a dead feed for a drained group only after the largest skew between two feeds.
-const DEAD_FEED_RECOVERY_TIMEOUT_MS: u64 = 13_000;
-
-/// Two groups of one splitter each, and the directory of their store.
+/// Two core groups of one splitter each, and the records in their store.
 struct Groups {
     network: Network,
     records: BTreeMap<String, Bytes>,
@@ -37,6 +34,8 @@ enum Fault {
     Unreachable,
     NoFeed,
     NoStore,
+    /// The link between the two groups is cut.
+    Cut,
     Drain,
     /// The other group is drained into this one.
     InboundDrain,
@@ -52,13 +51,10 @@ impl Groups {
         records: BTreeMap<String, Bytes>,
         configure: impl Fn(usize, &mut SplitterConfig),
     ) -> Self {
-        let mut network = Network::create_configured(1, seed, |config| {
-            let index = config.server_index;
-            config.group_name = index.to_string();
-            (config.servers, config.server_index) = (vec![vec![get_splitter_address(index)]], 0);
-            configure(index, config);
+        let groups = [("0", 1, true), ("1", 1, true)];
+        let network = Network::create_configured_site(seed, &groups, |config| {
+            configure(config.group_name.parse().unwrap(), config)
         });
-        (network.feed_lags, network.drops_server_messages) = ([Some(0); 2], true);
         let mut groups = Self {
             network,
             records,
@@ -117,6 +113,7 @@ impl Groups {
             Fault::Unreachable => self.network.unreachable_index = is_present.then_some(index),
             Fault::NoFeed => self.network.feed_lags[index] = (!is_present).then_some(0),
             Fault::NoStore => self.has_store[index] = !is_present,
+            Fault::Cut => self.network.drops_server_messages = is_present,
             Fault::Drain => self.send_command(index, Command::SetDraining(is_present)),
             Fault::InboundDrain => self.set_fault(1 - index, Fault::Drain, is_present),
         }
@@ -147,8 +144,10 @@ impl Groups {
 #[test]
 fn every_viewer_plays_under_random_faults_of_one_group() {
     use Fault::*;
-    // Without the store, a group cannot know that another has the feed that it lacks.
-    let combinations: [&[Fault]; 10] = [
+    let combinations: [&[Fault]; 13] = [
+        &[Cut],
+        &[Unreachable, Cut],
+        &[NoFeed, NoStore],
         &[Unreachable],
         &[NoFeed],
         &[NoStore],
@@ -175,12 +174,7 @@ fn every_viewer_plays_under_random_faults_of_one_group() {
                     groups.set_fault(index, *fault, is_present);
                     groups.network.add_viewers(random.random_range(0..4));
                 }
-                groups.run_for(match faults {
-                    [NoFeed] | [NoFeed, InboundDrain] if is_present => {
-                        DEAD_FEED_RECOVERY_TIMEOUT_MS
-                    }
-                    _ => RECOVERY_TIMEOUT_MS,
-                });
+                groups.run_for(RECOVERY_TIMEOUT_MS);
                 assert_eq!(
                     groups.list_idle_viewers(),
                     [0; 0],
@@ -191,55 +185,36 @@ fn every_viewer_plays_under_random_faults_of_one_group() {
     }
 }
 
-/// See journal/drain-lost-on-restart.md.
 #[test]
-#[should_panic(expected = "known issue: a dead feed keeps its viewers for 5 s")]
-fn viewers_leave_a_group_without_a_feed_within_the_time_of_a_failover() {
-    let mut groups = Groups::start(1, |_, _| {});
-    groups.network.add_viewers(8);
-    groups.run_for(3_000);
-    groups.set_fault(0, Fault::NoFeed, true);
-    groups.run_for(4_000);
-    assert_eq!(
-        groups.list_idle_viewers(),
-        [0; 0],
-        "known issue: a dead feed keeps its viewers for 5 s"
-    );
+fn viewers_of_a_group_whose_feed_stops_or_lags_stay_there_and_play_at_the_live_edge() {
+    for index in 0..2 {
+        for rate in [0, 10, 80] {
+            let mut groups = Groups::start(1, |_, _| {});
+            groups.network.add_viewers(8);
+            groups.run_for(3_000);
+            let expected_counts = groups.count_members();
+            groups.network.feed_rates[index] = rate;
+            groups.run_for(2_000);
+            for _ in 0..20 {
+                assert_eq!(groups.list_idle_viewers(), [0; 0], "{index}, {rate}%");
+            }
+            assert_eq!(groups.count_members(), expected_counts);
+            let status = groups.get_status(index);
+            assert!(status.group.stream_kbps > 450, "{index}, {rate}%");
+        }
+    }
 }
 
 #[test]
-fn viewers_leave_a_group_that_falls_behind_another_and_none_is_sent_there() {
-    for (rates, lag_ms, duration_ms, is_left) in [
-        ([10, 100], 0, 9_000, true),
-        ([80, 100], 0, 23_000, true),
-        ([30, 60], 0, 18_000, true),
-        ([100, 100], 5_000, 10_000, true),
-        ([100, 100], 20_000, 25_000, true),
-        ([100, 100], 2_000, 20_000, false),
-        ([30, 30], 0, 20_000, false),
-    ] {
-        let mut groups = Groups::start(1, |_, _| {});
-        groups.network.add_viewers(8);
-        groups.run_for(2_000);
-        let initial_counts = groups.count_members();
-        groups.network.feed_rates = [0, 100];
-        groups.run_for(lag_ms);
-        groups.network.feed_rates = rates;
+fn core_group_without_a_feed_sends_its_viewers_away_once_it_is_cut_off() {
+    let mut groups = Groups::start(1, |_, _| {});
+    groups.fill_first_group(8);
+    for (fault, duration_ms) in [(Fault::NoFeed, 3_000), (Fault::Cut, 1_500)] {
+        groups.set_fault(0, fault, true);
         groups.run_for(duration_ms);
-        let expected = if is_left { [0, 8] } else { initial_counts };
-        assert_eq!(
-            groups.count_members(),
-            expected,
-            "rates {rates:?}, lag {lag_ms}"
-        );
-        groups.network.add_viewers(8);
-        groups.run_for(1_000);
-        assert_eq!(
-            groups.count_members()[0] == 0,
-            is_left,
-            "rates {rates:?}, lag {lag_ms}"
-        );
     }
+    assert_eq!(groups.list_idle_viewers(), [0; 0]);
+    assert_eq!(groups.count_members()[1], 8);
 }
 
 #[test]
@@ -300,25 +275,16 @@ fn viewers_that_waited_for_a_match_enter_the_groups_that_their_hashes_select() {
 }
 
 #[test]
-fn no_viewer_is_redirected_to_a_group_that_is_catching_up() {
+fn group_that_is_catching_up_is_listed_as_such_and_gets_no_redirect() {
+    // Each waits for a standby that has never started, so neither can complete the other's records.
     let mut groups = Groups::start(1, |index, config| {
-        if index == 1 {
-            config.servers.push(vec![get_splitter_address(2)]);
-        }
+        config.servers.push(vec![get_splitter_address(2 + index)]);
+        config.limits.catch_up_timeout_s = 10;
     });
+    groups.network.configure_viewer = |_, config| config.splitters.truncate(1);
     groups.network.add_viewers(8);
     groups.run_for(250);
-    assert!(groups.get_status(1).is_catching_up);
-    assert_eq!(groups.count_members(), [8, 0]);
-}
-
-#[test]
-fn group_that_is_catching_up_is_listed_as_such() {
-    let groups = Groups::start(1, |index, config| {
-        if index == 1 {
-            config.servers.push(vec![get_splitter_address(2)]);
-        }
-    });
+    assert!((groups.network.connections.iter()).all(|(_, _, index)| *index == 0));
     let [other_status, own_status] = [0, 1].map(|index| groups.get_status(index));
     for group in [&own_status.group, &other_status.other_groups[0]] {
         let state = group.splitters[0].state.as_ref().unwrap();
@@ -411,9 +377,10 @@ fn drained_group_keeps_redirecting_in_an_outage_of_the_store() {
 fn ticket_refusal_of_another_group_does_not_end_a_session() {
     for fault in [Fault::Unreachable, Fault::Drain] {
         let mut groups = Groups::start(1, |index, config| {
-            if index == 1 {
-                config.ticket_verifier = Some(Arc::new(|_| Err(TicketError::Expired)));
-            }
+            config.ticket_verifier = Some(Arc::new(move |_| match index {
+                0 => Ok(AccountId([1; 32])),
+                _ => Err(TicketError::Expired),
+            }));
         });
         groups.network.configure_viewer = |_, config| config.ticket = Some("expired".to_owned());
         groups.fill_first_group(4);
@@ -458,23 +425,21 @@ fn account_has_four_sessions_in_all_groups_and_keeps_them_in_a_move() {
     let mut groups = Groups::start(1, |_, config| {
         config.ticket_verifier = Some(Arc::new(|_| Ok(AccountId([1; 32]))))
     });
-    let network = &mut groups.network;
-    (network.has_two_groups, network.drops_server_messages) = (true, false);
-    for splitter in &mut network.splitters {
-        splitter.handle_server(network.now, 1, ServerEvent::Opened);
-    }
-    network.configure_viewer = |index, config| {
+    groups.network.configure_viewer = |index, config| {
         config.ticket = Some("valid".to_owned());
         config.splitters = vec![get_splitter_address(usize::from(index >= 3))];
     };
-    // Without the store, each group admits every viewer that comes to it.
-    groups.has_store = [false; 2];
-    for (added_count, expected) in [(0, [0, 0]), (3, [3, 0]), (1, [3, 1]), (3, [3, 1])] {
+    // While the link is cut, each group admits every viewer that comes to it.
+    groups.set_fault(0, Fault::Cut, true);
+    groups.run_for(1_000);
+    groups.network.add_viewers(4);
+    for (added_count, expected) in [(0, [3, 1]), (3, [3, 1])] {
         groups.network.add_viewers(added_count);
         groups.run_for(4_000);
         assert_eq!(groups.count_members(), expected);
+        groups.set_fault(0, Fault::Cut, false);
+        groups.run_for(2_000);
     }
-    groups.has_store = [true; 2];
     groups.set_fault(0, Fault::Drain, true);
     for _ in 0..20 {
         assert_eq!(groups.list_idle_viewers(), [4, 5, 6]);
@@ -489,12 +454,7 @@ fn waiting_device_takes_no_session_of_a_playing_one() {
         let mut groups = Groups::start(seed, |_, config| {
             config.ticket_verifier = Some(Arc::new(|_| Ok(AccountId([1; 32]))))
         });
-        let network = &mut groups.network;
-        (network.has_two_groups, network.drops_server_messages) = (true, false);
-        for splitter in &mut network.splitters {
-            splitter.handle_server(network.now, 1, ServerEvent::Opened);
-        }
-        network.configure_viewer = |_, config| config.ticket = Some("valid".to_owned());
+        groups.network.configure_viewer = |_, config| config.ticket = Some("valid".to_owned());
         for (count, duration_ms) in [(4, 5_000), (4, 250 * (seed % 16 + 1))] {
             groups.network.add_viewers(count);
             groups.run_for(duration_ms);

@@ -30,4 +30,5 @@ mod signalling;
 mod soundness;
 mod status;
 mod streams;
+mod team_moves;
 mod turns;

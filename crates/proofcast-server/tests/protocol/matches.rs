@@ -109,7 +109,7 @@ fn viewer_tries_another_group_only_when_no_standby_takes_over() {
     let (mut network, other_address) = (Network::start(), get_splitter_address(7));
     network.viewers[0]
         .viewer
-        .handle_notice(network.now, Notice::OtherGroups(vec![other_address]));
+        .handle_notice(network.now, Notice::OtherGroups(vec![vec![other_address]]));
     for (active_index, duration_ms, expected) in
         [(1, 6_000, false), (2, 2_500, false), (2, 1_200, true)]
     {

@@ -77,6 +77,8 @@ pub struct JoinConditions<'a> {
     pub late_report_match: Option<MatchNumber>,
     /// False while the group is full, or sends its viewers to the others.
     pub has_vacancy: bool,
+    /// Whether this process would host a team of a lost group, given an unused index.
+    pub can_host: bool,
     pub shard_lags: &'a ShardLags,
     pub bans: &'a BanSet,
     pub ban_debts: &'a BanDebts,
@@ -198,6 +200,11 @@ impl AdmissionController {
                 {
                     return Ok(Decision::Redirect(addresses));
                 }
+                // A viewer that has played gains nothing here, and may still have a session elsewhere.
+                check_condition(
+                    !(directory.is_isolated() && join.played.is_some()),
+                    Refusal::NotActive,
+                )?;
                 if let Some(record) = members
                     .find_record(peer_id)
                     .filter(|record| record.source == applicant.source)
@@ -409,7 +416,11 @@ impl AdmissionController {
             Some(_) => &mut self.returning_identity_limiter,
             None => &mut self.new_identity_limiter,
         };
-        let member_count = members.prefixes().count_members(prefix);
+        // Without fairness no member is counted under its prefix, so any growth of the group counts as its own.
+        let member_count = match self.prefix_fairness {
+            true => members.prefixes().count_members(prefix),
+            false => members.member_count(),
+        };
         check_condition(
             limiter.take_token(now, prefix, member_count),
             Refusal::RateLimited,

@@ -17,7 +17,7 @@ use super::deferred_joins::{DeferredJoins, select_checked_teams};
 use super::directory::FailureCounts;
 use super::handshake_gate::{HandshakeDecision, HandshakeGate, HandshakeRequest, JoinLoad};
 use super::member_table::MemberTable;
-use super::membership::Membership;
+use super::membership::{Membership, MovePath};
 use crate::config::SplitterConfig;
 use crate::event::SplitterEvent;
 use crate::expiring_map::ExpiringMap;
@@ -128,6 +128,13 @@ impl JoinProcessor {
             Ok(ViewerMessage::Join(mut join))
                 if !self.deferred_joins.contains_connection(connection.id) =>
             {
+                if !host_member(connection, &join, conditions, membership, outbox)
+                    && join.is_move_only
+                {
+                    outbox.send_control(connection.id, Refusal::NotActive.into());
+                    membership.close_connection(connection.id, outbox);
+                    return None;
+                }
                 join.failed_addresses.truncate(MAX_FAILED_ADDRESS_COUNT);
                 (conditions.directory)
                     .count_failures(&join.failed_addresses, &mut self.failure_counts);
@@ -340,6 +347,26 @@ impl JoinProcessor {
         outbox.send_control(connection.id, reply);
         membership.close_connection(connection.id, outbox);
     }
+}
+
+/// Returns whether the session that `join` moves from another group is here, now or by an earlier request.
+fn host_member(
+    connection: Connection,
+    join: &Join,
+    conditions: JoinConditions,
+    membership: &mut Membership,
+    outbox: &mut Outbox,
+) -> bool {
+    let Some(request) = &join.move_request else {
+        return false;
+    };
+    let path = MovePath::Connection(connection.transport_address);
+    (membership.open_claim(request))
+        .filter(|claim| claim.record.peer_id == connection.peer_id)
+        .is_some_and(|claim| {
+            (membership.members().get_location(claim.record.session)).is_some()
+                || membership.host_member((claim, request.next_block), path, conditions, outbox)
+        })
 }
 
 /// Returns the teams in which a liveness check may find a vacancy for `applicant`.

@@ -44,6 +44,7 @@ pub struct TeamRecords {
     /// Each with the time at which it entered the team.
     records: SlotMap<(MemberRecord, Time)>,
     monitor_count: usize,
+    hosted_count: usize,
     /// The member count of each prefix that has any.
     prefix_counts: HashMap<IpAddr, usize>,
     /// The slots whose records the standbys have not been sent.
@@ -58,6 +59,10 @@ impl TeamRecords {
 
     pub fn monitor_count(&self) -> usize {
         self.monitor_count
+    }
+
+    pub fn hosted_count(&self) -> usize {
+        self.hosted_count
     }
 
     pub fn count_prefix_members(&self, prefix: IpAddr) -> usize {
@@ -214,6 +219,7 @@ impl MemberTable {
             *team.prefix_counts.entry(prefix).or_default() += 1;
         }
         team.monitor_count += usize::from(record.is_monitor);
+        team.hosted_count += usize::from(record.is_hosted);
         team.unreplicated_slots.insert(location.slot);
         team.records.insert(location.slot, (record, now));
     }
@@ -233,6 +239,7 @@ impl MemberTable {
             self.match_counts.insert(record.match_number, count - 1);
         }
         team.monitor_count -= usize::from(record.is_monitor);
+        team.hosted_count -= usize::from(record.is_hosted);
         team.unreplicated_slots.insert(location.slot);
         self.peer_sessions.remove(&record.peer_id);
         if let Some(account) = record.account

@@ -1,6 +1,10 @@
 //! Carries out every change of who is in which team, and tells the shard of it.
 
-use super::notice_table::NoticeTable;
+mod hosting;
+
+pub use self::hosting::MovePath;
+use super::notice_table::{MoveContext, NoticeTable};
+use crate::move_claim::GroupId;
 use proofcast_proto::millis;
 use proofcast_proto::wire::Notice;
 use std::collections::BTreeSet;
@@ -8,7 +12,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use bytes::Bytes;
-use proofcast_proto::wire::{MatchTimes, Refusal, Resume, SplitterMessage, Welcome};
+use proofcast_proto::wire::{MatchTimes, MoveTokenKey, Refusal, Resume, SplitterMessage, Welcome};
 use proofcast_proto::{AccountId, ConnectionId, MatchNumber, PeerId, SessionId, Time};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
@@ -31,7 +35,7 @@ use crate::match_tracker::{EndPhase, MatchState};
 use crate::message::{MemberInput, ShardInput};
 use crate::outbox::Outbox;
 use crate::record::{Location, MemberRecord, MemberState, PrefixOrdinal};
-use crate::server_message::{ServerMessage, TeamUpdate};
+use crate::server_message::TeamUpdate;
 use crate::tick::VISITS_PER_TEAM_AND_TICK;
 
 /// A household's devices. With more, one account could hold a large share of a team.
@@ -59,6 +63,7 @@ pub struct Membership {
     redirects: RedirectLimiter,
     remote_sessions: RemoteSessions,
     newcomers: Newcomers,
+    token_key: MoveTokenKey,
     random: StdRng,
 }
 
@@ -69,6 +74,7 @@ pub struct MaintenanceInput<'a> {
     pub resumed_at: Time,
     pub match_state: MatchState,
     pub match_times: MatchTimes,
+    pub unix_time_s: u64,
     /// For the members of the matches that each state has ended, oldest first.
     pub end_phases: &'a [(MatchState, EndPhase)],
     pub addresses: &'a GroupAddresses,
@@ -85,6 +91,7 @@ impl Membership {
             redirects: RedirectLimiter::default(),
             remote_sessions: RemoteSessions::default(),
             newcomers: Newcomers::default(),
+            token_key: MoveTokenKey::new(&config.placement_secret, config.stream),
             random: StdRng::from_seed(seed),
         }
     }
@@ -172,6 +179,7 @@ impl Membership {
             }),
             is_monitor,
             is_receive_only,
+            is_hosted: false,
             max_peer_count,
             nonce: self.random.random(),
             state: MemberState::default(),
@@ -232,6 +240,7 @@ impl Membership {
         let record = MemberRecord {
             ordinal: self.select_ordinal(&record),
             nonce: self.random.random(),
+            is_hosted: false,
             ..record
         };
         let (hash, peer_id) = (record.get_team_hash(), record.peer_id);
@@ -270,14 +279,14 @@ impl Membership {
         }
     }
 
-    /// Takes a message of another group's process, while this one is active.
+    /// Takes a message of `group`, while this process is active. Returns the reply, if any.
     pub fn handle_account_message(
         &mut self,
         now: Time,
-        server_index: usize,
+        group: GroupId,
         message: AccountMessage,
         outbox: &mut Outbox,
-    ) {
+    ) -> Option<AccountMessage> {
         match message {
             AccountMessage::Queries(queries) => {
                 let answers = Vec::from_iter(queries.into_iter().filter_map(|query| {
@@ -285,15 +294,12 @@ impl Membership {
                     // A refusal may rest on an earlier answer, which an empty one withdraws.
                     (!peer_ids.is_empty() || query.session.is_none()).then_some((query, peer_ids))
                 }));
-                if !answers.is_empty() {
-                    let message = ServerMessage::Account(AccountMessage::Answers(answers));
-                    outbox.send_to_servers([server_index], &message);
-                }
+                (!answers.is_empty()).then_some(AccountMessage::Answers(answers))
             }
             AccountMessage::Answers(answers) => {
                 for (AccountQuery { account, session }, peer_ids) in answers {
                     self.remote_sessions
-                        .record_answer(now, server_index, account, peer_ids);
+                        .record_answer(now, group, account, peer_ids);
                     if let Some(record) =
                         session.and_then(|session| self.members.get_record(session))
                         && self.is_account_full(now, record.account, record.peer_id)
@@ -301,6 +307,7 @@ impl Membership {
                         self.remove_member(now, record.session, Some(Refusal::RateLimited), outbox);
                     }
                 }
+                None
             }
         }
     }
@@ -447,6 +454,7 @@ impl Membership {
     /// Runs once per tick in every role.
     pub fn expire_entries(&mut self, now: Time, outbox: &mut Outbox) {
         self.members.expire_departures(now);
+        self.placement.arrivals.expire_entries(now);
         for AccountQuery { account, session } in self.newcomers.poll_queries(now) {
             self.remote_sessions.queue_query(Some(account), session);
         }
@@ -458,7 +466,7 @@ impl Membership {
     /// Visits a few members of each team: timeouts, the end of a match, addresses, moves and draining.
     pub fn maintain_teams(&mut self, now: Time, input: MaintenanceInput, outbox: &mut Outbox) {
         self.resize_teams(self.members.member_count(), outbox);
-        let is_draining = input.directory.is_evacuating() && !input.match_state.has_ended;
+        let is_draining = input.directory.is_evacuating(now) && !input.match_state.has_ended;
         let mut move_count = self.compact_ordinals(now, outbox);
         let mut redirect_count = 0;
         for round in 0..VISITS_PER_TEAM_AND_TICK {
@@ -478,7 +486,18 @@ impl Membership {
                 let Some(notices) = self.notices.get_member(record.session) else {
                     continue;
                 };
-                notices.send_addresses(&record, input.addresses, input.directory, outbox);
+                notices.send_standbys(record.session, input.addresses, outbox);
+                if !has_moved {
+                    let context = MoveContext {
+                        now,
+                        unix_time_s: input.unix_time_s,
+                        directory: input.directory,
+                        key: &self.token_key,
+                        location,
+                        team_size: self.members.teams()[team_index].member_count(),
+                    };
+                    notices.prepare_move(&record, context, &mut self.random, outbox);
+                }
                 if is_draining
                     && !has_moved
                     && redirect_count < MAX_REDIRECTS_PER_TICK
@@ -520,7 +539,9 @@ impl Membership {
 
     /// Redirects monitors to the groups that have fewer per team.
     pub fn balance_monitors(&mut self, now: Time, directory: &Directory, outbox: &mut Outbox) {
-        let (addresses, others): (Vec<_>, Vec<_>) = directory.list_coverages(now).unzip();
+        let (addresses, others): (Vec<_>, Vec<_>) = (directory.list_redirect_targets(now))
+            .map(|record| (&record.addresses, Coverage::from(&record.status)))
+            .unzip();
         let own = Coverage {
             monitor_count: self.members.count_monitors(),
             team_count: self.members.teams().len(),
@@ -601,7 +622,10 @@ impl Membership {
             record.ordinal = self.select_ordinal(&record);
             self.members.set_ordinal(session, record.ordinal);
 
-            if record.ordinal.is_some() && self.notices.contains_member(session) {
+            if record.ordinal.is_some()
+                && !record.is_hosted
+                && self.notices.contains_member(session)
+            {
                 let assignment = self.placement.assign_team(
                     &self.members,
                     &record,
@@ -714,8 +738,12 @@ impl Membership {
             team_index,
         });
         self.members.take_record(record.session);
-        self.members
-            .insert_record(now, location, MemberRecord { nonce, ..record });
+        let record = MemberRecord {
+            nonce,
+            is_hosted: false,
+            ..record
+        };
+        self.members.insert_record(now, location, record);
     }
 
     /// Puts `record` in place of the occupant of `location` and of any other session of its identity.

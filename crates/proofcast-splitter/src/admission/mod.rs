@@ -1,13 +1,13 @@
 //! The control plane for viewers: who may join, which team each is in, and who is banned.
 
+mod arrivals;
 mod bans;
 mod connection_table;
 mod controller;
 mod deferred_joins;
 mod departure_log;
-#[allow(dead_code)]
 mod directory;
-mod group_lags;
+mod groups;
 mod handshake_gate;
 mod join_limiter;
 mod join_processor;
@@ -50,6 +50,7 @@ use self::controller::JoinConditions;
 pub use self::controller::Service;
 use self::directory::Directory;
 pub use self::directory::decode_group_status;
+pub use self::groups::Presence;
 use self::handshake_gate::JoinLoad;
 pub use self::handshake_gate::{HandshakeDecision, HandshakeRequest};
 use self::join_processor::JoinProcessor;
@@ -58,7 +59,6 @@ pub use self::member_table::MemberTable;
 use self::membership::{MaintenanceInput, Membership};
 pub use self::placement::compute_team_index;
 pub use self::prefix_budget::PrefixBudget;
-pub use self::remote_sessions::AccountMessage;
 pub use self::shard_lags::ShardLags;
 pub use self::source_address::{SourceAddress, get_address_prefix};
 use crate::config::SplitterConfig;
@@ -67,10 +67,11 @@ use crate::group_addresses::GroupAddresses;
 use crate::load_budget::SpareLoad;
 use crate::match_tracker::{MatchState, MatchTracker};
 use crate::message::{MemberInput, Report, ShardInput};
+use crate::move_claim::GroupId;
 use crate::outbox::Outbox;
 use crate::record::{MemberRecord, MemberState};
 use crate::server_message::TeamUpdate;
-use crate::status::{GroupStatus, SplitterCounters, StaleGroup};
+use crate::status::{SplitterCounters, StaleGroup};
 
 const PRUNE_INTERVAL: Duration = millis(10_000);
 const PUBLISH_INTERVAL: Duration = millis(1_000);
@@ -89,6 +90,11 @@ pub struct Admission {
     group_hash: u64,
     timers: TimerTable<Timer>,
     is_active: bool,
+    /// Whether this process is active, and stops without a successor.
+    is_leaving: bool,
+    move_ordered_at: Option<Time>,
+    /// As the shards have been told.
+    lost_groups: Vec<GroupId>,
     shard_lags: ShardLags,
     /// When a viewer last opened a connection.
     viewer_connected_at: Option<Time>,
@@ -105,8 +111,6 @@ pub enum AdmissionInput {
     Debts(Vec<DebtRecord>),
     /// From the sealer.
     MatchEnd(Box<CertifiedMatchEnd>),
-    /// From the process of another group with this server index.
-    Account(usize, AccountMessage),
     UnixTime {
         seconds: u64,
     },
@@ -118,8 +122,6 @@ pub enum AdmissionInput {
     Draining(bool),
     /// The process of this group at this index may have missed messages.
     ServerConnected(usize),
-    /// The same for a process of another group.
-    OtherGroupConnected(usize),
     ServerReported {
         server_index: usize,
         addresses: Vec<SocketAddr>,
@@ -135,10 +137,6 @@ pub enum AdmissionInput {
     Report(SessionId, Report),
     AbsentCounts(Vec<usize>),
     ShardLoad(ShardLags, SpareLoad),
-    /// The time in milliseconds since this process last sealed media, if it ever has.
-    StreamIdleTime(Option<u64>),
-    /// The media of a block that this process has sealed.
-    MediaSealed(bytes::Bytes),
     /// From the active splitter to a standby.
     OpenTeamCount(usize),
     LeaderDraining(bool),
@@ -171,6 +169,9 @@ impl Admission {
             timers,
             group_hash: hash_name(&config.group_name),
             is_active: false,
+            is_leaving: false,
+            move_ordered_at: None,
+            lost_groups: Vec::new(),
             shard_lags: ShardLags::default(),
             viewer_connected_at: None,
         }
@@ -259,15 +260,12 @@ impl Admission {
             }
             AdmissionInput::Record(input) => self.update_records(now, input, outbox),
             AdmissionInput::ServerConnected(index) => self.enforcer.send_debts(now, index, outbox),
-            AdmissionInput::OtherGroupConnected(index) => {
-                membership.remote_sessions_mut().add_server(index)
-            }
             AdmissionInput::MatchEnd(end) => self.matches.handle_signed_end(now, *end),
             AdmissionInput::Debts(debts) => self.enforcer.merge_debts(now, debts),
             AdmissionInput::WallClock { unix_ms } => self.records.set_wall_clock(now, unix_ms),
             AdmissionInput::UnixTime { seconds } => self.records.set_unix_time(seconds),
             AdmissionInput::GroupRecord(record) => {
-                if let Some(is_draining) = self.directory.handle_record(now, &record)
+                if let Some(is_draining) = self.directory.handle_stored_record(&record)
                     && !self.is_active
                 {
                     // Its time is unknown, so it follows only the known commands.
@@ -303,11 +301,7 @@ impl Admission {
             AdmissionInput::StateChanged(..)
             | AdmissionInput::MemberLost(_)
             | AdmissionInput::MemberResumed(_)
-            | AdmissionInput::Account(..)
                 if !self.is_active => {}
-            AdmissionInput::Account(server_index, message) => {
-                membership.handle_account_message(now, server_index, message, outbox)
-            }
             AdmissionInput::StateChanged(session, state) => {
                 membership.handle_state_changed(session, state)
             }
@@ -318,7 +312,9 @@ impl Admission {
                 membership.remove_member(now, session, None, outbox)
             }
             AdmissionInput::MemberResumed(session) => {
-                if membership.resume_member(session) {
+                let record = membership.members().get_record(session);
+                let is_hosted = record.is_some_and(|record| record.is_hosted);
+                if membership.resume_member(session) || is_hosted {
                     self.notify_revocations(session, outbox);
                 }
             }
@@ -340,10 +336,6 @@ impl Admission {
                 membership.set_shard_lags(lags.clone());
                 self.shard_lags = lags;
             }
-            AdmissionInput::StreamIdleTime(idle_ms) => {
-                self.directory.compare_streams(now, self.is_active, idle_ms)
-            }
-            AdmissionInput::MediaSealed(media) => self.directory.record_media(now, &media),
             AdmissionInput::OpenTeamCount(count) => membership.set_open_team_count(count, outbox),
             AdmissionInput::TeamCount(count) => {
                 for team_index in count..membership.members().teams().len() {
@@ -481,7 +473,6 @@ impl Admission {
             .check_reports(now, conditions, &mut self.records, outbox);
         self.drain_records(now, outbox);
         self.membership.expire_entries(now, outbox);
-        self.membership.remote_sessions_mut().send_queries(outbox);
         if self.timers.poll_periodic(Timer::Prune, now, PRUNE_INTERVAL) {
             self.joins.prune_budgets(now);
             self.membership.remote_sessions_mut().prune_answers(now);
@@ -518,6 +509,7 @@ impl Admission {
             resumed_at,
             match_state,
             match_times: self.get_match_times(now),
+            unix_time_s: self.trust().unix_time_s().unwrap_or(0),
             end_phases: &self.matches.poll_end_phases(now),
             addresses: &self.addresses,
             directory: &self.directory,
@@ -531,28 +523,6 @@ impl Admission {
             self.membership
                 .balance_monitors(now, &self.directory, outbox);
         }
-    }
-
-    /// Returns whether to pass the group's status to [`Self::publish_group`] now.
-    pub fn poll_publication(&mut self, now: Time) -> bool {
-        self.is_active
-            && self
-                .timers
-                .poll_periodic(Timer::Publish, now, PUBLISH_INTERVAL)
-    }
-
-    pub fn publish_group(&self, now: Time, status: GroupStatus, outbox: &mut Outbox) {
-        let name = status.name.clone();
-        let is_expired = (self.trust().get_certificate_remaining_s()).is_some_and(i64::is_negative);
-        let can_admit = !is_expired && !self.records.is_stale(now);
-        let record = self.directory.encode_record(
-            now,
-            self.addresses.list_addresses(),
-            can_admit && self.has_vacancy(),
-            status,
-            self.joins.failure_counts(),
-        );
-        outbox.push_event(SplitterEvent::PublishGroup { name, record });
     }
 
     /// Returns the member records that have changed since the last call.
@@ -573,7 +543,8 @@ impl Admission {
             match_state: self.matches.state(),
             signed_match_end: self.matches.signed_end(),
             late_report_match: self.matches.get_late_report_match(now),
-            has_vacancy: self.has_vacancy(),
+            has_vacancy: self.has_vacancy(now),
+            can_host: self.can_host(now),
             shard_lags: &self.shard_lags,
             bans: self.records.bans(),
             ban_debts: self.enforcer.debts(),
@@ -667,7 +638,8 @@ impl Admission {
         }
     }
 
-    fn has_vacancy(&self) -> bool {
-        !self.directory.is_evacuating() && self.membership.placement().has_vacancy(self.members())
+    fn has_vacancy(&self, now: Time) -> bool {
+        !(self.is_leaving || self.directory.is_evacuating(now))
+            && self.membership.placement().has_vacancy(self.members())
     }
 }

@@ -9,6 +9,15 @@ pub struct Coverage {
     pub team_count: usize,
 }
 
+impl From<&crate::status::GroupStatus> for Coverage {
+    fn from(status: &crate::status::GroupStatus) -> Self {
+        Self {
+            monitor_count: status.monitor_count,
+            team_count: status.team_count,
+        }
+    }
+}
+
 impl Coverage {
     fn get_monitors_per_team(self) -> f64 {
         self.monitor_count as f64 / self.team_count.max(1) as f64

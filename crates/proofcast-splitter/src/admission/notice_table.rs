@@ -2,14 +2,21 @@
 
 use crate::record::SessionMap;
 use std::net::SocketAddr;
+use std::time::Duration;
 
-use proofcast_proto::SessionId;
-use proofcast_proto::wire::Notice;
+use proofcast_proto::wire::{MoveTokenKey, Notice};
+use proofcast_proto::{SessionId, Time, millis};
+use rand::Rng;
 
+use super::arrivals::TOKEN_LIFETIME;
 use super::directory::Directory;
 use crate::group_addresses::{AddressVersion, GroupAddresses};
+use crate::move_claim::{MoveClaim, TeamId};
 use crate::outbox::Outbox;
-use crate::record::MemberRecord;
+use crate::record::{Location, MemberRecord, MemberState};
+
+/// A member's state changes several times after its join, and those changes then share one token.
+const MIN_TOKEN_INTERVAL: Duration = millis(3_000);
 
 /// A member of a predecessor has no entry until it resumes, so it would not learn of a move.
 #[derive(Default)]
@@ -19,7 +26,24 @@ pub struct SentNotices {
     /// Selects the address family of the standbys.
     address: SocketAddr,
     standby_version: Option<AddressVersion>,
+    token: Option<SentToken>,
+}
+
+struct SentToken {
+    sent_at: Time,
     directory_version: AddressVersion,
+    location: Location,
+    state: MemberState,
+}
+
+/// What a member's token holds beside its record.
+pub struct MoveContext<'a> {
+    pub now: Time,
+    pub unix_time_s: u64,
+    pub directory: &'a Directory,
+    pub key: &'a MoveTokenKey,
+    pub location: Location,
+    pub team_size: usize,
 }
 
 impl NoticeTable {
@@ -41,7 +65,7 @@ impl NoticeTable {
         let notices = SentNotices {
             address,
             standby_version,
-            directory_version: AddressVersion::default(),
+            token: None,
         };
         self.0.insert(session, notices);
     }
@@ -69,26 +93,77 @@ impl SentNotices {
         }
     }
 
-    /// Sends the lists of addresses that have changed since the member was last sent them.
-    pub fn send_addresses(
+    /// Sends the standbys, if they have changed since the member `session` was last sent them.
+    pub fn send_standbys(
         &mut self,
-        record: &MemberRecord,
+        session: SessionId,
         addresses: &GroupAddresses,
-        directory: &Directory,
         outbox: &mut Outbox,
     ) {
-        let version = directory.address_version();
-        if std::mem::replace(&mut self.directory_version, version) != version {
-            outbox.send_notice(
-                record.session,
-                Notice::OtherGroups(directory.list_fallback_addresses(record.placement_hash)),
-            );
-        }
         if self.standby_version.replace(addresses.version()) != Some(addresses.version()) {
             outbox.send_notice(
-                record.session,
+                session,
                 Notice::Standbys(addresses.list_standbys(self.address)),
             );
         }
+    }
+
+    /// Keeps the member's list of the other groups and its token current, once there is another group.
+    pub fn prepare_move(
+        &mut self,
+        record: &MemberRecord,
+        context: MoveContext,
+        random: &mut impl Rng,
+        outbox: &mut Outbox,
+    ) {
+        let MoveContext {
+            now,
+            directory,
+            location,
+            ..
+        } = context;
+        let directory_version = directory.address_version();
+        if directory_version == AddressVersion::default() {
+            return;
+        }
+        match &self.token {
+            Some(sent)
+                if (sent.directory_version, sent.location) == (directory_version, location) =>
+            {
+                let interval = match sent.state == record.state {
+                    true => TOKEN_LIFETIME / 3,
+                    // The host reaches the member only there.
+                    false if sent.state.address != record.state.address => Duration::ZERO,
+                    false => MIN_TOKEN_INTERVAL,
+                };
+                if now - sent.sent_at < interval {
+                    return;
+                }
+            }
+            _ => {
+                let groups = directory.list_fallback_groups(location.team_index);
+                let addresses = groups.map(|(_, addresses)| addresses.clone());
+                outbox.send_notice(record.session, Notice::OtherGroups(addresses.collect()));
+            }
+        }
+        self.token = Some(SentToken {
+            sent_at: now,
+            directory_version,
+            location,
+            state: record.state,
+        });
+        let claim = MoveClaim {
+            team: TeamId {
+                group: directory.own_group(),
+                index: location.team_index,
+            },
+            hosts: directory.list_hosts(location.team_index),
+            team_size: context.team_size,
+            slot: location.slot,
+            issued_at_unix_s: context.unix_time_s,
+            record: record.clone(),
+        };
+        let token = context.key.seal_token(random.random(), &claim);
+        outbox.send_notice(record.session, Notice::MoveToken(token));
     }
 }

@@ -12,7 +12,8 @@ use proofcast_proto::wire::encode_message;
 use proofcast_proto::{AccountId, PeerId, SessionId, Slot, Time};
 use rand::Rng;
 
-use super::member_table::MemberTable;
+use super::arrivals::Arrivals;
+use super::member_table::{MemberTable, TeamRecords};
 use super::notice_table::NoticeTable;
 use super::shard_lags::ShardLags;
 use crate::config::{Limits, MAX_TEAM_COUNT, SplitterConfig};
@@ -46,10 +47,14 @@ const HOUSEHOLD_SIZE: f64 = 4.0;
 /// attackers that promise 4 covers.
 const LARGE_PREFIX_TOTAL_RATIO: f64 = 0.2;
 
+/// A hosted team with fewer members would be fed directly, so they enter the other teams.
+const MIN_HOSTED_COUNT: usize = 8;
+
 pub struct Placement {
+    pub arrivals: Arrivals,
     secret: [u8; 32],
     limits: Limits,
-    /// Teams from this index on are being merged into the others.
+    /// Teams from this index on take no new members. They are hosted, or are being merged into the others.
     open_team_count: usize,
     /// By team index, as the shard last reported them.
     absent_counts: Vec<usize>,
@@ -106,6 +111,7 @@ pub fn compute_group_rank(
 impl Placement {
     pub fn new(config: &SplitterConfig) -> Self {
         Self {
+            arrivals: Arrivals::default(),
             secret: config.placement_secret,
             limits: config.limits.clone(),
             open_team_count: 0,
@@ -138,8 +144,12 @@ impl Placement {
     /// Returns the count of open teams that suits `viewer_count`, at most one from the current count.
     pub fn select_team_count(&self, members: &MemberTable, viewer_count: usize) -> usize {
         let (limits, count) = (&self.limits, self.open_team_count);
-        let full_team_count = viewer_count as f64 / f64::from(limits.team_capacity);
-        let is_merging = members.teams().len() > count + count / 8;
+        let closed_teams = members.teams().iter().skip(count);
+        let hosted_count: usize = closed_teams.clone().map(TeamRecords::hosted_count).sum();
+        let full_team_count =
+            viewer_count.saturating_sub(hosted_count) as f64 / f64::from(limits.team_capacity);
+        let merging_teams = closed_teams.filter(|team| team.member_count() > team.hosted_count());
+        let is_merging = merging_teams.count() > count / 8;
         let count = if full_team_count > (count as f64 * SPLIT_FILL_RATIO).max(1.0) {
             count + 1
         } else if full_team_count < (count as f64 - 1.0) * MERGE_FILL_RATIO && !is_merging {
@@ -151,6 +161,15 @@ impl Placement {
             limits.min_team_count as usize,
             limits.max_team_count as usize,
         )
+    }
+
+    /// Returns the index for a team of a lost group, if the limit on teams allows another.
+    pub fn find_unused_team(&self, members: &MemberTable) -> Option<usize> {
+        (self.open_team_count..self.limits.max_team_count as usize).find(|index| {
+            (members.teams().get(*index)).is_none_or(|team| team.member_count() == 0)
+                && !self.arrivals.contains_index(*index)
+                && !self.shard_lags.is_stalled(*index)
+        })
     }
 
     /// Yields the open teams, starting at the one that the hash selects.
@@ -302,6 +321,12 @@ impl Placement {
         random: &mut impl Rng,
     ) -> Option<Assignment> {
         let (teams, team_hash) = (members.teams(), record.get_team_hash());
+        if record.is_hosted
+            && (teams[team_index].hosted_count() >= MIN_HOSTED_COUNT
+                || self.arrivals.contains_index(team_index))
+        {
+            return None;
+        }
         if team_index >= self.open_team_count {
             let vacant_index = self.select_team(members, team_hash, record.is_monitor)?;
             return Some(self.assign_team(members, record, vacant_index, notices, random));
@@ -336,6 +361,7 @@ impl Placement {
         let capacity = self.limits.team_capacity as usize;
         let absent_count = self.absent_counts.get(team_index).copied().unwrap_or(0);
         members.teams()[team_index].member_count() < capacity + absent_count.min(capacity / 4 + 2)
+            && !self.arrivals.contains_index(team_index)
             && !self.shard_lags.is_stalled(team_index)
     }
 }

@@ -3,14 +3,13 @@
 //! A join never waits for another group. It is admitted, the others are asked, and the session ends
 //! if their answers exceed the limit. Sessions count by identity, so one that moves counts once.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use proofcast_proto::{AccountId, PeerId, SessionId, Time, millis};
 use serde::{Deserialize, Serialize};
 
-use crate::outbox::Outbox;
-use crate::server_message::ServerMessage;
+use crate::move_claim::GroupId;
 
 /// Exceeds two retry delays of a refused viewer, each of whose joins renews the answers.
 const ANSWER_LIFETIME: Duration = millis(12_000);
@@ -20,14 +19,12 @@ const MAX_QUERIES_PER_MESSAGE: usize = 2_048;
 
 #[derive(Default)]
 pub struct RemoteSessions {
-    /// The processes of the other groups.
-    server_indices: BTreeSet<usize>,
     unsent_queries: Vec<AccountQuery>,
-    /// By account and server index: the identities that have a session there, and when it said so.
-    answers: HashMap<AccountId, BTreeMap<usize, (Vec<PeerId>, Time)>>,
+    /// By account and group: the identities that have a session there, and when it said so.
+    answers: HashMap<AccountId, BTreeMap<GroupId, (Vec<PeerId>, Time)>>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum AccountMessage {
     Queries(Vec<AccountQuery>),
     /// With the identities that have a session of the account at the sender.
@@ -42,31 +39,27 @@ pub struct AccountQuery {
 }
 
 impl RemoteSessions {
-    pub fn add_server(&mut self, server_index: usize) {
-        self.server_indices.insert(server_index);
-    }
-
     pub fn queue_query(&mut self, account: Option<AccountId>, session: Option<SessionId>) {
-        if let Some(account) = account.filter(|_| !self.server_indices.is_empty()) {
+        if let Some(account) = account {
             self.unsent_queries.push(AccountQuery { account, session });
         }
     }
 
-    pub fn send_queries(&mut self, outbox: &mut Outbox) {
-        for queries in std::mem::take(&mut self.unsent_queries).chunks(MAX_QUERIES_PER_MESSAGE) {
-            let message = ServerMessage::Account(AccountMessage::Queries(queries.to_vec()));
-            outbox.send_to_servers(self.server_indices.iter().copied(), &message);
-        }
+    /// Returns the messages for all other groups.
+    pub fn take_queries(&mut self) -> Vec<AccountMessage> {
+        (std::mem::take(&mut self.unsent_queries).chunks(MAX_QUERIES_PER_MESSAGE))
+            .map(|queries| AccountMessage::Queries(queries.to_vec()))
+            .collect()
     }
 
     pub fn record_answer(
         &mut self,
         now: Time,
-        server_index: usize,
+        group: GroupId,
         account: AccountId,
         peer_ids: Vec<PeerId>,
     ) {
-        (self.answers.entry(account).or_default()).insert(server_index, (peer_ids, now));
+        (self.answers.entry(account).or_default()).insert(group, (peer_ids, now));
     }
 
     pub fn list_peers(

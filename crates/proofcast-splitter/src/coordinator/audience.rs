@@ -36,15 +36,12 @@ impl Coordinator {
     }
 
     pub(super) fn maintain_audience(&mut self, now: Time) {
-        for input in [
-            AdmissionInput::ShardLoad(
-                ShardLags(self.shards.lags().to_vec()),
-                self.shards.status().spare_load,
-            ),
-            AdmissionInput::StreamIdleTime(self.statistics.stream_meter().get_idle_ms(now)),
-        ] {
-            self.update_admission(now, input);
-        }
+        let lags = ShardLags(self.shards.lags().to_vec());
+        self.update_admission(
+            now,
+            AdmissionInput::ShardLoad(lags, self.shards.status().spare_load),
+        );
+        self.update_directory(now);
         let (service, is_active) = (
             self.create_view(now).get_service(),
             self.cluster.role().is_active(),
@@ -62,10 +59,6 @@ impl Coordinator {
         }
         if is_active && let Some(server_indices) = self.cluster.poll_redirect(now) {
             self.update_admission(now, AdmissionInput::Redirect(server_indices));
-        }
-        if self.admission.poll_publication(now) {
-            let status = self.create_view(now).get_group_status();
-            self.admission.publish_group(now, status, &mut self.outbox);
         }
     }
 

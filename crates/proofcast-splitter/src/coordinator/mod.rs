@@ -1,6 +1,7 @@
 //! The control plane of a splitter: connects the sealer's subscription, the cluster, admission and the shards.
 
 mod audience;
+mod groups;
 mod roles;
 mod seal_statistics;
 mod servers;
@@ -118,7 +119,7 @@ impl Coordinator {
             || self
                 .sealer
                 .is_some_and(|status| status.is_handover_possible);
-        self.cluster.is_shutdown_complete(now, has_pending_work)
+        self.cluster.is_shutdown_complete(now, has_pending_work) && !self.is_announcing_move(now)
     }
 
     /// Returns the record which tells later starts not to wait for this host. A driver that passes in
@@ -262,6 +263,9 @@ impl Coordinator {
                 ..
             } => self.cluster.handle_acceptance(now, session, acceptance),
             ShardOutput::Superseded(certificate) => self.record_shown_epoch(&certificate),
+            ShardOutput::MoveRequest(request, source) => {
+                self.handle_move_request(now, *request, source)
+            }
             ShardOutput::Status(status) => self.shards.handle_status(now, shard_index, *status),
         }
     }

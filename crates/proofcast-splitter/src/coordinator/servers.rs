@@ -18,9 +18,7 @@ impl Coordinator {
         self.detect_pause(now);
         match event {
             ServerEvent::Added(entry) => self.config.other_nodes.push(entry),
-            _ if server_index >= self.config.servers.len() => {
-                self.handle_other_group(now, server_index, event)
-            }
+            _ if server_index >= self.config.servers.len() => {}
             ServerEvent::Opened => {
                 self.update_admission(now, AdmissionInput::ServerConnected(server_index))
             }
@@ -61,25 +59,6 @@ impl Coordinator {
         (self.cluster).send_beacons(now, self.admission.addresses(), &mut self.outbox);
     }
 
-    fn handle_other_group(&mut self, now: Time, server_index: usize, event: ServerEvent) {
-        match event {
-            ServerEvent::Opened => {
-                self.update_admission(now, AdmissionInput::OtherGroupConnected(server_index))
-            }
-            ServerEvent::Message { key: sender, bytes } => {
-                let records = self.admission.records();
-                match decode_message(bytes) {
-                    _ if records.trust().revocations().contains_key(sender) => {}
-                    Ok(message @ ServerMessage::Account(_)) if !records.may_be_revoked(sender) => {
-                        self.handle_server_message(now, server_index, message)
-                    }
-                    _ => {}
-                }
-            }
-            _ => {}
-        }
-    }
-
     fn screen_server_message(
         &mut self,
         now: Time,
@@ -115,9 +94,6 @@ impl Coordinator {
                 self.handle_heartbeat(now, server_index, *heartbeat)
             }
             ServerMessage::Debts(debts) => self.update_admission(now, AdmissionInput::Debts(debts)),
-            ServerMessage::Account(message) => {
-                self.update_admission(now, AdmissionInput::Account(server_index, message))
-            }
             ServerMessage::OwnAddresses(addresses) => self.update_admission(
                 now,
                 AdmissionInput::ServerReported {

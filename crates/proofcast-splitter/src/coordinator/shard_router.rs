@@ -116,6 +116,9 @@ impl ShardRouter {
             ShardInput::KeyRevoked(revocation) => self.broadcast_input(self.shard_count, || {
                 ShardInput::KeyRevoked(revocation.clone())
             }),
+            ShardInput::SetLostGroups(groups) => self.broadcast_input(self.shard_count, || {
+                ShardInput::SetLostGroups(groups.clone())
+            }),
             ShardInput::MatchStarted => {
                 self.broadcast_input(self.shard_count, || ShardInput::MatchStarted)
             }

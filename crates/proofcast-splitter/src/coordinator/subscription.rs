@@ -185,7 +185,6 @@ impl Coordinator {
                 manifest: block.manifest.clone(),
             });
         }
-        self.update_admission(now, AdmissionInput::MediaSealed(block.media.clone()));
         self.blocks
             .insert_block(block.clone(), block.header.sealed_at);
         if self.has_origin {

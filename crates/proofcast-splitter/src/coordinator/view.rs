@@ -228,7 +228,7 @@ impl CoordinatorView<'_> {
             feed_lag_ms: self.get_feed().lag_ms,
             teams: teams.collect(),
             group: self.get_group_status(),
-            other_groups: directory.list_live_groups(self.now).cloned().collect(),
+            other_groups: directory.list_live_groups(self.now),
             stale_groups: self.admission.list_stale_groups(self.now),
             is_directory_current: directory.is_current(self.now),
             is_unreachable,

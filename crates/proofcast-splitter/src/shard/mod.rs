@@ -7,6 +7,7 @@ mod egress;
 mod epoch_state;
 mod fallback_server;
 mod follower_counter;
+mod hosting;
 mod link_estimator;
 mod load_control;
 mod member_table;
@@ -39,6 +40,7 @@ use self::egress::{Class, Path};
 use self::epoch_state::{EpochState, ShardRole};
 use self::fallback_server::{FallbackServer, RequestContext};
 use self::follower_counter::FollowerCounter;
+use self::hosting::Hosting;
 use self::link_estimator::LinkEstimator;
 use self::member_table::MemberTable;
 use self::ping_responder::{PingContext, PingResponder};
@@ -78,6 +80,7 @@ pub struct Shard {
     certificate_budget: FairBudget,
     blocks: BlockArchive,
     fallback: FallbackServer,
+    hosting: Hosting,
     link: LinkEstimator,
     budget: LoadBudget,
     /// As of the last plan.
@@ -147,6 +150,7 @@ impl Shard {
             ),
             blocks: BlockArchive::new(config.delivery.parameters()),
             fallback: FallbackServer::new(now, config),
+            hosting: Hosting::new(config),
             link: LinkEstimator::default(),
             budget: LoadBudget::default(),
             load: TeamLoad::default(),
@@ -210,6 +214,7 @@ impl Shard {
                 self.drain_team(now, team_index);
             }
             ShardInput::KeyRevoked(revocation) => self.announce_revocation(now, *revocation),
+            ShardInput::SetLostGroups(groups) => self.hosting.lost_groups = groups,
             ShardInput::MatchStarted => self.epoch.record_match_start(),
             ShardInput::CountLateReports { peer_id, resume } => {
                 self.pings.count_late_reports(now, peer_id, &resume);
@@ -269,6 +274,7 @@ impl Shard {
         (self.budget).record_tick(lag.max(self.transmitter.egress.get_driver_lag()));
         self.followers.expire_leases(now);
         if self.epoch.is_active() {
+            self.start_hosted_teams(now);
             self.members.visit_members(now, self.resumed_at);
             if self
                 .timers
@@ -299,7 +305,9 @@ impl Shard {
         self.plan_block(now, self.load.stream_kbps);
         let direct_chunk_count = self.direct_chunk_count;
         self.probe_paths(now, block.data_count());
-        for team_index in team_indices {
+        for team_index in
+            Vec::from_iter(team_indices.filter(|index| !self.hosting.is_assembling(*index)))
+        {
             self.members.teams[team_index].dispatch_block(now, block);
             self.drain_team(now, team_index);
         }
@@ -451,9 +459,10 @@ impl Shard {
                 _ = self.receive_datagram(now, Source::Tunnel(id, connection), &datagram)
             }
             MemberInput::TakeOver(activation) if self.epoch.is_active() => {
-                self.members.send_takeover(now, id, &activation)
+                self.take_member_over(now, (id, team_index), activation)
             }
             MemberInput::TakeOver(_) => {}
+            MemberInput::Hosted(arrival) => self.handle_arrival(now, id, arrival),
         }
     }
 
@@ -546,11 +555,13 @@ impl Shard {
             }
             _ => return Err(DatagramOutcome::Unauthenticated),
         };
-        let session = self
-            .members
-            .sessions
-            .get_session(id)
-            .ok_or(DatagramOutcome::Unauthenticated)?;
+        let session = match (self.members.sessions.get_session(id), source) {
+            (Some(session), _) => session,
+            (None, Source::Udp(source)) => {
+                return self.handle_move_request(now, (id, source), datagram);
+            }
+            (None, Source::Tunnel(..)) => return Err(DatagramOutcome::Unauthenticated),
+        };
         let Location { team_index, slot } = session.location();
         let team = &mut self.members.teams[team_index];
         match session.open_signal(now, stream, datagram)? {

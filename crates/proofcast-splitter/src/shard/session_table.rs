@@ -100,9 +100,10 @@ impl SessionTable {
             {
                 return;
             }
-            Notice::BanConfirmed(_) | Notice::Standbys(_) | Notice::OtherGroups(_) => {
-                Urgency::Routine
-            }
+            Notice::BanConfirmed(_)
+            | Notice::Standbys(_)
+            | Notice::OtherGroups(_)
+            | Notice::MoveToken(_) => Urgency::Routine,
             _ => Urgency::Urgent(ControlStream::DEFAULT_TIMEOUT),
         };
         self.push_notice(now, id, notice, urgency);

@@ -291,6 +291,10 @@ impl Member {
         self.renew_revision(random);
     }
 
+    pub fn backdate_entry(&mut self, now: Time) {
+        self.entered_team_at = now - FIRST_PROBE_DELAY;
+    }
+
     /// Revisions are random, so that those of two splitters never match. This range takes four bytes.
     pub fn renew_revision(&mut self, random: &mut impl Rng) {
         self.revision = random.random_range(1..1 << 28);

@@ -187,6 +187,14 @@ impl Team {
         self.members.insert(slot, member);
     }
 
+    /// Treats the member in `slot` as one whom its teammates have long known, because they have moved together.
+    pub fn settle_member(&mut self, now: Time, slot: Slot) {
+        if let Some(member) = self.members.get_mut(slot) {
+            member.backdate_entry(now);
+            self.roster.skip_queue(slot);
+        }
+    }
+
     pub fn remove_member(&mut self, now: Time, slot: Slot, is_expelled: bool) -> Option<Member> {
         self.forger_neighbors
             .extend(self.graph.list_neighbors(slot).filter(|_| is_expelled));

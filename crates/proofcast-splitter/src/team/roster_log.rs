@@ -139,6 +139,15 @@ impl RosterLog {
         self.queue.insert_member(now, slot, is_bounded);
     }
 
+    /// Lets the member in `slot`, which has just been inserted, enter the mesh at once.
+    pub fn skip_queue(&mut self, slot: Slot) {
+        let was_waiting = self.queue.is_waiting(slot);
+        self.queue.remove_member(slot);
+        if was_waiting && self.entries.get(slot).is_some() {
+            self.record_mesh_change(slot);
+        }
+    }
+
     /// Returns whether the member in `slot` lacks too much of the mesh to relay to it.
     pub fn is_lagging(&self, slot: Slot) -> bool {
         let is_lagging = |cursor: &Cursor| {

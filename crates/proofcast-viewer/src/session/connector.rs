@@ -84,6 +84,8 @@ struct Connection {
 struct Search {
     /// Tried first in each round.
     preferred_addresses: Vec<SocketAddr>,
+    /// Of the groups that may host the viewer's team. They follow `preferred_addresses`.
+    host_addresses: Vec<SocketAddr>,
     /// Of the viewer's group, which the link need not list.
     own_addresses: Vec<SocketAddr>,
     /// Whether a round continues with the other groups' addresses, the link's and `own_addresses`.
@@ -230,6 +232,29 @@ impl Connector {
             self.start_search(now, addresses, false);
             (self.search.iter_mut()).for_each(|search| search.is_trial = true);
         }
+    }
+
+    /// Joins at `addresses` of other groups at once, beside a running search or else as a trial.
+    pub fn try_hosts(&mut self, now: Time, addresses: Vec<SocketAddr>) {
+        let search = self.search.get_or_insert_with(|| Search {
+            start_at: now,
+            retry_delay: MIN_RETRY_DELAY,
+            is_trial: true,
+            ..Search::default()
+        });
+        if !search.is_wide {
+            let known = std::mem::replace(&mut search.host_addresses, addresses.clone());
+            let new_addresses = addresses.into_iter().filter(|other| !known.contains(other));
+            search.extend_round(now, new_addresses.collect());
+            search.is_urgent = true;
+        }
+    }
+
+    /// Returns whether the join on `id` only asks for a move, because the viewer still waits for its own group.
+    pub fn is_move_only(&self, id: ConnectionId) -> bool {
+        (self.search.as_ref().zip(self.find_attempt_address(id))).is_some_and(
+            |(search, address)| !search.is_wide && search.host_addresses.contains(&address),
+        )
     }
 
     /// Leaves the join on `id` open, and lets it time out after [`RENEWAL_TIMEOUT`].
@@ -533,6 +558,7 @@ impl Search {
             .filter(|_| self.is_wide);
         let mut seen_addresses = BTreeSet::new();
         let mut round: VecDeque<_> = (self.preferred_addresses.iter())
+            .chain(&self.host_addresses)
             .chain(fallback_addresses)
             .copied()
             .filter(|address| seen_addresses.insert(*address))

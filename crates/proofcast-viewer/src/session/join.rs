@@ -63,6 +63,10 @@ impl SplitterSession {
             waiting_pass: self.ticket_renewal.waiting_pass(),
             failed_addresses: self.connector.list_failed_splitters(now),
             nonce: None,
+            move_request: (self.connector.find_attempt_address(connection))
+                .filter(|address| self.team_move.is_other_group(*address))
+                .and_then(|_| self.team_move.create_request()),
+            is_move_only: self.connector.is_move_only(connection),
         };
         if let Some(verifier) = &mut self.welcome_verifier {
             verifier.retain_joins(|connection| self.connector.is_joining(connection));

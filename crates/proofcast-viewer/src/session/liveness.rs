@@ -43,6 +43,7 @@ impl SplitterSession {
         for (recipient, ping) in pings {
             self.send_signal(recipient, ping);
         }
+        self.advance_move(now, report.first_missing_block);
     }
 
     pub fn request_ping(&mut self, urgency: PingUrgency) {

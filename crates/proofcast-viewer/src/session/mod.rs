@@ -15,6 +15,7 @@ mod notices;
 mod path_delay;
 mod paths;
 mod played_match;
+mod team_move;
 mod termination;
 mod ticket_renewal;
 mod transmission;
@@ -44,6 +45,7 @@ use generation_follower::GenerationFollower;
 use media_connections::MediaConnections;
 pub(crate) use paths::{PingReport, SplitterPaths};
 use played_match::PlayedMatch;
+use team_move::TeamMove;
 use ticket_renewal::TicketRenewal;
 use welcome_verifier::WelcomeVerifier;
 
@@ -64,6 +66,7 @@ pub(crate) struct SplitterSession {
     paths: Option<SplitterPaths>,
     prober: paths::AddressProber,
     generations: GenerationFollower,
+    team_move: TeamMove,
     follower: EpochFollower,
     played_match: PlayedMatch,
     channel: ControlChannel,
@@ -102,6 +105,7 @@ impl SplitterSession {
             paths: None,
             prober: paths::AddressProber::default(),
             generations: GenerationFollower::default(),
+            team_move: TeamMove::default(),
             follower: EpochFollower::new(config),
             played_match: PlayedMatch::default(),
             channel: ControlChannel::default(),
@@ -168,7 +172,10 @@ impl SplitterSession {
     /// Returns when the session next needs a tick, or `None` if it may need every tick.
     pub fn get_idle_deadline(&self) -> Option<Time> {
         let paths = self.paths.as_ref()?;
-        let is_busy = self.is_searching() || paths.is_tunneled() || self.channel.has_pending_work();
+        let is_busy = self.is_searching()
+            || paths.is_tunneled()
+            || self.channel.has_pending_work()
+            || self.team_move.is_busy();
         (!is_busy).then(|| paths.get_next_deadline())
     }
 
@@ -197,8 +204,8 @@ impl SplitterSession {
                 id,
                 needs_roster_state,
             } => {
-                self.channel
-                    .open_stream(id, needs_roster_state.then_some(now));
+                let due_at = self.team_move.get_assembly_time(now);
+                (self.channel).open_stream(id, needs_roster_state.then_some(due_at));
                 // The address proof may have overtaken it.
                 self.request_ping(PingUrgency::Immediate);
             }

@@ -26,7 +26,10 @@ impl SplitterSession {
             (self.follower.epochs(), &self.generations, &mut self.paths);
         let accepts_takeover = |takeover: &Takeover| {
             let Some(paths) = paths else { return false };
-            if generations.is_uncontested(takeover, trust) || paths.accepts_takeover(now) {
+            if generations.is_uncontested(takeover, trust)
+                || paths.accepts_takeover(now)
+                || self.team_move.has_asked(source.unwrap_or(takeover.address))
+            {
                 return generations.is_valid(&takeover.certificate, trust);
             }
             // It is retransmitted, and the offer may have been lost.
@@ -68,7 +71,12 @@ impl SplitterSession {
                 paths.replace_standbys(now, &addresses);
                 self.prober = AddressProber::new(addresses.len());
             }
-            Notice::OtherGroups(addresses) => self.connector.replace_other_groups(addresses),
+            Notice::OtherGroups(groups) => {
+                self.connector.replace_other_groups(groups.concat());
+                self.team_move.replace_groups(groups)
+            }
+            Notice::MoveToken(token) => self.team_move.set_token(token),
+            Notice::Move => self.team_move.handle_order(now),
             Notice::Redirect(addresses) => {
                 match (addresses.iter()).any(|address| paths.contains_address(*address)) {
                     true => self.connector.start_trial_search(now, addresses),
@@ -108,16 +116,22 @@ impl SplitterSession {
             None => previous_address,
             Some(source)
                 if paths.contains_address(source)
+                    || self.team_move.is_other_group(source)
                     || self.connector.link_addresses().contains(&source) =>
             {
                 source
             }
             Some(_) => takeover.address,
         };
+        let has_moved = self.team_move.follow_splitter(now, address, paths);
         paths.select_active(now, address, takeover.certificate.generation);
+        if has_moved {
+            paths.replace_standbys(now, &[]);
+        }
         self.generations.follow_generation(&takeover.certificate);
         let delay = millis(random.random_range(0..=takeover.resume_window_ms).into());
-        self.channel.delay_roster_state(now + delay);
+        self.channel
+            .delay_roster_state(self.team_move.get_assembly_time(now) + delay);
         self.push_event(SessionEvent::SplitterChanged);
         if address != previous_address {
             self.connector.close_all();

@@ -3,6 +3,7 @@
 use super::control_channel::ControlChannel;
 use super::epoch_follower::AcceptedEpoch;
 use super::paths::AddressProber;
+use super::team_move::TeamMove;
 use super::welcome_verifier::WelcomeVerifier;
 use super::{SessionEvent, SplitterPaths, SplitterSession};
 use crate::api::ViewerEvent;
@@ -92,6 +93,7 @@ impl SplitterSession {
             self.end_admission();
             self.channel = ControlChannel::new(&welcome.session_key);
             self.played_match.record_running_match(welcome.match_number);
+            self.team_move = TeamMove::default();
         }
         let Some(address) = self.connector.complete_join(connection) else {
             return;
@@ -103,6 +105,7 @@ impl SplitterSession {
         if !self.uses_udp || (has_lost_tunnel && self.media_connections.has_delivered()) {
             self.media_connections.record_welcome(now);
         }
+        self.team_move.follow_splitter(now, address, paths);
         paths.handle_welcome(now, address, welcome);
         self.prober = AddressProber::new(welcome.standbys.len());
         self.generations.follow_generation(&welcome.generation);

@@ -73,6 +73,7 @@ fn run_in_group<T>(service: Service, action: impl FnOnce(JoinConditions, &Member
         revocations: &RevocationList::new(config.stream),
         now: Time::ZERO,
         addresses: &GroupAddresses::new(config.servers.clone(), 0),
+        can_host: false,
         directory: &Directory::new(&config),
     };
     action(conditions, &members)

@@ -170,3 +170,11 @@ fn replace_viewers(group: &mut Group) {
         group.join_honest_viewers(2);
     }
 }
+
+#[test]
+fn crowd_of_one_prefix_enters_at_once_with_and_without_fairness() {
+    for prefix_fairness in [false, true] {
+        let mut group = Group::new(prefix_fairness);
+        assert!((0..3_000).all(|index| group.join_viewer(get_carrier_address(index)).is_some()));
+    }
+}

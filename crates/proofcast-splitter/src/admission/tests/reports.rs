@@ -3,15 +3,13 @@
 use std::sync::Arc;
 
 use proofcast_cluster::records::RecordInput;
-use proofcast_proto::{AccountId, PeerId, Time, millis};
+use proofcast_proto::{AccountId, PeerId};
 
 use super::group::{Group, get_carrier_address};
 use crate::admission::AdmissionInput;
-use crate::admission::directory::Directory;
 use crate::config::SplitterConfig;
 use crate::event::BanKey;
 use crate::message::Report;
-use crate::status::GroupStatus;
 use crate::test_support::{create_config, create_proof};
 
 /// Every ticket names one account.
@@ -34,20 +32,6 @@ fn proof_against_a_member_of_another_ticketed_group_bans_it_and_its_account() {
     let (forger, address) = (create_proof(1).accused, get_carrier_address(1));
     let reporter = group.join_viewer(address).unwrap();
     assert!(other_group.join_identity(forger, address));
-    for published_at in [Time::ZERO, Time::ZERO + millis(1_000)] {
-        let status = GroupStatus {
-            name: "other".to_owned(),
-            ..GroupStatus::default()
-        };
-        let record = Directory::new(&create_config(0)).encode_record(
-            published_at,
-            Vec::new(),
-            false,
-            status,
-            &Default::default(),
-        );
-        group.handle_input(AdmissionInput::GroupRecord(record));
-    }
     send_proof(&mut group, reporter, 1);
     group.run_ticks(1);
     assert_eq!(group.count_bans(), 1);

@@ -1,0 +1,54 @@
+//! The teams of lost groups whose members are entering this group.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use proofcast_proto::{Slot, Time, millis};
+
+use crate::move_claim::{MoveClaim, TeamId};
+
+/// A team takes its own members, and no others, for this long. Its members ask for no longer.
+const ARRIVAL_DURATION: Duration = millis(10_000);
+
+/// A member gets a new token at a third of this age. The rest allows for the skew between two hosts' clocks.
+pub const TOKEN_LIFETIME: Duration = millis(120_000);
+
+#[derive(Default)]
+pub struct Arrivals(BTreeMap<TeamId, Arrival>);
+
+struct Arrival {
+    team_index: usize,
+    started_at: Time,
+    /// Of the token by which each slot was taken, in Unix seconds.
+    issue_times: BTreeMap<Slot, u64>,
+}
+
+impl Arrivals {
+    pub fn find_team_index(&self, team: TeamId) -> Option<usize> {
+        Some(self.0.get(&team)?.team_index)
+    }
+
+    pub fn contains_index(&self, team_index: usize) -> bool {
+        (self.0.values()).any(|arrival| arrival.team_index == team_index)
+    }
+
+    /// Returns whether `claim` is newer than that of its slot's occupant, who has then left the team before.
+    pub fn supersedes_occupant(&self, claim: &MoveClaim) -> bool {
+        (self.0.get(&claim.team))
+            .and_then(|arrival| arrival.issue_times.get(&claim.slot))
+            .is_some_and(|issued_at| *issued_at < claim.issued_at_unix_s)
+    }
+
+    pub fn record_claim(&mut self, now: Time, claim: &MoveClaim, team_index: usize) {
+        let arrival = self.0.entry(claim.team).or_insert(Arrival {
+            team_index,
+            started_at: now,
+            issue_times: BTreeMap::new(),
+        });
+        (arrival.issue_times).insert(claim.slot, claim.issued_at_unix_s);
+    }
+
+    pub fn expire_entries(&mut self, now: Time) {
+        (self.0).retain(|_, arrival| now - arrival.started_at < ARRIVAL_DURATION);
+    }
+}

@@ -1,0 +1,383 @@
+//! The other groups of the broadcast: which of them live, and which have room.
+
+mod exchange;
+mod record;
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use proofcast_proto::{Time, millis};
+
+pub use self::exchange::DirectoryMessage;
+use self::exchange::{Exchange, GroupReport};
+pub use self::record::{FailureCounts, GroupRecord, decode_group_status};
+use self::record::{is_of_earlier_release, is_streaming};
+use super::placement::compute_group_rank;
+use crate::config::SplitterConfig;
+use crate::group_addresses::AddressVersion;
+use crate::move_claim::GroupId;
+use crate::status::{GroupStatus, StaleGroup};
+
+/// A group that has not been heard for this long is lost. A report waits for one interval at its sender
+/// and one at a core node, and the rest is for jitter.
+const LOSS_TIMEOUT: Duration = millis(450);
+
+/// A group without a new record for this long has no active splitter. It exceeds the 3 s of a takeover.
+const RECORD_TIMEOUT: Duration = millis(3_500);
+
+/// A viewer reports that a group has failed it no sooner than this after the group has last heard it.
+const FAILURE_REPORT_DELAY: Duration = millis(2_500);
+
+/// Such a report counts for this long, unless a viewer is heard.
+const FAILURE_REPORT_LIFETIME: Duration = millis(120_000);
+
+/// A team whose first this many hosts are all lost or full does not move whole.
+const MAX_HOST_COUNT: usize = 6;
+
+pub struct Directory {
+    own_name: String,
+    own_group: GroupId,
+    placement_secret: [u8; 32],
+    pub exchange: Exchange,
+    groups: BTreeMap<GroupId, Entry>,
+    /// Of this group's last record in the store.
+    stored_at: Option<Time>,
+    /// Whether the operator has drained this group. `None` until a command, the leader or the store says.
+    is_draining: Option<bool>,
+    /// The effect of the latest command.
+    drain_command: Option<bool>,
+    /// As of the active splitter's last heartbeat.
+    is_leader_draining: Option<bool>,
+    has_stream: bool,
+    /// Since when this process has been cut off from the groups that have the stream.
+    isolated_since: Option<Time>,
+    /// When another group last passed on a viewer's report that this group had failed it.
+    failure_reported_at: Option<Time>,
+    /// The other groups with their addresses, in a secret order. The first `host_count` can host a team.
+    fallback_groups: Vec<(GroupId, Vec<SocketAddr>)>,
+    host_count: usize,
+    /// Changes with those two.
+    address_version: AddressVersion,
+}
+
+struct Entry {
+    record: GroupRecord,
+    /// `None` for a record from the store, which may be left over from an earlier broadcast.
+    received_at: Option<Time>,
+    /// When a process that holds the group's sessions last reported.
+    heard_at: Time,
+    is_leaving: bool,
+}
+
+impl Directory {
+    pub fn new(config: &SplitterConfig) -> Self {
+        let own_group = GroupId::from_name(&config.group_name);
+        Self {
+            own_name: config.group_name.clone(),
+            own_group,
+            placement_secret: config.placement_secret,
+            exchange: Exchange::new(&config.create_node_table()),
+            groups: BTreeMap::new(),
+            stored_at: None,
+            is_draining: None,
+            drain_command: None,
+            is_leader_draining: None,
+            has_stream: false,
+            isolated_since: None,
+            failure_reported_at: None,
+            fallback_groups: Vec::new(),
+            host_count: 0,
+            address_version: AddressVersion::default(),
+        }
+    }
+
+    pub fn own_group(&self) -> GroupId {
+        self.own_group
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.is_draining == Some(true)
+    }
+
+    /// Returns whether this process would hear of another group that lives.
+    pub fn is_current(&self, now: Time) -> bool {
+        self.exchange.is_core() || now - self.exchange.get_contact_time() < LOSS_TIMEOUT
+    }
+
+    /// Returns whether this group has lost the stream, which other groups may still have.
+    pub fn is_isolated(&self) -> bool {
+        self.isolated_since.is_some()
+    }
+
+    /// Returns whether this group sends its viewers to the others one by one: it is drained, or has been
+    /// isolated for longer than its teams take to move.
+    pub fn is_evacuating(&self, now: Time) -> bool {
+        self.is_draining() || (self.isolated_since).is_some_and(|time| now - time > RECORD_TIMEOUT)
+    }
+
+    /// Returns whether viewers have told other groups that this one failed them, after it last heard
+    /// a viewer at `viewer_heard_at`.
+    pub fn is_unreachable(&self, now: Time, viewer_heard_at: Option<Time>) -> bool {
+        self.failure_reported_at.is_some_and(|reported_at| {
+            now - reported_at < FAILURE_REPORT_LIFETIME
+                && viewer_heard_at < Some(reported_at - FAILURE_REPORT_DELAY)
+        })
+    }
+
+    /// Adds 1 in `counts` for each other group that has one of `failed_addresses`.
+    pub fn count_failures(&self, failed_addresses: &[SocketAddr], counts: &mut FailureCounts) {
+        for Entry { record, .. } in self.groups.values() {
+            if record.has_any_address(failed_addresses) {
+                *counts.entry(record.status.name.clone()).or_default() += 1;
+            }
+        }
+    }
+
+    pub fn address_version(&self) -> AddressVersion {
+        self.address_version
+    }
+
+    pub fn has_hosts(&self) -> bool {
+        self.host_count > 0
+    }
+
+    /// Yields every other group that has been live, in the order in which the team at `team_index` tries
+    /// them. The first choice rotates, so the teams of a lost group spread evenly.
+    pub fn list_fallback_groups(
+        &self,
+        team_index: usize,
+    ) -> impl Iterator<Item = &(GroupId, Vec<SocketAddr>)> {
+        let (hosts, others) = self.fallback_groups.split_at(self.host_count);
+        let (earlier, later) = hosts.split_at(team_index % hosts.len().max(1));
+        later.iter().chain(earlier).chain(others)
+    }
+
+    /// Returns the groups that may host the team at `team_index`, in its order of choice.
+    pub fn list_hosts(&self, team_index: usize) -> Vec<GroupId> {
+        let groups = self.list_fallback_groups(team_index).take(MAX_HOST_COUNT);
+        groups.map(|(group, _)| *group).collect()
+    }
+
+    /// Yields the groups that have been live, and whose teams may now move.
+    pub fn list_lost_groups(&self, now: Time) -> impl Iterator<Item = GroupId> {
+        (self.groups.iter())
+            .filter(move |(_, entry)| {
+                self.is_current(now) && entry.received_at.is_some() && entry.is_lost(now)
+            })
+            .map(|(group, _)| *group)
+    }
+
+    /// Returns whether this group is among `hosts`, and none of those before it can host a team.
+    pub fn is_first_host(&self, now: Time, hosts: &[GroupId]) -> bool {
+        let can_host = |group| (self.groups.get(group)).is_some_and(|entry| entry.can_host(now));
+        (hosts.iter()).find(|group| **group == self.own_group || can_host(*group))
+            == Some(&self.own_group)
+    }
+
+    pub fn list_live_groups(&self, now: Time) -> Vec<GroupStatus> {
+        let entries = self.list_entries().filter(|entry| entry.has_record(now));
+        entries.map(|entry| entry.record.status.clone()).collect()
+    }
+
+    /// Leaves out the groups that were drained, which is how an operator removes one. The last record of
+    /// such a group can still count viewers, because it is up to a second older than the stop.
+    pub fn list_stale_groups(&self, now: Time) -> impl Iterator<Item = StaleGroup> {
+        self.list_entries()
+            .filter(move |entry| !entry.has_record(now) && !entry.record.status.is_draining)
+            .map(move |entry| StaleGroup {
+                record_age_ms: (entry.received_at).map(|time| (now - time).as_millis() as u64),
+                last_status: entry.record.status.clone(),
+                is_configured: false,
+            })
+    }
+
+    /// Returns the addresses of the group that rendezvous hashing selects, unless it is this one.
+    /// `has_vacancy` says whether this group takes part. No group with one of `failed_addresses` does,
+    /// because only the viewer knows whether it reaches a group.
+    pub fn select_other_group(
+        &self,
+        now: Time,
+        placement_hash: u64,
+        has_vacancy: bool,
+        failed_addresses: &[SocketAddr],
+    ) -> Option<Vec<SocketAddr>> {
+        let compute_rank = |name| compute_group_rank(&self.placement_secret, placement_hash, name);
+        let (rank, record) = (self.list_redirect_targets(now))
+            .filter(|record| !record.has_any_address(failed_addresses))
+            .map(|record| (compute_rank(&record.status.name), record))
+            .max_by_key(|(rank, _)| *rank)?;
+        (!has_vacancy || rank > compute_rank(&self.own_name)).then(|| record.addresses.clone())
+    }
+
+    /// A group without a stream takes viewers only while no group has one, as before a kickoff.
+    /// A drained group takes them only while it alone has the stream.
+    pub fn list_redirect_targets(&self, now: Time) -> impl Iterator<Item = &GroupRecord> {
+        // An isolated group keeps the last targets that it knew.
+        let known_at = (self.isolated_since).map_or(now, |_| self.exchange.get_contact_time());
+        let records = (self.groups.values())
+            .filter(move |entry| entry.is_live(known_at))
+            .map(|entry| &entry.record);
+        let is_serving = |record: &GroupRecord| record.has_vacancy && record.has_stream();
+        let is_target: fn(&GroupRecord) -> bool =
+            if self.has_stream || records.clone().any(is_serving) {
+                is_serving
+            } else if records.clone().any(GroupRecord::could_serve_while_drained) {
+                GroupRecord::could_serve_while_drained
+            } else {
+                |record| record.has_vacancy
+            };
+        records.filter(move |record| is_target(record))
+    }
+
+    pub fn set_draining(&mut self, is_draining: bool) {
+        self.is_draining = Some(is_draining);
+        self.drain_command = Some(is_draining);
+    }
+
+    /// A heartbeat can predate a command, so only a change of `is_draining` overrides one. An
+    /// earlier release announces a drain in no other way.
+    pub fn handle_leader_draining(&mut self, is_draining: bool) {
+        let previous = self.is_leader_draining.replace(is_draining);
+        if self.drain_command.is_none() || previous == Some(!is_draining) {
+            self.is_draining = Some(is_draining);
+        }
+    }
+
+    /// Runs once per tick. `stream_idle_ms` is the time since this process last had media, if it ever has.
+    pub fn handle_tick(&mut self, now: Time, stream_idle_ms: Option<u64>) {
+        self.has_stream = is_streaming(stream_idle_ms);
+        let (contact_time, idle_time) = (
+            self.exchange.get_contact_time(),
+            stream_idle_ms.map_or(Duration::MAX, millis),
+        );
+        let silence = now - contact_time;
+        // A core node has a feed, so it is isolated only if its stream has stopped with the contact.
+        let is_isolated = silence.min(idle_time) >= LOSS_TIMEOUT
+            && (!self.exchange.is_core() || silence.abs_diff(idle_time) < LOSS_TIMEOUT)
+            && (self.groups.values()).any(|entry| entry.is_live(contact_time));
+        self.isolated_since = is_isolated.then(|| self.isolated_since.unwrap_or(now));
+        if self.is_current(now) && !is_isolated {
+            self.update_fallback_groups(now);
+        }
+    }
+
+    /// Takes the reports that the node at `node_index` has sent.
+    pub fn handle_reports(&mut self, now: Time, node_index: usize, reports: Vec<GroupReport>) {
+        for report in self.exchange.handle_reports(now, node_index, reports) {
+            if let Some(record) = (report.record.as_deref().and_then(GroupRecord::decode))
+                .filter(|record| GroupId::from_name(&record.status.name) == report.group)
+            {
+                self.insert_record(now, report.group, record);
+            }
+            if let Some(entry) = self.groups.get_mut(&report.group)
+                && now - report.silence >= entry.heard_at
+            {
+                (entry.heard_at, entry.is_leaving) = (now - report.silence, report.is_leaving);
+            }
+        }
+    }
+
+    /// Takes a record from the store. That of another group only lists the group as stale.
+    ///
+    /// Returns `is_draining` of this group's record, if that is the first or has changed, a release without
+    /// commands has written it, and it contradicts the command.
+    pub fn handle_stored_record(&mut self, bytes: &[u8]) -> Option<bool> {
+        let record = GroupRecord::decode(bytes)?;
+        if record.status.name != self.own_name {
+            let group = GroupId::from_name(&record.status.name);
+            let entry = self.groups.entry(group).or_default();
+            if entry.received_at.is_none() {
+                entry.record = record;
+            }
+            return None;
+        }
+        let is_new = self.stored_at.replace(record.published_at) != Some(record.published_at);
+        // A drain outlasts a restart of the whole group.
+        self.is_draining.get_or_insert(record.status.is_draining);
+        Some(record.status.is_draining).filter(|is_draining| {
+            is_new && self.drain_command == Some(!is_draining) && is_of_earlier_release(bytes)
+        })
+    }
+
+    /// Yields the entries in the order of their names.
+    fn list_entries(&self) -> impl Iterator<Item = &Entry> {
+        let mut entries = Vec::from_iter(self.groups.values());
+        entries.sort_by_key(|entry| &entry.record.status.name);
+        entries.into_iter()
+    }
+
+    fn insert_record(&mut self, now: Time, group: GroupId, record: GroupRecord) {
+        let entry = self.groups.entry(group).or_default();
+        let previous = &entry.record;
+        // Each core node forwards a copy, and they can overtake each other.
+        let is_repeated = entry.has_record(now)
+            && previous.addresses.first() == record.addresses.first()
+            && (record.published_at..record.published_at + LOSS_TIMEOUT)
+                .contains(&previous.published_at);
+        if is_repeated {
+            return;
+        }
+        if entry.received_at.is_some()
+            && record.failure_counts.get(&self.own_name)
+                > previous.failure_counts.get(&self.own_name)
+        {
+            self.failure_reported_at = Some(now);
+        }
+        (entry.record, entry.received_at) = (record, Some(now));
+    }
+
+    /// A group keeps its rank while its record lasts, so all members of a team hold the same order while
+    /// a loss is being detected.
+    fn update_fallback_groups(&mut self, now: Time) {
+        let is_host = |entry: &Entry| entry.has_record(now) && entry.record.has_team_vacancy;
+        let mut entries =
+            Vec::from_iter((self.groups.iter()).filter(|(_, entry)| entry.received_at.is_some()));
+        entries.sort_by_cached_key(|(_, entry)| {
+            let name = &entry.record.status.name;
+            let rank = compute_group_rank(&self.placement_secret, self.own_group.0, name);
+            Reverse((is_host(entry), rank))
+        });
+        let host_count = entries.iter().filter(|(_, entry)| is_host(entry)).count();
+        let groups = Vec::from_iter(entries.into_iter().map(|(group, entry)| {
+            // A takeover in that group then changes nothing here.
+            let mut addresses = entry.record.addresses.clone();
+            addresses.sort();
+            (*group, addresses)
+        }));
+        if (host_count, &groups) != (self.host_count, &self.fallback_groups) {
+            (self.host_count, self.fallback_groups) = (host_count, groups);
+            self.address_version.record_change();
+        }
+    }
+}
+
+impl Entry {
+    fn has_record(&self, now: Time) -> bool {
+        (self.received_at).is_some_and(|time| now - time < RECORD_TIMEOUT)
+    }
+
+    fn is_lost(&self, now: Time) -> bool {
+        self.is_leaving || now - self.heard_at >= LOSS_TIMEOUT
+    }
+
+    fn is_live(&self, now: Time) -> bool {
+        self.has_record(now) && !self.is_lost(now)
+    }
+
+    fn can_host(&self, now: Time) -> bool {
+        self.is_live(now) && self.record.has_team_vacancy
+    }
+}
+
+impl Default for Entry {
+    fn default() -> Self {
+        Self {
+            record: GroupRecord::default(),
+            received_at: None,
+            heard_at: Time::MIN,
+            is_leaving: false,
+        }
+    }
+}
