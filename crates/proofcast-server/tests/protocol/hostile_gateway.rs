@@ -57,7 +57,9 @@ impl Tab {
             create_takeover_segment(session_key, &create_key(STOLEN_SEED), epoch, Time::ZERO);
         let mut bytes = Vec::new();
         Link::to_viewer(session_key).seal(Origin::Splitter, &message, &mut bytes);
-        (self.viewer).handle_datagram(Time::ZERO, get_splitter_address(0), &bytes);
+        // By then the gateway has kept the tab's own splitter silent for long enough.
+        let now = Time::ZERO + std::time::Duration::from_millis(300);
+        (self.viewer).handle_datagram(now, get_splitter_address(0), &bytes);
         self.has_followed_epoch()
     }
 

@@ -5,7 +5,7 @@ use std::num::NonZeroU64;
 use proofcast_proto::wire::{Message, Signal};
 use proofcast_proto::{Certificate, Role, SecretKey};
 use proofcast_splitter::SplitterRole::{self, Active, Standby};
-use proofcast_splitter::{Command, ServerEvent, SplitterEvent, StoreEvent};
+use proofcast_splitter::{Command, ServerEvent};
 
 use crate::network::TEAM_SIZE;
 use crate::network::{Network, get_splitter_address};
@@ -24,43 +24,54 @@ fn standby_replaces_an_active_splitter_whose_certificate_has_expired() {
 }
 
 #[test]
-fn live_record_delays_no_takeover_from_a_splitter_without_its_process_or_its_feed() {
-    for (has_crashed, has_feed, expected) in [
-        (false, true, Standby),
-        (true, true, Active),
-        (false, false, Active),
-    ] {
+fn standby_without_members_takes_over_at_a_closed_port_or_after_an_unanswered_offer() {
+    for (has_crashed, standby_ms, active_ms) in [(true, 150, 250), (false, 1_150, 1_250)] {
         let mut network = Network::create(1, 1, 0, &Default::default());
-        run_with_directory(&mut network, 4_000);
-        network.drops_server_messages = true;
-        network.feed_lags[0] = has_feed.then_some(0);
+        network.run_for(4_000);
+        network.active_index = 1;
         if has_crashed {
-            network.active_index = 1;
             network.splitters[1].handle_server(network.now, 0, ServerEvent::Refused);
         }
-        run_with_directory(&mut network, if has_crashed { 750 } else { 2_500 });
-        assert_eq!(
-            list_roles(&network)[1],
-            expected,
-            "has_crashed {has_crashed}, has_feed {has_feed}"
-        );
+        for (duration_ms, expected) in [(standby_ms, Standby), (active_ms - standby_ms, Active)] {
+            network.run_for(duration_ms);
+            assert_eq!(
+                list_roles(&network)[1],
+                expected,
+                "has_crashed={has_crashed}"
+            );
+        }
     }
 }
 
 #[test]
-fn starting_process_does_not_wait_for_an_expired_splitter_whose_links_it_refuses() {
+fn viewers_move_to_the_side_of_a_cut_that_has_the_feed() {
+    for (has_feed, expected) in [(true, Standby), (false, Active)] {
+        let mut network = Network::start();
+        network.drops_server_messages = true;
+        network.feed_lags[0] = has_feed.then_some(0);
+        network.run_for(2_500);
+        assert_eq!(list_roles(&network)[1], expected, "has_feed={has_feed}");
+        network
+            .viewers
+            .iter_mut()
+            .for_each(|node| node.events.clear());
+        network.run_for(1_000);
+        (0..TEAM_SIZE).for_each(|index| network.assert_playback(index));
+    }
+}
+
+#[test]
+fn starting_process_serves_once_it_has_ruled_out_an_active_one() {
     let mut network = create_network_with_expiries();
     network.drops_server_messages = true;
-    network.splitters[0].handle_server(network.now, 1, ServerEvent::Refused);
-    for (seconds, expected) in [(999, Standby), (1_001, Active)] {
-        set_unix_time(&mut network, seconds);
-        run_with_directory(&mut network, 4_000);
+    for (duration_ms, expected) in [(1_400, Standby), (2_600, Active)] {
+        network.run_for(duration_ms);
         assert_eq!(list_roles(&network)[1], expected);
     }
 }
 
 #[test]
-fn larger_lineage_wins_although_it_is_between_two_rounds_of_pings() {
+fn larger_audience_wins_although_it_is_between_two_rounds_of_pings() {
     let mut network =
         Network::create_configured(1, 1, |config| config.limits.prefix_join_burst = Some(100));
     (network.feed_lags, network.drops_server_messages) = ([Some(0); 2], true);
@@ -79,6 +90,8 @@ fn larger_lineage_wins_although_it_is_between_two_rounds_of_pings() {
     network.run_for(400);
     network.drops_server_messages = false;
     network.run_for(100);
+    network.is_dropped = |_| false;
+    network.run_for(500);
     assert_eq!(list_roles(&network), [Active, Standby]);
 }
 
@@ -96,25 +109,6 @@ fn create_network_with_expiries() -> Network {
 fn set_unix_time(network: &mut Network, seconds: u64) {
     for splitter in &mut network.splitters {
         splitter.handle_command(network.now, Command::SetUnixTime { seconds });
-    }
-}
-
-fn run_with_directory(network: &mut Network, duration_ms: u64) {
-    for _ in 0..duration_ms / 250 {
-        network.run_for(250);
-        let event = network
-            .splitter_events
-            .iter()
-            .rev()
-            .find_map(|event| match event {
-                SplitterEvent::PublishGroup { record, .. } => {
-                    Some(StoreEvent::GroupRecord(record.clone()))
-                }
-                _ => None,
-            });
-        if let Some(event) = event {
-            network.splitters[1].handle_store(network.now, event);
-        }
     }
 }
 
@@ -138,7 +132,6 @@ fn exhausted_block_numbers_begin_an_epoch_in_the_same_generation() {
         count_notices(|notice| matches!(notice, Notice::Takeover(_))),
         0
     );
-    // The standby still outranks that generation.
     network.active_index = 1;
     network.run_for(3_000);
     (0..TEAM_SIZE).for_each(|index| network.assert_playback(index));

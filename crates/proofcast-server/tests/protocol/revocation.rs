@@ -73,6 +73,12 @@ fn viewer_returns_from_the_highest_epoch_of_a_revoked_key_and_never_follows_it_a
         network.viewers[0].session_key,
         certificate.verify(network.stream).unwrap(),
     );
+    // The thief first silences the viewer's splitter.
+    let is_dropped = std::mem::replace(&mut network.is_dropped, |datagram| {
+        datagram.destination == crate::network::get_viewer_address(0)
+    });
+    network.run_for(300);
+    network.is_dropped = is_dropped;
     let takeover = create_takeover_segment(&session_key, &create_key(STOLEN), &epoch, network.now);
     assert_eq!(
         network.send_as_splitter(0, &takeover),
@@ -101,21 +107,23 @@ fn viewer_returns_from_the_highest_epoch_of_a_revoked_key_and_never_follows_it_a
 }
 
 #[test]
-fn higher_epoch_supersedes_the_active_splitter_only_until_its_certificate_expires() {
-    for (seconds, expected) in [(999, SplitterRole::Standby), (1_001, SplitterRole::Active)] {
+fn shown_epoch_is_exceeded_only_until_its_certificate_expires() {
+    for (seconds, expected) in [(999, true), (1_001, false)] {
         let mut network = Network::start();
         network.splitters[0].handle_command(network.now, Command::SetUnixTime { seconds });
-        let epoch = create_stolen_epoch(&network, NonZeroU64::new(1_000));
-        let signal = Signal::Superseded(Box::new(epoch.certificate().clone()));
+        let signal = Signal::Superseded(Box::new(create_next_epoch(
+            &network,
+            NonZeroU64::new(1_000),
+        )));
         network.send_to_splitter(0, 0, &Message::Signal(signal));
-        assert_eq!(network.splitters[0].get_status(network.now).role, expected);
+        assert_eq!(changes_epoch(&mut network), expected);
     }
 }
 
 #[test]
 fn forged_certificates_share_one_budget_and_do_not_displace_a_genuine_one() {
     let mut network = Network::start();
-    let genuine = create_stolen_epoch(&network, None).certificate().clone();
+    let genuine = create_next_epoch(&network, None);
     let forged = EpochCertificate {
         epoch: Epoch(u32::MAX - 1),
         ..genuine.clone()
@@ -136,10 +144,7 @@ fn forged_certificates_share_one_budget_and_do_not_displace_a_genuine_one() {
         "{verified_count} certificates in 2 s"
     );
     network.send_to_splitter(0, 0, &genuine);
-    assert_eq!(
-        network.splitters[0].get_status(network.now).role,
-        SplitterRole::Standby
-    );
+    assert!(changes_epoch(&mut network));
 }
 
 #[test]
@@ -206,6 +211,29 @@ fn create_stolen_epoch(network: &Network, expiry: Option<NonZeroU64>) -> Verifie
     )
     .verify(network.stream)
     .unwrap()
+}
+
+/// Returns the genuine certificate of an epoch above the current one, which the sealer can exceed.
+fn create_next_epoch(network: &Network, expiry: Option<NonZeroU64>) -> EpochCertificate {
+    let (key, stolen) = (create_key(STOLEN), create_stolen_epoch(network, expiry));
+    let EpochCertificate {
+        splitter, lineage, ..
+    } = stolen.certificate().clone();
+    let epoch = Epoch(get_epoch(network, 0).number().0 + 10);
+    EpochCertificate::issue(
+        network.stream,
+        &key,
+        splitter,
+        epoch,
+        lineage,
+        key.public_key(),
+    )
+}
+
+fn changes_epoch(network: &mut Network) -> bool {
+    let epoch = network.splitters[0].get_status(network.now).epoch;
+    network.run_for(2_000);
+    network.splitters[0].get_status(network.now).epoch.0 > epoch.0 + 10
 }
 
 fn revoke_stolen_key(network: &mut Network) {

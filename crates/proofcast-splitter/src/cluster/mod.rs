@@ -198,8 +198,16 @@ impl Cluster {
     }
 
     /// Takes the ping of a member that follows another splitter, and has lost it or its media.
-    pub fn handle_acceptance(&mut self, now: Time, session: SessionId, acceptance: Acceptance) {
-        let offers_media = self.media.is_steady(now) && self.get_leader_state(now).is_none();
+    /// `has_feed` says whether this process could get media although no blocks reach it.
+    pub fn handle_acceptance(
+        &mut self,
+        now: Time,
+        session: SessionId,
+        acceptance: Acceptance,
+        has_feed: bool,
+    ) {
+        let offers_media =
+            (has_feed || self.media.is_steady(now)) && self.get_leader_state(now).is_none();
         if acceptance.is_splitter_silent || offers_media {
             self.acceptances.record_ping(now, session, acceptance);
         }

@@ -261,7 +261,14 @@ impl Coordinator {
                 session,
                 acceptance,
                 ..
-            } => self.cluster.handle_acceptance(now, session, acceptance),
+            } => {
+                let has_feed = self
+                    .sealer
+                    .as_ref()
+                    .is_some_and(|status| status.feed.is_steady);
+                self.cluster
+                    .handle_acceptance(now, session, acceptance, has_feed)
+            }
             ShardOutput::Superseded(certificate) => self.record_shown_epoch(&certificate),
             ShardOutput::MoveRequest(request, source) => {
                 self.handle_move_request(now, *request, source)
