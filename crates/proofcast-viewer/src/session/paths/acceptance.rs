@@ -50,7 +50,7 @@ impl SplitterPaths {
     pub(super) fn update_acceptance(&mut self, now: Time, first_missing_block: BlockId) {
         let stalled_at = self.manifest_received_at + STALL_THRESHOLD;
         if now >= stalled_at
-            && self.pong_awaited_since.is_none()
+            && self.plain_pong_awaited_since.is_none()
             && self.paths[0].pinged_at < stalled_at
             && self.is_active_quiet(now)
             && !self.is_splitter_busy()
@@ -88,7 +88,9 @@ impl SplitterPaths {
         };
         if self.is_tunneled() || !self.is_address_proven {
             ActiveState::Serving
-        } else if self.get_pong_delay(now) >= timeout + self.get_queue_delay() * 2 {
+        } else if (self.plain_pong_awaited_since)
+            .is_some_and(|since| now - since >= timeout + self.get_queue_delay() * 2)
+        {
             ActiveState::Silent
         } else if now - self.media_received_at.max(self.selected_at) >= Acceptance::MEDIA_TIMEOUT {
             ActiveState::Starved

@@ -113,6 +113,8 @@ pub(crate) struct SplitterPaths {
     silent_since: Option<Time>,
     /// When the oldest ping that the active splitter has not answered was sent.
     pong_awaited_since: Option<Time>,
+    /// The same without padded pings, which a small MTU or a full uplink drops, and which are not repeated.
+    plain_pong_awaited_since: Option<Time>,
     /// The report as the active splitter was last sent it.
     last_report: Ping,
     mtu: MtuProbe,
@@ -190,6 +192,7 @@ impl SplitterPaths {
             datagram_received_at: None,
             silent_since: None,
             pong_awaited_since: None,
+            plain_pong_awaited_since: None,
             last_report: Ping::default(),
             ping_interval: MIN_PING_INTERVAL,
             round_trip: None,
@@ -250,7 +253,7 @@ impl SplitterPaths {
         self.paths[0].next_ping_at = now;
         self.report.generation = generation;
         self.last_received_at = now;
-        self.pong_awaited_since = None;
+        (self.pong_awaited_since, self.plain_pong_awaited_since) = (None, None);
     }
 
     pub fn active_address(&self) -> SocketAddr {
@@ -514,6 +517,9 @@ impl SplitterPaths {
             let is_in_use = index == 0 && (!is_tunneled || may_return);
             if now >= path.next_ping_at {
                 path.unanswered_count += 1;
+                if index == 0 {
+                    self.plain_pong_awaited_since.get_or_insert(now);
+                }
                 let is_steady =
                     path.unanswered_count <= MAX_STEADY_RETRY_COUNT && queue_delay.is_zero();
                 let retry_after = (PING_RETRY_INTERVAL + queue_delay).min(MAX_PING_RETRY_DELAY);
