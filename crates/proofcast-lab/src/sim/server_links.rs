@@ -15,6 +15,7 @@ use crate::plan::{Node, Plan};
 const REDIAL_INTERVAL: Duration = Duration::from_millis(100);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(200);
 const LINK_TIMEOUT: Duration = Duration::from_secs(1);
+const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) struct ServerLinks {
     identity: PublicKey,
@@ -125,7 +126,7 @@ impl ServerLinks {
                 None => {
                     (link.key, link.heard_at) = (
                         Some(tcp.open_connection(now, link.remote, self.identity)),
-                        now,
+                        now + (DIAL_TIMEOUT - LINK_TIMEOUT),
                     )
                 }
             }

@@ -26,8 +26,11 @@ use crate::tls::{TlsClient, has_core_key};
 const REDIAL_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Bounds a dial, and the silence on a link. It outlasts two TCP retransmissions.
+/// Bounds the silence on a link. It outlasts two TCP retransmissions.
 const LINK_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A dial takes two round trips. TCP repeats its SYN after 1 s, so a redial still sends one every second.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// `max` is below the time that a starting process waits for the others' heartbeats.
 const LOOKUP_INTERVALS: LookupIntervals = LookupIntervals {
@@ -217,7 +220,7 @@ impl<N: Network> ServerLinks<N> {
     /// Returns `Ok` when a link that was open has ended.
     async fn run_outbound_link(&self, node_index: usize, address: SocketAddr) -> io::Result<()> {
         let (mut stream, key) =
-            timeout(LINK_TIMEOUT, self.tls.connect(&self.network, address)).await??;
+            timeout(DIAL_TIMEOUT, self.tls.connect(&self.network, address)).await??;
         if self.lock_table().is_core(node_index) && !has_core_key(stream.get_ref().1) {
             let cause = "it has an edge's key, but its group is in core_groups";
             return Err(io::Error::new(ErrorKind::PermissionDenied, cause));
