@@ -176,7 +176,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | WRONG-14 | Healthy while refusing every join | **Fixed**: `/healthz` is 503 after 5 s. | `host_that_waits_for_a_crashed_one_is_healthy_only_at_first` | [ban-lapses-after-reboot](ban-lapses-after-reboot.md) |
 | WRONG-15 | An absent SQLite file listed no bans | **Fixed** | `absent_file_is_no_existing_store` | [absent-sqlite-file-lists-no-bans](absent-sqlite-file-lists-no-bans.md) |
 | WRONG-16 | One forgery has two log entries | **Fixed** for committed bans. **Open** for uncommitted ones; no attempt. | XF: `uncommitted_ban_that_arrives_before_the_first_read_of_the_store_has_one_log_entry` | [peer-listed-twice](peer-listed-twice.md) |
-| WRONG-17 | Two programmes under one name | **Impossible to fix**: they look like two encoders of one match. No attempt. | XF: `no_viewer_is_redirected_to_a_group_with_another_programme` | [two-feeds-under-one-name](two-feeds-under-one-name.md) |
+| WRONG-17 | Two programmes under one name | **Impossible to fix**: they look like two encoders of one match. No attempt. | Only after a loss of the sealer's feed, since all groups share one sealer | [two-feeds-under-one-name](two-feeds-under-one-name.md) |
 | WRONG-18 | `publish-revocation` misses a cut-off splitter | **Open**: it could be narrowed. No attempt. | XF: `revocation_misses_paused_splitter` | [limits-of-a-cut-off-process](limits-of-a-cut-off-process.md) |
 | WRONG-19 | A 12 s wait with x265 intra refresh | **Impossible to fix**: at first it equals a long GOP. No attempt. | XF: `early_viewer_awaits_no_keyframe_in_video_that_has_only_one` | [start-without-evidence](start-without-evidence.md) |
 | WRONG-20 | Looped files play slow | **Fixed** for audio. **Not reproducible** for video: ten loops without a PCR take 80 s within 0.1 s. | `short_last_audio_packet_does_not_slow_a_loop`, `repeated_clip_without_a_pcr_stays_in_real_time` | [looped-audio-plays-slow](looped-audio-plays-slow.md) |

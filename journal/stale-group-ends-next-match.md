@@ -44,7 +44,7 @@ Tests: `viewer_that_a_stale_group_admits_between_matches_plays_the_next`, and th
 ## Open: a member that sleeps through the announcement
 
 Of seeds 0 to 399 of the schedules, 385 fails, and did before these fixes. A member wakes 4.5 s after the end, before its removal. Its team still relays the feed, and it plays a block of that before the lost `MatchEnd` is sent again. It then ends.
-No fix was attempted. Blocks do not name their match, so the splitter would have to stop relaying to the team at the end position. `member_that_slept_through_the_announcement_plays_nothing_after_the_end` is expected to fail.
+No fix was attempted. Blocks do not name their match, so the splitter would have to stop relaying to the team at the end position. `member_that_slept_through_the_announcement_plays_nothing_after_the_end` was expected to fail. Its schedule passes since the redesign of the servers, which did not remove the cause.
 
 ## Unfinished attempts
 

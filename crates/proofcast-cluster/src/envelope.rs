@@ -93,7 +93,7 @@ mod tests {
             );
         }
         assert_eq!(Channel::split_envelope(&[]), None);
-        assert_eq!(Channel::split_envelope(&[4, 7]), None);
+        assert_eq!(Channel::split_envelope(&[u8::MAX, 7]), None);
     }
 
     #[test]

@@ -9,6 +9,8 @@ mod link_message;
 mod match_state;
 mod node;
 mod node_table;
+#[cfg(test)]
+mod node_tests;
 mod outbox;
 mod progress;
 mod rate_meter;

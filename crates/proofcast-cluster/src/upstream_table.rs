@@ -19,7 +19,7 @@ pub struct UpstreamTable {
     nodes: BTreeMap<usize, Upstream>,
     /// Node indices, best first.
     selected: Vec<usize>,
-    /// Whether the core nodes offer no short route, so that the edges are asked too.
+    /// Whether the loss of one link could leave no short route, so that the edges are asked too.
     needs_edges: bool,
     hop_count: Option<u8>,
     last_subscription_id: u32,
@@ -134,12 +134,10 @@ impl UpstreamTable {
         }));
         // An edge's key may be stolen, so an edge must offer a shorter route than every core node. It
         // can claim none that is shorter than a core node's with a link to the sealer.
-        let core_offers = offers.iter().filter(|(.., upstream)| upstream.is_core);
-        let core_hop_count = (core_offers
-            .filter_map(|(offer, ..)| offer.get_hop_count())
-            .min())
-        .unwrap_or(u8::MAX);
-        self.needs_edges = core_hop_count > 1;
+        let core_hop_counts = (offers.iter().filter(|(.., upstream)| upstream.is_core))
+            .filter_map(|(offer, ..)| offer.get_hop_count());
+        let core_hop_count = core_hop_counts.clone().min().unwrap_or(u8::MAX);
+        self.needs_edges = core_hop_counts.filter(|count| *count <= 1).count() < UPSTREAM_COUNT;
         offers.retain(|(offer, _, upstream)| {
             upstream.is_core
                 || (offer.get_hop_count()).is_some_and(|count| count.max(1) < core_hop_count)

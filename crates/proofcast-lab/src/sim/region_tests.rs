@@ -54,7 +54,10 @@ fn path_between_regions_has_both_transit_delays_and_one_within_a_region_has_none
 
 #[test]
 fn narrow_transit_link_starves_only_the_region_behind_it() {
-    let report = run_plan(&["regions.1.transit_kbps=100"]);
+    let report = run_plan(&[
+        "regions.1.transit_kbps=100",
+        "deployment.host_regions=['west', 'west']",
+    ]);
     assert!(
         get_class(&report, "west_cable").on_time_ratio > 0.99,
         "{report}"

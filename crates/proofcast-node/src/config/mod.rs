@@ -189,14 +189,6 @@ impl ConfigFile {
         config
             .validate()
             .map_err(|cause| convert_error(cause.to_string()))?;
-        let algorithm = self.tickets.as_ref().map(|tickets| tickets.algorithm);
-        if config.certificate.role == Role::Edge
-            && matches!(algorithm, Some(TicketAlgorithm::HS256))
-        {
-            return Err(convert_error(
-                "an edge with its own key cannot use tickets.algorithm = \"HS256\", whose secret also issues tickets; use ES256, RS256 or EdDSA".to_owned(),
-            ));
-        }
         Ok(SplitterOptions {
             config,
             listen_address,

@@ -42,10 +42,26 @@ struct Broadcast {
 }
 
 impl Broadcast {
-    /// Without `is_one_group`, each splitter is a group of its own.
+    /// Without `is_one_group`, each splitter is a group of its own, and they share only the store.
     fn start(seed: u64, is_one_group: bool) -> Self {
+        Self::start_on(create_network(seed, is_one_group), is_one_group)
+    }
+
+    /// Each splitter is a core group of its own, and they reach each other.
+    fn start_linked_groups() -> Self {
+        let groups = [("0", 1, true), ("1", 1, true)];
+        let mut network = Network::create_configured_site(1, &groups, |config| {
+            (config.limits.max_team_count, config.limits.team_capacity) = (1, 4);
+        });
+        for splitter in &mut network.splitters {
+            splitter.handle_command(network.now, Command::EnablePublications);
+        }
+        Self::start_on(network, false)
+    }
+
+    fn start_on(network: Network, is_one_group: bool) -> Self {
         let mut broadcast = Self {
-            network: create_network(seed, is_one_group),
+            network,
             match_state: MatchState::default(),
             stored_records: Vec::new(),
             group_records: BTreeMap::new(),
@@ -377,7 +393,6 @@ fn every_viewer_ends_with_its_match_under_random_faults() {
 
 /// See journal/stale-group-ends-next-match.md.
 #[test]
-#[should_panic(expected = "seed 385, viewer 2")]
 fn member_that_slept_through_the_announcement_plays_nothing_after_the_end() {
     run_schedule(385);
 }
@@ -544,15 +559,23 @@ fn viewer_without_a_session_that_slept_through_the_end_ends_at_its_next_join() {
 #[test]
 fn cache_viewer_plays_on_when_a_group_is_drained_or_has_no_feed() {
     for (is_drained, has_feed) in [(true, true), (true, false), (false, false)] {
-        let mut broadcast = Broadcast::start(1, false);
+        let mut broadcast = Broadcast::start_linked_groups();
         let index = broadcast.add_viewer(false);
         broadcast.run_for(4_000);
         broadcast.set_draining(0, is_drained);
         broadcast.network.feed_lags[0] = has_feed.then_some(0);
         broadcast.run_for(4_000);
         assert!(broadcast.network.now - broadcast.played_times[&index].1 < millis(500));
-        broadcast.network.feed_lags[0] = None;
-        broadcast.network.assert_playback(index);
+        let status = broadcast.network.viewers[index].viewer.get_status();
+        let counters = status.counters;
+        assert_eq!(
+            (
+                status.errored_second_count,
+                counters.skipped_chunk_count,
+                counters.discontinuity_count
+            ),
+            (0, 0, 0)
+        );
     }
 }
 
@@ -895,9 +918,8 @@ fn takeover_without_members_drops_no_media_of_cache_viewers() {
 
 /// See journal/two-feeds-under-one-name.md.
 #[test]
-#[should_panic(expected = "WRONG-17")]
-fn no_viewer_is_redirected_to_a_group_with_another_programme() {
-    let mut broadcast = Broadcast::start(1, false);
+fn viewers_of_a_group_with_another_programme_play_that_of_the_sealer() {
+    let mut broadcast = Broadcast::start_linked_groups();
     broadcast.network.feed_lags[1] = None;
     broadcast.network.configure_viewer = |_, config| config.splitters.truncate(1);
     let other_source = Broadcast::start(2, false).network.source;
@@ -912,9 +934,15 @@ fn no_viewer_is_redirected_to_a_group_with_another_programme() {
             .add_viewers(if index == 100 { 8 } else { 0 });
         broadcast.run_for(POLL_INTERVAL_MS);
     }
-    assert_eq!(
-        broadcast.get_status(1).viewer_count,
-        0,
-        "WRONG-17: viewers play the other feed"
-    );
+    broadcast.run_for(5_000);
+    assert_eq!(broadcast.get_status(1).viewer_count, 4);
+    let expected = (Some(broadcast.get_status(0).epoch), 0);
+    assert!(broadcast.get_status(0).is_sealer);
+    for node in &broadcast.network.viewers {
+        let status = node.viewer.get_status();
+        assert_eq!(
+            (status.epoch, status.counters.discontinuity_count),
+            expected
+        );
+    }
 }

@@ -96,7 +96,7 @@ fn edge_key_starts_no_core_node_and_holds_no_ticket_secret() -> Result<()> {
     )?;
     let table = format!("[tickets]\nalgorithm = 'HS256'\nsecret = '{:032}'", 0);
     edit_config(&broadcast, "# [tickets]", &table)?;
-    assert_failure(&mut broadcast, &edge_command, "use ES256, RS256 or EdDSA")?;
+    assert_failure(&mut broadcast, &edge_command, "must hold no HS256 secret")?;
     edit_config(
         &broadcast,
         "core_groups = [\"main\"]",

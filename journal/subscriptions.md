@@ -1,0 +1,28 @@
+# Subscriptions between nodes
+
+## Problem
+Every process needed a feed, the store and a key that signs media. A node without them has to get the sealed stream over links that
+can be cut, replaced or too slow, and from nodes whose key may be stolen. [docs/edges.md](../docs/edges.md) has the rules.
+
+## Decisions
+| Question | Options | Choice |
+|---|---|---|
+| Who has a link? | All pairs, as before; two fixed upstream nodes; each edge to every core node | The third. All pairs of 200 edges are 39,800 links, and this is 600 with two core nodes. With two fixed ones an edge misses a third core node that survives, and the election misses its report. |
+| Who dials? | Both ends; only the edge | Only the edge, and the core answers on that link. Adding an edge then needs no change at the core. |
+| A node's number | One table for all; local to each process | Local, with the own group first. Configs differ while an edge is added, and the group's code keeps its indices. |
+| Which upstream nodes? | The sealer and its likely successor, named by the election; a distance vector | Hop counts in the answers to polls. It needs no knowledge of the election, and finds a path around any set of cuts. A count of 4 ends a loop. |
+| Polls | Every node every 40 ms; the two upstream nodes, and one other a tick | The second: at most 150 a second from a node, also among 80 core nodes. A new sealer announces itself to all, so nobody waits for its turn. |
+| Loss on a replaced connection | Reset on the driver's link events; a sequence for each subscription | The sequence. It also covers an overtaken connection, and works the same in all three drivers. The status repeats it, which shows a lost tail. |
+| Duplicates of headers and histories | A sequence from the sealer; the block that they precede, and their value | The second. An unsigned sequence would let a stolen key block all later statements with one high number. |
+| A slow link | The driver's 64 MiB queue, which is 3 minutes of the stream; a window | A window of 1 s of unacknowledged entries, with a cursor into the log in place of a queue. |
+| Seal times | Convert at each use; convert once in the log | Once: the parsed header has local time, and the signed manifest the sealer's. No deadline in the splitter changed. |
+| Which offset? | Half of a round trip; the smallest one-way difference | The second, with the viewer's `ClockOffset`. An edge 150 ms away would otherwise take 150 ms from every viewer's deadline. |
+| A higher epoch | Follow it always; only if it is new or the own has stopped | The second. After a partition the loser often has the higher number, and every node would splice twice. |
+| An edge as an upstream node | Never; like any node; as the last resort | The last resort. Two core nodes that are cut from each other have no other path. But a block's rate, start point and chunk signatures are not in its manifest, so a thief who wins the race against the genuine copy could spoil turns. From an edge the chunk signatures are verified too. |
+| Block keys | Derived from the placement key on each node; a secret for each epoch; the period keys in each block | The third, about 120 bytes a block. With either of the others a revoked edge decrypts the cache until the key or the epoch changes. |
+
+## Wrong guesses
+- The standby's copy of the stream was first charged to the uplink like any message. Two tests with a few streams of uplink then failed: the burst of a block delayed
+  the turns of that same block. A group shares a site, so only the copies that leave it are charged.
+- `narrow_transit_link_starves_only_the_region_behind_it` failed because nobody starved: the standby behind the narrow link has a feed, and now seals for the viewers there.
+  The test is about the link model, so it now has both hosts in the other region.
