@@ -20,6 +20,8 @@ use crate::{
 const BLOCK_INTERVAL_MS: u64 = 100;
 const LOWEST: RenditionIndex = RenditionIndex::LOWEST;
 
+type Alteration = fn(&mut LinkMessage);
+
 /// Each node is a group of its own. Their clocks are 1,000 s apart.
 struct Site {
     now: Time,
@@ -32,7 +34,7 @@ struct Site {
     /// These keep their messages.
     stalled_links: BTreeSet<(usize, usize)>,
     /// Changes what the node with that index sends.
-    alter_message: Option<(usize, fn(&mut LinkMessage))>,
+    alter_message: Option<(usize, Alteration)>,
     /// By node, the next block of its sealer.
     sealers: BTreeMap<usize, BlockId>,
     /// By node, each event with the time of the site.

@@ -33,7 +33,10 @@ impl Demo {
             "promise 3 is broken: {} peers are banned, and {ban_count} forged",
             bans.len()
         );
-        let enforced_count = self.broadcast.splitters[1].get_status()?.group.ban_count;
+        let enforced_count = self.broadcast.splitters[super::STANDBY_EDGE]
+            .get_status()?
+            .group
+            .ban_count;
         ensure!(
             enforced_count == ban_count
                 && self

@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use proofcast_local::{LocalAttacker, LocalBroadcast, LocalViewer};
 use proofcast_node::input::{InputUrl, open_input};
 use proofcast_proto::PACKET_SIZE;
+use proofcast_splitter::SplitterRole;
 use tokio::sync::oneshot;
 
 use self::browsers::BrowserDemo;
@@ -19,6 +20,12 @@ use crate::runtime::listen_for_shutdown;
 
 /// Attackers take these behaviors in turn.
 const BEHAVIORS: [&str; 4] = ["forge", "accuse", "forge", "withhold"];
+
+/// Indices of the splitters. The first process of each group is killed, and the second takes over.
+const SEALER: usize = 0;
+const NEXT_SEALER: usize = 1;
+const ACTIVE_EDGE: usize = 2;
+const STANDBY_EDGE: usize = 3;
 
 /// When the attack and the failover happen, as fractions of the duration.
 const ATTACK_FRACTION: f64 = 0.2;
@@ -70,6 +77,7 @@ pub fn run_command(arguments: Arguments) -> Result<()> {
         Err(Interrupted.into())
     });
     let mut broadcast = LocalBroadcast::new(std::env::current_exe()?, 2)?;
+    broadcast.add_edge_group("edge", 2)?;
     let _cache = broadcast.start_cache(|_, _| {})?;
     let clip_path = broadcast.get_path("demo.ts");
     std::fs::write(&clip_path, proofcast_media::DEMO_CLIP)?;
@@ -133,9 +141,14 @@ impl Demo {
     }
 
     fn start_nodes(&mut self, viewer_count: u16) -> Result<()> {
-        println!("Starting a splitter, its standby and {viewer_count} viewers, one process each");
-        self.broadcast.start_splitter(0)?;
-        self.broadcast.start_splitter(1)?;
+        println!("Starting two core nodes, two edges and {viewer_count} viewers, one process each");
+        for index in [SEALER, NEXT_SEALER, ACTIVE_EDGE, STANDBY_EDGE] {
+            self.broadcast.start_splitter(index)?;
+        }
+        println!(
+            "The core has the feed and signs the stream. The edges have neither, and serve all viewers."
+        );
+        self.broadcast.splitters[SEALER].drain_group()?;
         for _ in 0..viewer_count {
             self.broadcast.start_viewer("")?;
             self.sleep_unless_stopped(Duration::ZERO)?;
@@ -150,14 +163,13 @@ impl Demo {
             "  For mpv or VLC:    http://{}/stream.ts",
             viewers[0].http_address
         );
-        println!(
-            "  Dashboard:         http://{}/",
-            splitters[0].admin_address
-        );
-        println!(
-            "  Standby dashboard: http://{}/",
-            splitters[1].admin_address
-        );
+        for (label, index) in [
+            ("Dashboard:", ACTIVE_EDGE),
+            ("Standby dashboard:", STANDBY_EDGE),
+            ("Core dashboard:", NEXT_SEALER),
+        ] {
+            println!("  {label:<18} http://{}/", splitters[index].admin_address);
+        }
         self.browsers = BrowserDemo::start(self.broadcast.feed.clone())?;
         println!();
         Ok(())
@@ -176,9 +188,7 @@ impl Demo {
                 skipped_count += counters.skipped_chunk_count;
                 forged_count += counters.forged_chunk_count;
             }
-            let splitter = self
-                .broadcast
-                .splitters
+            let splitter = self.broadcast.splitters[ACTIVE_EDGE..]
                 .iter()
                 .find(|splitter| splitter.process.is_some());
             let status = splitter
@@ -223,9 +233,10 @@ impl Demo {
             self.print_event(&format!("PROOF     {}", verdict.trim()));
         }
         if self.list_attackers("accuse").next().is_some() {
-            self.broadcast.splitters[0].wait_for_status("an accusation is rejected", |status| {
-                status.group.counters.rejected_report_count > 0
-            })?;
+            self.broadcast.splitters[ACTIVE_EDGE]
+                .wait_for_status("an accusation is rejected", |status| {
+                    status.group.counters.rejected_report_count > 0
+                })?;
             self.print_event(
                 "IGNORED   accusations of honest viewers, because their proofs are invalid",
             );
@@ -234,29 +245,30 @@ impl Demo {
     }
 
     fn run_failover(&mut self) -> Result<()> {
-        self.broadcast.splitters[0].wait_for_standbys(1)?;
-        let status = self.broadcast.splitters[0].get_status()?;
-        let old_epoch = status.epoch;
+        for index in [SEALER, ACTIVE_EDGE] {
+            self.broadcast.splitters[index].wait_for_standbys(1)?;
+        }
+        let status = self.broadcast.splitters[ACTIVE_EDGE].get_status()?;
         self.earlier_accusation_count = status.group.counters.rejected_report_count;
-        self.print_event("CRASH     killing the active splitter");
+        self.print_event("CRASH     killing the sealer and the active edge at once");
         self.browsers
             .iter_mut()
             .for_each(BrowserDemo::kill_active_splitter);
-        self.broadcast.splitters[0].process = None;
         let killed_at = Instant::now();
-        let standby = &self.broadcast.splitters[1];
-        standby.wait_until_active()?;
-        let (latency, epoch) = (killed_at.elapsed(), standby.get_status()?.epoch);
+        for index in [SEALER, ACTIVE_EDGE] {
+            self.broadcast.splitters[index].process = None;
+        }
+        let standby = &self.broadcast.splitters[STANDBY_EDGE];
+        standby.wait_for_status("the standby edge serves a higher epoch", |new| {
+            new.role == SplitterRole::Active && new.epoch > status.epoch
+        })?;
+        let latency = killed_at.elapsed();
         ensure!(
             latency <= MAX_TAKEOVER_LATENCY,
             "the takeover took {latency:.1?}"
         );
-        ensure!(
-            epoch > old_epoch,
-            "epoch {epoch} is not above epoch {old_epoch}"
-        );
         self.print_event(&format!(
-            "TAKEOVER  the standby is active after {} ms; dashboard: http://{}/",
+            "TAKEOVER  the other core node seals and the other edge serves after {} ms; dashboard: http://{}/",
             latency.as_millis(),
             standby.admin_address
         ));

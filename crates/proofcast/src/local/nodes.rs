@@ -83,6 +83,14 @@ impl LocalSplitter {
         })
     }
 
+    /// Drains the group, and waits until it is empty.
+    pub fn drain_group(&self) -> Result<()> {
+        (HTTP_AGENT.post(format!("http://{}/api/drain", self.admin_address))).send_empty()?;
+        self.wait_for_status("the drained group is empty", |status| {
+            status.group.is_draining && status.viewer_count == 0
+        })
+    }
+
     pub fn wait_until_active(&self) -> Result<()> {
         self.wait_for_status("the splitter is active", |status| {
             status.role == SplitterRole::Active

@@ -15,23 +15,12 @@ fn write_link(harness: &Harness, indices: &[usize]) -> Result<()> {
     Ok(std::fs::write(path, link.to_string())?)
 }
 
-fn drain_group(harness: &Harness, index: usize) -> Result<()> {
-    let url = format!(
-        "http://{}/api/drain",
-        harness.splitters[index].admin_address
-    );
-    ureq::post(url).config().proxy(None).build().send_empty()?;
-    harness.splitters[index].wait_for_status("the group is empty", |status| {
-        status.group.is_draining && status.viewer_count == 0
-    })
-}
-
 #[test]
 fn edge_group_plays_through_the_loss_of_the_sealer_and_of_its_active_splitter() -> Result<()> {
     let mut harness = Harness::new(2)?;
     harness.add_edge_group("edge", 2)?;
     (0..4).try_for_each(|index| harness.start_splitter(index))?;
-    drain_group(&harness, 0)?;
+    harness.splitters[0].drain_group()?;
     write_link(&harness, &[2, 3])?;
     (0..TEAM_SIZE).try_for_each(|_| harness.start_viewer(""))?;
     harness.assert_identical_output(2)?;
@@ -59,7 +48,7 @@ fn edge_is_added_and_removed_during_a_match_with_no_restart_and_no_new_link() ->
     harness.splitters[0].wait_for_status("the core knows the edge", |status| {
         status.other_groups.len() == 1
     })?;
-    drain_group(&harness, 0)?;
+    harness.splitters[0].drain_group()?;
     harness.assert_identical_output(2)?;
     assert_eq!(harness.splitters[1].get_status()?.viewer_count, TEAM_SIZE);
 
