@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use proofcast_fuzz::create_temporary_file;
 use proofcast_node::config::{TicketAlgorithm, TicketConfig};
-use proofcast_splitter::TicketVerifier;
+use proofcast_splitter::{TicketUse, TicketVerifier};
 
 const TICKET: &str = include_str!("../../crates/proofcast-node/fixtures/tickets/EdDSA.jwt");
 const PUBLIC_KEY: &[u8] = include_bytes!("../../crates/proofcast-node/fixtures/tickets/EdDSA.pem");
@@ -27,5 +27,12 @@ static VERIFIER: LazyLock<TicketVerifier> = LazyLock::new(|| {
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let ticket = String::from_utf8_lossy(bytes);
-    assert_eq!(VERIFIER(&ticket).is_ok(), ticket == TICKET.trim());
+    let ticket_use = TicketUse {
+        peer_id: proofcast_proto::PublicKey([0; 32]),
+        allows_expired: true,
+    };
+    assert_eq!(
+        VERIFIER(&ticket, ticket_use).is_ok(),
+        ticket == TICKET.trim()
+    );
 });

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use proofcast_media::StartupHeader;
 use proofcast_proto::wire::{EpochStart, SignedStreamHistory};
 use proofcast_proto::{
-    Accusation, BlockId, BlockKey, CertifiedMatchEnd, EpochCertificate, Manifest, SealedBlock,
-    Signature, Signed, VerifiedEpoch, VerifiedManifest,
+    Accusation, BlockId, BlockKey, CertifiedMatchEnd, EpochCertificate, Manifest, SealTime,
+    SealedBlock, Signature, Signed, VerifiedEpoch, VerifiedManifest,
 };
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +49,8 @@ pub struct RequestId(pub u64);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BlockMessage {
     pub data: BlockData,
+    /// Of the first block that was sealed in this block's second.
+    pub seal_time: Signed<SealTime>,
     /// On a ticketed stream, the keys that members need now. A revoked node learns no later one.
     pub block_keys: Vec<BlockKey>,
     pub stream_kbps: f64,

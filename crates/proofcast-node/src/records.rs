@@ -1,5 +1,6 @@
 //! Converts durable records between the state machine's types and the store's.
 
+use proofcast_proto::wire::{decode_message, encode_message};
 use proofcast_proto::{AccountId, Epoch, MatchNumber, PublicKey, Revocation, Time};
 use proofcast_splitter::{
     Ban, BanHolder, BanKey, CommandEffect, CommandLog, DatedCommand, DurableRecord, HolderState,
@@ -107,6 +108,7 @@ pub fn encode_record(record: DurableRecord, unix_ms: u64) -> Record {
             has_ended: state.has_ended,
         },
         DurableRecord::Epoch(epoch) => Record::Epoch(epoch.0),
+        DurableRecord::SealKey(key) => Record::SealKey(encode_message(&key).into()),
         DurableRecord::Command(DatedCommand { unix_ms, effect }) => {
             let kind = match effect {
                 CommandEffect::Match(MatchState { number, has_ended }) => CommandKind::Match {
@@ -141,7 +143,7 @@ pub fn encode_ban(ban: Ban, unix_ms: u64) -> BanRecord {
     }
 }
 
-/// Returns `None` for a malformed revocation, and for a record that only the driver uses.
+/// Returns `None` for a malformed revocation or key, and for a record that only the driver uses.
 pub fn decode_record(record: &Record) -> Option<DurableRecord> {
     Some(match record {
         Record::Ban(ban) => DurableRecord::Ban(Ban {
@@ -182,6 +184,7 @@ pub fn decode_record(record: &Record) -> Option<DurableRecord> {
             };
             DurableRecord::Command(DatedCommand { unix_ms, effect })
         }
+        Record::SealKey(bytes) => DurableRecord::SealKey(decode_message(bytes).ok()?),
         Record::EpochLead { .. } => return None,
     })
 }

@@ -107,6 +107,7 @@ pub(crate) enum Domain {
     EpochDescription = 16,
     StartupHeader = 17,
     MatchEnd = 18,
+    SealTime = 24,
 }
 
 impl SecretKey {

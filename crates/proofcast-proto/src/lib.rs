@@ -65,7 +65,7 @@ pub use manifest::{
 pub use proof::{Accusation, Evidence, Proof, ProofError, RelayStatement, Verdict};
 pub use proofcast_media::PACKET_SIZE;
 pub use revocation::{Revocation, RevocationList};
-pub use signed::{CertifiedMatchEnd, EpochDescription, MatchEnd, Signed};
+pub use signed::{CertifiedMatchEnd, EpochDescription, MatchEnd, SealTime, Signed};
 pub use source_history::{MAX_UNPROVEN_LAG, SourceHistory, SourceOrder};
 pub use stream_id::{InvalidStreamName, StreamId, StreamName};
 pub use stream_link::{StreamLink, StreamLinkError};

@@ -39,6 +39,24 @@ pub struct CertifiedMatchEnd {
     pub end: Signed<MatchEnd>,
 }
 
+/// `block` and all later blocks of its epoch were sealed at or after this wall time. It keeps an edge
+/// from passing a recorded epoch off as live.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealTime {
+    pub block: BlockId,
+    pub unix_s: u64,
+}
+
+impl SealTime {
+    /// The oldest start point, and the error of a viewer's clock that a live document allows.
+    pub const MAX_AGE_S: u64 = 2 * crate::cache::LiveDocument::MAX_AGE_S;
+
+    /// Returns whether `block`, of the same epoch, was sealed shortly before `unix_time_s` or later.
+    pub fn is_recent(self, block: BlockId, unix_time_s: u64) -> bool {
+        self.block <= block && unix_time_s.saturating_sub(self.unix_s) <= Self::MAX_AGE_S
+    }
+}
+
 /// A type whose postcard encoding is the fields of the statement with the tag `DOMAIN`.
 pub(crate) trait Statement: Serialize {
     const DOMAIN: Domain;
@@ -50,6 +68,10 @@ impl Statement for EpochDescription {
 
 impl Statement for StartupHeader {
     const DOMAIN: Domain = Domain::StartupHeader;
+}
+
+impl Statement for SealTime {
+    const DOMAIN: Domain = Domain::SealTime;
 }
 
 impl Statement for MatchEnd {

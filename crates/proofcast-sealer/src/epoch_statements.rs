@@ -6,7 +6,9 @@ use std::time::Duration;
 use proofcast_cluster::SealerMessage;
 use proofcast_media::StartupHeader;
 use proofcast_proto::wire::EpochStart;
-use proofcast_proto::{Catalog, CertifiedMatchEnd, MatchEnd, MatchNumber, Signed, Time};
+use proofcast_proto::{
+    BlockId, Catalog, CertifiedMatchEnd, MatchEnd, MatchNumber, SealTime, Signed, Time,
+};
 
 use crate::active_epoch::ActiveEpoch;
 use crate::outbox::Outbox;
@@ -16,6 +18,7 @@ pub struct EpochStatements {
     /// As last sent.
     header: Option<StartupHeader>,
     match_ends: MatchEndSchedule,
+    seal_time: Option<Signed<SealTime>>,
 }
 
 /// Selects the position at which each match stops.
@@ -47,6 +50,7 @@ impl EpochStatements {
         let mut statements = Self {
             header: None,
             match_ends: MatchEndSchedule::default(),
+            seal_time: None,
         };
         statements.update_header(active, header, outbox);
         statements
@@ -63,6 +67,24 @@ impl EpochStatements {
             outbox.send_to_subscribers(SealerMessage::StartupHeader(signed));
             self.header = Some(header);
         }
+    }
+
+    /// Signs once a second.
+    pub fn sign_seal_time(
+        &mut self,
+        active: &ActiveEpoch,
+        block: BlockId,
+        unix_s: u64,
+    ) -> Signed<SealTime> {
+        (self.seal_time).take_if(|signed| signed.unverified_value().unix_s != unix_s);
+        let sign = || {
+            Signed::sign(
+                SealTime { block, unix_s },
+                active.epoch().stream(),
+                active.key(),
+            )
+        };
+        self.seal_time.get_or_insert_with(sign).clone()
     }
 
     /// Returns each end twice: at once, and with its position after the play deadline.

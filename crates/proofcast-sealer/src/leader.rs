@@ -104,6 +104,11 @@ impl Leader {
         notes.is_repairing = source.ingest().is_repairing();
         outbox.send_to_subscribers(SealerMessage::Block(Box::new(BlockMessage {
             data: new.block.into(),
+            seal_time: self.statements.sign_seal_time(
+                &self.epoch,
+                block,
+                process.unix_ms.unwrap_or(0) / 1_000,
+            ),
             block_keys: self.epoch.list_block_keys(),
             stream_kbps: source.ingest().timeline().rate_kbps(),
             packet_notes: encode_message(&notes),

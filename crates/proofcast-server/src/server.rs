@@ -198,12 +198,15 @@ impl Server {
                 }
             }
             Channel::Records => {
-                let sender = Sender {
-                    node_index,
-                    key,
-                    is_core: self.node.table().is_core(node_index),
-                };
-                if let Ok(message) = decode_message(bytes) {
+                if let Some(entry) = self.node.table().get_entry(node_index)
+                    && let Ok(message) = decode_message(bytes)
+                {
+                    let sender = Sender {
+                        node_index,
+                        group_name: entry.group_name.clone(),
+                        key,
+                        is_core: entry.is_core,
+                    };
                     self.coordinator.handle_record_message(now, sender, message);
                 }
             }

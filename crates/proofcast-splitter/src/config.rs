@@ -1,15 +1,14 @@
 //! What a driver gives to a splitter and gets from it.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use proofcast_cluster::records::RecordConfig;
+use proofcast_cluster::records::{RecordConfig, TicketVerifier};
 use proofcast_cluster::{NodeEntry, NodeTable};
-use proofcast_proto::wire::{AccountSealKey, TicketError};
-use proofcast_proto::{AccountId, Certificate, OutOfRange, Role, SecretKey, StreamId, check_range};
+use proofcast_proto::wire::AccountSealKey;
+use proofcast_proto::{Certificate, OutOfRange, Role, SecretKey, StreamId, check_range};
 
 use crate::delivery_config::DeliveryConfig;
 
@@ -18,9 +17,6 @@ pub(crate) const MAX_TEAM_COUNT: u32 = 2_000;
 
 /// It divides the count of routes.
 pub const MAX_SHARD_COUNT: u32 = 64;
-
-/// Returns the account that a valid ticket names.
-pub type TicketVerifier = Arc<dyn Fn(&str) -> Result<AccountId, TicketError> + Send + Sync>;
 
 /// One process of a *group*: an active splitter and its standbys, which serve the same teams.
 #[derive(Clone)]
@@ -187,6 +183,8 @@ impl SplitterConfig {
             stream: self.stream,
             certificate: self.certificate.clone(),
             table: self.create_node_table(),
+            seal_key: AccountSealKey::new(&self.key),
+            ticket_verifier: self.ticket_verifier.clone(),
             catch_up_timeout: Duration::from_secs(self.limits.catch_up_timeout_s.into()),
         }
     }
@@ -202,7 +200,6 @@ impl SplitterConfig {
 pub struct TeamConfig {
     pub stream: StreamId,
     pub capacity: usize,
-    pub account_seal_key: AccountSealKey,
     pub delivery: DeliveryConfig,
 }
 
@@ -211,7 +208,6 @@ impl TeamConfig {
         Self {
             stream: config.stream,
             capacity: config.limits.team_capacity as usize,
-            account_seal_key: AccountSealKey::new(&config.placement_secret),
             delivery: config.delivery.clone(),
         }
     }

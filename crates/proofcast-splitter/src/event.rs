@@ -78,12 +78,14 @@ pub enum StoreEvent {
 }
 
 /// From the operator or the host.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub enum Command {
     /// Offers the teams to a standby. The splitter serves until [`crate::Coordinator::is_shutdown_complete`].
     Shutdown,
     /// While draining, the group sends its viewers to the other groups that have vacancies.
     SetDraining(bool),
+    /// On an edge: becomes [`SplitterEvent::StoreFigures`] at the core nodes.
+    SubmitFigures(Bytes),
     /// Starts [`SplitterEvent::Publish`], for a process with an HTTP origin.
     EnablePublications,
     /// Sets the wall time against which certificates expire.
@@ -127,6 +129,11 @@ pub enum SplitterEvent {
     SpoolQuarantine(Bytes),
     /// On an edge: discard the bans that the spool has so far, because the core has answered them.
     ReleaseSpool,
+    /// An edge of `group_name` has sent these figures for the match's report.
+    StoreFigures {
+        group_name: String,
+        figures: Bytes,
+    },
     /// Replace this group's record in the store's directory.
     PublishGroup {
         name: String,

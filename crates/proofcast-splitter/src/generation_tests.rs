@@ -230,6 +230,7 @@ impl Group {
             delivery: DeliveryParameters::default(),
             start_block: self.sealer.next_block,
             start_block_sealed_at: now,
+            seal_time: None,
             startup_header: Signed::sign(Default::default(), stream, &self.sealer.key),
             is_continuation: false,
             next_block: self.sealer.next_block,

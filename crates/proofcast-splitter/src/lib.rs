@@ -36,7 +36,7 @@ pub use crate::admission::{
     HandshakeDecision, HandshakeRequest, PrefixBudget, compute_team_index, decode_group_status,
     get_address_prefix,
 };
-pub use crate::config::{ConfigError, Limits, SplitterConfig, TicketVerifier};
+pub use crate::config::{ConfigError, Limits, SplitterConfig};
 pub use crate::delivery_config::DeliveryConfig;
 pub use crate::event::{
     Command, ConnectionEvent, Publication, ServerEvent, SplitterEvent, StoreEvent,
@@ -57,6 +57,6 @@ pub use crate::message::{ShardInput, ShardOutput, ShardStatus};
 pub use crate::shard::Shard;
 pub use proofcast_cluster::records::{
     Ban, BanHolder, BanKey, BanSet, CommandEffect, CommandLog, DatedCommand, DurableRecord,
-    HolderState,
+    HolderState, TicketUse, TicketVerifier, hash_name,
 };
 pub use proofcast_cluster::{MAX_STREAM_KBPS, NodeEntry, NodeTable};

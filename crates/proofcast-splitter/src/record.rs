@@ -2,7 +2,8 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use proofcast_proto::wire::{MeshRole, NatBehavior};
+use bytes::Bytes;
+use proofcast_proto::wire::{AccountEvidence, AccountSeal, MeshRole, NatBehavior};
 use proofcast_proto::{AccountId, MatchNumber, PeerId, SessionId, Slot};
 use serde::{Deserialize, Serialize};
 
@@ -24,7 +25,9 @@ pub struct MemberRecord {
     pub session: SessionId,
     pub session_key: [u8; 32],
     pub peer_id: PeerId,
+    /// After a move from another group it may be an edge's word, so no ban rests on it.
     pub account: Option<AccountId>,
+    pub account_link: Option<AccountLink>,
     /// Selects the group, and the team unless the member has an `ordinal`.
     pub placement_hash: u64,
     /// Where the member was admitted from. `None` if the limits on prefixes do not apply to it.
@@ -51,6 +54,16 @@ pub enum Joiner {
     Other {
         placement_hash: u64,
     },
+}
+
+/// The evidence of a member's account, from its admission.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AccountLink {
+    pub seal: AccountSeal,
+    /// Only an edge keeps it.
+    pub ticket: Option<Bytes>,
+    /// Whether it has come in a move token, which the holder of a revoked key can still make.
+    pub is_from_token: bool,
 }
 
 /// A member's number among the members of its address prefix.
@@ -87,6 +100,12 @@ pub enum RelayState {
     Demoted,
 }
 
+impl AccountLink {
+    pub fn get_evidence(&self) -> AccountEvidence {
+        (self.ticket.clone()).map_or(AccountEvidence::Seal(self.seal), AccountEvidence::Ticket)
+    }
+}
+
 impl MemberRecord {
     pub fn get_prefix(&self) -> Option<IpAddr> {
         self.source.map(SourceAddress::prefix)
@@ -109,6 +128,7 @@ impl MemberRecord {
             session_key: bytes,
             peer_id: proofcast_proto::SecretKey::from_bytes(&bytes).public_key(),
             account: None,
+            account_link: None,
             placement_hash: u64::from(number).wrapping_mul(0x9e37_79b9_7f4a_7c15),
             source: None,
             ordinal: None,

@@ -1,10 +1,12 @@
 //! The epoch that a splitter serves or would serve, as its node's block log has shown it.
 
+use std::collections::VecDeque;
+
 use proofcast_cluster::SealerClock;
 use proofcast_media::StartupHeader;
 use proofcast_proto::wire::{EpochStart, SignedStreamHistory};
 use proofcast_proto::{
-    BlockId, BlockKey, Epoch, EpochCertificate, SealedBlock, Signed, Time, VerifiedEpoch,
+    BlockId, BlockKey, Epoch, EpochCertificate, SealTime, SealedBlock, Signed, Time, VerifiedEpoch,
 };
 
 pub struct ServedEpoch {
@@ -17,6 +19,8 @@ pub struct ServedEpoch {
     header: Option<Signed<StartupHeader>>,
     history: Option<SignedStreamHistory>,
     next_epoch: Option<EpochCertificate>,
+    /// Oldest first.
+    seal_times: VecDeque<Signed<SealTime>>,
 }
 
 impl ServedEpoch {
@@ -31,6 +35,7 @@ impl ServedEpoch {
             start_position: None,
             header: None,
             history: None,
+            seal_times: VecDeque::new(),
             next_epoch: None,
         }
     }
@@ -72,6 +77,21 @@ impl ServedEpoch {
         EpochStart {
             sent_at: self.clock.to_sealer_time(now),
             ..self.start.clone()
+        }
+    }
+
+    /// Returns the statement that shows a viewer how recent `block` is.
+    pub fn find_seal_time(&self, block: BlockId) -> Option<Signed<SealTime>> {
+        let mut times = self.seal_times.iter();
+        (times.rfind(|time| time.unverified_value().block <= block)).cloned()
+    }
+
+    pub fn record_seal_time(&mut self, seal_time: &Signed<SealTime>) {
+        if self.seal_times.back() != Some(seal_time) {
+            self.seal_times.push_back(seal_time.clone());
+        }
+        if self.seal_times.len() as u64 > SealTime::MAX_AGE_S {
+            self.seal_times.pop_front();
         }
     }
 

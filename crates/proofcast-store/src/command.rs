@@ -95,7 +95,7 @@ impl CommandRecord {
     }
 }
 
-pub(crate) fn read_commands(store: &mut dyn Store) -> Result<Vec<CommandRecord>, StoreError> {
+fn read_commands(store: &mut dyn Store) -> Result<Vec<CommandRecord>, StoreError> {
     let rows = store.list_records(Table::Commands, "", NO_LIMIT)?;
     let texts = rows
         .iter()

@@ -43,5 +43,5 @@ pub use record::{Record, read_state_records};
 pub use spool::{Spool, append_checksum, remove_checksum};
 #[cfg(feature = "fuzzing")]
 pub use spool::{decode_line, encode_line};
-pub use store::{BAN_PAGE_SIZE, GroupRecord, NewestBans, Scope, Store, Table};
+pub use store::{BAN_PAGE_SIZE, GroupRecord, NewestBans, Scope, Store, StoreState, Table};
 pub use synchronizer::{DEFAULT_PROOF_CACHE_SIZE, SyncOutput, Synchronizer};

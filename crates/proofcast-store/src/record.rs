@@ -2,8 +2,8 @@
 
 use data_encoding::HEXLOWER;
 
-use crate::command::{CommandRecord, read_commands};
-use crate::{BanRecord, Store, StoreError, Table};
+use crate::command::CommandRecord;
+use crate::{BanRecord, Store, StoreError, StoreState, Table};
 
 /// Lists a whole table. etcd takes a signed limit.
 pub(crate) const NO_LIMIT: usize = i32::MAX as usize;
@@ -36,6 +36,8 @@ pub enum Record {
         value: [u64; 3],
     },
     Command(CommandRecord),
+    /// The encoded key of one core node's account seals. It is secret, so it names no spool file.
+    SealKey(Vec<u8>),
 }
 
 /// State records, of which none implies another.
@@ -57,6 +59,7 @@ impl Record {
                 store.trim_records(Table::Matches, 1)
             }
             Self::Command(command) => command.write_to(store),
+            Self::SealKey(bytes) => store.put_record(Table::SealKeys, &HEXLOWER.encode(bytes), &[]),
             Self::Epoch(epoch) => store.reserve_epoch(epoch.saturating_sub(1)).map(drop),
             Self::EpochLead { end_unix_s } => {
                 store.put_record(Table::EpochLeads, &format!("{end_unix_s:010}"), &[])?;
@@ -121,31 +124,39 @@ impl From<BanRecord> for Record {
 
 /// Returns every record in `store` except the bans.
 pub fn read_state_records(store: &mut dyn Store) -> Result<Vec<Record>, StoreError> {
-    let mut records = Vec::new();
-    for (key, _) in store.list_records(Table::Revocations, "", NO_LIMIT)? {
-        records.extend(HEXLOWER.decode(key.as_bytes()).map(Record::Revocation));
-    }
-    if let Some((key, _)) = store.list_records(Table::Matches, "", NO_LIMIT)?.pop() {
+    decode_state_records(&store.read_state()?)
+}
+
+pub(crate) fn decode_state_records(state: &StoreState) -> Result<Vec<Record>, StoreError> {
+    let list_rows = |table| state.tables.get(&table).into_iter().flatten();
+    let list_texts = |table| list_rows(table).filter_map(|(_, text)| str::from_utf8(text).ok());
+    let list_keys =
+        |table| list_rows(table).filter_map(|(key, _)| HEXLOWER.decode(key.as_bytes()).ok());
+    let mut records = Vec::from_iter(list_keys(Table::Revocations).map(Record::Revocation));
+    if let Some((key, _)) = list_rows(Table::Matches).last() {
         let create_error = || StoreError::Corrupt(format!("match key {key:?} is malformed"));
-        records.push(parse_match_key(&key).ok_or_else(create_error)?);
+        records.push(parse_match_key(key).ok_or_else(create_error)?);
     }
-    records.extend(read_epoch_lead(store)?);
-    for (_, text) in store.list_records(Table::BanHolders, "", NO_LIMIT)? {
-        records.extend(str::from_utf8(&text).ok().and_then(parse_ban_holder));
+    if let Some((key, _)) = list_rows(Table::EpochLeads).last() {
+        records.push(parse_epoch_lead(key)?);
     }
-    records.extend(read_commands(store)?.into_iter().map(Record::Command));
-    let epoch = store.get_epoch_counter()?;
-    records.extend((epoch > 0).then_some(Record::Epoch(epoch)));
+    records.extend(list_texts(Table::BanHolders).filter_map(parse_ban_holder));
+    let commands = list_texts(Table::Commands).filter_map(CommandRecord::parse_text);
+    records.extend(commands.map(Record::Command));
+    records.extend(list_keys(Table::SealKeys).map(Record::SealKey));
+    records.extend((state.epoch_counter > 0).then_some(Record::Epoch(state.epoch_counter)));
     Ok(records)
 }
 
 pub(crate) fn read_epoch_lead(store: &mut dyn Store) -> Result<Option<Record>, StoreError> {
-    let Some((key, _)) = store.list_records(Table::EpochLeads, "", NO_LIMIT)?.pop() else {
-        return Ok(None);
-    };
+    let last_row = store.list_records(Table::EpochLeads, "", NO_LIMIT)?.pop();
+    last_row.map(|(key, _)| parse_epoch_lead(&key)).transpose()
+}
+
+fn parse_epoch_lead(key: &str) -> Result<Record, StoreError> {
     let end_unix_s = (key.parse())
         .map_err(|_| StoreError::Corrupt(format!("epoch lead key {key:?} is malformed")))?;
-    Ok(Some(Record::EpochLead { end_unix_s }))
+    Ok(Record::EpochLead { end_unix_s })
 }
 
 impl StateSet {

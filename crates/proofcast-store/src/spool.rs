@@ -198,6 +198,7 @@ impl Spool {
                 self.unwritten_bans.push(ban);
                 self.ban_count += 1;
             }
+            Record::SealKey(_) => {}
             record => self.unwritten_state.insert_record(record),
         }
     }
@@ -347,7 +348,9 @@ impl Spool {
     fn format_file_name(&self, record: &Record) -> String {
         let stream = &self.stream_suffix;
         match record {
-            Record::Ban(_) => unreachable!("push_record queues a ban in unwritten_bans"),
+            Record::Ban(_) | Record::SealKey(_) => {
+                unreachable!("push_record queues neither in unwritten_state")
+            }
             Record::Revocation(bytes) => {
                 format!("{}.{REVOCATION_EXTENSION}", HEXLOWER.encode(bytes))
             }

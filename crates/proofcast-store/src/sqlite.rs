@@ -152,7 +152,7 @@ impl SqliteStore {
 
     fn select_owner(&self, table: Table) -> Id {
         match table {
-            Table::BanHolders | Table::Revocations => self.broadcaster_id,
+            _ if table.is_shared() => self.broadcaster_id,
             _ => self.stream_id,
         }
     }
@@ -164,7 +164,8 @@ impl SqliteStore {
             | Table::Commands
             | Table::EpochLeads
             | Table::Matches
-            | Table::Revocations => {
+            | Table::Revocations
+            | Table::SealKeys => {
                 vec![&self.main]
             }
             Table::Reports => vec![&self.reports, &self.main],

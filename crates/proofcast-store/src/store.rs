@@ -1,5 +1,8 @@
 //! The contract that every backend implements.
 
+use std::collections::BTreeMap;
+
+use crate::record::NO_LIMIT;
 use crate::{BanCursor, BanKey, BanRecord, Id, LogEntry, StoreError};
 
 /// A page size for reading the whole ban log: about 1 MB, which amortizes the round trip.
@@ -37,6 +40,11 @@ pub trait Store: Send {
     /// Replaces the directory record of the group `name`.
     fn put_group(&mut self, name: &str, record: &[u8]) -> Result<(), StoreError>;
 
+    /// The same for several groups, by name. A failed call may have written some.
+    fn put_groups(&mut self, records: &BTreeMap<String, Vec<u8>>) -> Result<(), StoreError> {
+        (records.iter()).try_for_each(|(name, record)| self.put_group(name, record))
+    }
+
     /// Returns the directory, ordered by name.
     fn list_groups(&mut self) -> Result<Vec<GroupRecord>, StoreError>;
 
@@ -48,6 +56,15 @@ pub trait Store: Send {
     /// Creates or replaces a record. `key` must be nonempty ASCII.
     fn put_record(&mut self, table: Table, key: &str, value: &[u8]) -> Result<(), StoreError>;
 
+    /// The same for several records. A failed call may have written some.
+    fn put_records(
+        &mut self,
+        table: Table,
+        records: &BTreeMap<String, Vec<u8>>,
+    ) -> Result<(), StoreError> {
+        (records.iter()).try_for_each(|(key, value)| self.put_record(table, key, value))
+    }
+
     /// Returns the first `limit` records whose keys follow `previous_key`. `limit` must be above 0.
     fn list_records(
         &mut self,
@@ -58,6 +75,16 @@ pub trait Store: Send {
 
     /// Deletes the records with the lowest keys, until `max_count` remain.
     fn trim_records(&mut self, table: Table, max_count: usize) -> Result<(), StoreError>;
+
+    /// Reads what a splitter polls. A backend whose requests are expensive does so in one.
+    fn read_state(&mut self) -> Result<StoreState, StoreError> {
+        let mut state = StoreState::default();
+        for table in Table::STATE {
+            (state.tables).insert(table, self.list_records(table, "", NO_LIMIT)?);
+        }
+        state.epoch_counter = self.get_epoch_counter()?;
+        Ok(state)
+    }
 
     /// Makes the records of [`Table::Reports`] part of the next backup. Only SQLite needs this step.
     fn checkpoint_reports(&mut self) -> Result<(), StoreError> {
@@ -146,17 +173,31 @@ impl From<Id> for Scope {
 /// A map of one stream's records, ordered by key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Table {
-    /// All streams of a broadcaster share this one.
     BanHolders,
     Commands,
     EpochLeads,
     Matches,
     Reports,
-    /// All streams of a broadcaster share this one.
     Revocations,
+    SealKeys,
 }
 
 impl Table {
+    /// The tables of the state records.
+    pub(crate) const STATE: [Self; 6] = [
+        Self::Revocations,
+        Self::Matches,
+        Self::EpochLeads,
+        Self::BanHolders,
+        Self::Commands,
+        Self::SealKeys,
+    ];
+
+    /// Returns whether all streams of a broadcaster share the table.
+    pub fn is_shared(self) -> bool {
+        matches!(self, Self::BanHolders | Self::Revocations | Self::SealKeys)
+    }
+
     pub fn name(self) -> &'static str {
         match self {
             Self::BanHolders => "ban_holders",
@@ -165,8 +206,19 @@ impl Table {
             Self::Matches => "matches",
             Self::Reports => "reports",
             Self::Revocations => "revocations",
+            Self::SealKeys => "seal_keys",
         }
     }
+}
+
+/// The result of [`Store::read_state`].
+#[derive(Clone, Debug, Default)]
+pub struct StoreState {
+    pub(crate) tables: BTreeMap<Table, Vec<(String, Vec<u8>)>>,
+    pub(crate) epoch_counter: u32,
+    /// These two are `None` unless the backend has read them in the same request.
+    pub(crate) groups: Option<Vec<GroupRecord>>,
+    pub(crate) log_end: Option<BanCursor>,
 }
 
 /// One entry of the directory.

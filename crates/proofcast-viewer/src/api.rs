@@ -32,6 +32,9 @@ pub trait ViewerProtocol: Send {
     /// wall time, which bounds the age of a live document.
     fn handle_fetch(&mut self, now: Time, request: FetchId, body: Option<Bytes>, unix_time_s: u64);
 
+    /// Sets the wall time against which certificates expire, and by which an edge's stream must be live.
+    fn set_unix_time(&mut self, _unix_time_s: u64) {}
+
     /// Runs the timers that have expired at `now`.
     fn handle_timeout(&mut self, now: Time);
 
@@ -126,6 +129,8 @@ pub fn get_channel_address(peer_id: PeerId) -> SocketAddr {
 pub enum ControlEvent<'a> {
     /// The handshake is complete: the remote end holds a splitter key certified for the stream.
     Opened,
+    /// Follows `Opened` with that key. A driver that cannot see it needs [`crate::Viewer::require_signed_welcomes`].
+    Authenticated(proofcast_proto::PublicKey),
     /// One whole message arrived.
     Message(&'a [u8]),
     /// The connection ended or could not be made.
@@ -201,7 +206,7 @@ pub enum ViewerEvent {
     KeyRevoked(proofcast_proto::PublicKey),
     /// The viewer retries by itself unless the refusal is permanent.
     Refused(Refusal),
-    /// Follows [`crate::Viewer::require_signed_welcomes`]. The viewer retries, best through another gateway.
+    /// The viewer retries. After [`crate::Viewer::require_signed_welcomes`], best through another gateway.
     WelcomeRejected(WelcomeError),
     /// A teammate was added to the roster.
     PeerAdded {

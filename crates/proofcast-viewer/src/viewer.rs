@@ -124,11 +124,6 @@ impl Viewer {
         self.session.require_signed_welcomes(self.random.random());
     }
 
-    /// The viewer follows no welcome or takeover whose certificate has expired at `unix_time_s`.
-    pub fn set_unix_time(&mut self, unix_time_s: u64) {
-        self.session.set_unix_time(unix_time_s);
-    }
-
     /// Returns the revocations that a driver must pass to a viewer that replaces this one.
     pub fn list_revocations(&self) -> Vec<Revocation> {
         Vec::from_iter(self.session.epochs().revocations().list_revocations())
@@ -663,6 +658,7 @@ impl ViewerProtocol for Viewer {
                 };
                 self.session.handle_opened(now, connection, resume);
             }
+            ControlEvent::Authenticated(key) => self.session.record_connection_key(connection, key),
             ControlEvent::Closed => self.session.handle_closed(now, connection),
             ControlEvent::Refused { retry_after } => (self.session).handle_handshake_refusal(
                 now,
@@ -678,6 +674,10 @@ impl ViewerProtocol for Viewer {
         self.route_session_events(now);
         self.session.advance_search(now, &mut self.random);
         self.route_session_events(now);
+    }
+
+    fn set_unix_time(&mut self, unix_time_s: u64) {
+        self.session.set_unix_time(unix_time_s);
     }
 
     fn handle_fetch(&mut self, now: Time, request: FetchId, body: Option<Bytes>, unix_time_s: u64) {

@@ -9,7 +9,7 @@ use proofcast_node::admin::{AdminContext, AdminServer};
 use proofcast_node::input::{InputUrl, open_input};
 use proofcast_node::network::{SystemNetwork, raise_descriptor_limit};
 use proofcast_node::origin::Origin;
-use proofcast_node::report::RecorderThread;
+use proofcast_node::report::{FigureDestination, RecorderThread};
 use proofcast_node::splitter::SplitterDriver;
 use proofcast_splitter::SplitterEvent;
 use tokio::runtime::Handle;
@@ -172,12 +172,20 @@ async fn run_splitter(
         store: admin_store,
         origin_counters,
     }));
-    let recorder = open_store()?
-        .map(|store| RecorderThread::spawn(store, report_directories, driver.subscribe_status()));
-    let result = driver.run(input, shutdown, log_event).await;
-    if let Some(recorder) = recorder {
-        recorder.stop_recording().await;
-    }
+    let destination = match open_store()? {
+        Some(store) => FigureDestination::Store(store, report_directories),
+        None => FigureDestination::Core(driver.get_figure_sender()),
+    };
+    let recorder = RecorderThread::spawn(destination, driver.subscribe_status());
+    let observe_event = |event: &SplitterEvent| match event {
+        SplitterEvent::StoreFigures {
+            group_name,
+            figures,
+        } => recorder.push_edge_message(group_name.clone(), figures.clone()),
+        event => log_event(event),
+    };
+    let result = driver.run(input, shutdown, observe_event).await;
+    recorder.stop_recording().await;
     Ok(result?)
 }
 

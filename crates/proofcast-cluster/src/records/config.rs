@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use proofcast_proto::wire::AccountSealKey;
 use proofcast_proto::{Certificate, StreamId};
 
-use super::hash_name;
+use super::{TicketVerifier, hash_name};
 use crate::{NodeEntry, NodeTable};
 
 #[derive(Clone)]
@@ -12,6 +13,9 @@ pub struct RecordConfig {
     pub stream: StreamId,
     pub certificate: Certificate,
     pub table: NodeTable,
+    pub seal_key: AccountSealKey,
+    /// `None` on a stream without accounts.
+    pub ticket_verifier: Option<TicketVerifier>,
     /// How long a starting core node waits for the silent processes of its group that are not known
     /// to have run.
     pub catch_up_timeout: Duration,

@@ -35,13 +35,6 @@ impl RecordSet {
         None
     }
 
-    pub(super) fn add_proven_ban(&mut self, now: Time, ban: Ban) {
-        match self.is_core() {
-            true => self.add_core_ban(now, ban),
-            false => self.submit_ban(now, ban),
-        }
-    }
-
     /// Puts a proven ban in force, and sends it to the store and to every node.
     pub(super) fn add_core_ban(&mut self, now: Time, ban: Ban) {
         if self.bans.contains_peer(&ban.key.peer_id) {
@@ -120,6 +113,7 @@ impl RecordSet {
 
     pub(super) fn remove_pending_ban(&mut self, peer_id: PeerId) {
         self.pending.remove_ban(&peer_id);
+        self.evidence.remove_evidence(&peer_id);
         self.update_announcement(peer_id);
         if !self.is_core() && self.pending.is_empty() {
             self.outputs.push_back(RecordOutput::ReleaseSpool);

@@ -1,11 +1,12 @@
 //! The messages between a core node and an edge. The core's side comes first.
 
-use proofcast_proto::{Proof, Time};
+use proofcast_proto::wire::AccountEvidence;
+use proofcast_proto::{PeerId, Proof, Time};
 
 use super::exchange::is_for_edges;
-use super::message::{LogPosition, RecordBody};
-use super::record::{Ban, BanKey};
-use super::{RecordOutput, RecordSet};
+use super::message::{LogPosition, RecordBody, Sender};
+use super::record::{Ban, BanKey, DurableRecord};
+use super::{EvidenceOrigin, RecordOutput, RecordSet};
 
 /// At most 270 kB, which an edge applies in about 1 ms.
 const LOG_PAGE_SIZE: usize = 4_096;
@@ -14,14 +15,18 @@ const LOG_PAGE_SIZE: usize = 4_096;
 const LOG_WINDOW: usize = 4 * LOG_PAGE_SIZE;
 
 impl RecordSet {
-    pub(super) fn handle_edge_message(&mut self, now: Time, node_index: usize, body: RecordBody) {
+    pub(super) fn handle_edge_message(&mut self, now: Time, sender: Sender, body: RecordBody) {
+        let node_index = sender.node_index;
         let Some(link) = self.links.get_mut(&node_index) else {
             return;
         };
         match body {
             RecordBody::Heartbeat(heartbeat) => link.read_position = heartbeat.log_position,
-            RecordBody::Submission(ban) if link.take_submission_token(now) => {
-                self.check_submission(now, node_index, ban)
+            RecordBody::Figures(bytes) if link.take_figure_token(now) => {
+                (self.outputs).push_back(RecordOutput::StoreFigures(sender.group_name, bytes))
+            }
+            RecordBody::Submission(ban, evidence) if link.take_submission_token(now) => {
+                self.check_submission(now, node_index, ban, evidence)
             }
             _ => {}
         }
@@ -73,35 +78,40 @@ impl RecordSet {
     }
 
     /// Bans only what the submission's evidence shows, and dates it by this node's clock.
-    fn check_submission(&mut self, now: Time, node_index: usize, submitted: Ban) {
+    fn check_submission(
+        &mut self,
+        now: Time,
+        node_index: usize,
+        submitted: Ban,
+        evidence: Option<AccountEvidence>,
+    ) {
         let Ban { key, proof, .. } = submitted;
         let peer_id = key.peer_id;
-        if !key.is_pardon && self.bans.contains_ban(peer_id, key.account) {
-            // Otherwise the log answers.
-            if (self.pending.get_ban(&peer_id)).is_none_or(|pending| pending.is_confirmed) {
-                let keys = vec![key];
-                self.send_body(node_index, RecordBody::Confirmed { start: None, keys });
+        let account = evidence.and_then(|evidence| {
+            self.verify_account(peer_id, &evidence, EvidenceOrigin::Untrusted)
+        });
+        if !self.bans.contains_ban(peer_id, account) {
+            let is_proven = (Proof::from_bytes(&proof).ok())
+                .and_then(|proof| self.trust.verify_proof(&proof))
+                .is_some_and(|verdict| verdict.guilty_peer == peer_id);
+            if is_proven || self.bans.contains_peer(&peer_id) {
+                let ban = Ban {
+                    key: BanKey {
+                        peer_id,
+                        account,
+                        is_pardon: false,
+                    },
+                    proof: if is_proven { proof } else { Default::default() },
+                    banned_at_unix_ms: self.read_wall_clock(now),
+                };
+                self.add_core_ban(now, ban);
             }
-            return;
         }
-        let proven_key = BanKey {
-            peer_id,
-            account: None,
-            is_pardon: false,
-        };
-        let is_proven = (Proof::from_bytes(&proof).ok())
-            .and_then(|proof| self.trust.verify_proof(&proof))
-            .is_some_and(|verdict| verdict.guilty_peer == peer_id);
-        if is_proven {
-            let ban = Ban {
-                key: proven_key,
-                proof,
-                banned_at_unix_ms: self.read_wall_clock(now),
-            };
-            self.add_core_ban(now, ban);
-        }
-        if !is_proven || proven_key != key {
+        if key.is_pardon || !self.bans.contains_ban(peer_id, key.account) {
             self.send_body(node_index, RecordBody::Declined(key));
+        } else if (self.pending.get_ban(&peer_id)).is_none_or(|pending| pending.is_confirmed) {
+            let keys = vec![key];
+            self.send_body(node_index, RecordBody::Confirmed { start: None, keys });
         }
     }
 }
@@ -147,21 +157,33 @@ impl RecordSet {
         }
     }
 
-    pub(super) fn submit_ban(&mut self, now: Time, ban: Ban) {
+    pub(super) fn submit_ban(&mut self, now: Time, ban: Ban, evidence: Option<AccountEvidence>) {
         let peer_id = ban.key.peer_id;
-        if self.add_edge_ban(now, ban)
-            && let Some(pending) = self.pending.get_ban(&peer_id)
-        {
-            let body = RecordBody::Submission(pending.ban.clone());
-            self.send_to_all(&body, |link| link.is_core);
+        if self.add_edge_ban(now, ban) {
+            if let Some(evidence) = evidence {
+                self.evidence.insert_evidence(peer_id, evidence);
+            }
+            self.send_submission(peer_id);
         }
     }
 
     /// The bans that came from a core node are included, because it may have lost its disk since.
     pub(super) fn list_submissions(&self) -> Vec<RecordBody> {
         (self.pending.list_bans())
-            .map(|pending| RecordBody::Submission(pending.ban.clone()))
+            .map(|pending| self.create_submission(&pending.ban))
             .collect()
+    }
+
+    fn send_submission(&mut self, peer_id: PeerId) {
+        if let Some(pending) = self.pending.get_ban(&peer_id) {
+            let body = self.create_submission(&pending.ban);
+            self.send_to_all(&body, |link| link.is_core);
+        }
+    }
+
+    fn create_submission(&self, ban: &Ban) -> RecordBody {
+        let evidence = self.evidence.get_evidence(&ban.key.peer_id);
+        RecordBody::Submission(ban.clone(), evidence.cloned())
     }
 
     /// Makes `ban` pending, or adds its account and its proof to the pending ban of its peer.
@@ -185,7 +207,7 @@ impl RecordSet {
         }
         self.bans.insert_key(key);
         self.outputs.extend([
-            RecordOutput::Merge(super::DurableRecord::Ban(ban.clone())),
+            RecordOutput::Merge(DurableRecord::Ban(ban.clone())),
             RecordOutput::Apply(key.into()),
         ]);
         let is_new_entry = self.pending.get_ban(&key.peer_id).is_none();
@@ -205,8 +227,7 @@ impl RecordSet {
             return;
         };
         if pending.ban.key.account.take().is_some() {
-            let body = RecordBody::Submission(pending.ban.clone());
-            return self.send_to_all(&body, |link| link.is_core);
+            return self.send_submission(key.peer_id);
         }
         self.outputs.push_back(RecordOutput::Apply(key.into()));
         self.remove_pending_ban(key.peer_id);

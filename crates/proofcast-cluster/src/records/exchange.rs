@@ -20,7 +20,7 @@ impl RecordSet {
         let is_complete = link.record_message(now, &message);
         match (self.is_core(), sender.is_core) {
             (true, true) => self.handle_core_message(now, sender, message.body, is_complete),
-            (true, false) => self.handle_edge_message(now, node_index, message.body),
+            (true, false) => self.handle_edge_message(now, sender, message.body),
             (false, true) => {
                 self.handle_upstream_message(now, node_index, message.body, is_complete)
             }
@@ -86,6 +86,7 @@ impl RecordSet {
         let commands = self.commands.commands().iter().copied();
         let records = (revocations.map(DurableRecord::Revocation))
             .chain(commands.map(DurableRecord::Command))
+            .chain(self.seal_keys.iter().copied().map(DurableRecord::SealKey))
             .chain([
                 DurableRecord::Match(self.match_state),
                 DurableRecord::Epoch(self.highest_epoch),

@@ -15,6 +15,9 @@ const HEARTBEAT_INTERVAL: Duration = millis(100);
 const SUBMISSIONS_PER_SECOND: f64 = 200.0;
 const SUBMISSION_BURST: f64 = 1_000.0;
 
+/// Twice what an edge sends.
+const FIGURES_PER_SECOND: f64 = 2.0;
+
 pub struct Link {
     pub is_core: bool,
     /// On an edge, how far it has read the other node's log. On a core node, how far the edge has read.
@@ -31,6 +34,7 @@ pub struct Link {
     heartbeat_at: Time,
     snapshot_sent_at: Time,
     submission_budget: TokenBucket,
+    figure_budget: TokenBucket,
 }
 
 impl Link {
@@ -49,6 +53,7 @@ impl Link {
             heartbeat_at: Time::MIN,
             snapshot_sent_at: Time::MIN,
             submission_budget: TokenBucket::new(SUBMISSIONS_PER_SECOND, SUBMISSION_BURST),
+            figure_budget: TokenBucket::new(FIGURES_PER_SECOND, FIGURES_PER_SECOND),
         }
     }
 
@@ -84,6 +89,10 @@ impl Link {
             self.request_snapshot();
         }
         has_token
+    }
+
+    pub fn take_figure_token(&mut self, now: Time) -> bool {
+        self.figure_budget.try_take(now, 1.0)
     }
 
     pub fn request_snapshot(&mut self) {

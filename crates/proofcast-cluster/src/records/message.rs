@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
+use proofcast_proto::wire::AccountEvidence;
 use proofcast_proto::{PeerId, PublicKey};
 use serde::{Deserialize, Serialize};
 
@@ -33,7 +35,9 @@ pub enum RecordBody {
     /// Between core nodes: the sender's spool or the store has the bans of these peers.
     Spooled(Vec<PeerId>),
     /// From an edge. The core node verifies it, and takes nothing on the edge's word.
-    Submission(Ban),
+    Submission(Ban, Option<AccountEvidence>),
+    /// From an edge: its group's figures for the match's report, which are its own word.
+    Figures(Bytes),
     /// To an edge: the submitted ban does not follow from its evidence.
     Declined(BanKey),
     /// To an edge: confirmed bans and pardons. `start` is `None` in the answer to a known submission.
@@ -64,9 +68,10 @@ pub struct LogPosition {
 }
 
 /// The authenticated origin of a message.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Sender {
     pub node_index: usize,
+    pub group_name: String,
     pub key: PublicKey,
     pub is_core: bool,
 }

@@ -7,11 +7,13 @@
 //!
 //! | File | Part of [`RecordSet`] |
 //! |---|---|
+//! | `accounts.rs` | Which evidence links an identity to an account |
 //! | `confirmation.rs` | A ban's way from its proof to its confirmation |
 //! | `exchange.rs` | Heartbeats, snapshots, and which sender may say what |
 //! | `core_exchange.rs` | The messages between core nodes |
 //! | `edge_exchange.rs` | The messages between a core node and an edge |
 
+mod accounts;
 mod ban_set;
 mod catch_up;
 mod command_log;
@@ -28,14 +30,19 @@ mod quarantine;
 mod quarantine_format;
 mod recent_bans;
 mod record;
+#[cfg(test)]
+mod tests;
 mod trust;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use proofcast_proto::wire::AccountEvidence;
 use proofcast_proto::{Epoch, PeerId, PublicKey, SessionId, Time, millis};
 
+use self::accounts::EvidenceTable;
+pub use self::accounts::{EvidenceOrigin, TicketUse, TicketVerifier};
 pub use self::ban_set::BanSet;
 use self::catch_up::CatchUp;
 pub use self::command_log::{CommandEffect, CommandLog, DatedCommand};
@@ -47,7 +54,7 @@ pub use self::message::{Heartbeat, LogPosition, RecordBody, RecordMessage, Sende
 use self::pending_bans::PendingBans;
 use self::quarantine::Quarantine;
 use self::recent_bans::{RecentBans, select_recent_keys};
-pub use self::record::{Ban, BanHolder, BanKey, DurableRecord, HolderState};
+pub use self::record::{Ban, BanHolder, BanKey, DurableRecord, HolderState, SealKey};
 pub use self::trust::TrustPolicy;
 use crate::MatchState;
 
@@ -66,6 +73,7 @@ pub struct RecordSet {
     match_state: MatchState,
     highest_epoch: Epoch,
     pending: PendingBans,
+    evidence: EvidenceTable,
     /// By node index.
     links: BTreeMap<usize, Link>,
     /// An instant and its Unix time in milliseconds.
@@ -82,14 +90,16 @@ pub struct RecordSet {
     /// The confirmed bans and the pardons, in the order in which edges read them.
     log: Vec<BanKey>,
     recent: RecentBans,
+    seal_keys: Vec<SealKey>,
     quarantine: Quarantine,
     holders: HolderTracker,
     catch_up: CatchUp,
 }
 
 pub enum RecordInput {
-    /// This process has verified the proof, or has found the account of a banned peer.
-    Proven(Ban),
+    /// This process has verified the proof, or has found the account of a banned peer. An edge submits
+    /// the evidence, which may be a seal that only the core can open.
+    Proven(Ban, Option<AccountEvidence>),
     /// The operator has drained or undrained this process's group. `unix_ms` is 0 if the time is unknown.
     Drain {
         is_draining: bool,
@@ -124,6 +134,8 @@ pub enum RecordInput {
         is_active: bool,
     },
     Message(Sender, RecordMessage),
+    /// On an edge, for the core nodes.
+    Figures(Bytes),
 }
 
 #[derive(Debug, PartialEq)]
@@ -139,6 +151,8 @@ pub enum RecordOutput {
     SpoolQuarantine(Bytes),
     /// On an edge: the core has answered every ban so far.
     ReleaseSpool,
+    /// From an edge of the group with this name.
+    StoreFigures(String, Bytes),
     /// To the node with this index.
     Send(usize, RecordMessage),
 }
@@ -157,6 +171,7 @@ impl RecordSet {
             match_state: MatchState::default(),
             highest_epoch: Epoch::default(),
             pending: PendingBans::default(),
+            evidence: EvidenceTable::default(),
             links: links.collect(),
             wall_clock: None,
             is_loaded: false,
@@ -165,6 +180,7 @@ impl RecordSet {
             outputs: VecDeque::new(),
             log: Vec::new(),
             recent: RecentBans::default(),
+            seal_keys: Vec::new(),
             quarantine: Quarantine::default(),
             holders: HolderTracker::new(&config),
             catch_up: CatchUp::new(&config),
@@ -255,9 +271,12 @@ impl RecordSet {
 
     pub fn handle_input(&mut self, now: Time, input: RecordInput) {
         match input {
-            RecordInput::Proven(mut ban) => {
+            RecordInput::Proven(mut ban, evidence) => {
                 ban.banned_at_unix_ms = self.read_wall_clock(now);
-                self.add_proven_ban(now, ban)
+                match self.is_core() {
+                    true => self.add_core_ban(now, ban),
+                    false => self.submit_ban(now, ban, evidence),
+                }
             }
             RecordInput::Drain {
                 is_draining,
@@ -284,7 +303,10 @@ impl RecordSet {
                     self.outputs.push_back(RecordOutput::Apply(record));
                 }
             }
-            RecordInput::QuarantineRecovered(bytes) => self.quarantine.recover_snapshot(&bytes),
+            RecordInput::QuarantineRecovered(bytes) => match self.is_core() {
+                true => self.quarantine.recover_snapshot(&bytes),
+                false => self.evidence.recover_snapshot(&bytes),
+            },
             RecordInput::BansStored { keys, has_members } => {
                 self.insert_stored_keys(keys, has_members)
             }
@@ -303,6 +325,9 @@ impl RecordSet {
                 self.update_links(now);
                 self.update_holders(now, is_active);
             }
+            RecordInput::Figures(bytes) => {
+                self.send_to_all(&RecordBody::Figures(bytes), |link| link.is_core)
+            }
             RecordInput::Message(sender, message) => self.handle_message(now, sender, message),
         }
     }
@@ -312,6 +337,7 @@ impl RecordSet {
         self.outputs
             .pop_front()
             .or_else(|| (self.quarantine.poll_snapshot()).map(RecordOutput::SpoolQuarantine))
+            .or_else(|| (self.evidence.poll_snapshot()).map(RecordOutput::SpoolQuarantine))
             .or_else(|| {
                 let key = self.pending.poll_expulsion(now)?;
                 self.update_announcement(key.peer_id);
@@ -331,6 +357,11 @@ impl RecordSet {
     fn handle_store_read(&mut self, now: Time, read_at: Time) {
         if !std::mem::replace(&mut self.is_loaded, true) {
             self.offer_recent_bans();
+            let own_key = (self.config.ticket_verifier.is_some()).then_some(SealKey {
+                splitter_key: self.config.certificate.subject,
+                seal_key: self.config.seal_key,
+            });
+            self.merge_records(own_key.map(DurableRecord::SealKey));
         }
         self.store_read_at = Some(read_at);
         self.stale_since.take_if(|since| read_at >= *since);
@@ -382,6 +413,11 @@ impl RecordSet {
             DurableRecord::Match(state) => raise_maximum(&mut self.match_state, *state),
             DurableRecord::Epoch(epoch) => raise_maximum(&mut self.highest_epoch, *epoch),
             DurableRecord::Command(command) => self.commands.insert_command(*command),
+            DurableRecord::SealKey(key) => {
+                let is_new = !self.seal_keys.contains(key);
+                self.seal_keys.extend(is_new.then_some(*key));
+                is_new
+            }
             DurableRecord::BanHolder(_) => false,
         }
     }

@@ -41,9 +41,10 @@ impl Quarantine {
                 (DurableRecord::Ban(ban), proven)
             }
             DurableRecord::BanHolder(_) => return None,
-            DurableRecord::Match(_) | DurableRecord::Epoch(_) | DurableRecord::Command(_) => {
-                (record, None)
-            }
+            DurableRecord::Match(_)
+            | DurableRecord::Epoch(_)
+            | DurableRecord::Command(_)
+            | DurableRecord::SealKey(_) => (record, None),
         };
         self.insert_record(sender, held);
         proven.map(DurableRecord::Ban)

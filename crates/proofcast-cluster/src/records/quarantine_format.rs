@@ -8,7 +8,7 @@ use proofcast_proto::{Epoch, PublicKey, Revocation};
 use serde::{Deserialize, Serialize};
 
 use super::command_log::DatedCommand;
-use super::record::{Ban, BanHolder, BanKey, DurableRecord};
+use super::record::{Ban, BanHolder, BanKey, DurableRecord, SealKey};
 use crate::MatchState;
 
 /// A [`DurableRecord`] without its ban time. The times of all records follow the last one.
@@ -20,6 +20,7 @@ enum StoredRecord {
     Epoch(Epoch),
     BanHolder(BanHolder),
     Command(DatedCommand),
+    SealKey(SealKey),
 }
 
 pub fn encode_snapshot(senders: &BTreeMap<PublicKey, Vec<DurableRecord>>) -> Bytes {
@@ -56,6 +57,7 @@ fn split_record(record: DurableRecord) -> (StoredRecord, Option<u64>) {
         DurableRecord::Epoch(epoch) => StoredRecord::Epoch(epoch),
         DurableRecord::BanHolder(holder) => StoredRecord::BanHolder(holder),
         DurableRecord::Command(command) => StoredRecord::Command(command),
+        DurableRecord::SealKey(key) => StoredRecord::SealKey(key),
     };
     (stored, None)
 }
@@ -72,6 +74,7 @@ fn restore_record(stored: StoredRecord, banned_at_unix_ms: Option<u64>) -> Durab
         StoredRecord::Epoch(epoch) => DurableRecord::Epoch(epoch),
         StoredRecord::BanHolder(holder) => DurableRecord::BanHolder(holder),
         StoredRecord::Command(command) => DurableRecord::Command(command),
+        StoredRecord::SealKey(key) => DurableRecord::SealKey(key),
     }
 }
 

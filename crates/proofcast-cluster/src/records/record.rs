@@ -1,7 +1,8 @@
 //! The kinds of durable records.
 
 use bytes::Bytes;
-use proofcast_proto::{AccountId, Epoch, PeerId, Revocation};
+use proofcast_proto::wire::AccountSealKey;
+use proofcast_proto::{AccountId, Epoch, PeerId, PublicKey, Revocation};
 use serde::{Deserialize, Serialize};
 
 use super::command_log::DatedCommand;
@@ -19,6 +20,15 @@ pub enum DurableRecord {
     /// Goes only to the spool and the store.
     BanHolder(BanHolder),
     Command(DatedCommand),
+    /// Goes only to the store and the other core nodes.
+    SealKey(SealKey),
+}
+
+/// Lets every core node open the account seals of one, also after that host is lost.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SealKey {
+    pub splitter_key: PublicKey,
+    pub seal_key: AccountSealKey,
 }
 
 /// Whether one core host may hold a ban which the store lacks. A host's greatest record counts.

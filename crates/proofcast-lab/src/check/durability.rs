@@ -34,8 +34,7 @@ pub(super) fn count_lost_records(records: &[Record]) -> Option<usize> {
                 DurableRecord::Revocation(revocation) => _ = keys.insert(revocation.subject),
                 DurableRecord::Match(other) => match_state = match_state.max(Some(*other)),
                 DurableRecord::Epoch(other) => epoch = epoch.max(Some(*other)),
-                DurableRecord::Ban(_) | DurableRecord::BanHolder(_) | DurableRecord::Command(_) => {
-                }
+                _ => {}
             }
         }
         (keys, match_state, epoch)

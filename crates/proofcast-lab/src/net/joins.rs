@@ -125,6 +125,7 @@ mod tests {
             start_block: block,
             is_continuation: false,
             start_block_sealed_at: Time::ZERO,
+            seal_time: None,
             startup_header: Signed::sign(Default::default(), stream, &key),
             next_block: block,
         })))

@@ -7,6 +7,7 @@ use jsonwebtoken::{EncodingKey, Header, get_current_timestamp};
 use proofcast_node::config::{TicketAlgorithm, TicketConfig};
 use proofcast_node::text_file::read_text_file;
 use proofcast_proto::{PeerId, PublicKey};
+use proofcast_splitter::TicketUse;
 use serde::Serialize;
 
 /// Longer than any run.
@@ -39,7 +40,12 @@ impl TicketIssuer {
         let ticket = issuer
             .sign_ticket(PublicKey([0; 32]))
             .context("--ticket-key cannot sign")?;
-        verify_ticket(&ticket).context("--ticket-key matches none of public_key_files")?;
+        let ticket_use = TicketUse {
+            peer_id: PublicKey([0; 32]),
+            allows_expired: false,
+        };
+        verify_ticket(&ticket, ticket_use)
+            .context("--ticket-key matches none of public_key_files")?;
         Ok(issuer)
     }
 

@@ -41,6 +41,8 @@ pub enum TicketAlgorithm {
 #[derive(Deserialize)]
 struct Claims {
     sub: String,
+    /// Binds the ticket to one identity, so that it is of no use to whoever sees it.
+    proofcast_peer_id: Option<String>,
     /// Typed here because the library skips its check of a malformed `nbf` or `aud`.
     #[serde(rename = "nbf")]
     not_before: Option<f64>,
@@ -79,17 +81,28 @@ impl TicketConfig {
             validation.set_audience(&[audience]);
             validation.required_spec_claims.insert("aud".to_owned());
         }
-        Ok(Arc::new(move |ticket| {
+        let mut validation_without_expiry = validation.clone();
+        validation_without_expiry.validate_exp = false;
+        Ok(Arc::new(move |ticket, ticket_use| {
             check_header(ticket)?;
+            let validation = match ticket_use.allows_expired {
+                true => &validation_without_expiry,
+                false => &validation,
+            };
             let token = (keys.iter())
                 .map(|key| {
-                    jsonwebtoken::decode::<Claims>(ticket, key, &validation).map_err(classify_error)
+                    jsonwebtoken::decode::<Claims>(ticket, key, validation).map_err(classify_error)
                 })
                 .find(|result| !matches!(result, Err(TicketError::InvalidSignature)))
                 .unwrap_or(Err(TicketError::InvalidSignature))?;
             // The library takes a value beyond `u64` for a malformed one.
             if token.claims.not_before >= Some(u64::MAX as f64) {
                 return Err(TicketError::NotYetValid);
+            }
+            if (token.claims.proofcast_peer_id)
+                .is_some_and(|id| id.parse() != Ok(ticket_use.peer_id))
+            {
+                return Err(TicketError::WrongIdentity);
             }
             match token.claims.sub.as_str() {
                 "" => Err(TicketError::InvalidClaims),
@@ -102,7 +115,7 @@ impl TicketConfig {
     pub(super) fn check_for_edge(&self) -> Result<(), String> {
         match (self.algorithm, &self.secret) {
             (TicketAlgorithm::HS256, _) | (_, Some(_)) => Err(
-                "an edge with its own key must hold no HS256 secret; sign tickets with RS256, ES256 or EdDSA, \
+                "an edge with its own key must hold no HS256 secret, which also issues tickets; use ES256, RS256 or EdDSA, \
                  and remove `secret` and PROOFCAST_TICKET_SECRET from this host"
                     .to_owned(),
             ),
@@ -196,6 +209,8 @@ mod tests {
     use std::path::Path;
 
     use jsonwebtoken::{EncodingKey, Header};
+    use proofcast_proto::PublicKey;
+    use proofcast_splitter::TicketUse;
     use serde_json::{Value, json};
 
     use super::TicketError::*;
@@ -203,6 +218,40 @@ mod tests {
 
     const SECRET: &str = "0123456789abcdef0123456789abcdef";
     const FAR_FUTURE: u64 = 9_000_000_000;
+
+    const PEER_ID: PublicKey = PublicKey([7; 32]);
+
+    fn create_join_verifier(
+        config: &TicketConfig,
+    ) -> impl Fn(&str) -> Result<AccountId, TicketError> + use<> {
+        let verify_ticket = config.create_verifier().unwrap();
+        let ticket_use = TicketUse {
+            peer_id: PEER_ID,
+            allows_expired: false,
+        };
+        move |ticket| verify_ticket(ticket, ticket_use)
+    }
+
+    #[test]
+    fn bound_ticket_is_valid_only_for_its_identity_also_after_its_expiry() {
+        let config = format!("algorithm = 'HS256'\nsecret = '{SECRET}'");
+        let config: TicketConfig = toml::from_str(&config).unwrap();
+        let verify_ticket = config.create_verifier().unwrap();
+        let claims = json!({"sub": "account", "exp": 1, "proofcast_peer_id": PEER_ID.to_string()});
+        let ticket = sign_ticket(Algorithm::HS256, SECRET, &claims);
+        for (peer_id, allows_expired, expected) in [
+            (PEER_ID, true, Ok(AccountId::from_name("account"))),
+            (PEER_ID, false, Err(Expired)),
+            (PublicKey([8; 32]), true, Err(WrongIdentity)),
+        ] {
+            let ticket_use = TicketUse {
+                peer_id,
+                allows_expired,
+            };
+            assert_eq!(verify_ticket(&ticket, ticket_use), expected);
+        }
+        assert!(config.check_for_edge().unwrap_err().contains("HS256"));
+    }
 
     fn sign_ticket(algorithm: Algorithm, secret: &str, claims: &Value) -> String {
         jsonwebtoken::encode(
@@ -218,10 +267,7 @@ mod tests {
         let config = format!(
             "algorithm = 'HS256'\nsecret = '{SECRET}'\nissuer = 'login'\naudience = 'match'"
         );
-        let verify_ticket = toml::from_str::<TicketConfig>(&config)
-            .unwrap()
-            .create_verifier()
-            .unwrap();
+        let verify_ticket = create_join_verifier(&toml::from_str(&config).unwrap());
         let claims =
             json!({"sub": "account", "exp": FAR_FUTURE, "iss": "login", "aud": ["match", "shop"]});
         assert_eq!(
@@ -297,7 +343,7 @@ mod tests {
     fn ticket_for_any_audience_is_rejected_if_none_is_configured() {
         let config = format!("algorithm = 'HS256'\nsecret = '{SECRET}'");
         let config: TicketConfig = toml::from_str(&config).unwrap();
-        let verify_ticket = config.create_verifier().unwrap();
+        let verify_ticket = create_join_verifier(&config);
         for audience in [json!("shop"), json!(["shop", "forum"])] {
             let claims = json!({"sub": "account", "exp": FAR_FUTURE, "aud": audience});
             let ticket = sign_ticket(Algorithm::HS256, SECRET, &claims);
@@ -314,7 +360,7 @@ mod tests {
             let mut config: TicketConfig =
                 toml::from_str(&format!("algorithm = '{algorithm}'")).unwrap();
             config.public_key_files.push(key_path.clone());
-            let verify_ticket = config.create_verifier().unwrap();
+            let verify_ticket = create_join_verifier(&config);
             let ticket = read_text_file(&key_path.with_extension("jwt")).unwrap();
             assert_eq!(
                 verify_ticket(ticket.trim()),

@@ -1,5 +1,6 @@
 //! The figures of a match: each splitter process records its share, and a report adds them up.
 
+mod edge_figures;
 mod record;
 mod recorder;
 mod spool;
@@ -9,5 +10,5 @@ mod tests;
 mod writer;
 
 pub use self::record::has_final_figures;
-pub use self::recorder::RecorderThread;
+pub use self::recorder::{FigureDestination, RecorderThread};
 pub use self::summary::{Figures, MatchReport, TimelineEntry};

@@ -6,6 +6,7 @@ use std::ops::AddAssign;
 use data_encoding::HEXLOWER;
 use proofcast_proto::MatchNumber;
 use proofcast_proto::wire::{decode_message, encode_message};
+use proofcast_splitter::hash_name;
 use proofcast_store::{Store, StoreError, Table};
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +15,9 @@ pub const SAMPLE_INTERVAL_S: u64 = 10;
 /// A record is rewritten every second until it is full, so it stays near 2 kB.
 const RECORD_INTERVAL_S: u64 = 300;
 const FORMAT_VERSION: u8 = 2;
+
+/// A sample at 100 Gb/s stays below it, and the sum of a whole match's samples cannot overflow.
+const MAX_EDGE_COUNT: u64 = 1 << 42;
 const PAGE_SIZE: usize = 500;
 
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -71,6 +75,27 @@ impl Record {
             format_prefix(number),
             HEXLOWER.encode(group_name.as_bytes())
         )
+    }
+
+    /// Returns the key under which a core node stores the record `bytes` that an edge of `group_name`
+    /// has sent under `key`, or `None` unless both are well-formed and of that group.
+    pub fn convert_edge_key(key: &str, bytes: &[u8], group_name: &str) -> Option<String> {
+        let record = Self::decode(bytes)?;
+        let [number, start, suffix] = Vec::from_iter(key.split('/'))[..] else {
+            return None;
+        };
+        let number = MatchNumber(number.parse().ok()?);
+        if key == Self::format_final_key(number, group_name) {
+            return (record == Self::default()).then(|| key.to_owned());
+        }
+        let start_unix_s: u32 = start.parse().ok()?;
+        let interval_end = u64::from(start_unix_s) + RECORD_INTERVAL_S;
+        let is_plausible = |sample: &Sample| {
+            sample.start_unix_s < interval_end && sample.counts.get_largest_count() < MAX_EDGE_COUNT
+        };
+        let process_id = hash_name(&format!("{group_name} {suffix}"));
+        (record.group_name == group_name && record.samples.iter().all(is_plausible))
+            .then(|| Self::format_key(number, start_unix_s.into(), process_id))
     }
 
     /// Returns whether `bytes` has figures that `stored_bytes`, another version of the record, lacks.
@@ -155,6 +180,25 @@ pub fn read_rows(
 
 fn format_prefix(number: MatchNumber) -> String {
     format!("{:010}/", number.0)
+}
+
+impl Counts {
+    fn get_largest_count(&self) -> u64 {
+        let counts = [
+            self.active_ms,
+            self.audience_ms,
+            self.viewer_second_count,
+            self.errored_second_count,
+            self.due_byte_count,
+            self.sent_byte_count,
+            self.failover_count,
+            self.expulsion_count,
+            self.sources.peer_byte_count,
+            self.sources.cache_byte_count,
+        ];
+        let seconds = self.sources.viewer_seconds_by_path.values().copied();
+        counts.into_iter().chain(seconds).fold(0, u64::max)
+    }
 }
 
 impl AddAssign for Counts {

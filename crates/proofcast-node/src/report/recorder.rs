@@ -5,11 +5,13 @@ use std::path::PathBuf;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant, SystemTime};
 
+use bytes::Bytes;
 use proofcast_proto::MatchNumber;
 use proofcast_splitter::{SplitterCounters, SplitterRole, SplitterStatus};
 use proofcast_store::Store;
 use tokio::sync::{oneshot, watch};
 
+use super::edge_figures::{FigureReceiver, FigureSender};
 use super::record::{Counts, Record, SAMPLE_INTERVAL_S, Sample, SourceCounts};
 use super::spool::ReportSpool;
 use super::writer::{RecordUpdate, RecordWriter};
@@ -30,11 +32,22 @@ const MIN_PAUSE_DURATION: Duration = Duration::from_secs(3);
 /// The pings that were queued during a pause make their senders count for up to this long after it.
 const MAX_PING_LIFETIME: Duration = Duration::from_secs(4);
 
+/// Each edge group sends one message a second.
+const EDGE_QUEUE_LENGTH: usize = 1_024;
+
 /// Samples the status on one thread and writes to the store on another, so that neither a ban nor a
 /// sample waits for those writes.
 pub struct RecorderThread {
     stop_sender: mpsc::Sender<()>,
     completion: oneshot::Receiver<()>,
+    edge_messages: mpsc::SyncSender<(String, Bytes)>,
+}
+
+pub enum FigureDestination {
+    /// With the directories for the local copy, in order of preference.
+    Store(Box<dyn Store>, Vec<PathBuf>),
+    /// On an edge, each value goes to the core nodes.
+    Core(watch::Sender<Bytes>),
 }
 
 pub(super) struct Recorder {
@@ -53,37 +66,49 @@ pub(super) struct Recorder {
 }
 
 impl RecorderThread {
-    /// `spool_directories` are in order of preference.
-    pub fn spawn(
-        mut store: Box<dyn Store>,
-        spool_directories: Vec<PathBuf>,
-        status: watch::Receiver<SplitterStatus>,
-    ) -> Self {
+    pub fn spawn(destination: FigureDestination, status: watch::Receiver<SplitterStatus>) -> Self {
         let (stop_sender, stop_receiver) = mpsc::channel();
         let (update_sender, updates) = mpsc::channel();
+        let (edge_messages, edge_receiver) = mpsc::sync_channel(EDGE_QUEUE_LENGTH);
         let (completion_sender, completion) = oneshot::channel();
-        let spool = ReportSpool::new(spool_directories);
-        let mut writer = RecordWriter::new(spool.clone());
-        std::thread::spawn(move || sample_status(status, &spool, &stop_receiver, &update_sender));
+        let spool = ReportSpool::new(match &destination {
+            FigureDestination::Store(_, directories) => directories.clone(),
+            FigureDestination::Core(_) => Vec::new(),
+        });
+        let writer = RecordWriter::new(spool.clone());
         std::thread::spawn(move || {
-            let mut is_failing = false;
-            while let Ok(update) = updates.recv() {
-                writer.queue_update(update);
-                updates
-                    .try_iter()
-                    .for_each(|update| writer.queue_update(update));
-                let result = writer.write_records(&mut *store);
-                if !is_failing && let Err(error) = &result {
-                    tracing::warn!("cannot write the match's figures, retrying: {error}");
+            sample_status(
+                status,
+                &spool,
+                &stop_receiver,
+                &edge_receiver,
+                &update_sender,
+            )
+        });
+        std::thread::spawn(move || {
+            match destination {
+                FigureDestination::Store(store, _) => write_updates(writer, store, &updates),
+                FigureDestination::Core(messages) => {
+                    let mut sender = FigureSender::default();
+                    for message in
+                        (updates.iter()).filter_map(|update| sender.add_records(update.records))
+                    {
+                        messages.send_replace(message);
+                    }
                 }
-                is_failing = result.is_err();
             }
             let _ = completion_sender.send(());
         });
         Self {
             stop_sender,
             completion,
+            edge_messages,
         }
+    }
+
+    /// Takes what an edge of `group_name` has sent. A full queue drops it, and the next one repeats it.
+    pub fn push_edge_message(&self, group_name: String, message: Bytes) {
+        let _ = self.edge_messages.try_send((group_name, message));
     }
 
     /// Writes the figures since the last write.
@@ -93,13 +118,31 @@ impl RecorderThread {
     }
 }
 
+fn write_updates(
+    mut writer: RecordWriter,
+    mut store: Box<dyn Store>,
+    updates: &mpsc::Receiver<RecordUpdate>,
+) {
+    let mut is_failing = false;
+    while let Ok(update) = updates.recv() {
+        writer.queue_update(update);
+        (updates.try_iter()).for_each(|update| writer.queue_update(update));
+        let result = writer.write_records(&mut *store);
+        if !is_failing && let Err(error) = &result {
+            tracing::warn!("cannot write the match's figures, retrying: {error}");
+        }
+        is_failing = result.is_err();
+    }
+}
+
 fn sample_status(
     mut status: watch::Receiver<SplitterStatus>,
     spool: &ReportSpool,
     stop_receiver: &mpsc::Receiver<()>,
+    edge_messages: &mpsc::Receiver<(String, Bytes)>,
     updates: &mpsc::Sender<RecordUpdate>,
 ) {
-    let mut recorder = Recorder::new(rand::random());
+    let (mut recorder, mut edges) = (Recorder::new(rand::random()), FigureReceiver::default());
     let (mut sampled_at, mut is_running, mut is_failing) = (Instant::now(), true, false);
     while is_running {
         // Sampling at whole seconds gives every process the same interval boundaries.
@@ -112,9 +155,13 @@ fn sample_status(
         }
         let elapsed = std::mem::replace(&mut sampled_at, Instant::now()).elapsed();
         let current = status.borrow_and_update().clone();
+        let is_active = current.role == SplitterRole::Active;
         let mut update =
             recorder.record_status(get_unix_time(SystemTime::now()).as_secs(), elapsed, current);
         update.is_continuing &= is_running;
+        for (group_name, message) in edge_messages.try_iter().filter(|_| is_active) {
+            (update.records).extend(edges.accept_message(&group_name, &message));
+        }
         let records = update.records.clone();
         let _ = updates.send(update);
         for (key, bytes) in records {

@@ -5,6 +5,8 @@ use proofcast_proto::MatchNumber;
 use proofcast_splitter::{SplitterRole, SplitterStatus};
 use proofcast_store::{Fault, MemoryStore, Store, StoreConfig, Table, open_store};
 
+use super::edge_figures::{FigureReceiver, FigureSender};
+use super::record::Record;
 use super::recorder::Recorder;
 use super::spool::ReportSpool;
 use super::writer::{RecordUpdate, RecordWriter};
@@ -337,5 +339,55 @@ fn main_sqlite_file_regains_the_records_of_every_stream_after_a_restore() {
             let record_count = copy.list_records(Table::Reports, "", 9).unwrap().len();
             assert_eq!(record_count, 2, "backup {index}");
         }
+    }
+}
+
+#[test]
+fn core_stores_the_figures_of_an_edge_group_although_messages_are_lost() {
+    let (store, edge_store) = (&mut MemoryStore::new(), &mut MemoryStore::new());
+    let (mut sender, mut receiver) = (FigureSender::default(), FigureReceiver::default());
+    let mut edge = Process::new("east", 40);
+    for unix_s in 0..400 {
+        edge.status.group.match_state.has_ended = unix_s >= 395;
+        edge.status.viewer_count = if unix_s >= 398 { 0 } else { 40 };
+        edge.run_seconds(edge_store, unix_s..unix_s + 1);
+        let rows = edge_store.list_records(Table::Reports, "", 10).unwrap();
+        let message = sender.add_records(rows.into_iter().collect()).unwrap();
+        if !(290..310).contains(&unix_s) {
+            let records = receiver.accept_message("east", &message);
+            assert!(records.len() <= 2);
+            (store.put_records(Table::Reports, &records.into_iter().collect())).unwrap();
+        }
+        assert_eq!(receiver.accept_message("main", &message), []);
+    }
+    let [report, expected] = [&mut *store, edge_store].map(|store| read_report(store, 1).unwrap());
+    assert_eq!(report.groups, expected.groups);
+    assert_eq!(report.totals.viewer_second_count, 398 * 40);
+    assert!(has_final_figures(store, MatchNumber(1), "east").unwrap());
+}
+
+#[test]
+fn edge_can_neither_replace_a_record_of_another_group_nor_store_an_unreadable_one() {
+    let store = &mut MemoryStore::new();
+    Process::new("main", 60).run_seconds(store, 0..5);
+    let (key, _) = store.list_records(Table::Reports, "", 1).unwrap().remove(0);
+    let own_record = Record {
+        group_name: "east".to_owned(),
+        samples: Vec::new(),
+    };
+    for (key, bytes, expected_count) in [
+        (key.clone(), own_record.encode(), 1),
+        (key.clone(), vec![9], 0),
+        (
+            Record::format_final_key(MatchNumber(1), "main"),
+            Record::default().encode(),
+            0,
+        ),
+        ("../1/2".to_owned(), own_record.encode(), 0),
+    ] {
+        let message = FigureSender::default().add_records([(key.clone(), bytes)].into());
+        let records = FigureReceiver::default().accept_message("east", &message.unwrap());
+        assert_eq!(records.len(), expected_count);
+        assert!(records.iter().all(|(stored_key, _)| *stored_key != key));
     }
 }

@@ -89,10 +89,10 @@ impl RecordWriter {
             self.needs_checkpoint |= self.spool.restore_records(store, usize::MAX)? > 0;
             self.needs_restore = false;
         }
-        while let Some(entry) = self.unwritten_records.first_entry() {
-            store.put_record(Table::Reports, entry.key(), entry.get())?;
+        if !self.unwritten_records.is_empty() {
             self.needs_checkpoint = true;
-            entry.remove();
+            store.put_records(Table::Reports, &self.unwritten_records)?;
+            self.unwritten_records.clear();
         }
         if self.needs_checkpoint && (self.needs_trim || self.checkpoint_delay.is_zero()) {
             store.checkpoint_reports()?;

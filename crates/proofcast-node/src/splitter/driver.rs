@@ -84,6 +84,7 @@ pub struct SplitterDriver {
     trust: TrustStore,
     revocation_count: usize,
     drain_switch: watch::Sender<bool>,
+    figures: watch::Sender<bytes::Bytes>,
     origin: Option<Origin>,
     _tasks: JoinSet<()>,
 }
@@ -253,6 +254,7 @@ impl SplitterDriver {
             trust,
             revocation_count: 0,
             drain_switch: watch::Sender::new(false),
+            figures: watch::Sender::default(),
             _tasks: tasks,
         })
     }
@@ -271,6 +273,11 @@ impl SplitterDriver {
     /// Returns a channel whose values go to [`Command::SetDraining`].
     pub fn get_drain_switch(&self) -> watch::Sender<bool> {
         self.drain_switch.clone()
+    }
+
+    /// Returns a channel whose values go to [`Command::SubmitFigures`].
+    pub fn get_figure_sender(&self) -> watch::Sender<bytes::Bytes> {
+        self.figures.clone()
     }
 
     /// `sources` has one feed for each rendition, from the lowest, and none on an edge.
@@ -308,6 +315,7 @@ impl SplitterDriver {
     ) -> Result<(), SplitterError> {
         let mut shutdown = pin!(shutdown);
         let mut drain_requests = self.drain_switch.subscribe();
+        let mut figures = self.figures.subscribe();
         let mut is_shutdown_requested = false;
         let mut received = None;
         let mut feeds = Feeds::open(self.clock.now(), sources, &mut self.server);
@@ -341,6 +349,10 @@ impl SplitterDriver {
                     self.handle_store_events(update.ok_or(SplitterError::StoreStopped)?);
                 }
                 result = feeds.receive_result() => received = Some(result),
+                Ok(()) = figures.changed() => {
+                    let command = Command::SubmitFigures(figures.borrow_and_update().clone());
+                    self.server.handle_command(self.clock.now(), command);
+                }
                 Ok(()) = drain_requests.changed() => {
                     let command = Command::SetDraining(*drain_requests.borrow_and_update());
                     self.server.handle_command(self.clock.now(), command);

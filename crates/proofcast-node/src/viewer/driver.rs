@@ -73,6 +73,7 @@ pub struct DriverOptions {
 
 enum Update {
     Opened,
+    Authenticated(proofcast_proto::PublicKey),
     Message(InboundMessage),
     Closed,
     Failed(SocketAddr, io::Error),
@@ -285,6 +286,7 @@ impl<P: ViewerProtocol, N: Network> ViewerDriver<P, N> {
                 Err(error) => return send_update(Update::Failed(address, error)),
             };
             send_update(Update::Opened);
+            send_update(Update::Authenticated(key));
             let handle_message = |message| send_update(Update::Message(message));
             tokio::select! {
                 biased;
@@ -301,13 +303,16 @@ impl<P: ViewerProtocol, N: Network> ViewerDriver<P, N> {
                 (self.connected_at, self.connection_error) = (Some(self.clock.now()), None)
             }
             Update::Failed(address, error) => self.record_failure(*address, error),
-            Update::Message(_) | Update::Closed => {}
+            Update::Authenticated(_) | Update::Message(_) | Update::Closed => {}
         }
         if !self.connections.contains_key(&id) {
             return;
         }
+        let unix_time = self.tls.trust().clamp_time(std::time::SystemTime::now());
+        self.protocol.set_unix_time(unix_time.as_secs());
         let event = match &update {
             Update::Opened => ControlEvent::Opened,
+            Update::Authenticated(key) => ControlEvent::Authenticated(*key),
             Update::Message(message) => ControlEvent::Message(&message.bytes),
             Update::Closed => ControlEvent::Closed,
             Update::Failed(_, error) => HandshakeRefusal::from_error(error)

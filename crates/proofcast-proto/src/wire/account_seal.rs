@@ -1,9 +1,12 @@
-//! Lets a member's teammates name its account to any splitter, without learning it.
+//! Lets a member's teammates name its account to a splitter, without learning it.
 
+use std::fmt;
+
+use bytes::Bytes;
 use chacha20poly1305::{AeadInPlace, ChaCha20Poly1305, KeyInit, Nonce};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, PeerId};
+use crate::{AccountId, PeerId, SecretKey};
 
 /// The account under which a splitter admitted an identity, encrypted and authenticated. Rosters
 /// carry it and reports return it, so a ban finds the account after every member table is lost.
@@ -14,19 +17,33 @@ pub struct AccountSeal {
     tag: [u8; 16],
 }
 
-/// All splitters of a stream derive the same one.
-#[derive(Clone, Copy)]
+/// It follows from a splitter's own key, so an edge cannot make the seals of a core node.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AccountSealKey([u8; 32]);
+
+/// What shows another node under which account an identity was admitted. Spools store its encoding.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AccountEvidence {
+    Seal(AccountSeal),
+    /// An edge keeps the ticket, because no core node accepts its seals.
+    Ticket(Bytes),
+}
+
+impl fmt::Debug for AccountSealKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("AccountSealKey")
+    }
+}
 
 impl AccountSeal {
     pub const WIRE_SIZE: usize = size_of::<Self>();
 }
 
 impl AccountSealKey {
-    pub fn new(stream_secret: &[u8; 32]) -> Self {
+    pub fn new(splitter_key: &SecretKey) -> Self {
         Self(blake3::derive_key(
-            "proofcast 3 account seal",
-            stream_secret,
+            "proofcast 4 account seal",
+            &splitter_key.to_bytes(),
         ))
     }
 
@@ -45,7 +62,7 @@ impl AccountSealKey {
         }
     }
 
-    /// Returns `None` unless a splitter of the stream created `seal` for `peer_id`.
+    /// Returns `None` unless this key created `seal` for `peer_id`.
     pub fn open_seal(&self, peer_id: PeerId, seal: AccountSeal) -> Option<AccountId> {
         let mut bytes = seal.ciphertext;
         (self.create_cipher(peer_id))
@@ -71,8 +88,9 @@ mod tests {
     use crate::PublicKey;
 
     #[test]
-    fn seal_opens_only_for_its_identity_and_stream() {
-        let [key, other_key] = [[1; 32], [2; 32]].map(|secret| AccountSealKey::new(&secret));
+    fn seal_opens_only_for_its_identity_and_key() {
+        let [key, other_key] =
+            [[1; 32], [2; 32]].map(|secret| AccountSealKey::new(&SecretKey::from_bytes(&secret)));
         let ([peer_id, other_id], account) =
             ([[3; 32], [4; 32]].map(PublicKey), AccountId([5; 32]));
         let seal = key.seal_account(peer_id, account);

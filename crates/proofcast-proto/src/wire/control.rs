@@ -160,7 +160,7 @@ pub struct Join {
     pub played: Option<Box<PlayedPosition>>,
     /// The most teammates that the viewer can exchange datagrams with.
     pub max_peer_count: Option<u16>,
-    /// Replaces a `ticket` that has expired while the viewer waited for the match.
+    /// Excuses a `ticket` that has expired while the viewer waited for the match.
     pub waiting_pass: Option<Box<WaitingPass>>,
     /// The splitters that have failed to admit the viewer. It is not redirected to their groups.
     pub failed_addresses: Vec<SocketAddr>,
@@ -208,6 +208,8 @@ pub struct Welcome {
     /// Where playback starts: the latest start point, or where a viewer that moves here stopped.
     pub start_block: BlockId,
     pub start_block_sealed_at: Time,
+    /// Shows that `start_block` is live. A viewer requires it under an edge's certificate.
+    pub seal_time: Option<Signed<crate::SealTime>>,
     /// What a player needs from before `start_block`.
     pub startup_header: Signed<StartupHeader>,
     /// Whether `start_block` was selected by the position in [`Join::played`].

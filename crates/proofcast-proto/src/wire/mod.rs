@@ -15,7 +15,7 @@ mod stream_history;
 mod waiting_pass;
 mod welcome_signature;
 
-pub use account_seal::{AccountSeal, AccountSealKey};
+pub use account_seal::{AccountEvidence, AccountSeal, AccountSealKey};
 pub use control::{
     EdgeQuotas, EpochStart, Join, MAX_FAILED_ADDRESS_COUNT, MAX_MEDIA_CONNECTION_COUNT,
     MAX_NEIGHBOR_COUNT, MAX_SPLITTER_MESSAGE_SIZE, MAX_TICKET_SIZE, MAX_VIEWER_MESSAGE_SIZE,

@@ -69,6 +69,8 @@ pub enum TicketError {
     WrongIssuer,
     #[error("the aud claim of the ticket does not name the stream's audience")]
     WrongAudience,
+    #[error("the proofcast_peer_id claim of the ticket names another identity")]
+    WrongIdentity,
 }
 
 impl Refusal {
@@ -86,6 +88,7 @@ impl Refusal {
             Self::InvalidTicket(TicketError::NotYetValid) => "ticket_not_yet_valid",
             Self::InvalidTicket(TicketError::WrongIssuer) => "ticket_wrong_issuer",
             Self::InvalidTicket(TicketError::WrongAudience) => "ticket_wrong_audience",
+            Self::InvalidTicket(TicketError::WrongIdentity) => "ticket_wrong_identity",
             Self::InvalidCredential => "invalid_credential",
             Self::Replaced => "replaced",
             Self::AtCapacity => "at_capacity",

@@ -1,4 +1,4 @@
-//! What stands in for the ticket of a viewer that waits for a match to start.
+//! What excuses the expired ticket of a viewer that waits for a match to start.
 
 use serde::{Deserialize, Serialize};
 

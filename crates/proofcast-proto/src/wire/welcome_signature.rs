@@ -23,7 +23,7 @@ pub struct WelcomeSignature {
     signature: Signature,
 }
 
-/// Why a viewer rejects a welcome that has passed through a gateway.
+/// Why a viewer rejects a welcome that has passed through a gateway, or is an edge's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 pub enum WelcomeError {
@@ -39,6 +39,8 @@ pub enum WelcomeError {
         "the splitter's certificate has expired by this computer's clock; if the clock is right, the broadcaster must renew it"
     )]
     ExpiredCertificate,
+    #[error("the edge's stream is over a minute old by this computer's clock; check the clock")]
+    OutdatedStream,
 }
 
 impl JoinDigest {

@@ -25,6 +25,12 @@ fn ban_covers_the_account_after_every_member_table_is_lost() {
         (0..TEAM_SIZE).for_each(|index| network.detach_connections(index));
         (config.servers, config.server_index) = (vec![vec![get_splitter_address(1)]], 0);
         network.splitters[1] = Splitter::new(network.now, config, [7; 32]).unwrap();
+        for event in &network.splitter_events {
+            if let SplitterEvent::MergeRecord(record @ DurableRecord::SealKey(_)) = event {
+                let event = StoreEvent::RecordStored(record.clone());
+                network.splitters[1].handle_store(network.now, event);
+            }
+        }
         network.splitters[1].handle_store(
             network.now,
             StoreEvent::BansLoaded {
@@ -154,6 +160,8 @@ fn other_group_gets_an_uncommitted_ban_at_once_or_when_its_link_opens() {
             config.splitters.truncate(1);
             config.ticket = Some(index.to_string());
         };
+        network.splitters[1].handle_command(network.now, Command::SetDraining(true));
+        network.run_for(1_000);
         network.add_viewers(TEAM_SIZE);
         network.run_for(3_000);
         (network.drops_commits, network.drops_server_messages) = (true, !is_link_open);
@@ -173,7 +181,7 @@ fn other_group_gets_an_uncommitted_ban_at_once_or_when_its_link_opens() {
 }
 
 fn enable_tickets(config: &mut SplitterConfig) {
-    config.ticket_verifier = Some(Arc::new(|name| Ok(AccountId::from_name(name))));
+    config.ticket_verifier = Some(Arc::new(|name, _| Ok(AccountId::from_name(name))));
 }
 
 /// Returns a team with tickets, and the config of its standby.

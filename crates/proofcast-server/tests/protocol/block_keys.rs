@@ -12,7 +12,7 @@ use crate::network::*;
 #[test]
 fn banned_account_gets_no_block_key_under_any_identity_until_it_is_pardoned() {
     let mut network = Network::create_configured(1, 1, |config| {
-        config.ticket_verifier = Some(Arc::new(|ticket| match ticket {
+        config.ticket_verifier = Some(Arc::new(|ticket, _| match ticket {
             "expired" => Err(TicketError::Expired),
             name => Ok(AccountId::from_name(name)),
         }));
@@ -57,7 +57,7 @@ fn members_play_ciphertext_across_key_periods_a_small_mtu_loss_and_a_takeover() 
     // A standby that is cut off must find the encrypted blocks in its own feed.
     for is_standby_cut_off in [false, true] {
         let mut network = Network::create_configured(1, 1, |config| {
-            config.ticket_verifier = Some(Arc::new(|name| Ok(AccountId::from_name(name))));
+            config.ticket_verifier = Some(Arc::new(|name, _| Ok(AccountId::from_name(name))));
         });
         network.configure_viewer = |index, config| config.ticket = Some(index.to_string());
         network.add_viewers(6);

@@ -377,7 +377,7 @@ fn drained_group_keeps_redirecting_in_an_outage_of_the_store() {
 fn ticket_refusal_of_another_group_does_not_end_a_session() {
     for fault in [Fault::Unreachable, Fault::Drain] {
         let mut groups = Groups::start(1, |index, config| {
-            config.ticket_verifier = Some(Arc::new(move |_| match index {
+            config.ticket_verifier = Some(Arc::new(move |_, _| match index {
                 0 => Ok(AccountId([1; 32])),
                 _ => Err(TicketError::Expired),
             }));
@@ -412,7 +412,7 @@ fn group_that_failed_a_viewer_once_admits_it_when_the_other_is_full() {
 #[test]
 fn refusal_of_an_account_sends_no_viewer_to_another_group() {
     let mut groups = Groups::start(1, |_, config| {
-        config.ticket_verifier = Some(Arc::new(|_| Ok(AccountId([1; 32]))))
+        config.ticket_verifier = Some(Arc::new(|_, _| Ok(AccountId([1; 32]))))
     });
     groups.network.configure_viewer = |_, config| config.ticket = Some("valid".to_owned());
     groups.network.add_viewers(8);
@@ -423,7 +423,7 @@ fn refusal_of_an_account_sends_no_viewer_to_another_group() {
 #[test]
 fn account_has_four_sessions_in_all_groups_and_keeps_them_in_a_move() {
     let mut groups = Groups::start(1, |_, config| {
-        config.ticket_verifier = Some(Arc::new(|_| Ok(AccountId([1; 32]))))
+        config.ticket_verifier = Some(Arc::new(|_, _| Ok(AccountId([1; 32]))))
     });
     groups.network.configure_viewer = |index, config| {
         config.ticket = Some("valid".to_owned());
@@ -452,7 +452,7 @@ fn waiting_device_takes_no_session_of_a_playing_one() {
     let seed_count = std::env::var("PROOFCAST_SEED_COUNT").map_or(12, |text| text.parse().unwrap());
     for seed in 0..seed_count {
         let mut groups = Groups::start(seed, |_, config| {
-            config.ticket_verifier = Some(Arc::new(|_| Ok(AccountId([1; 32]))))
+            config.ticket_verifier = Some(Arc::new(|_, _| Ok(AccountId([1; 32]))))
         });
         groups.network.configure_viewer = |_, config| config.ticket = Some("valid".to_owned());
         for (count, duration_ms) in [(4, 5_000), (4, 250 * (seed % 16 + 1))] {
@@ -477,7 +477,7 @@ fn waiting_device_takes_no_session_of_a_playing_one() {
 #[test]
 fn invalid_ticket_is_refused_between_matches() {
     let mut groups = Groups::start(1, |_, config| {
-        config.ticket_verifier = Some(Arc::new(|_| Err(TicketError::Expired)))
+        config.ticket_verifier = Some(Arc::new(|_, _| Err(TicketError::Expired)))
     });
     (0..2).for_each(|index| groups.set_match(index, 1, true));
     groups.network.configure_viewer = |_, config| config.ticket = Some("expired".to_owned());

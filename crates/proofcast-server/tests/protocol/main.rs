@@ -29,6 +29,7 @@ mod short_uplink;
 mod signalling;
 mod soundness;
 mod status;
+mod stolen_edge_key;
 mod streams;
 mod team_moves;
 mod turns;

@@ -38,7 +38,7 @@ fn demoted_relay_is_still_demoted_after_a_rejoin() {
 #[test]
 fn further_session_of_a_demoted_account_is_demoted() {
     let mut network = Network::create_configured(1, 1, |config| {
-        config.ticket_verifier = Some(std::sync::Arc::new(|name| {
+        config.ticket_verifier = Some(std::sync::Arc::new(|name, _| {
             Ok(proofcast_proto::AccountId::from_name(name))
         }))
     });

@@ -89,7 +89,8 @@ fn mutated_messages_on_a_control_stream_affect_no_other_member() {
     let (mut network, mut random) = (Network::start(), StdRng::seed_from_u64(1));
     let key = ControlKey::to_splitter(&network.viewers[0].session_key);
     let mut stream = ControlStream::new(find_stream_id(&network, 0), key);
-    let seal = AccountSealKey::new(&[1; 32]).seal_account(PublicKey([2; 32]), AccountId([3; 32]));
+    let seal = AccountSealKey::new(&crate::network::create_identity(1))
+        .seal_account(PublicKey([2; 32]), AccountId([3; 32]));
     let originals = [
         MemberMessage::RosterState(RosterState {
             own_entry: Some((Slot(0), 1)),

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 
-use proofcast_cluster::records::BanSet;
+use proofcast_cluster::records::{BanSet, TicketUse, TicketVerifier};
 use proofcast_proto::rate_limit::TokenBucket;
 use proofcast_proto::wire::{Join, Refusal, TicketError, WaitingPass};
 use proofcast_proto::{
@@ -18,7 +18,7 @@ use super::member_table::{MemberTable, RelaySource};
 use super::placement::compute_placement_hash;
 use super::shard_lags::ShardLags;
 use super::source_address::{SourceAddress, get_address_prefix};
-use crate::config::{SplitterConfig, TicketVerifier};
+use crate::config::SplitterConfig;
 use crate::group_addresses::GroupAddresses;
 use crate::match_tracker::MatchState;
 use crate::record::Joiner;
@@ -346,9 +346,18 @@ impl AdmissionController {
             request.join.waiting_pass.as_ref(),
             request.connection.peer_id,
         );
-        // The ticket comes first, because it may name another account than the pass.
-        let ticket = request.join.ticket.as_deref().ok_or(TicketError::Missing);
-        let account = ticket.and_then(verify_ticket.as_ref()).or_else(|error| {
+        let ticket = request.join.ticket.as_deref().ok_or(TicketError::Missing)?;
+        let verify = |allows_expired| {
+            verify_ticket(
+                ticket,
+                TicketUse {
+                    peer_id,
+                    allows_expired,
+                },
+            )
+        };
+        // An edge can issue a pass, so only the ticket names the account.
+        let account = verify(false).or_else(|error| {
             pass.and_then(|pass| {
                 let match_number = conditions.match_state.into_started().number;
                 pass.verify(
@@ -359,6 +368,7 @@ impl AdmissionController {
                     conditions.unix_time_s,
                 )
             })
+            .filter(|account| verify(true) == Ok(*account))
             .ok_or(error)
         })?;
         Ok(Some(account))
@@ -411,10 +421,10 @@ impl AdmissionController {
         members: &MemberTable,
     ) -> Result<(), Refusal> {
         let prefix = get_address_prefix(connection.address.ip());
-        let limiter = match members.find_ban_key(connection.peer_id) {
-            Some(_) if !self.prefix_fairness => return Ok(()),
-            Some(_) => &mut self.returning_identity_limiter,
-            None => &mut self.new_identity_limiter,
+        let limiter = match members.is_known(connection.peer_id) {
+            true if !self.prefix_fairness => return Ok(()),
+            true => &mut self.returning_identity_limiter,
+            false => &mut self.new_identity_limiter,
         };
         // Without fairness no member is counted under its prefix, so any growth of the group counts as its own.
         let member_count = match self.prefix_fairness {

@@ -6,12 +6,15 @@ use std::time::Duration;
 use proofcast_proto::{AccountId, PeerId, Time, millis};
 
 use super::SourceAddress;
-use crate::record::MemberRecord;
+use crate::record::{AccountLink, MemberRecord};
 
 const RETENTION: Duration = millis(600_000);
 
 /// Bounds the memory under a flood of identities.
 const MAX_DEPARTURE_COUNT: usize = 500_000;
+
+/// Exceeds the joins that one identity can complete between a forgery and its report.
+const MAX_ACCOUNT_COUNT: usize = 16;
 
 #[derive(Default)]
 pub struct DepartureLog {
@@ -20,32 +23,31 @@ pub struct DepartureLog {
     departures: VecDeque<(Time, PeerId)>,
 }
 
-#[derive(Clone, Copy)]
 pub struct Departure {
     pub departed_at: Time,
-    /// `None` if the retained departures had different ones.
-    pub account: Option<AccountId>,
+    /// Of each account that the retained departures had, oldest first.
+    pub accounts: Vec<(AccountId, AccountLink)>,
     pub source: Option<SourceAddress>,
-    has_several_accounts: bool,
 }
 
 impl DepartureLog {
     /// Returns `None` unless `peer_id` departed recently.
-    pub fn find_departure(&self, peer_id: PeerId) -> Option<Departure> {
-        self.latest_departures.get(&peer_id).copied()
+    pub fn find_departure(&self, peer_id: PeerId) -> Option<&Departure> {
+        self.latest_departures.get(&peer_id)
     }
 
     pub fn record_departure(&mut self, now: Time, record: &MemberRecord) {
-        let has_several_accounts = self.find_departure(record.peer_id).is_some_and(|previous| {
-            previous.has_several_accounts
-                || previous
-                    .account
-                    .is_some_and(|account| Some(account) != record.account)
-        });
+        let previous = self.latest_departures.remove(&record.peer_id);
+        let mut accounts = previous.map_or(Vec::new(), |previous| previous.accounts);
+        if let Some((account, link)) = record.account.zip(record.account_link.clone()) {
+            accounts.retain(|(known, _)| *known != account);
+            accounts.drain(..accounts.len().saturating_sub(MAX_ACCOUNT_COUNT - 1));
+            accounts.reserve_exact(1);
+            accounts.push((account, link));
+        }
         let departure = Departure {
             departed_at: now,
-            account: record.account.filter(|_| !has_several_accounts),
-            has_several_accounts,
+            accounts,
             source: record.source,
         };
         self.latest_departures.insert(record.peer_id, departure);
@@ -75,15 +77,14 @@ mod tests {
     #[test]
     fn retention_counts_from_the_latest_departure() {
         let (mut log, mut record) = (DepartureLog::default(), MemberRecord::create_numbered(1));
-        let account = Some(AccountId([2; 32]));
         log.record_departure(Time::ZERO, &record);
-        record.account = account;
+        record.source = SourceAddress::new([192, 0, 2, 1].into());
         log.record_departure(Time::ZERO + millis(5), &record);
-        for (excess_ms, expected) in [(5, Some(account)), (6, None)] {
+        for (excess_ms, expected) in [(5, Some(record.source)), (6, None)] {
             log.expire_entries(Time::ZERO + RETENTION + millis(excess_ms));
             assert_eq!(
                 log.find_departure(record.peer_id)
-                    .map(|departure| departure.account),
+                    .map(|departure| departure.source),
                 expected
             );
         }

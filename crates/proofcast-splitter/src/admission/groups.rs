@@ -6,7 +6,7 @@ use proofcast_cluster::NodeEntry;
 use proofcast_proto::wire::Notice;
 use proofcast_proto::{BlockId, Time};
 
-use super::directory::{DirectoryMessage, GroupRecord};
+use super::directory::{DirectoryMessage, GroupRecord, decode_group_status};
 use super::membership::MovePath;
 use super::{Admission, PUBLISH_INTERVAL, Service, Timer};
 use crate::event::SplitterEvent;
@@ -14,6 +14,9 @@ use crate::message::ShardInput;
 use crate::move_claim::MoveClaim;
 use crate::outbox::Outbox;
 use crate::status::GroupStatus;
+
+/// Several times the record of the largest group.
+const MAX_EDGE_RECORD_SIZE: usize = 32 * 1024;
 
 /// Whether this process's group can keep its sessions.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -77,6 +80,14 @@ impl Admission {
         }
         match message {
             DirectoryMessage::Reports(reports) => {
+                if let Some(entry) = sender.filter(|entry| !entry.is_core && self.is_active)
+                    && let Some(record) = reports.iter().find_map(|report| report.record.clone())
+                    && record.len() <= MAX_EDGE_RECORD_SIZE
+                    && decode_group_status(&record)
+                        .is_some_and(|status| status.name == entry.group_name)
+                {
+                    self.edge_records.insert(entry.group_name.clone(), record);
+                }
                 self.directory.handle_reports(now, node_index, reports)
             }
             DirectoryMessage::Account {
@@ -132,7 +143,10 @@ impl Admission {
         exchange.report_own_group(now, self.is_leaving, Some(record.clone()));
         // The commands of the operator find the splitters there.
         if exchange.is_core() {
-            outbox.push_event(SplitterEvent::PublishGroup { name, record });
+            let edge_records = std::mem::take(&mut self.edge_records).into_iter();
+            for (name, record) in edge_records.chain([(name, record)]) {
+                outbox.push_event(SplitterEvent::PublishGroup { name, record });
+            }
         }
     }
 

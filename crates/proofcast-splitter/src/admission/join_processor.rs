@@ -208,7 +208,7 @@ impl JoinProcessor {
                 membership
                     .admit_member(
                         now,
-                        applicant,
+                        (applicant, request.join.ticket.as_deref()),
                         conditions.match_state.number,
                         may_evict,
                         outbox,

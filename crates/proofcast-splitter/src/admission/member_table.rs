@@ -10,8 +10,7 @@ use proofcast_proto::{AccountId, MatchNumber, PeerId, SessionId, Slot, Time, mil
 
 use super::departure_log::DepartureLog;
 use super::prefix_table::PrefixTable;
-use crate::event::BanKey;
-use crate::record::{Location, MemberRecord, MemberState, PrefixOrdinal};
+use crate::record::{AccountLink, Location, MemberRecord, MemberState, PrefixOrdinal};
 use crate::server_message::TeamUpdate;
 use crate::slot_map::SlotMap;
 
@@ -176,17 +175,19 @@ impl MemberTable {
         })
     }
 
-    /// Returns what a ban of `peer_id` covers, if it is or recently was a member. A proof names no
-    /// session, so the account is left out if the recent sessions had different ones.
-    pub fn find_ban_key(&self, peer_id: PeerId) -> Option<BanKey> {
-        let previous = (self.departures.find_departure(peer_id)).map(|departure| departure.account);
-        let latest = (self.find_record(peer_id).map(|record| record.account)).or(previous)?;
-        let account = latest.filter(|_| previous.is_none_or(|previous| previous == latest));
-        Some(BanKey {
-            peer_id,
-            account,
-            is_pardon: false,
-        })
+    /// Returns whether `peer_id` is or recently was a member.
+    pub fn is_known(&self, peer_id: PeerId) -> bool {
+        self.find_record(peer_id).is_some() || self.departures.find_departure(peer_id).is_some()
+    }
+
+    /// Returns the accounts of the current and the recent sessions of `peer_id`.
+    pub fn list_account_links(&self, peer_id: PeerId) -> Vec<(AccountId, &AccountLink)> {
+        let current = (self.find_record(peer_id))
+            .and_then(|record| record.account.zip(record.account_link.as_ref()));
+        let earlier = (self.departures.find_departure(peer_id).into_iter())
+            .flat_map(|departure| &departure.accounts)
+            .map(|(account, link)| (*account, link));
+        current.into_iter().chain(earlier).collect()
     }
 
     /// Creates the teams up to `count`, and drops the unused ones beyond it.

@@ -12,7 +12,9 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use bytes::Bytes;
-use proofcast_proto::wire::{MatchTimes, MoveTokenKey, Refusal, Resume, SplitterMessage, Welcome};
+use proofcast_proto::wire::{
+    AccountSealKey, MatchTimes, MoveTokenKey, Refusal, Resume, SplitterMessage, Welcome,
+};
 use proofcast_proto::{AccountId, ConnectionId, MatchNumber, PeerId, SessionId, Time};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
@@ -34,7 +36,7 @@ use crate::group_addresses::{AddressVersion, GroupAddresses};
 use crate::match_tracker::{EndPhase, MatchState};
 use crate::message::{MemberInput, ShardInput};
 use crate::outbox::Outbox;
-use crate::record::{Location, MemberRecord, MemberState, PrefixOrdinal};
+use crate::record::{AccountLink, Location, MemberRecord, MemberState, PrefixOrdinal};
 use crate::server_message::TeamUpdate;
 use crate::tick::VISITS_PER_TEAM_AND_TICK;
 
@@ -64,6 +66,8 @@ pub struct Membership {
     remote_sessions: RemoteSessions,
     newcomers: Newcomers,
     token_key: MoveTokenKey,
+    seal_key: AccountSealKey,
+    keeps_tickets: bool,
     random: StdRng,
 }
 
@@ -92,6 +96,8 @@ impl Membership {
             remote_sessions: RemoteSessions::default(),
             newcomers: Newcomers::default(),
             token_key: MoveTokenKey::new(&config.placement_secret, config.stream),
+            seal_key: AccountSealKey::new(&config.key),
+            keeps_tickets: !config.is_core,
             random: StdRng::from_seed(seed),
         }
     }
@@ -117,7 +123,7 @@ impl Membership {
     pub fn admit_member(
         &mut self,
         now: Time,
-        applicant: Applicant,
+        (applicant, ticket): (Applicant, Option<&str>),
         match_number: MatchNumber,
         may_evict: bool,
         outbox: &mut Outbox,
@@ -171,6 +177,12 @@ impl Membership {
             session_key: self.random.random(),
             peer_id,
             account,
+            account_link: account.map(|account| AccountLink {
+                seal: self.seal_key.seal_account(peer_id, account),
+                is_from_token: false,
+                ticket: (ticket.filter(|_| self.keeps_tickets))
+                    .map(|ticket| ticket.to_owned().into()),
+            }),
             placement_hash,
             source,
             ordinal: source.and_then(|source| {

@@ -31,6 +31,7 @@ use proofcast_cluster::records::{
     CommandEffect, RecordInput, RecordOutput, RecordSet, TrustPolicy, hash_name,
 };
 use proofcast_proto::wire::Notice;
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -88,6 +89,8 @@ pub struct Admission {
     addresses: GroupAddresses,
     matches: MatchTracker,
     group_hash: u64,
+    /// By name, the edge groups' records that the next publication takes to the store.
+    edge_records: BTreeMap<String, bytes::Bytes>,
     timers: TimerTable<Timer>,
     is_active: bool,
     /// Whether this process is active, and stops without a successor.
@@ -161,12 +164,13 @@ impl Admission {
         Self {
             joins: JoinProcessor::new(now, config),
             membership: Membership::new(config, seed),
-            enforcer: BanEnforcer::new(config),
+            enforcer: BanEnforcer::new(),
             records: RecordSet::new(config.create_record_config(), process_id),
             directory: Directory::new(config),
             addresses: GroupAddresses::new(config.servers.clone(), config.server_index),
             matches: MatchTracker::new(config.delivery.parameters().play_deadline()),
             timers,
+            edge_records: BTreeMap::new(),
             group_hash: hash_name(&config.group_name),
             is_active: false,
             is_leaving: false,
@@ -574,6 +578,12 @@ impl Admission {
                 RecordOutput::SpoolQuarantine(bytes) => {
                     outbox.push_event(SplitterEvent::SpoolQuarantine(bytes))
                 }
+                RecordOutput::StoreFigures(group_name, figures) => {
+                    outbox.push_event(SplitterEvent::StoreFigures {
+                        group_name,
+                        figures,
+                    })
+                }
                 RecordOutput::ReleaseSpool => outbox.push_event(SplitterEvent::ReleaseSpool),
                 RecordOutput::Send(node_index, message) => {
                     outbox.send_to_node(node_index, Channel::Records, &message)
@@ -607,6 +617,8 @@ impl Admission {
             DurableRecord::Epoch(_) => {}
             // It only concerns the next start.
             DurableRecord::BanHolder(_) => {}
+            // Only `RecordSet` opens seals.
+            DurableRecord::SealKey(_) => {}
             DurableRecord::Command(command) => {
                 if let CommandEffect::Drain {
                     group_hash,

@@ -152,7 +152,7 @@ impl SentNotices {
             location,
             state: record.state,
         });
-        let claim = MoveClaim {
+        let mut claim = MoveClaim {
             team: TeamId {
                 group: directory.own_group(),
                 index: location.team_index,
@@ -163,6 +163,10 @@ impl SentNotices {
             issued_at_unix_s: context.unix_time_s,
             record: record.clone(),
         };
+        if let Some(link) = &mut claim.record.account_link {
+            // A token must fit one datagram.
+            link.ticket = None;
+        }
         let token = context.key.seal_token(random.random(), &claim);
         outbox.send_notice(record.session, Notice::MoveToken(token));
     }

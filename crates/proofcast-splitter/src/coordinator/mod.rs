@@ -173,6 +173,9 @@ impl Coordinator {
             Command::SetDraining(is_draining) => {
                 self.update_admission(now, AdmissionInput::Draining(is_draining))
             }
+            Command::SubmitFigures(figures) => {
+                self.update_records(now, RecordInput::Figures(figures))
+            }
             Command::SetWallClock { unix_ms } => {
                 self.update_admission(now, AdmissionInput::WallClock { unix_ms })
             }

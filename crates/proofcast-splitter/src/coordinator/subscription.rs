@@ -164,6 +164,7 @@ impl Coordinator {
         };
         let certificate = Box::new(served.epoch().certificate().clone());
         served.record_block(&block, message.start_position);
+        served.record_seal_time(&message.seal_time);
         if served.update_block_keys(&message.block_keys) {
             self.outbox
                 .send_to_shard(ShardInput::BlockKeys(message.block_keys));

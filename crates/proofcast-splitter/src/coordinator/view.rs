@@ -150,6 +150,7 @@ impl CoordinatorView<'_> {
             delivery: self.config.delivery.parameters(),
             start_block,
             start_block_sealed_at: active.clock().to_sealer_time(start_block_sealed_at),
+            seal_time: active.find_seal_time(start_block),
             startup_header: active.header()?.clone(),
             is_continuation: matches!(start_rule, StartRule::Continuation(_)),
             next_block: active.next_block(),

@@ -66,9 +66,7 @@ impl MemberTable {
                 self.teams[previous.team_index].remove_member(now, previous.slot, false)
             })
             .unwrap_or_else(|| {
-                let key = &self.team_config.account_seal_key;
-                let seal =
-                    (record.account).map(|account| key.seal_account(record.peer_id, account));
+                let seal = record.account_link.as_ref().map(|link| link.seal);
                 Member::new(now, record, self.team_config.capacity).with_account_seal(seal)
             });
         member.apply_record(now, record);

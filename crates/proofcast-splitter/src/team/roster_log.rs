@@ -443,7 +443,10 @@ mod tests {
     fn create_entry(revision: u32) -> RosterEntry {
         RosterEntry {
             account_seal: Some(
-                proofcast_proto::wire::AccountSealKey::new(&[0; 32]).seal_account(
+                proofcast_proto::wire::AccountSealKey::new(
+                    &proofcast_proto::SecretKey::from_bytes(&[0; 32]),
+                )
+                .seal_account(
                     proofcast_proto::PublicKey([0; 32]),
                     proofcast_proto::AccountId([0; 32]),
                 ),

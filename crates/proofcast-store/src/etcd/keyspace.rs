@@ -15,12 +15,14 @@ use crate::store::{SCHEMA_VERSION, check_schema_version};
 /// The first write of an epoch or a ban creates it.
 pub(super) const VERSION_KEY: &str = "schema_version";
 
-/// Within etcd's default limit of 128 operations.
-const DELETIONS_PER_TRANSACTION: usize = 32;
+/// Within etcd's default limits of 128 operations and, at 32 kB a value, 1.5 MiB.
+const WRITES_PER_TRANSACTION: usize = 32;
 
 pub(super) struct Keyspace {
     gateway: Gateway,
     prefix: String,
+    /// The value of [`VERSION_KEY`] at the last read that found a supported one.
+    checked_version: Option<Vec<u8>>,
 }
 
 /// The keys from `start` up to but excluding `end`, or the key `start` alone.
@@ -65,7 +67,11 @@ struct RangeResponse {
 
 impl Keyspace {
     pub fn new(gateway: Gateway, prefix: String) -> Self {
-        Self { gateway, prefix }
+        Self {
+            gateway,
+            prefix,
+            checked_version: None,
+        }
     }
 
     /// Reads all `ranges` at the latest revision, and checks the schema version with them.
@@ -81,7 +87,7 @@ impl Keyspace {
     pub fn trim_keys(&mut self, parent: &str, max_count: usize) -> Result<(), StoreError> {
         loop {
             // The keys and their count are from one revision, so concurrent calls delete the same keys.
-            let range = KeyRange::from_parent(parent).with_limit(DELETIONS_PER_TRANSACTION);
+            let range = KeyRange::from_parent(parent).with_limit(WRITES_PER_TRANSACTION);
             let response = self.read_responses([range])?.remove(0);
             let excess = response
                 .kvs
@@ -126,7 +132,9 @@ impl Keyspace {
         for pair in results.iter_mut().flat_map(|response| &mut response.kvs) {
             pair.key = pair.key.replacen(&self.prefix, "", 1);
         }
-        check_schema_version(decode_first_value(&results.remove(0).kvs, decode_number)?)?;
+        let mut version = results.remove(0).kvs;
+        check_schema_version(decode_first_value(&version, decode_number)?)?;
+        self.checked_version = version.pop().map(|pair| pair.value);
         Ok(results)
     }
 
@@ -134,10 +142,28 @@ impl Keyspace {
         Ok(self.read_ranges([range])?.remove(0))
     }
 
-    pub fn put_value(&mut self, key: &str, value: &[u8]) -> Result<(), StoreError> {
+    /// Writes each value under `parent/` and its key.
+    pub fn put_values(
+        &mut self,
+        parent: &str,
+        pairs: impl IntoIterator<Item = (impl AsRef<str>, impl AsRef<[u8]>)>,
+    ) -> Result<(), StoreError> {
+        let operations = Vec::from_iter(pairs.into_iter().map(|(key, value)| {
+            self.build_put(&format!("{parent}/{}", key.as_ref()), value.as_ref())
+        }));
+        (operations.chunks(WRITES_PER_TRANSACTION)).try_for_each(|batch| self.run_writes(batch))
+    }
+
+    fn run_writes(&mut self, operations: &[Value]) -> Result<(), StoreError> {
+        if let Some(version) = &self.checked_version {
+            let comparison = build_value_comparison(&self.encode_key(VERSION_KEY), version);
+            if self.run_transaction(&[comparison], operations)?.succeeded {
+                return Ok(());
+            }
+        }
         // A read of no ranges checks only the schema version.
         self.read_ranges([])?;
-        self.run_transaction(&[], &[self.build_put(key, value)])?;
+        self.run_transaction(&[], operations)?;
         Ok(())
     }
 
@@ -158,9 +184,7 @@ impl Keyspace {
             .map(|(key, value)| self.build_put(key, value))
             .collect();
         let comparison = match expected {
-            Some(pair) => {
-                json!({ "key": key, "target": "VALUE", "value": BASE64.encode(&pair.value) })
-            }
+            Some(pair) => build_value_comparison(&key, &pair.value),
             None => {
                 if !writes.iter().any(|(key, _)| key == VERSION_KEY) {
                     operations.push(self.build_version_creation());
@@ -257,6 +281,10 @@ pub(super) fn encode_number(number: u32) -> Vec<u8> {
 
 pub(super) fn decode_number(bytes: &[u8]) -> Option<u32> {
     str::from_utf8(bytes).ok()?.parse().ok()
+}
+
+fn build_value_comparison(encoded_key: &str, value: &[u8]) -> Value {
+    json!({ "key": encoded_key, "target": "VALUE", "value": BASE64.encode(value) })
 }
 
 fn build_absence_comparison(encoded_key: &str) -> Value {

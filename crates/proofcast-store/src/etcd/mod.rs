@@ -7,7 +7,7 @@
 //! | `log/<segment index>` | Up to [`SEGMENT_CAPACITY`] log entries |
 //! | `bans/<peer id>/<account>` | The proof, or nothing |
 //! | `pardons/<peer id>/<account>` | Nothing |
-//! | `revocations/<revocation>` | Nothing |
+//! | `revocations/<revocation>`, `seal_keys/<key>` | Nothing |
 //! | `groups/<name>` | A directory record |
 //! | `matches/<key>`, `reports/<key>` | A record of a [`Table`] |
 //!
@@ -33,14 +33,15 @@ use ureq::http::uri::Authority;
 
 use self::gateway::Gateway;
 use self::keyspace::{
-    KeyRange, Keyspace, VERSION_KEY, decode_first_value, decode_number, encode_number,
+    KeyRange, KeyValue, Keyspace, VERSION_KEY, decode_first_value, decode_number, encode_number,
 };
 use self::segment::{
     SEGMENT_CAPACITY, decode_cursor, decode_segment, encode_cursor, encode_segment,
 };
 use crate::store::{SCHEMA_VERSION, compute_epoch_range};
 use crate::{
-    BanCursor, BanRecord, GroupRecord, Id, LogEntry, Scope, Store, StoreConfig, StoreError, Table,
+    BanCursor, BanRecord, GroupRecord, Id, LogEntry, Scope, Store, StoreConfig, StoreError,
+    StoreState, Table,
 };
 
 /// With two segments, `log_end` and `schema_version`, a batch stays within etcd's default limits of
@@ -73,9 +74,9 @@ impl EtcdStore {
     }
 
     fn format_table_key(&self, table: Table) -> String {
-        match table {
-            Table::BanHolders | Table::Revocations => table.name().to_owned(),
-            _ => self.format_stream_key(table.name()),
+        match table.is_shared() {
+            true => table.name().to_owned(),
+            false => self.format_stream_key(table.name()),
         }
     }
 
@@ -238,7 +239,16 @@ impl Store for EtcdStore {
 
     fn put_record(&mut self, table: Table, key: &str, value: &[u8]) -> Result<(), StoreError> {
         let parent = self.format_table_key(table);
-        self.keyspace.put_value(&format!("{parent}/{key}"), value)
+        self.keyspace.put_values(&parent, [(key, value)])
+    }
+
+    fn put_records(
+        &mut self,
+        table: Table,
+        records: &BTreeMap<String, Vec<u8>>,
+    ) -> Result<(), StoreError> {
+        let parent = self.format_table_key(table);
+        self.keyspace.put_values(&parent, records)
     }
 
     fn list_records(
@@ -251,10 +261,28 @@ impl Store for EtcdStore {
         let range = KeyRange::from_parent(&parent)
             .starting_after(previous_key)
             .with_limit(limit);
-        let pairs = self.keyspace.read_range(range)?.into_iter();
-        Ok(pairs
-            .map(|pair| (pair.key.replacen(&format!("{parent}/"), "", 1), pair.value))
-            .collect())
+        Ok(convert_rows(self.keyspace.read_range(range)?, &parent))
+    }
+
+    fn read_state(&mut self) -> Result<StoreState, StoreError> {
+        let table_keys = Table::STATE.map(|table| self.format_table_key(table));
+        let group_key = self.format_stream_key("groups");
+        let ranges = [
+            KeyRange::from_key(self.format_stream_key(EPOCH_KEY)),
+            KeyRange::from_key(LOG_END_KEY),
+            KeyRange::from_parent(&group_key),
+        ];
+        let table_ranges = table_keys.iter().map(|key| KeyRange::from_parent(key));
+        let mut results = (self.keyspace).read_ranges(ranges.into_iter().chain(table_ranges))?;
+        let [counter, log_end, groups] = std::array::from_fn(|_| results.remove(0));
+        let tables =
+            (results.into_iter().zip(&table_keys)).map(|(pairs, key)| convert_rows(pairs, key));
+        Ok(StoreState {
+            tables: Table::STATE.into_iter().zip(tables).collect(),
+            epoch_counter: decode_first_value(&counter, decode_number)?,
+            groups: Some(convert_groups(groups, &group_key)),
+            log_end: Some(decode_first_value(&log_end, decode_cursor)?),
+        })
     }
 
     fn trim_records(&mut self, table: Table, max_count: usize) -> Result<(), StoreError> {
@@ -263,8 +291,13 @@ impl Store for EtcdStore {
     }
 
     fn put_group(&mut self, name: &str, record: &[u8]) -> Result<(), StoreError> {
-        let key = self.format_stream_key(&format!("groups/{name}"));
-        self.keyspace.put_value(&key, record)
+        let parent = self.format_stream_key("groups");
+        self.keyspace.put_values(&parent, [(name, record)])
+    }
+
+    fn put_groups(&mut self, records: &BTreeMap<String, Vec<u8>>) -> Result<(), StoreError> {
+        let parent = self.format_stream_key("groups");
+        self.keyspace.put_values(&parent, records)
     }
 
     fn list_groups(&mut self) -> Result<Vec<GroupRecord>, StoreError> {
@@ -293,11 +326,18 @@ impl Store for EtcdStore {
 
 fn read_groups(keyspace: &mut Keyspace, parent: &str) -> Result<Vec<GroupRecord>, StoreError> {
     let pairs = keyspace.read_range(KeyRange::from_parent(parent))?;
-    let groups = pairs.into_iter().map(|pair| GroupRecord {
-        name: pair.key.replacen(&format!("{parent}/"), "", 1),
-        record: pair.value,
-    });
-    Ok(groups.collect())
+    Ok(convert_groups(pairs, parent))
+}
+
+fn convert_groups(pairs: Vec<KeyValue>, parent: &str) -> Vec<GroupRecord> {
+    let rows = convert_rows(pairs, parent).into_iter();
+    Vec::from_iter(rows.map(|(name, record)| GroupRecord { name, record }))
+}
+
+/// Removes `parent/` from each key.
+fn convert_rows(pairs: Vec<KeyValue>, parent: &str) -> Vec<(String, Vec<u8>)> {
+    let prefix = format!("{parent}/");
+    Vec::from_iter((pairs.into_iter()).map(|pair| (pair.key.replacen(&prefix, "", 1), pair.value)))
 }
 
 enum TransactionOutcome<T = ()> {

@@ -21,6 +21,9 @@ const MAX_PROOF_FETCHES_PER_RUN: usize = 100;
 /// Bounds the permanent load from bans whose proofs no process has.
 const MAX_PROOF_RETRIES_PER_RUN: usize = 8;
 
+/// At four polls a second, each such check costs the store one request a second.
+const PROOF_CHECK_PERIOD: u64 = 4;
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct BanReplica {
     /// In the order in which this process learned them. The indices below refer to this order.
@@ -53,6 +56,7 @@ pub(super) struct BanReplica {
     stored_proofs: ProofCache,
     cursor: BanCursor,
     is_at_log_end: bool,
+    run_count: u64,
 }
 
 impl BanReplica {
@@ -177,11 +181,17 @@ impl BanReplica {
         archive_result
     }
 
+    /// `log_end` is from this run, if the backend reports it.
     pub fn read_log(
         &mut self,
         store: &mut dyn Store,
+        log_end: Option<BanCursor>,
         output: &mut SyncOutput,
     ) -> Result<(), StoreError> {
+        if log_end == Some(self.cursor) {
+            self.handle_log_end(output);
+            return Ok(());
+        }
         self.is_at_log_end = false;
         for _ in 0..MAX_PAGES_PER_RUN {
             let entries = match store.read_bans(&mut self.cursor, BAN_PAGE_SIZE) {
@@ -202,8 +212,29 @@ impl BanReplica {
         Ok(())
     }
 
+    /// Fetches the proofs of new bans on each run. If `has_expensive_requests`, the checks that never end
+    /// take only one run in [`PROOF_CHECK_PERIOD`].
+    pub fn check_proofs(
+        &mut self,
+        store: &mut dyn Store,
+        has_expensive_requests: bool,
+        output: &mut SyncOutput,
+    ) -> Result<(), StoreError> {
+        self.run_count += 1;
+        let is_check_due =
+            !has_expensive_requests || self.run_count.is_multiple_of(PROOF_CHECK_PERIOD);
+        let mut result = Ok(());
+        if is_check_due || self.is_filling_archive || !self.unfetched_indices.is_empty() {
+            result = self.fetch_proofs(store, output);
+        }
+        if is_check_due {
+            result = result.and(self.verify_late_proofs(store));
+        }
+        result
+    }
+
     /// Caches and archives the proofs that other processes wrote, newest first.
-    pub fn fetch_proofs(
+    fn fetch_proofs(
         &mut self,
         store: &mut dyn Store,
         output: &mut SyncOutput,
@@ -237,7 +268,7 @@ impl BanReplica {
 
     /// Checks that the store still has the proofs that were added after their entries. Adding one
     /// leaves the log unchanged, so the cursor cannot detect a restore that undoes it.
-    pub fn verify_late_proofs(&mut self, store: &mut dyn Store) -> Result<(), StoreError> {
+    fn verify_late_proofs(&mut self, store: &mut dyn Store) -> Result<(), StoreError> {
         let has_proof = |index: &usize| {
             self.stored_proofs.has_proof(*index) || self.bans.has_archived_proof(*index)
         };

@@ -5,6 +5,8 @@ mod ban_table;
 mod proof_cache;
 mod state_replica;
 
+use std::collections::BTreeMap;
+
 use self::ban_replica::BanReplica;
 use self::state_replica::StateReplica;
 use crate::epoch_floor::{compute_epoch_gap, limit_epoch_count};
@@ -45,7 +47,7 @@ pub struct Synchronizer {
     /// Whether the spool had no epoch, and none has been reserved since.
     has_empty_disk: bool,
     exit_record: Option<Record>,
-    unpublished_group: Option<GroupRecord>,
+    unpublished_groups: BTreeMap<String, Vec<u8>>,
     input_error: Option<StoreError>,
 }
 
@@ -96,7 +98,7 @@ impl Synchronizer {
             has_empty_disk: false,
             exit_record: None,
             state: StateReplica::default(),
-            unpublished_group: None,
+            unpublished_groups: BTreeMap::new(),
             input_error: None,
         }
     }
@@ -166,9 +168,9 @@ impl Synchronizer {
         self.bans.handle_archive_loss();
     }
 
-    /// Queues this process's directory record, replacing one that is still queued.
+    /// Queues a directory record, replacing one of the same group that is still queued.
     pub fn publish_group(&mut self, name: String, record: Vec<u8>) {
-        self.unpublished_group = Some(GroupRecord { name, record });
+        self.unpublished_groups.insert(name, record);
     }
 
     /// As [`Self::run_with_archive`], on a host without an archive.
@@ -184,22 +186,27 @@ impl Synchronizer {
         read_archive: ProofReader,
     ) -> SyncOutput {
         let mut output = SyncOutput::default();
-        let results = [
+        let write_results = [
             self.bans.write_new_bans(store, &mut output),
             self.reserve_epoch(store, &mut output),
-            self.state.synchronize_records(store, &mut output),
-            self.bans.read_log(store, &mut output),
+        ];
+        let mut state = store.read_state();
+        let (groups, log_end) =
+            (state.as_mut()).map_or((None, None), |state| (state.groups.take(), state.log_end));
+        let results = [
+            self.state.synchronize_records(store, state, &mut output),
+            self.bans.read_log(store, log_end, &mut output),
             self.bans.write_lost_bans(store, read_archive),
             self.write_exit_record(store, &mut output),
-            self.write_group(store),
-            store.list_groups().map(|groups| output.groups = groups),
-            self.bans.fetch_proofs(store, &mut output),
-            self.bans.verify_late_proofs(store),
+            self.write_groups(store),
+            (groups.map_or_else(|| store.list_groups(), Ok)).map(|groups| output.groups = groups),
+            self.bans
+                .check_proofs(store, log_end.is_some(), &mut output),
         ];
         output.error = self
             .input_error
             .take()
-            .or(results.into_iter().find_map(Result::err));
+            .or((write_results.into_iter().chain(results)).find_map(Result::err));
         output.is_finished |= self.exit_record.is_some() && output.error.is_some();
         output.committed_ban_count = self.bans.poll_committed_count();
         output.unarchived_bans = self.bans.take_unarchived_bans();
@@ -258,11 +265,9 @@ impl Synchronizer {
         Ok(())
     }
 
-    fn write_group(&mut self, store: &mut dyn Store) -> Result<(), StoreError> {
-        if let Some(group) = &self.unpublished_group {
-            store.put_group(&group.name, &group.record)?;
-            self.unpublished_group = None;
-        }
+    fn write_groups(&mut self, store: &mut dyn Store) -> Result<(), StoreError> {
+        store.put_groups(&self.unpublished_groups)?;
+        self.unpublished_groups.clear();
         Ok(())
     }
 }

@@ -2,8 +2,8 @@
 
 use super::SyncOutput;
 use crate::epoch_floor::compute_epoch_floor;
-use crate::record::{StateSet, read_epoch_lead};
-use crate::{Record, Store, StoreError, read_state_records};
+use crate::record::{StateSet, decode_state_records, read_epoch_lead};
+use crate::{Record, Store, StoreError, StoreState};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct StateReplica {
@@ -62,9 +62,10 @@ impl StateReplica {
     pub fn synchronize_records(
         &mut self,
         store: &mut dyn Store,
+        state: Result<StoreState, StoreError>,
         output: &mut SyncOutput,
     ) -> Result<(), StoreError> {
-        let result = read_state_records(store);
+        let result = state.and_then(|state| decode_state_records(&state));
         self.is_current = result.is_ok();
         let records = result?;
         for record in &records {
@@ -76,7 +77,10 @@ impl StateReplica {
             // These kinds are first written here.
             output.is_restore_detected |= !matches!(
                 record,
-                Record::EpochLead { .. } | Record::BanHolder { .. } | Record::Command(_)
+                Record::EpochLead { .. }
+                    | Record::BanHolder { .. }
+                    | Record::Command(_)
+                    | Record::SealKey(_)
             );
         }
         Ok(())

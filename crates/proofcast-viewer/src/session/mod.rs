@@ -57,6 +57,8 @@ pub(crate) struct SplitterSession {
     ticket_renewal: TicketRenewal,
     /// `None` if the connections themselves authenticate the splitter.
     welcome_verifier: Option<Box<WelcomeVerifier>>,
+    /// The key at the other end of each joining connection.
+    connection_keys: Vec<(proofcast_proto::ConnectionId, proofcast_proto::PublicKey)>,
     max_peer_count: Option<u16>,
     uses_udp: bool,
     connector: Connector,
@@ -95,6 +97,7 @@ impl SplitterSession {
             ticket: config.ticket.clone(),
             ticket_renewal: TicketRenewal::default(),
             welcome_verifier: None,
+            connection_keys: Vec::new(),
             connector: Connector::new(now, config.splitters.clone()),
             max_peer_count: config
                 .max_peer_count

@@ -80,6 +80,7 @@ fn create_welcome(epoch: u32) -> SplitterMessage {
         delivery: DeliveryParameters::default(),
         start_block: BlockId::new(Epoch(epoch), 0),
         start_block_sealed_at: Time::ZERO,
+        seal_time: None,
         startup_header: Signed::sign(Default::default(), get_stream(), &create_key(EPOCH_KEY)),
         is_continuation: false,
         next_block: BlockId::new(Epoch(epoch), 1),

@@ -10,11 +10,11 @@ use crate::api::ViewerEvent;
 use crate::messages::Recipient;
 use proofcast_proto::wire::WelcomeError;
 use proofcast_proto::wire::{Message, Signal, Welcome};
-use proofcast_proto::{ConnectionId, Time};
+use proofcast_proto::{ConnectionId, PublicKey, Role, Time};
 
 enum WelcomeVerdict {
     Follow(Box<AcceptedEpoch>),
-    /// A gateway has altered it, or its splitter's key is not in force.
+    /// A gateway has altered it, its splitter's key is not in force, or an edge's stream is not live.
     Unauthentic(WelcomeError),
     /// A certificate, a signature of the sealer or a parameter is invalid.
     Invalid,
@@ -27,6 +27,11 @@ enum WelcomeVerdict {
 impl SplitterSession {
     pub fn require_signed_welcomes(&mut self, seed: [u8; 32]) {
         self.welcome_verifier = Some(Box::new(WelcomeVerifier::new(seed)));
+    }
+
+    pub fn record_connection_key(&mut self, connection: ConnectionId, key: PublicKey) {
+        (self.connection_keys).retain(|(other, _)| self.connector.is_joining(*other));
+        self.connection_keys.push((connection, key));
     }
 
     pub(super) fn handle_welcome(
@@ -59,6 +64,13 @@ impl SplitterSession {
         {
             return WelcomeVerdict::Unauthentic(error);
         }
+        // An edge could otherwise pass for a core node, with a generation that it has recorded.
+        let certifier = welcome.generation.splitter.subject;
+        if (self.connection_keys.iter())
+            .any(|(other, key)| *other == connection && *key != certifier)
+        {
+            return WelcomeVerdict::Invalid;
+        }
         let Some(accepted) = self.follower.check_welcome(welcome) else {
             return (self.follower.create_notice_for_welcome(welcome))
                 .map_or(WelcomeVerdict::Invalid, WelcomeVerdict::EarlierEpoch);
@@ -72,11 +84,28 @@ impl SplitterSession {
             .is_valid(&welcome.generation, self.epochs())
         {
             false => WelcomeVerdict::Invalid,
+            _ if !self.is_stream_live(welcome) => {
+                WelcomeVerdict::Unauthentic(WelcomeError::OutdatedStream)
+            }
             _ if follows_end || self.played_match.precedes(welcome.match_number) => {
                 WelcomeVerdict::LaterMatch
             }
             _ => WelcomeVerdict::Follow(Box::new(accepted)),
         }
+    }
+
+    /// A splitter's key could sign any stream, so only an edge has to show it.
+    fn is_stream_live(&self, welcome: &Welcome) -> bool {
+        let epochs = self.epochs();
+        let verify_time = || {
+            let epoch = epochs
+                .revocations()
+                .verify_epoch(&welcome.epoch.certificate);
+            welcome.seal_time.as_ref()?.verify(&epoch.ok()?).copied()
+        };
+        welcome.generation.splitter.role != Role::Edge
+            || verify_time()
+                .is_some_and(|time| time.is_recent(welcome.start_block, epochs.unix_time_s()))
     }
 
     fn follow_welcome(

@@ -5,7 +5,7 @@ use anyhow::Result;
 use nix::sys::signal::Signal;
 use proofcast_local::{LocalAttacker, wait_until};
 
-use crate::harness::{Harness, edit_config, send_signal};
+use crate::harness::{Harness, TEAM_SIZE, edit_config, send_signal};
 
 #[test]
 fn ban_survives_a_crash_before_the_report_is_read() -> Result<()> {
@@ -101,11 +101,33 @@ fn empty_host_admits_nobody_until_the_host_that_spooled_a_ban_returns() -> Resul
     harness.wait_for_playback(0)
 }
 
-/// Blocks all commits while `run_until_crash` runs, then kills the splitter and the forger.
+#[test]
+fn spool_of_a_single_core_node_keeps_a_ban_without_the_store_and_the_reporters() -> Result<()> {
+    let mut harness = Harness::start(1)?;
+    let lock = harness.lock_store()?;
+    let forgers = harness.expel_forgers(1, "")?;
+    harness.viewers.clear();
+    harness.splitters[0].process = None;
+    drop(lock);
+    assert_eq!(harness.list_bans()?, []);
+    harness.start_splitter(0)?;
+    harness.assert_banned(&forgers)
+}
+
+/// Blocks all commits while `run_until_crash` runs, then kills the splitter and the forger. The second
+/// core node is down until then, so no ban is confirmed.
 fn assert_ban_survives_crash(
     run_until_crash: impl FnOnce(&mut Harness) -> Result<LocalAttacker>,
 ) -> Result<()> {
-    let mut harness = Harness::start(1)?;
+    let mut harness = Harness::new(2)?;
+    edit_config(
+        &harness,
+        "# catch_up_timeout_s = 5",
+        "catch_up_timeout_s = 0",
+    )?;
+    harness.start_splitter(0)?;
+    (0..TEAM_SIZE).try_for_each(|_| harness.start_viewer(""))?;
+    harness.assert_identical_output(2)?;
     let lock = harness.lock_store()?;
     let mut forger = run_until_crash(&mut harness)?;
     harness.splitters[0].process = None;
@@ -114,7 +136,7 @@ fn assert_ban_survives_crash(
     drop(lock);
     assert_eq!(harness.list_bans()?, []);
 
-    harness.start_splitter(0)?;
+    (0..2).try_for_each(|index| harness.start_splitter(index))?;
     harness.assert_banned(&[forger])?;
     harness.wait_for_playback(0)
 }

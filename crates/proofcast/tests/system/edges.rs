@@ -6,7 +6,7 @@ use nix::sys::signal::Signal;
 use crate::harness::{Harness, TEAM_SIZE, assert_failure, create_broadcast, edit_config};
 
 /// Makes new viewers dial only the splitters at `indices`.
-fn write_link(harness: &Harness, indices: &[usize]) -> Result<()> {
+pub fn write_link(harness: &Harness, indices: &[usize]) -> Result<()> {
     let path = harness.get_path("stream.link");
     let mut link: proofcast_proto::StreamLink = std::fs::read_to_string(&path)?.parse()?;
     link.splitters = (indices.iter())

@@ -23,6 +23,7 @@ mod matches;
 mod nginx;
 mod partitions;
 mod proxy;
+mod records;
 mod restarts;
 mod restore;
 mod rotation;

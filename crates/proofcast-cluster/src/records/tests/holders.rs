@@ -2,10 +2,7 @@
 
 use rand::prelude::*;
 
-use super::tests::{apply_input, create_input, create_set};
 use super::*;
-use super::record::{BanHolder, HolderState};
-use crate::test_support::create_config;
 
 const DAY: Duration = Duration::from_secs(86_400);
 
@@ -22,6 +19,7 @@ struct Site {
     is_store_down: bool,
     spools: BTreeMap<char, Records>,
     has_shared_spool: bool,
+    tick_count: u64,
     /// Each with the `names` at its start.
     processes: BTreeMap<char, (RecordSet, String)>,
 }
@@ -39,12 +37,22 @@ impl Site {
 
     /// Returns the hosts that the new process waits for without a timeout.
     fn start_host(&mut self, name: char) -> String {
-        let mut config = create_config(0);
-        config.group_name = self.group_name.clone();
-        config.server_index = self.names.find(name).unwrap();
-        config.server_names = self.names.chars().map(String::from).collect();
-        config.servers = vec![Vec::new(); self.names.len()];
-        let mut set = RecordSet::new(&config);
+        let entries = self
+            .names
+            .chars()
+            .enumerate()
+            .map(|(server_index, name)| NodeEntry {
+                group_name: self.group_name.clone(),
+                server_index,
+                name: name.into(),
+                is_core: true,
+            });
+        let config = RecordConfig {
+            table: NodeTable::new(entries.collect(), self.names.find(name).unwrap()),
+            ticket_verifier: None,
+            ..create_config(&["main"], 0)
+        };
+        let mut set = RecordSet::new(config, 1);
         for record in self.get_spool(name).values() {
             set.handle_input(
                 Time::ZERO,
@@ -58,14 +66,11 @@ impl Site {
                 read_at: Time::ZERO,
             },
         );
-        let indices = set.list_awaited_servers();
-        assert_eq!(set.is_stale(Time::ZERO + DAY), !indices.is_empty());
+        let awaited_names = String::from_iter(set.list_awaited_nodes().map(|(_, name)| name));
+        assert_eq!(set.is_stale(Time::ZERO + DAY), !awaited_names.is_empty());
         self.processes.insert(name, (set, self.names.clone()));
         self.run_tick(name, "", false);
-        indices
-            .iter()
-            .map(|index| &self.names[*index..=*index])
-            .collect()
+        awaited_names
     }
 
     /// Starts the hosts `names`, and sends each the records of every other one.
@@ -78,10 +83,9 @@ impl Site {
 
     fn complete_catch_up(&mut self, name: char) {
         let (set, _) = self.processes.get_mut(&name).unwrap();
-        for index in set.list_awaited_servers() {
+        for (index, _) in Vec::from_iter(set.list_awaited_nodes()) {
             assert!(set.is_stale(Time::ZERO + DAY));
-            let input = create_input(set, index, RecordMessage::SnapshotEnd { is_current: false });
-            set.handle_input(Time::ZERO, input);
+            complete_snapshot(set, index, false);
         }
         assert!(!set.is_stale(Time::ZERO + DAY));
         self.converge_records();
@@ -105,13 +109,14 @@ impl Site {
             read_store(set, &self.store);
         }
         let heard_names = heard_names.chars().filter(|other| *other != name);
-        let heard_indices = heard_names.filter_map(|other| names.find(other)).collect();
-        let input = RecordInput::GroupObserved {
-            heard_indices,
-            is_active,
-        };
+        self.tick_count += 1;
+        let now = Time::ZERO + DAY + Duration::from_secs(self.tick_count);
+        for index in heard_names.filter_map(|other| names.find(other)) {
+            let body = RecordBody::Spooled(Vec::new());
+            set.handle_input(now, create_input(create_core_sender(index), body));
+        }
         let mut record_count = 0;
-        for output in apply_input(set, Time::ZERO + DAY, input) {
+        for output in apply_input(set, now, RecordInput::Tick { is_active }) {
             if let RecordOutput::Merge(DurableRecord::BanHolder(record)) = output {
                 record_count += 1;
                 insert_record(self.get_spool(name), record);
@@ -143,6 +148,24 @@ impl Site {
         let name = if self.has_shared_spool { '*' } else { name };
         self.spools.entry(name).or_default()
     }
+}
+
+/// Delivers the heartbeat that ends the first snapshot of the core node `node_index`.
+fn complete_snapshot(set: &mut RecordSet, node_index: usize, is_current: bool) {
+    let message = RecordMessage {
+        snapshot_id: Some(set.process_id),
+        sequence: 0,
+        body: RecordBody::Heartbeat(Heartbeat {
+            request_id: 0,
+            log_position: LogPosition::default(),
+            is_current,
+            store_idle_time: None,
+        }),
+    };
+    set.handle_input(
+        Time::ZERO,
+        RecordInput::Message(create_core_sender(node_index), message),
+    );
 }
 
 fn insert_record(records: &mut Records, record: BanHolder) {
@@ -342,7 +365,7 @@ fn host_of_the_group_without_a_link_is_awaited_until_the_store_has_its_bans() {
 }
 
 fn assert_wait_ends_with_the_commit(group_name: &str) {
-    let (mut site, ban) = (Site::new("abc", "ab"), super::tests::create_account_ban());
+    let (mut site, ban) = (Site::new("abc", "ab"), create_account_ban());
     site.stop_host('b');
     site.group_name = group_name.to_owned();
     assert_eq!(site.start_host('b'), "a");
@@ -350,7 +373,7 @@ fn assert_wait_ends_with_the_commit(group_name: &str) {
         keys: vec![ban.key],
         has_members: true,
     };
-    for (input, expected_stale) in [(RecordInput::Proven(ban), true), (commit, false)] {
+    for (input, expected_stale) in [(RecordInput::Proven(ban, None), true), (commit, false)] {
         apply_input(
             &mut site.processes.get_mut(&'a').unwrap().0,
             Time::ZERO,
@@ -381,24 +404,17 @@ fn process_with_an_uncommitted_ban_has_no_exit_record() {
         panic!("a process without a ban has no exit record")
     };
     assert_eq!(record.state, HolderState::Stopped);
-    set.handle_input(
-        Time::ZERO,
-        RecordInput::Proven(super::tests::create_account_ban()),
-    );
+    set.handle_input(Time::ZERO, RecordInput::Proven(create_account_ban(), None));
     assert_eq!(set.create_exit_record(Time::ZERO), None);
 }
 
 #[test]
-fn removal_of_a_host_from_the_config_ends_the_wait_and_another_group_does_not() {
+fn removal_of_a_host_from_the_config_ends_the_wait() {
     // Host `d` may be host `b` under a new name.
     for (names, expected) in [("a", ""), ("ac", ""), ("adc", "d"), ("dcba", "b")] {
         let mut site = Site::new("abc", "ab");
         site.kill_hosts("ab");
         assert_eq!(site.start_host('a'), "b");
-        let (set, _) = site.processes.get_mut(&'a').unwrap();
-        let message = RecordMessage::SnapshotEnd { is_current: true };
-        set.handle_input(Time::ZERO, create_input(&create_set(1), 3, message));
-        assert!(set.is_stale(Time::ZERO + DAY));
         site.names = names.to_owned();
         assert_eq!(site.start_host('a'), expected);
         assert_eq!(site.processes[&'a'].0.is_stale(Time::ZERO), names != "a");
@@ -445,7 +461,7 @@ fn replaced_host_with_a_wiped_store_waits_for_the_host_that_holds_a_ban() {
 #[test]
 fn clean_stop_outranks_a_concurrent_query_and_the_row_of_an_earlier_stream() {
     let mut site = Site::new("ab", "ab");
-    let earlier_row = site.store[&holder_tracker::hash_name("a")];
+    let earlier_row = site.store[&hash_name("a")];
     site.stop_host('b');
     site.group_name = "other".to_owned();
     assert_eq!(site.start_host('b'), "a");

@@ -1,14 +1,9 @@
 //! An announced ban keeps its account, time and proof.
 
-use super::expulsion_timer::{COMMIT_TIMEOUT, EXPULSION_TIMEOUT};
-use super::tests::{apply_input, create_account_ban, create_input, create_set};
-use super::*;
-use crate::test_support::{create_config, create_root_key};
 use proofcast_proto::wire::Refusal;
 
-const LOADED: RecordInput = RecordInput::Loaded {
-    read_at: Time::ZERO,
-};
+use super::super::pending_bans::EXPULSION_TIMEOUT;
+use super::*;
 
 #[test]
 fn slow_spool_delays_the_announcement_without_a_limit_and_the_expulsion_within_one() {
@@ -19,9 +14,9 @@ fn slow_spool_delays_the_announcement_without_a_limit_and_the_expulsion_within_o
     let list_refusals = |set: &RecordSet| {
         [peer_id, PublicKey([8; 32])].map(|id| set.bans().check_viewer(id, account).unwrap_err())
     };
-    apply_input(&mut set, Time::ZERO, RecordInput::Proven(ban.clone()));
-    assert_eq!(set.poll_output(Time::ZERO + COMMIT_TIMEOUT), None);
+    apply_input(&mut set, Time::ZERO, RecordInput::Proven(ban.clone(), None));
     let now = Time::ZERO + EXPULSION_TIMEOUT;
+    assert_eq!(set.poll_output(now - millis(1)), None);
     assert_eq!(
         set.poll_output(now),
         Some(RecordOutput::Apply(ban.key.into()))
@@ -41,13 +36,13 @@ fn slow_spool_delays_the_announcement_without_a_limit_and_the_expulsion_within_o
 
 #[test]
 fn quarantined_ban_keeps_its_time_and_an_unaccepted_proof_across_a_restart() {
-    let [mut first, sender, mut restarted] = [0, 1, 0].map(create_set);
+    let [mut first, mut restarted] = [0, 0].map(create_set);
     let ban = Ban {
         banned_at_unix_ms: Some(7),
         proof: vec![1; 1_400].into(),
         ..create_account_ban().key.into()
     };
-    let input = create_input(&sender, 1, create_ban_message(&ban));
+    let input = create_input(create_core_sender(1), RecordBody::PendingBan(ban.clone()));
     let Some(RecordOutput::SpoolQuarantine(bytes)) =
         apply_input(&mut first, Time::ZERO, input).pop()
     else {
@@ -60,9 +55,9 @@ fn quarantined_ban_keeps_its_time_and_an_unaccepted_proof_across_a_restart() {
 
 /// Returns a process that has read the store and caught up.
 fn create_serving_set() -> RecordSet {
-    let mut config = create_config(1);
-    config.limits.catch_up_timeout_s = 0;
-    let mut set = RecordSet::new(&config);
+    let mut config = create_config(&["main"; 3], 1);
+    config.catch_up_timeout = Duration::ZERO;
+    let mut set = RecordSet::new(config, 1);
     apply_input(&mut set, Time::ZERO, LOADED);
     set
 }
@@ -97,9 +92,8 @@ fn woken_splitter_admits_nobody_until_it_has_the_bans_of_its_pause() {
 fn list_stored_keys(stored_records: Vec<DurableRecord>) -> Vec<BanKey> {
     let mut set = create_set(1);
     let message = create_input(
-        &create_set(0),
-        0,
-        RecordMessage::PendingBan(create_account_ban()),
+        create_core_sender(0),
+        RecordBody::PendingBan(create_account_ban()),
     );
     let inputs = [message]
         .into_iter()
@@ -116,8 +110,7 @@ fn list_stored_keys(stored_records: Vec<DurableRecord>) -> Vec<BanKey> {
 #[test]
 #[should_panic(expected = "SEC-10: a proof under a revoked key bans a peer")]
 fn proof_under_a_key_that_only_the_store_lists_as_revoked_bans_nobody() {
-    let revocation = proofcast_proto::Revocation::issue(&create_root_key(), create_set(0).own_key);
-    let keys = list_stored_keys(vec![DurableRecord::Revocation(revocation)]);
+    let keys = list_stored_keys(vec![create_revocation(0)]);
     assert_eq!(keys, [], "SEC-10: a proof under a revoked key bans a peer");
 }
 

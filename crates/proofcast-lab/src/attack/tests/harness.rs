@@ -116,6 +116,7 @@ impl Harness {
             start_block: first_block,
             is_continuation: false,
             start_block_sealed_at: now,
+            seal_time: None,
             startup_header: Signed::sign(Default::default(), stream, &key),
             next_block: first_block,
         };

@@ -1,14 +1,14 @@
 //! From a viewer's report to a durable ban and an expulsion. Only a verified proof, the store and
-//! the group's other processes can add a ban.
+//! the core nodes can add a ban, and only verified evidence adds its account.
 
 mod ban_debts;
 mod expulsion_queue;
 mod report_queue;
 
-use proofcast_cluster::records::{RecordInput, RecordSet};
+use proofcast_cluster::records::{EvidenceOrigin, RecordInput, RecordSet};
 use proofcast_cluster::{PendingRequests, RequestId, SubscriberMessage};
 use proofcast_proto::rate_limit::FairBudget;
-use proofcast_proto::wire::{AccountSealKey, Notice};
+use proofcast_proto::wire::{AccountEvidence, AccountSeal, Notice};
 use proofcast_proto::{AccountId, BlockId, PeerId, Proof, SessionId, Time};
 
 use self::ban_debts::Debtor;
@@ -17,11 +17,10 @@ use self::expulsion_queue::ExpulsionQueue;
 use self::report_queue::{QueuedReport, ReportPriority, ReportQueue, ReporterId};
 use super::member_table::{MemberTable, RelaySource};
 use super::membership::Membership;
-use crate::config::SplitterConfig;
 use crate::event::{Ban, BanKey, SplitterEvent};
 use crate::message::{Report, ShardInput};
 use crate::outbox::Outbox;
-use crate::record::MemberRecord;
+use crate::record::{AccountLink, MemberRecord};
 use crate::server_message::ServerMessage;
 
 /// At half a core, this exposes 10,000 first-time liars within the 5 s of promise 2.
@@ -39,7 +38,6 @@ const UNKNOWN_PEER_BAN_BURST: f64 = 1_000.0;
 const DEBTS_PER_MESSAGE: usize = 16_384;
 
 pub struct BanEnforcer {
-    account_seal_key: AccountSealKey,
     debts: BanDebts,
     reports: ReportQueue,
     /// The accusations that await the sealer's attestation. Their reporters' later reports wait too.
@@ -58,6 +56,8 @@ struct OpenReport {
     reporter: ReporterId,
     priority: ReportPriority,
     accused: PeerId,
+    seal: Option<AccountSeal>,
+    /// From `seal`, if this process can open it.
     account: Option<AccountId>,
     is_accusation: bool,
 }
@@ -71,9 +71,8 @@ pub struct ReportConditions<'a> {
 }
 
 impl BanEnforcer {
-    pub fn new(config: &SplitterConfig) -> Self {
+    pub fn new() -> Self {
         Self {
-            account_seal_key: AccountSealKey::new(&config.placement_secret),
             debts: BanDebts::default(),
             reports: ReportQueue::default(),
             accusations: PendingRequests::default(),
@@ -113,17 +112,10 @@ impl BanEnforcer {
     }
 
     pub fn queue_report(&mut self, reporter: &MemberRecord, report: Report) {
-        let open_seal = |accused, seal: Option<_>| self.account_seal_key.open_seal(accused, seal?);
         let report = match report {
-            Report::Accusation(accusation, seal) => {
-                let account = open_seal(accusation.accused, seal);
-                QueuedReport::Accusation(accusation, account)
-            }
+            Report::Accusation(accusation, seal) => QueuedReport::Accusation(accusation, seal),
             Report::Proof(bytes, seal) => match Proof::from_bytes(&bytes) {
-                Ok(proof) => {
-                    let account = open_seal(proof.accused, seal);
-                    QueuedReport::Proof(Box::new(proof), account)
-                }
+                Ok(proof) => QueuedReport::Proof(Box::new(proof), seal),
                 Err(_) => return self.rejected_report_count += 1,
             },
         };
@@ -169,11 +161,19 @@ impl BanEnforcer {
         while self.check_count < PROOF_CHECKS_PER_TICK
             && let Some((reporter, priority, queued)) = self.reports.pop_report()
         {
+            let (accused, seal) = (queued.accused(), queued.seal());
             let report = OpenReport {
                 reporter,
                 priority,
-                accused: queued.accused(),
-                account: queued.account(),
+                accused,
+                seal,
+                account: seal.and_then(|seal| {
+                    records.verify_account(
+                        accused,
+                        &AccountEvidence::Seal(seal),
+                        EvidenceOrigin::Untrusted,
+                    )
+                }),
                 is_accusation: matches!(queued, QueuedReport::Accusation(..)),
             };
             let cost = match priority {
@@ -212,20 +212,15 @@ impl BanEnforcer {
             reporter,
             mut priority,
             accused,
+            seal,
             account,
             is_accusation,
         } = report;
         match proof {
             _ if records.bans().contains_ban(accused, account) => {}
             Some(proof) => {
-                priority = self.check_proof(
-                    now,
-                    reporter,
-                    (&proof, account),
-                    conditions,
-                    records,
-                    outbox,
-                )
+                priority =
+                    self.check_proof(now, reporter, (&proof, seal), conditions, records, outbox)
             }
             // The reporter keeps its priority: the number may have been issued in transit.
             None => self.rejected_report_count += 1,
@@ -238,7 +233,7 @@ impl BanEnforcer {
     }
 
     /// Decides whether to store a ban of the proven forger `peer_id`, and charges it to the address
-    /// that caused it. Returns the ban's key and the reporter's new priority.
+    /// that caused it. Returns the reporter's new priority if so.
     pub fn authorize_ban(
         &mut self,
         now: Time,
@@ -246,10 +241,10 @@ impl BanEnforcer {
         peer_id: PeerId,
         conditions: ReportConditions,
         outbox: &mut Outbox,
-    ) -> Option<(BanKey, ReportPriority)> {
+    ) -> Option<ReportPriority> {
         let members = conditions.membership.members();
-        if let Some(key) = self.authorize_member_ban(now, peer_id, members, outbox) {
-            return Some((key, ReportPriority::High));
+        if self.authorize_member_ban(now, peer_id, members, outbox) {
+            return Some(ReportPriority::High);
         }
         let ReporterId { session, prefix } = reporter;
         let is_allowed = prefix.is_none_or(|prefix| self.debts.accepts_reporter(now, prefix))
@@ -257,12 +252,7 @@ impl BanEnforcer {
         if is_allowed && let Some(prefix) = prefix {
             self.charge_ban(now, &[Debtor::ReporterPrefix(prefix)], outbox);
         }
-        let key = BanKey {
-            peer_id,
-            account: None,
-            is_pardon: false,
-        };
-        is_allowed.then_some((key, ReportPriority::Low))
+        is_allowed.then_some(ReportPriority::Low)
     }
 
     pub fn prune_debts(&mut self, now: Time) {
@@ -297,13 +287,12 @@ impl BanEnforcer {
         }
     }
 
-    /// Returns the reporter's new priority. `sealed_account` is from the time of the forgery, so it
-    /// overrides the member table, which may have lost that session or have a later one.
+    /// Returns the reporter's new priority.
     fn check_proof(
         &mut self,
         now: Time,
         reporter: ReporterId,
-        (proof, sealed_account): (&Proof, Option<AccountId>),
+        (proof, seal): (&Proof, Option<AccountSeal>),
         conditions: ReportConditions,
         records: &mut RecordSet,
         outbox: &mut Outbox,
@@ -312,44 +301,43 @@ impl BanEnforcer {
             self.rejected_report_count += 1;
             return ReportPriority::Low;
         };
-        let Some((key, priority)) =
+        let Some(priority) =
             self.authorize_ban(now, reporter, verdict.guilty_peer, conditions, outbox)
         else {
             return ReportPriority::Low;
         };
         outbox.push_event(SplitterEvent::ForgeryProven(verdict));
-        records.handle_input(
-            now,
-            RecordInput::Proven(Ban {
-                key: BanKey {
-                    account: sealed_account.or(key.account),
-                    ..key
-                },
-                proof: proof.to_bytes().into(),
-                banned_at_unix_ms: None,
-            }),
-        );
+        let members = conditions.membership.members();
+        let (key, evidence) = find_ban_key(verdict.guilty_peer, seal, members, records);
+        let ban = Ban {
+            proof: proof.to_bytes().into(),
+            ..key.into()
+        };
+        records.handle_input(now, RecordInput::Proven(ban, evidence));
         priority
     }
 
-    /// Returns `None` unless `peer_id` is or recently was allowed to relay. No limit applies to such a ban.
+    /// Returns whether `peer_id` is or recently was allowed to relay. No limit applies to such a ban.
     fn authorize_member_ban(
         &mut self,
         now: Time,
         peer_id: PeerId,
         members: &MemberTable,
         outbox: &mut Outbox,
-    ) -> Option<BanKey> {
-        let RelaySource { source, is_recent } = members.find_relay_source(now, peer_id)?;
+    ) -> bool {
+        let Some(RelaySource { source, is_recent }) = members.find_relay_source(now, peer_id)
+        else {
+            return false;
+        };
         if let Some(source) = source {
             let member_count = members.prefixes().count_members(source.prefix());
             if !is_recent && self.debts.get_backoff(now, source, member_count) == Backoff::Blocked {
-                return None;
+                return false;
             }
             let debtors = [Debtor::Address(source), Debtor::Prefix(source.prefix())];
             self.charge_ban(now, &debtors, outbox);
         }
-        members.find_ban_key(peer_id)
+        true
     }
 
     /// Adds one ban to the debt of each of `debtors`, here and at the other processes.
@@ -370,11 +358,11 @@ impl BanEnforcer {
         outbox: &mut Outbox,
     ) {
         let members = membership.members();
-        if let Some(known_key) = members
-            .find_ban_key(key.peer_id)
-            .filter(|_| !records.bans().has_account(&key.peer_id))
+        if !records.bans().has_account(&key.peer_id)
+            && let (known_key, evidence) = find_ban_key(key.peer_id, None, members, records)
+            && known_key.account.is_some()
         {
-            records.handle_input(now, RecordInput::Proven(known_key.into()));
+            records.handle_input(now, RecordInput::Proven(known_key.into(), evidence));
         }
         let mut sessions = members.list_account_sessions(key.account).to_vec();
         sessions.extend(
@@ -394,4 +382,45 @@ impl BanEnforcer {
             }
         }
     }
+}
+
+/// Returns the ban of `peer_id`, with the evidence of its account. `reported_seal` is from the time of the
+/// forgery, so it overrides the member table, which may have lost that session or have a later one.
+fn find_ban_key(
+    peer_id: PeerId,
+    reported_seal: Option<AccountSeal>,
+    members: &MemberTable,
+    records: &RecordSet,
+) -> (BanKey, Option<AccountEvidence>) {
+    let links = members.list_account_links(peer_id);
+    let reported_link = (links.iter()).find(|(_, link)| Some(link.seal) == reported_seal);
+    let only_link =
+        (links.first()).filter(|(first, _)| links.iter().all(|(other, _)| other == first));
+    let convert_link = |(_, link): &(_, &AccountLink)| {
+        let origin = match link.is_from_token {
+            true => EvidenceOrigin::Untrusted,
+            false => EvidenceOrigin::OwnGroup,
+        };
+        (link.get_evidence(), origin)
+    };
+    let candidates = [
+        reported_link.map(convert_link),
+        reported_seal.map(|seal| (AccountEvidence::Seal(seal), EvidenceOrigin::Untrusted)),
+        only_link.map(convert_link),
+    ];
+    let mut candidates = candidates.into_iter().flatten();
+    let verified = candidates.clone().find_map(|(evidence, origin)| {
+        Some((
+            records.verify_account(peer_id, &evidence, origin)?,
+            evidence,
+        ))
+    });
+    let (account, evidence) = verified.unzip();
+    let key = BanKey {
+        peer_id,
+        account,
+        is_pardon: false,
+    };
+    // The core may open a seal that this edge cannot.
+    (key, evidence.or_else(|| Some(candidates.next()?.0)))
 }

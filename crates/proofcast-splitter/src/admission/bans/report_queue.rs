@@ -4,7 +4,8 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use std::net::IpAddr;
 
 use proofcast_proto::rate_limit::{FairBudget, Usage};
-use proofcast_proto::{AccountId, Accusation, PeerId, Proof, SessionId, Time};
+use proofcast_proto::wire::AccountSeal;
+use proofcast_proto::{Accusation, PeerId, Proof, SessionId, Time};
 
 use crate::record::MemberRecord;
 
@@ -27,10 +28,10 @@ pub struct ReporterId {
     pub prefix: Option<IpAddr>,
 }
 
-/// Each with the account from a valid seal of the accused.
+/// Each with what the reporter names as the seal of the accused.
 pub enum QueuedReport {
-    Proof(Box<Proof>, Option<AccountId>),
-    Accusation(Box<Accusation>, Option<AccountId>),
+    Proof(Box<Proof>, Option<AccountSeal>),
+    Accusation(Box<Accusation>, Option<AccountSeal>),
 }
 
 /// Follows the member's last checked report.
@@ -62,9 +63,9 @@ impl From<&MemberRecord> for ReporterId {
 }
 
 impl QueuedReport {
-    pub fn account(&self) -> Option<AccountId> {
+    pub fn seal(&self) -> Option<AccountSeal> {
         match self {
-            Self::Proof(_, account) | Self::Accusation(_, account) => *account,
+            Self::Proof(_, seal) | Self::Accusation(_, seal) => *seal,
         }
     }
 

@@ -122,7 +122,7 @@ fn each_service_level_admits_one_more_kind_of_viewer_and_none_admits_a_forger() 
 #[test]
 fn ticket_or_own_monitor_credential_is_required_and_a_banned_account_is_refused() {
     let mut config = create_config(0);
-    config.ticket_verifier = Some(Arc::new(|ticket| {
+    config.ticket_verifier = Some(Arc::new(|ticket, _| {
         Ok(AccountId([ticket.parse().unwrap(); 32]))
     }));
     let mut controller = AdmissionController::new(&config);
@@ -159,27 +159,37 @@ fn ticket_or_own_monitor_credential_is_required_and_a_banned_account_is_refused(
 }
 
 #[test]
-fn waiting_pass_stands_in_only_for_a_ticket_that_is_not_valid() {
+fn waiting_pass_excuses_only_the_expiry_of_a_ticket_of_its_account() {
     let mut config = create_config(0);
-    config.ticket_verifier = Some(Arc::new(|ticket| {
-        Ok(AccountId(
-            [ticket.parse().or(Err(TicketError::Expired))?; 32],
-        ))
+    config.ticket_verifier = Some(Arc::new(|ticket, ticket_use| {
+        let number = match ticket.strip_prefix("expired ") {
+            Some(_) if !ticket_use.allows_expired => return Err(TicketError::Expired),
+            number => number.unwrap_or(ticket).parse(),
+        };
+        Ok(AccountId([number.or(Err(TicketError::Malformed))?; 32]))
     }));
     let controller = AdmissionController::new(&config);
     let mut request = JoinRequest::create_numbered(5);
-    for (ticket, expected) in [("2", 2), ("expired", 2), ("3", 3), ("expired", 3)] {
-        request.join.ticket = Some(ticket.to_owned());
-        request.join.waiting_pass = run_in_group(Service::Everyone, |conditions, _| {
+    for (ticket, expected) in [
+        (Some("2"), Ok(2)),
+        (Some("expired 2"), Ok(2)),
+        (None, Err(TicketError::Missing)),
+        (Some("forged"), Err(TicketError::Malformed)),
+        (Some("expired 3"), Err(TicketError::Expired)),
+        (Some("3"), Ok(3)),
+        (Some("expired 3"), Ok(3)),
+    ] {
+        request.join.ticket = ticket.map(str::to_owned);
+        let pass = run_in_group(Service::Everyone, |conditions, _| {
             assert_eq!(
                 controller.find_account(&request, conditions),
-                Ok(Some(AccountId([expected; 32])))
+                expected.map(|number| Some(AccountId([number; 32])))
             );
-            controller
-                .issue_waiting_pass(&request, conditions)
-                .unwrap()
-                .map(Box::new)
+            controller.issue_waiting_pass(&request, conditions)
         });
+        if let Ok(pass) = pass {
+            request.join.waiting_pass = pass.map(Box::new);
+        }
     }
     for (number, has_ended, unix_time_s, expected) in [
         (1, false, 86_400, true),

@@ -46,11 +46,14 @@ impl Membership {
             self.members.teams().len().max(location.team_index + 1),
             outbox,
         );
-        let record = MemberRecord {
+        let mut record = MemberRecord {
             is_hosted: true,
             ordinal: self.select_ordinal(&claim.record),
             ..claim.record
         };
+        if let Some(link) = &mut record.account_link {
+            link.is_from_token = true;
+        }
         let (session, peer_id) = (record.session, record.peer_id);
         self.insert_member(now, location, record, outbox);
         let (MovePath::Datagram(address) | MovePath::Connection(address)) = path;

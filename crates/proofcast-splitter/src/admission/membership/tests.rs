@@ -52,7 +52,7 @@ impl Process {
         };
         (self.membership).admit_member(
             Time::ZERO,
-            applicant,
+            (applicant, None),
             MatchNumber::default(),
             true,
             &mut self.outbox,

@@ -16,7 +16,7 @@ use rand::{Rng, SeedableRng};
 use crate::admission::bans::ReportConditions;
 use crate::admission::{Admission, AdmissionInput, JoinOutcome, MemberTable, Service};
 use crate::config::{Limits, SplitterConfig};
-use crate::event::{Ban, ConnectionEvent, SplitterEvent};
+use crate::event::{BanKey, ConnectionEvent, SplitterEvent};
 
 use crate::outbox::Outbox;
 use crate::server_message::ServerMessage;
@@ -236,12 +236,20 @@ impl Group {
             membership,
             next_block: None,
         };
-        let Some((key, _)) =
-            enforcer.authorize_ban(self.now, reporter, forger, conditions, &mut self.outbox)
-        else {
+        let priority =
+            enforcer.authorize_ban(self.now, reporter, forger, conditions, &mut self.outbox);
+        if priority.is_none() {
             return false;
+        }
+        let key = BanKey {
+            peer_id: forger,
+            account: None,
+            is_pardon: false,
         };
-        self.handle_input(AdmissionInput::Record(RecordInput::Proven(Ban::from(key))));
+        self.handle_input(AdmissionInput::Record(RecordInput::Proven(
+            key.into(),
+            None,
+        )));
         self.handle_input(AdmissionInput::Record(RecordInput::BansStored {
             keys: vec![key],
             has_members: true,
@@ -364,6 +372,7 @@ fn create_welcome(config: &SplitterConfig) -> Welcome {
         start_block: block,
         is_continuation: false,
         start_block_sealed_at: Time::ZERO,
+        seal_time: None,
         startup_header: proofcast_proto::Signed::sign(Default::default(), stream, key),
         next_block: block,
     }

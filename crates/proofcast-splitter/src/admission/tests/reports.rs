@@ -15,7 +15,7 @@ use crate::test_support::{create_config, create_proof};
 /// Every ticket names one account.
 fn create_ticketed_group() -> Group {
     Group::with_config(SplitterConfig {
-        ticket_verifier: Some(Arc::new(|_| Ok(AccountId([1; 32])))),
+        ticket_verifier: Some(Arc::new(|_, _| Ok(AccountId([1; 32])))),
         ..create_config(0)
     })
 }
