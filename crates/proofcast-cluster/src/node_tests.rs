@@ -7,8 +7,8 @@ use bytes::Bytes;
 use proofcast_proto::wire::{EpochStart, decode_message};
 use proofcast_proto::{
     Accusation, BlockHeader, BlockId, CHUNK_SIZE, Certificate, Content, ContentKind, Epoch,
-    EpochCertificate, RelayStatement, RenditionIndex, Role, SealedBlock, SecretKey, StreamId, Time,
-    VerifiedEpoch, millis,
+    EpochCertificate, RelayStatement, RenditionIndex, Role, SealTime, SealedBlock, SecretKey,
+    Signed, StreamId, Time, VerifiedEpoch, millis,
 };
 
 use crate::link_message::{LinkMessage, LogEntry};
@@ -267,8 +267,14 @@ fn create_block(now: Time, block: BlockId, key: &SecretKey) -> SealedBlock {
 }
 
 fn wrap_block(block: SealedBlock) -> SealerMessage {
+    let seal_time = SealTime {
+        block: block.header.block,
+        unix_s: 0,
+    };
     SealerMessage::Block(Box::new(BlockMessage {
         data: block.into(),
+        // Only viewers verify it.
+        seal_time: Signed::sign(seal_time, get_stream(), &SecretKey::from_bytes(&[0; 32])),
         block_keys: Vec::new(),
         stream_kbps: 100.0,
         packet_notes: Bytes::new(),

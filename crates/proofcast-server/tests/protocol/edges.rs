@@ -90,7 +90,7 @@ fn team_of_an_edge_loses_nothing_with_the_sealer_its_splitter_or_both() {
 #[test]
 fn edge_serves_a_ticketed_stream_across_key_periods_without_the_placement_key_of_the_sealer() {
     let mut network = start_site(|config| {
-        config.ticket_verifier = Some(Arc::new(|name| Ok(AccountId::from_name(name))));
+        config.ticket_verifier = Some(Arc::new(|name, _| Ok(AccountId::from_name(name))));
         config.first_block_sequence = BlockKey::PERIOD_BLOCK_COUNT - 40;
         config.placement_secret = [config.is_core.into(); 32];
     });
@@ -105,7 +105,7 @@ fn edge_serves_a_ticketed_stream_across_key_periods_without_the_placement_key_of
 fn edge_whose_config_lacks_the_tickets_serves_nothing() {
     let mut network = Network::create_configured_site(1, &GROUPS, |config| {
         if config.is_core {
-            config.ticket_verifier = Some(Arc::new(|name| Ok(AccountId::from_name(name))));
+            config.ticket_verifier = Some(Arc::new(|name, _| Ok(AccountId::from_name(name))));
         }
     });
     network.configure_viewer = |_, config| config.splitters = vec![get_splitter_address(2)];

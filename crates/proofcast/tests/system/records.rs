@@ -9,7 +9,7 @@ use nix::sys::signal::Signal;
 use proofcast_local::{LocalSplitter, wait_until};
 use serde_json::{Value, json};
 
-use crate::edges::{drain_group, write_link};
+use crate::edges::write_link;
 use crate::etcd_cluster::EtcdCluster;
 use crate::harness::{Harness, edit_config};
 
@@ -21,7 +21,7 @@ fn start_edge_site(configure: impl FnOnce(&Harness) -> Result<()>) -> Result<Har
     harness.add_edge_group("edge", 2)?;
     configure(&harness)?;
     (0..3).try_for_each(|index| harness.start_splitter(index))?;
-    drain_group(&harness, 0)?;
+    harness.splitters[0].drain_group()?;
     write_link(&harness, &[1, 2])?;
     Ok(harness)
 }
