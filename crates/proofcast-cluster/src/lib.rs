@@ -12,7 +12,6 @@ mod node_table;
 #[cfg(test)]
 mod node_tests;
 mod outbox;
-mod progress;
 mod rate_meter;
 pub mod records;
 mod replica;
@@ -36,9 +35,6 @@ pub use crate::envelope::{Channel, MessageFilter, MessageId};
 pub use crate::match_state::MatchState;
 pub use crate::node::{Node, NodeConfig, SubscriptionStatus};
 pub use crate::node_table::{NodeEntry, NodeTable};
-pub use crate::progress::{
-    LagMeter, LiveEdge, MediaProgress, ProgressStep, StepClock, StreamProgress,
-};
 pub use crate::rate_meter::RateMeter;
 pub use crate::replica::{Replica, SNAPSHOT_INTERVAL};
 pub use crate::report::NodeReport;

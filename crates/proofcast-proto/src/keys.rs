@@ -323,6 +323,10 @@ impl Certificate {
 }
 
 impl EpochCertificate {
+    /// The lineage in the certificate that announces an epoch. Every viewer holds that one before the
+    /// epoch has started, so it must not count as evidence of a start.
+    pub const ANNOUNCED_LINEAGE: Epoch = Epoch(0);
+
     pub fn verify(&self, stream: StreamId) -> Result<VerifiedEpoch, KeyError> {
         if self.stream_name != stream.name() {
             return Err(KeyError::WrongStream);

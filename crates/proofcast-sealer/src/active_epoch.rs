@@ -55,6 +55,12 @@ impl ActiveEpoch {
         }
     }
 
+    /// Seals nothing before `position`. The epoch still names its first position, because a viewer
+    /// waits for the old epoch's blocks up to that.
+    pub fn skip_to_position(&mut self, position: u64) {
+        self.sealer.skip_to_index(convert_to_index(position));
+    }
+
     /// See [`BlockSealer::extend_backlog_deadline`].
     pub fn extend_backlog_deadline(&mut self) {
         self.sealer.extend_backlog_deadline(self.started_at);

@@ -7,7 +7,7 @@ use proofcast_cluster::{
     BLOCK_TIMEOUT, ControlOutput, HEARTBEAT_INTERVAL, HEARTBEAT_TIMEOUT, NodeReport, ProcessState,
     SealerOutput,
 };
-use proofcast_proto::{BlockId, Epoch, StreamId, Time, millis};
+use proofcast_proto::{BlockId, Epoch, EpochCertificate, StreamId, Time, millis};
 
 use crate::candidate_table::{CandidateTable, IDLE_HEARTBEAT_INTERVAL};
 use crate::config::SealerConfig;
@@ -46,10 +46,12 @@ pub struct Candidate {
     is_serving: bool,
     viewer_count: u32,
     rival_epoch: Epoch,
-    /// The highest epoch that an edge has proven to be stuck on.
-    edge_epoch: Epoch,
+    /// The highest epoch that an edge has lately proven to be stuck on, and when.
+    edge_epoch: Option<(Epoch, Time)>,
     /// Whether the sealer that was last heard had viewers with sessions.
     has_audience: bool,
+    /// When this sealer last had no viewer.
+    deserted_at: Time,
     /// The time and the content of the last heartbeat. `None` if the next is due at once.
     last_heartbeat: Option<(Time, Heartbeat)>,
     outputs: VecDeque<SealerOutput>,
@@ -93,8 +95,9 @@ impl Candidate {
             is_serving: false,
             viewer_count: 0,
             rival_epoch: Epoch::default(),
-            edge_epoch: Epoch::default(),
+            edge_epoch: None,
             has_audience: false,
+            deserted_at: Time::MIN,
             last_heartbeat: None,
             outputs: VecDeque::new(),
         }
@@ -122,6 +125,11 @@ impl Candidate {
 
     pub fn has_audience(&self) -> bool {
         self.has_audience
+    }
+
+    /// Returns whether all viewers of this sealer have only just come to it.
+    pub fn has_new_audience(&self, now: Time) -> bool {
+        self.deserted_at > now - RECOUNT_DURATION
     }
 
     /// Returns the other candidate that seals, and the jobs that it has assigned.
@@ -157,7 +165,6 @@ impl Candidate {
         let epochs = [
             heartbeat.sealer.map(|report| report.epoch),
             heartbeat.newest_block.map(BlockId::epoch),
-            Some(heartbeat.candidacy.rival_epoch),
         ];
         (epochs.into_iter().flatten()).for_each(|epoch| self.epochs.record_use(epoch));
         if let Some(report) = heartbeat.sealer {
@@ -169,11 +176,14 @@ impl Candidate {
     /// An edge must prove a later epoch, or it could use up the epoch numbers.
     pub fn handle_edge_report(&mut self, now: Time, node_index: usize, mut report: NodeReport) {
         if let Some(certificate) = report.later_epoch.take()
-            && certificate.epoch > self.edge_epoch
+            && self
+                .edge_epoch
+                .is_none_or(|(epoch, _)| certificate.epoch > epoch)
+            && (self.term.as_ref()).is_none_or(|term| certificate.epoch > term.epoch())
+            && certificate.lineage != EpochCertificate::ANNOUNCED_LINEAGE
             && certificate.verify_any_rendition(self.stream).is_ok()
         {
-            self.edge_epoch = certificate.epoch;
-            self.epochs.record_use(certificate.epoch);
+            self.edge_epoch = Some((certificate.epoch, now));
         }
         self.table.record_edge_report(now, node_index, report);
     }
@@ -192,10 +202,14 @@ impl Candidate {
         if now - std::mem::replace(&mut self.ticked_at, now) >= HEARTBEAT_TIMEOUT {
             self.resumed_at = Some(now);
         }
-        self.epochs.record_use(self.rival_epoch);
+        (self.edge_epoch).take_if(|(_, proven_at)| now - *proven_at >= IDLE_HEARTBEAT_INTERVAL);
+        self.epochs.set_shown_epoch(self.find_stuck_epoch(now));
         if let Some((minimum, count)) = self.epochs.poll_request(now) {
             let request = ControlOutput::ReserveEpochs { minimum, count };
             self.outputs.push_back(SealerOutput::Control(request));
+        }
+        if (self.create_own_report(now, local)).is_some_and(|own| own.viewer_count == 0) {
+            self.deserted_at = now;
         }
         let action;
         (self.state, action) = self.state.decide(now, &self.collect_evidence(now, local));
@@ -333,12 +347,17 @@ impl Candidate {
                 false => Challenge::WeakerRival,
             });
         }
-        let stuck_epoch = (self.table.find_stuck_epoch(now).unwrap_or_default())
-            .max(self.edge_epoch)
-            .max(self.rival_epoch)
-            .max(self.newest_block.map(BlockId::epoch).unwrap_or_default());
-        let is_stuck = stuck_epoch > own.epoch && !self.is_recounting(now);
+        let stuck_epoch = self.find_stuck_epoch(now);
+        let is_stuck = stuck_epoch > own.epoch
+            && self.epochs.get_next_epoch() > Some(stuck_epoch)
+            && !self.is_recounting(now);
         (is_stuck || local.is_epoch_exhausted).then_some(Challenge::UnusableEpoch)
+    }
+
+    fn find_stuck_epoch(&self, now: Time) -> Epoch {
+        let edge_epoch = self.edge_epoch.map(|(epoch, _)| epoch);
+        (self.table.find_stuck_epoch(now).max(edge_epoch))
+            .map_or(self.rival_epoch, |epoch| epoch.max(self.rival_epoch))
     }
 
     fn is_recounting(&self, now: Time) -> bool {

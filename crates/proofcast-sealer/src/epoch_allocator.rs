@@ -21,6 +21,10 @@ pub struct EpochAllocator {
     /// The highest range that any process with the same list of candidates is known to have reserved.
     range: Option<EpochRange>,
     highest_used: Epoch,
+    /// See [`Self::set_shown_epoch`].
+    shown_epoch: Epoch,
+    /// The highest `shown_epoch` that has caused a request.
+    requested_above: Epoch,
     /// The last single epoch and the time of its reservation.
     single: Option<(Epoch, Time)>,
     /// Whether `range` was reserved after this process started.
@@ -36,6 +40,8 @@ impl EpochAllocator {
             candidate_digest,
             range: None,
             highest_used: Epoch::default(),
+            shown_epoch: Epoch::default(),
+            requested_above: Epoch::default(),
             single: None,
             has_reserved: false,
             is_requested: false,
@@ -70,6 +76,12 @@ impl EpochAllocator {
         self.highest_used = self.highest_used.max(epoch);
     }
 
+    /// Takes the highest epoch that a viewer or an edge shows now. The next epoch exceeds it if a new range
+    /// does, as for every epoch from the store. The holder of a stolen key therefore uses up no numbers.
+    pub fn set_shown_epoch(&mut self, epoch: Epoch) {
+        self.shown_epoch = epoch;
+    }
+
     pub fn range(&self) -> Option<EpochRange> {
         self.range
     }
@@ -77,29 +89,43 @@ impl EpochAllocator {
     /// If a range is to be reserved, returns the epoch that it must exceed and its length.
     pub fn poll_request(&mut self, now: Time) -> Option<(Epoch, u32)> {
         if self.single.is_some_and(|(epoch, reserved_at)| {
-            epoch >= self.highest_used && now - reserved_at < RANGE_RETRY_INTERVAL
+            epoch >= self.highest_used.max(self.shown_epoch)
+                && now - reserved_at < RANGE_RETRY_INTERVAL
         }) {
             return None;
         }
         let count = EpochRange::count_epochs(self.candidate_count);
         let last = self.range.map_or(0, EpochRange::last);
-        let is_needed = (self.get_next_in_range()).is_none_or(|next| last - next.0 + 1 < count / 2);
-        (is_needed && !std::mem::replace(&mut self.is_requested, true))
-            .then(|| (self.highest_used.max(Epoch(last)), count))
+        let is_needed = (self.find_next_in_range(self.highest_used))
+            .is_none_or(|next| last - next.0 + 1 < count / 2)
+            || (self.shown_epoch > self.requested_above
+                && self.find_next_epoch(self.shown_epoch).is_none());
+        if !is_needed || std::mem::replace(&mut self.is_requested, true) {
+            return None;
+        }
+        self.requested_above = self.requested_above.max(self.shown_epoch);
+        Some((self.highest_used.max(Epoch(last)), count))
     }
 
     /// Returns this process's lowest epoch above every used one.
     pub fn get_next_epoch(&self) -> Option<Epoch> {
-        let single = self.single.map(|(epoch, _)| epoch);
-        (self.get_next_in_range()).or(single.filter(|epoch| *epoch > self.highest_used))
+        (self.find_next_epoch(self.shown_epoch)).or_else(|| self.find_next_epoch(self.highest_used))
     }
 
-    fn get_next_in_range(&self) -> Option<Epoch> {
+    fn find_next_epoch(&self, minimum: Epoch) -> Option<Epoch> {
+        let (minimum, single) = (
+            minimum.max(self.highest_used),
+            self.single.map(|(epoch, _)| epoch),
+        );
+        (self.find_next_in_range(minimum)).or(single.filter(|epoch| *epoch > minimum))
+    }
+
+    fn find_next_in_range(&self, minimum: Epoch) -> Option<Epoch> {
         let range = self.range.filter(|_| self.has_reserved)?;
         let stride =
             Some(u32::from(range.candidate_count)).filter(|count| self.candidate_index < *count)?;
         let first = range.first.0.checked_add(self.candidate_index)?;
-        let distance = self.highest_used.0.checked_add(1)?.saturating_sub(first);
+        let distance = minimum.0.checked_add(1)?.saturating_sub(first);
         let epoch = first.checked_add(distance.checked_next_multiple_of(stride)?)?;
         (epoch <= range.last()).then_some(Epoch(epoch))
     }
@@ -156,6 +182,22 @@ mod tests {
             let requests = [Time::ZERO, Time::ZERO + RANGE_RETRY_INTERVAL]
                 .map(|now| allocator.poll_request(now).is_some());
             assert_eq!(requests, [is_superseded, !is_superseded]);
+        }
+    }
+
+    #[test]
+    fn shown_epoch_is_exceeded_if_the_store_has_issued_it_and_otherwise_costs_one_range() {
+        for (shown, is_exceeded) in [(2, true), (50_000, true), (u32::MAX, false)] {
+            let (mut allocator, mut counter) = (EpochAllocator::new(0, 2, 0), 0);
+            answer_request(&mut allocator, &mut counter);
+            counter = 60_000;
+            allocator.set_shown_epoch(Epoch(shown));
+            (0..10).for_each(|_| answer_request(&mut allocator, &mut counter));
+            assert_eq!(
+                allocator.get_next_epoch().unwrap() > Epoch(shown),
+                is_exceeded
+            );
+            assert!(counter <= 60_000 + EpochRange::count_epochs(2));
         }
     }
 

@@ -6,51 +6,56 @@ use rand::rngs::StdRng;
 
 use crate::config::SealerConfig;
 
-/// A likely successor creates them early, so that viewers have verified the certificates before a failure.
+/// A likely successor creates them early, so that viewers can relay its first turns at once.
 pub struct EpochKeys {
     number: Epoch,
-    lineage: Epoch,
-    keys: PerRendition<(VerifiedEpoch, SecretKey)>,
+    keys: PerRendition<SecretKey>,
 }
 
 impl EpochKeys {
-    pub fn new(config: &SealerConfig, number: Epoch, lineage: Epoch, random: &mut StdRng) -> Self {
-        let keys = PerRendition::from_fn(config.ladder.rendition_count(), |index| {
-            let stream = config.stream.with_rendition(index);
-            let key = SecretKey::from_bytes(&random.random());
-            let certificate = EpochCertificate::issue(
-                stream,
+    pub fn new(config: &SealerConfig, number: Epoch, random: &mut StdRng) -> Self {
+        let keys = PerRendition::from_fn(config.ladder.rendition_count(), |_| {
+            SecretKey::from_bytes(&random.random())
+        });
+        Self { number, keys }
+    }
+
+    pub fn number(&self) -> Epoch {
+        self.number
+    }
+
+    pub fn issue_certificates(
+        &self,
+        config: &SealerConfig,
+        lineage: Epoch,
+    ) -> Vec<EpochCertificate> {
+        Vec::from_iter(self.keys.iter().map(|(index, key)| {
+            EpochCertificate::issue(
+                config.stream.with_rendition(index),
                 &config.key,
                 config.certificate.clone(),
-                number,
+                self.number,
                 lineage,
                 key.public_key(),
-            );
-            let epoch = (certificate.verify(stream))
-                .expect("the splitter certificate was validated at start");
-            (epoch, key)
-        });
-        Self {
-            number,
-            lineage,
-            keys,
-        }
-    }
-
-    pub fn is_for_epoch(&self, number: Epoch, lineage: Epoch) -> bool {
-        (self.number, self.lineage) == (number, lineage)
-    }
-
-    pub fn list_certificates(&self) -> Vec<EpochCertificate> {
-        Vec::from_iter((self.keys.values()).map(|(epoch, _)| epoch.certificate().clone()))
+            )
+        }))
     }
 
     pub fn create_catalog(&self, config: &SealerConfig) -> Catalog {
-        let keys = self.keys.values().map(|(epoch, _)| epoch.certificate().key);
+        let keys = self.keys.values().map(SecretKey::public_key);
         Catalog::create(&config.ladder, config.stream, keys)
     }
 
-    pub fn into_keys(self) -> PerRendition<(VerifiedEpoch, SecretKey)> {
-        self.keys
+    pub fn into_epochs(
+        self,
+        config: &SealerConfig,
+        lineage: Epoch,
+    ) -> PerRendition<(VerifiedEpoch, SecretKey)> {
+        let certificates = self.issue_certificates(config, lineage);
+        let epochs = certificates.iter().map(|certificate| {
+            (certificate.verify_any_rendition(config.stream))
+                .expect("the splitter certificate was validated at start")
+        });
+        epochs.zip(self.keys).collect()
     }
 }

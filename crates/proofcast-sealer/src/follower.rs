@@ -19,8 +19,10 @@ const HISTORY_INTERVAL: Duration = millis(1_000);
 pub struct Follower {
     /// When the newest block arrived.
     block_at: Option<Time>,
-    /// Where a successor continues.
+    /// The end of that block.
     next_position: u64,
+    /// The end of the expired packets that the timeline has gained since.
+    bridged_position: u64,
     /// The sealer's history, which ends in the next block.
     pending_history: Option<SourceHistory>,
     history_at: Time,
@@ -37,6 +39,7 @@ impl Follower {
         Self {
             block_at: None,
             next_position,
+            bridged_position: 0,
             pending_history: None,
             history_at: Time::MIN,
             reporting: None,
@@ -48,6 +51,10 @@ impl Follower {
 
     pub fn next_position(&self) -> u64 {
         self.next_position
+    }
+
+    pub fn bridged_position(&self) -> u64 {
+        self.bridged_position
     }
 
     /// The new sealer gets its own time to hear this candidate, and to catch up.
@@ -72,7 +79,7 @@ impl Follower {
         ingest: &mut Ingest,
     ) {
         let (header, sealed_at) = (block.header, block.header.sealed_at);
-        self.block_at = Some(now);
+        (self.block_at, self.bridged_position) = (Some(now), 0);
         self.next_position = header.position + block.media.len() as u64;
         let notes: PacketNotes = decode_message(packet_notes).unwrap_or_default();
         ingest.handle_block(header.position, &block.media, sealed_at, &notes);
@@ -88,7 +95,7 @@ impl Follower {
         if self.block_at <= Some(now - BLOCK_TIMEOUT)
             && let Some(position) = ingest.append_expired_packets(now)
         {
-            self.next_position = position;
+            self.bridged_position = position;
         }
     }
 

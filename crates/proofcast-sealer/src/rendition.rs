@@ -12,6 +12,7 @@ use crate::active_epoch::ActiveEpoch;
 use crate::config::SealerConfig;
 use crate::feed_event::FeedEvent;
 use crate::follower::Follower;
+use crate::ingest::convert_to_position;
 use crate::leader::Leader;
 use crate::media_source::MediaSource;
 use crate::message::{FeedRank, RenditionMessage};
@@ -19,6 +20,17 @@ use crate::outbox::Outbox;
 use crate::publisher::Publisher;
 
 const STARTUP_HEADER_INTERVAL: Duration = millis(1_000);
+
+/// What a new epoch seals before the live edge.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Backlog {
+    /// What follows the newest block, within the play deadline.
+    Unsealed,
+    /// The same within two play deadlines, for the viewers of a cache, which play a block however late it is.
+    Extended,
+    /// Also what was sealed within the play deadline, for viewers that have come from a higher epoch.
+    Repeated,
+}
 
 pub struct Rendition {
     role: Role,
@@ -256,7 +268,7 @@ impl Rendition {
         let ingest = self.source.ingest_mut();
         if let Role::Follower(follower) = &self.role
             && let Some(seen_at) = follower.get_block_time()
-            && now - seen_at > self.play_deadline
+            && now - seen_at > self.play_deadline / 2
         {
             ingest.record_unseen_period(follower.next_position(), seen_at..now);
         }
@@ -267,19 +279,31 @@ impl Rendition {
         (self.publisher).handle_activation(process.match_state, now + self.play_deadline);
     }
 
-    /// Seals under `epoch` from the end of the newest block on. See [`ActiveEpoch::extend_backlog_deadline`].
+    /// Seals under `epoch` from the end of the newest block on.
     pub fn start_epoch(
         &mut self,
         now: Time,
         config: &SealerConfig,
         (epoch, key): (VerifiedEpoch, SecretKey),
         catalog: Catalog,
-        extends_backlog: bool,
+        backlog: Backlog,
     ) {
-        let position = self.lineage.map(|_| self.get_next_position());
+        let timeline = self.source.ingest().timeline();
+        let position = self.lineage.map(|_| match backlog {
+            Backlog::Repeated => convert_to_position(
+                timeline
+                    .packets()
+                    .find_index(now - self.play_deadline * 3 / 4),
+            )
+            .min(self.get_next_position()),
+            _ => timeline.find_overlap(self.get_next_position(), now - self.play_deadline / 2),
+        });
         self.lineage = Some(epoch.certificate().lineage);
         let mut active = ActiveEpoch::new(now, config, epoch, key, position);
-        if extends_backlog {
+        if let Role::Follower(follower) = &self.role {
+            active.skip_to_position(follower.bridged_position());
+        }
+        if backlog == Backlog::Extended {
             active.extend_backlog_deadline();
         }
         let leader = Leader::start(active, catalog, &self.source, &mut self.outbox);

@@ -20,7 +20,7 @@ use crate::election::Action;
 use crate::epoch_keys::EpochKeys;
 use crate::feed_event::FeedEvent;
 use crate::message::{CandidateMessage, FeedRank};
-use crate::rendition::Rendition;
+use crate::rendition::{Backlog, Rendition};
 
 /// The successor repeats its next epoch at this interval. The sealer passes on a changed one no more
 /// often, because every viewer is sent it.
@@ -202,7 +202,10 @@ impl Sealer {
         }
         match action {
             Some(Action::TakeOver { .. }) => self.take_over(now),
-            Some(Action::RenewEpoch) => self.start_epoch(now, false),
+            Some(Action::RenewEpoch) if self.candidate.has_new_audience(now) => {
+                self.start_epoch(now, Backlog::Repeated)
+            }
+            Some(Action::RenewEpoch) => self.start_epoch(now, Backlog::Unsealed),
             Some(Action::Stop) => {
                 (self.renditions.values_mut()).for_each(|rendition| rendition.stop_sealing(now))
             }
@@ -244,19 +247,25 @@ impl Sealer {
         for rendition in self.renditions.values_mut() {
             rendition.prepare_takeover(now, &copy_indices, &self.process);
         }
-        let has_predecessor = self.get_lineage().is_some();
-        self.start_epoch(now, has_predecessor && !self.candidate.has_audience());
+        match self.get_lineage().is_some() && !self.candidate.has_audience() {
+            true => self.start_epoch(now, Backlog::Extended),
+            false => self.start_epoch(now, Backlog::Unsealed),
+        }
     }
 
-    fn start_epoch(&mut self, now: Time, extends_backlog: bool) {
+    fn start_epoch(&mut self, now: Time, backlog: Backlog) {
         let number = self.candidate.term().expect("the candidate seals").epoch();
         let lineage = self.get_lineage().unwrap_or(number);
         let keys = (self.next_keys.take())
-            .filter(|keys| keys.is_for_epoch(number, lineage))
-            .unwrap_or_else(|| EpochKeys::new(&self.config, number, lineage, &mut self.random));
+            .filter(|keys| keys.number() == number)
+            .unwrap_or_else(|| EpochKeys::new(&self.config, number, &mut self.random));
         let catalog = keys.create_catalog(&self.config);
-        for (rendition, key) in self.renditions.values_mut().zip(keys.into_keys()) {
-            rendition.start_epoch(now, &self.config, key, catalog.clone(), extends_backlog);
+        for (rendition, key) in self
+            .renditions
+            .values_mut()
+            .zip(keys.into_epochs(&self.config, lineage))
+        {
+            rendition.start_epoch(now, &self.config, key, catalog.clone(), backlog);
             rendition.handle_process(now, &self.process);
         }
         self.announcement = None;
@@ -297,23 +306,24 @@ impl Sealer {
 
     /// Sends the sealer this candidate's next epoch, if it is the likely successor.
     fn announce_next_epoch(&mut self, now: Time) {
-        let Some((((sealer_index, _), number), lineage)) = (self.candidate.find_sealer(now))
+        let Some(((sealer_index, _), number)) = (self.candidate.find_sealer(now))
             .filter(|(_, assignment)| assignment.successor == Some(self.candidate.id()))
             .zip(self.candidate.epochs().get_next_epoch())
-            .zip(self.get_lineage())
         else {
             return;
         };
-        let is_outdated = (self
-            .next_keys
-            .take_if(|keys| !keys.is_for_epoch(number, lineage)))
-        .is_some();
-        if (self.timers).poll_periodic(Timer::NextEpoch, now, NEXT_EPOCH_INTERVAL) || is_outdated {
-            let keys = (self.next_keys).get_or_insert_with(|| {
-                EpochKeys::new(&self.config, number, lineage, &mut self.random)
-            });
-            let message = CandidateMessage::NextEpoch(keys.list_certificates());
-            self.candidate.send_message(vec![sealer_index], &message);
+        self.next_keys.take_if(|keys| keys.number() != number);
+        if (self.timers).poll_periodic(Timer::NextEpoch, now, NEXT_EPOCH_INTERVAL)
+            || self.next_keys.is_none()
+        {
+            let keys = (self.next_keys)
+                .get_or_insert_with(|| EpochKeys::new(&self.config, number, &mut self.random));
+            let certificates =
+                keys.issue_certificates(&self.config, EpochCertificate::ANNOUNCED_LINEAGE);
+            (self.candidate).send_message(
+                vec![sealer_index],
+                &CandidateMessage::NextEpoch(certificates),
+            );
         }
     }
 

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use proofcast_cluster::{FEED_TIMEOUT, LagMeter, MAX_REPAIR_LAG};
+use proofcast_cluster::{FEED_TIMEOUT, MAX_REPAIR_LAG};
 use proofcast_proto::{Time, millis};
 
-use crate::ingest::{Ingest, MAX_LAG};
+use crate::ingest::{Ingest, LagMeter, MAX_LAG};
 
 /// A sealer follows the best feed by itself. It cannot if it does not hear that feed's process, or if
 /// its own link or CPU is what is slow. The lag counts at each block's seal time, so a slow path to
@@ -27,13 +27,13 @@ impl StreamLag {
     /// The timeline of `ingest` ends with a block of `sealed_at`. With `is_repairing`, the sealer holds its
     /// timeline back for packets that only a lagging feed may have.
     pub fn measure_lag(&mut self, now: Time, sealed_at: Time, is_repairing: bool, ingest: &Ingest) {
-        let edge = ingest.timeline().progress().create_edge();
-        (self.meter).measure_lag(sealed_at, &edge, ingest.own_progress());
+        let timeline = ingest.timeline();
+        (self.meter).measure_lag(sealed_at, timeline.as_stream(), ingest.own_stream());
         let own_lag_ms = ingest.get_lag_ms(now).filter(|_| !self.meter.is_exact());
         let own_lag = millis(own_lag_ms.map_or(0, |lag_ms| lag_ms.max(0) as u64));
         self.lag = (self.meter.lag().saturating_sub(own_lag))
             .min(ingest.find_lead(now).unwrap_or(Duration::MAX));
-        let origin = edge.find_origin(sealed_at);
+        let origin = sealed_at - timeline.packets().media_time();
         let is_excused = is_repairing || self.lag <= MAX_LAG + FEED_TIMEOUT;
         let best_origin =
             (self.best_origin.filter(|_| !is_excused)).map_or(origin, |best| best.min(origin));

@@ -112,6 +112,7 @@ fn subscriber_rebuilds_the_stream_across_the_end_of_an_epoch() {
             for (chunk, signature) in block.chunks.iter().zip(&block.chunk_signatures) {
                 assert!(chunk.is_sealed(epoch, Some(signature), None));
             }
+            media.truncate(block.header.position as usize);
             media.extend_from_slice(&block.media);
         }
         assert_eq!(epochs.len(), 2);

@@ -2,7 +2,8 @@
 
 use proofcast_cluster::records::Sender;
 use proofcast_cluster::{
-    Channel, ControlInput, ControlOutput, Node, NodeConfig, NodeReport, SealerInput, SealerOutput,
+    BLOCK_TIMEOUT, Channel, ControlInput, ControlOutput, Node, NodeConfig, NodeReport, SealerInput,
+    SealerOutput,
 };
 use proofcast_proto::wire::decode_message;
 use proofcast_proto::{ConnectionId, PublicKey, RenditionIndex, Time};
@@ -170,11 +171,15 @@ impl Server {
         {
             self.node.clear_epochs();
         }
-        let report = NodeReport {
+        let mut report = NodeReport {
             newest_block: self.node.newest_block(),
             block_idle: self.node.get_block_idle(now),
             ..self.coordinator.create_node_report(now)
         };
+        if report.block_idle >= BLOCK_TIMEOUT && report.later_epoch.is_none() {
+            report.later_epoch =
+                (self.node.epoch()).map(|epoch| Box::new(epoch.certificate().clone()));
+        }
         if let Some(sealer) = &mut self.sealer {
             sealer.handle_own_report(&report);
         }

@@ -18,7 +18,7 @@ const MAX_ANNOUNCED_COUNT: usize = 4;
 pub(crate) struct EpochTable {
     /// Newest first, all of one lineage.
     epochs: VecDeque<KnownEpoch>,
-    /// Later epochs of the lineage that have not started, by time of announcement.
+    /// Later epochs that have not started, by time of announcement.
     announced: VecDeque<VerifiedEpoch>,
     revocations: RevocationList,
     /// The wall time against which certificates expire. It stays 0 if the driver's TLS checks that.
@@ -85,9 +85,11 @@ impl EpochTable {
         self.announced.clear();
     }
 
-    /// Ignores `certificate` unless it is genuine, and of a later epoch of the current lineage.
+    /// Ignores `certificate` unless it is genuine, and of a later epoch.
     pub fn announce_epoch(&mut self, certificate: &EpochCertificate) {
-        if self.is_successor(certificate)
+        if self
+            .current()
+            .is_some_and(|current| certificate.epoch > current.number())
             && let Some(epoch) = self.verify_certificate(certificate)
         {
             self.announced
@@ -124,13 +126,6 @@ impl EpochTable {
 
     pub fn current(&self) -> Option<&VerifiedEpoch> {
         Some(&self.epochs.front()?.verified)
-    }
-
-    /// Returns whether `offered`, if it is genuine, is of a later epoch of the current lineage.
-    pub fn is_successor(&self, offered: &EpochCertificate) -> bool {
-        (self.current().map(VerifiedEpoch::certificate)).is_some_and(|current| {
-            offered.epoch > current.epoch && offered.lineage == current.lineage
-        })
     }
 
     pub fn verify_start(&self, start: &EpochStart) -> Option<VerifiedStart> {

@@ -274,6 +274,17 @@ impl SourceHistory {
             .then(|| (last.duration_since(timestamp)).min(timestamp.duration_since(last)))
     }
 
+    /// Returns whether both histories end with the packets of one encoder, which plays no loop.
+    pub fn is_copy_of(&self, other: &Self) -> bool {
+        let is_loop = |history: &Self| match &history.runs[..] {
+            [.., previous, last] => last.is_restart && last.compare_with(previous) != Some(false),
+            _ => false,
+        };
+        let runs = self.runs.last().zip(other.runs.last());
+        runs.is_some_and(|(run, other)| run.compare_with(other) == Some(true))
+            && !(is_loop(self) || is_loop(other))
+    }
+
     /// Orders the packet of `offered` that has `index` by the count of packets since the newest
     /// payload that both histories have.
     pub fn order_payload(&self, offered: &Self, index: u64) -> SourceOrder {

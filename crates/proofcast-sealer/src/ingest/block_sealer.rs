@@ -85,6 +85,10 @@ impl BlockSealer {
         }
     }
 
+    pub fn skip_to_index(&mut self, index: u64) {
+        self.next_index = self.next_index.max(index);
+    }
+
     /// Keeps the backlog of a takeover at `now` that no member has confirmed. Such a takeover takes most
     /// of the play deadline, and the viewers of a cache play a whole block however late it is.
     pub fn extend_backlog_deadline(&mut self, now: Time) {

@@ -7,18 +7,18 @@ use bytes::Bytes;
 use proofcast_media::split_packets;
 use serde::{Deserialize, Serialize};
 
+use super::lag_meter::Stream;
 use super::packet_log::{Boundary, LoggedPacket, PacketBatch, PacketLog};
 use super::timeline::Timeline;
 use super::timeline_lock::TimelineLock;
 use super::{ARRIVAL_JITTER, FEED_TIMEOUT, MAX_SKEW};
 use proofcast_cluster::Skew;
-use proofcast_cluster::StreamProgress;
-use proofcast_proto::{ClockOffset, Fingerprint, SourceHistory, Time, millis};
+use proofcast_proto::{ClockOffset, Fingerprint, SourceHistory, SourceOrder, Time, millis};
 
 /// A first report starts this long before the lock's position, so that the recipient can lock too.
 const REPORT_OVERLAP: Duration = millis(1_500);
 
-/// A feed that is no known copy reports its history at this interval, and so before it can become the source.
+/// A feed reports its history at this interval, and so before it can become the source.
 const HISTORY_INTERVAL_MICROS: i64 = 250_000;
 
 /// Bounds the search for the point at which two feeds agree again.
@@ -28,8 +28,7 @@ const MAX_LOOKAHEAD_ANCHOR_COUNT: usize = 16;
 #[derive(Default)]
 pub struct FeedBuffer {
     packets: PacketLog,
-    progress: StreamProgress,
-    /// Of a reported feed: its last summary, or nothing while its standby knows it to be a copy.
+    /// Of a reported feed: its last summary.
     history: SourceHistory,
     lock: TimelineLock,
     usual_silence: Duration,
@@ -39,6 +38,8 @@ pub struct FeedBuffer {
     unresolved_index: u64,
     /// Without a lock, the feed continues the timeline no earlier than here.
     first_new_index: u64,
+    /// Whether the packets from there on precede the timeline's end too, as far as is known.
+    is_stale: bool,
 }
 
 /// The standby that reports a feed.
@@ -82,8 +83,11 @@ impl FeedBuffer {
         &self.packets
     }
 
-    pub fn progress(&self) -> &StreamProgress {
-        &self.progress
+    pub fn as_stream(&self) -> Stream<'_> {
+        Stream {
+            packets: &self.packets,
+            history: &self.history,
+        }
     }
 
     pub fn history(&self) -> &SourceHistory {
@@ -95,55 +99,86 @@ impl FeedBuffer {
         if self.lock.get_doubt_at_end(timeline.packets()).is_some() {
             return None;
         }
-        let end_time = timeline.packets().end_time()?;
-        (timeline
-            .progress()
-            .find_lead(end_time, &self.progress.create_edge()))
-        .or_else(|| self.find_timestamp_lag(timeline))
-        .filter(|lag| *lag > MAX_SKEW)
+        self.find_timestamp_lag(timeline)
+            .filter(|lag| *lag > MAX_SKEW)
     }
 
-    /// A process that wakes from a pause reads old packets and then live ones, all at once. This skips
-    /// those that `timeline` has had too long ago for a lock.
+    /// Skips the packets that would move `timeline` backward. They come from a copy that has lagged
+    /// through a gap of the timeline, or from a process that wakes and reads old packets before live ones.
     pub fn skip_stale_packets(&mut self, timeline: &Timeline) {
-        let Some(end_time) = (timeline.packets().end_time()).filter(|_| self.lock.skew().is_none())
+        let (packets, played) = (timeline.packets(), timeline.history().source());
+        let Some(end_time) =
+            (packets.end_time()).filter(|_| self.lock.get_doubt_at_end(packets).is_none())
         else {
+            self.is_stale = false;
             return;
         };
-        let start_index = self.packets.find_index(end_time).max(self.first_new_index);
-        let marks = (self.packets.iterate_from(start_index))
-            .filter(|(_, packet)| packet.summary.step.is_mark);
-        let mut is_stale = false;
-        for (index, packet) in marks {
-            // The packets up to the next mark follow a stale one, and may be stale too.
-            self.first_new_index = if is_stale {
-                index
-            } else {
-                self.first_new_index
+        let start_index = self.estimate_continuation_index(packets, end_time);
+        if !played.has_timestamps() {
+            let indices = Vec::from_iter(start_index..self.packets.end_index());
+            let stale_count = indices.partition_point(|index| {
+                played.order_payload(&self.history, *index) == SourceOrder::Earlier
+            });
+            if stale_count > 0 {
+                self.first_new_index = start_index + stale_count as u64;
+            }
+            self.is_stale = false;
+            return;
+        }
+        for (index, packet) in self.packets.iterate_from(start_index) {
+            let Some(timestamp) = packet.get_timestamp() else {
+                continue;
             };
-            is_stale = (timeline.progress()).has_passed_mark(packet.summary.fingerprint);
-            if !is_stale {
+            let order =
+                played.order_timestamp(&self.history, index, timestamp, packet.time - end_time);
+            // The packets between a stale timestamp and the next one may be stale too.
+            if std::mem::replace(&mut self.is_stale, order == SourceOrder::Earlier) {
+                self.first_new_index = index;
+            }
+            // A reported history that covers the packet may yet show a restart.
+            if !self.is_stale || index >= self.history.end_index() {
                 break;
             }
         }
     }
 
-    /// Returns whether the feed would move `timeline` backward.
-    pub fn is_outdated(&self, timeline: &Timeline) -> bool {
-        (self
-            .find_unlocked_lag(timeline)
-            .or_else(|| self.find_timestamp_lag(timeline)))
-        .is_some()
+    /// Returns whether the packet at `index` may continue a timeline to whose end the feed is not locked.
+    pub fn is_new_packet(&self, index: u64) -> bool {
+        index >= self.first_new_index && !self.is_stale
     }
 
-    /// A feed that has never matched counts as a lagging copy until the histories prove another source.
-    fn find_timestamp_lag(&self, timeline: &Timeline) -> Option<Duration> {
-        let packets = timeline.packets();
-        if (self.lock.skew().or(self.lock.find_lossy_skew(packets))).is_some() {
-            return None;
+    /// Returns whether the feed would move `timeline` backward. One that has never matched counts as a
+    /// lagging copy until the histories prove another source.
+    pub fn is_outdated(&self, timeline: &Timeline) -> bool {
+        match self.find_copy_skew(timeline.packets()) {
+            Some(_) => self.find_unlocked_lag(timeline).is_some(),
+            None => self.find_timestamp_lag(timeline).is_some(),
         }
-        let elapsed = self.packets.end_time()? - packets.end_time()?;
+    }
+
+    fn find_timestamp_lag(&self, timeline: &Timeline) -> Option<Duration> {
+        let elapsed = self.packets.end_time()? - timeline.packets().end_time()?;
         (timeline.history().source()).measure_lag(&self.history, elapsed)
+    }
+
+    fn find_copy_skew(&self, timeline: &PacketLog) -> Option<Skew> {
+        (self.lock.skew()).or_else(|| self.lock.find_lossy_skew(timeline))
+    }
+
+    /// Returns the packet that follows `timeline` by its arrival. The last one of that was due at `end_time`.
+    fn estimate_continuation_index(&self, timeline: &PacketLog, end_time: Time) -> u64 {
+        let index =
+            self.find_copy_skew(timeline)
+                .map_or(self.packets.find_index(end_time), |skew| {
+                    // Unmatched packets follow the timeline's end, unless the timeline has lost them.
+                    let time = match timeline.last_loss_index() >= Some(self.lock.timeline_index())
+                    {
+                        true => skew.to_feed_time(end_time) + ARRIVAL_JITTER,
+                        false => skew.to_feed_time(end_time) - ARRIVAL_JITTER,
+                    };
+                    self.lock.feed_index().max(self.packets.find_index(time))
+                });
+        index.max(self.first_new_index)
     }
 
     pub fn lock(&self) -> &TimelineLock {
@@ -188,8 +223,6 @@ impl FeedBuffer {
     }
 
     pub fn push_packet(&mut self, packet: LoggedPacket, usual_silence: Duration) {
-        let summary = packet.summary;
-        (self.progress).record_packet(packet.time, summary.step, || summary.fingerprint);
         if packet.follows_outage(self.packets.end_time()) {
             self.history.record_outage();
         }
@@ -250,11 +283,8 @@ impl FeedBuffer {
         };
         let previous_interval = get_interval(*cursor);
         let batch = self.packets.create_batch(cursor);
-        let history = match self.lock.skew() {
-            Some(_) => Some(SourceHistory::default()),
-            None => (is_first || get_interval(*cursor) != previous_interval)
-                .then(|| self.history.summarize()),
-        };
+        let history = (is_first || get_interval(*cursor) != previous_interval)
+            .then(|| self.history.summarize());
         FeedReport {
             is_first,
             sent_at: now,
@@ -278,6 +308,10 @@ impl FeedBuffer {
         if reporter.has_lost_report {
             return;
         }
+        if report.is_first {
+            // The history has the reporter's indices.
+            self.packets.restart_at(report.batch.first_index(), None);
+        }
         reporter.clock.add_sample(report.sent_at, now);
         let clock = reporter.clock;
         reporter.reported_until = clock.convert_time(report.truncated_at.unwrap_or(report.sent_at));
@@ -299,22 +333,10 @@ impl FeedBuffer {
         end_time: Time,
     ) -> Option<Continuation<'_>> {
         let doubt = self.lock.get_doubt_at_end(timeline);
-        let skew = self
-            .lock
-            .skew()
-            .or_else(|| self.lock.find_lossy_skew(timeline));
-        let index = match (doubt, skew) {
-            (Some(_), _) => self.lock.feed_index(),
-            (None, Some(skew)) => {
-                // Unmatched packets follow the timeline's end, unless the timeline has lost them.
-                let has_loss = timeline.last_loss_index() >= Some(self.lock.timeline_index());
-                let time = match has_loss {
-                    true => skew.to_feed_time(end_time) + ARRIVAL_JITTER,
-                    false => skew.to_feed_time(end_time) - ARRIVAL_JITTER,
-                };
-                self.lock.feed_index().max(self.packets.find_index(time))
-            }
-            (None, None) => self.packets.find_index(end_time).max(self.first_new_index),
+        let index = match doubt {
+            Some(_) => self.lock.feed_index(),
+            None if self.is_stale => return None,
+            None => self.estimate_continuation_index(timeline, end_time),
         };
         let packet = self.packets.get_packet(index)?;
         Some(Continuation {

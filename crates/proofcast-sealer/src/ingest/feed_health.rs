@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::lag_meter::LagMeter;
 use super::source_selector::{Feeds, Source};
 use super::{MAX_LAG, MAX_SKEW};
-use proofcast_cluster::LagMeter;
 use proofcast_proto::Time;
 
 /// Compares feeds that no lock relates: those of separate encoders, and copies that are far apart.
@@ -21,12 +21,15 @@ impl FeedHealth {
         let list_feeds = || (feeds.iter()).filter(|(source, _)| **source != Source::Predecessor);
         let mut meters = BTreeMap::new();
         for (source, feed) in list_feeds() {
-            let (known_until, edge) = (feed.get_known_until(now), feed.progress().create_edge());
             for (other, reference) in list_feeds() {
                 if other != source && reference.is_live_at(now) {
                     let key = (*source, *other);
                     let mut meter = self.meters.remove(&key).unwrap_or_default();
-                    meter.measure_lag(known_until, &edge, reference.progress());
+                    meter.measure_lag(
+                        feed.get_known_until(now),
+                        feed.as_stream(),
+                        reference.as_stream(),
+                    );
                     meters.insert(key, meter);
                 }
             }

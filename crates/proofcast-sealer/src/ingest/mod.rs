@@ -10,6 +10,7 @@ mod feed_buffer;
 mod feed_health;
 #[cfg(test)]
 mod group_tests;
+mod lag_meter;
 mod loss_detector;
 mod packet_log;
 mod packet_notes;
@@ -31,6 +32,8 @@ use proofcast_media::split_packets;
 pub use self::block_sealer::{BlockSealer, TimelineEnd};
 use self::feed_buffer::FeedBuffer;
 pub use self::feed_buffer::FeedReport;
+pub use self::lag_meter::LagMeter;
+use self::lag_meter::{StepClock, Stream};
 use self::loss_detector::LossDetector;
 use self::packet_log::{Boundary, LoggedPacket, PacketSummary};
 pub use self::packet_notes::PacketNotes;
@@ -40,8 +43,8 @@ use self::source_selector::{Continuity, Decision, Feeds, Selection, Source, Sour
 pub use self::tests::{create_packet, create_timed_packet};
 pub use self::timeline::{Timeline, convert_to_index, convert_to_position};
 use proofcast_cluster::{
-    ARRIVAL_JITTER, FEED_TIMEOUT, FeedState, FeedStatus, MAX_REPAIR_LAG, RETENTION, Skew,
-    StepClock, StreamProgress,
+    ARRIVAL_JITTER, BLOCK_TIMEOUT, FEED_TIMEOUT, FeedState, FeedStatus, MAX_REPAIR_LAG, RETENTION,
+    Skew,
 };
 use proofcast_proto::{Fingerprint, Time, millis};
 
@@ -139,7 +142,7 @@ impl Ingest {
                 boundary: (self.loss_detector.check_continuity(packet, feed.packets()))
                     .max(std::mem::replace(&mut silence, Boundary::Clean)),
                 is_start_point: std::mem::take(&mut is_start_point),
-                step: self.step_clock.compute_step(now, packet),
+                step_ms: self.step_clock.compute_step(now, packet),
                 ..PacketSummary::new(packet)
             };
             if summary.boundary.is_loss() {
@@ -158,9 +161,9 @@ impl Ingest {
         let Some(feed) = self.apply_report(now, Source::Server(server_index), report) else {
             return;
         };
-        // A standby whose feed falters gets the packets at once, because a crash would lose them.
-        if feed.is_overdue(now) && !self.is_waiting() {
-            self.progress = Progress::Waiting;
+        // A reporter whose feed falters gets the packets before their block, because a crash would lose them.
+        if feed.is_overdue(now) && feed.is_live_at(now) {
+            self.held_at = Some(now);
         }
     }
 
@@ -247,15 +250,19 @@ impl Ingest {
             && let due_at = skew.to_timeline_time(packet.time)
             && now - due_at > INITIAL_BACKLOG
         {
+            // A viewer finds its position in a timeline that is ahead, but drops media below that position.
+            if packet.summary.boundary.is_loss() {
+                let packets = self.timeline.packets();
+                let outage = due_at - packets.end_time().unwrap_or(due_at);
+                let end_index = packets.end_index() + BlockSealer::count_max_packets(outage);
+                self.timeline.restart_at(end_index, Some(due_at));
+            }
             self.append_packet(&Selection {
                 source: Source::Own,
                 index,
                 due_at,
                 delay: Skew::default(),
-                continuity: match packet.summary.boundary.is_loss() {
-                    true => Continuity::AfterLoss,
-                    false => Continuity::Contiguous,
-                },
+                continuity: Continuity::Contiguous,
                 is_expired: true,
             });
             position = Some(convert_to_position(self.timeline.packets().end_index()));
@@ -344,13 +351,9 @@ impl Ingest {
 
     /// Notes that a predecessor may have sealed on from `position` during `period`, at any stream rate.
     pub fn record_unseen_period(&mut self, position: u64, period: Range<Time>) {
-        if self.count_own_pending().is_none() {
-            let count = BlockSealer::count_max_packets(period.end - period.start);
-            self.sealed_end = Some((
-                convert_to_index(position) + count,
-                period.end - FEED_TIMEOUT,
-            ));
-        }
+        let count = BlockSealer::count_max_packets(period.end - period.start);
+        let stopped_at = period.end - BLOCK_TIMEOUT;
+        self.sealed_end = Some((convert_to_index(position) + count, stopped_at));
     }
 
     /// Appends every packet that is due. Returns the count of bytes that the own feed lacked.
@@ -374,6 +377,9 @@ impl Ingest {
                 Decision::Idle if self.count_own_pending() == Some(0) => break Progress::CaughtUp,
                 Decision::Idle => break Progress::Waiting,
             };
+            if self.skip_stale_selection(&selection) {
+                continue;
+            }
             if selection.continuity >= Continuity::AfterOutage && self.skip_to_sealed_end() {
                 continue;
             }
@@ -419,8 +425,8 @@ impl Ingest {
         matches!(self.progress, Progress::Repairing) || self.timeline.packets().end_time().is_none()
     }
 
-    pub fn own_progress(&self) -> &StreamProgress {
-        self.own_feed().progress()
+    pub fn own_stream(&self) -> Stream<'_> {
+        self.own_feed().as_stream()
     }
 
     /// Returns by how many milliseconds the own feed lags the timeline, if it is a copy of its stream.
@@ -627,19 +633,30 @@ impl Ingest {
         Some(self.count_own_pending().is_none())
     }
 
+    /// Returns whether `selection` was estimated from arrival times, and precedes the timeline's end.
+    fn skip_stale_selection(&mut self, selection: &Selection) -> bool {
+        let lock = self.feeds[&selection.source].lock();
+        if lock.get_doubt_at_end(self.timeline.packets()).is_some() {
+            return false;
+        }
+        self.update_history();
+        self.feeds.get_mut(&selection.source).is_some_and(|feed| {
+            feed.skip_stale_packets(&self.timeline);
+            !feed.is_new_packet(selection.index)
+        })
+    }
+
     /// Moves the timeline's end to the predecessor's, so that viewers discard nothing that follows an
     /// outage. Returns whether it was behind.
     fn skip_to_sealed_end(&mut self) -> bool {
         let end_index = self.timeline.packets().end_index();
-        let Some((index, time)) = self
-            .sealed_end
-            .take()
-            .filter(|(index, _)| *index > end_index)
+        let end_time = self.timeline.packets().end_time();
+        let Some((index, time)) = (self.sealed_end.take())
+            .filter(|(index, time)| *index > end_index && end_time < Some(*time))
         else {
             return false;
         };
-        self.timeline
-            .restart_at(index, Some(time).max(self.timeline.packets().end_time()));
+        self.timeline.restart_at(index, Some(time));
         true
     }
 }

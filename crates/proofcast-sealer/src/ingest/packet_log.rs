@@ -6,10 +6,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use proofcast_media::Packet;
+use proofcast_media::{Packet, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use proofcast_cluster::{ProgressStep, RETENTION};
+use proofcast_cluster::RETENTION;
 use proofcast_proto::{Fingerprint, PACKET_SIZE, Time, millis};
 
 /// Bounds the memory when an input delivers far above the supported bitrate.
@@ -28,9 +28,11 @@ const MAX_TIMESTAMP_INTERVAL: Duration = millis(1_000);
 #[derive(Default)]
 pub struct PacketLog {
     start_index: u64,
-    /// Each with the distance to the previous packet of the same content, or 0.
-    packets: VecDeque<(LoggedPacket, u32)>,
+    packets: VecDeque<(LoggedPacket, Links)>,
     latest_indices: HashMap<Fingerprint, u64>,
+    /// The time of the first packet, at which `media_time` was zero.
+    started_at: Option<Time>,
+    media_time: Duration,
     end_time: Option<Time>,
     last_timestamp_index: Option<u64>,
     last_start_point_index: Option<u64>,
@@ -40,6 +42,13 @@ pub struct PacketLog {
     pids: BTreeSet<u16>,
     /// The time of each PID's last packet with a timestamp.
     timestamp_times: BTreeMap<u16, Time>,
+}
+
+/// Relates a packet to those before it.
+struct Links {
+    /// To the previous packet of the same content, or 0.
+    distance: u32,
+    media_time: Duration,
 }
 
 #[derive(Clone)]
@@ -59,14 +68,15 @@ pub struct PacketSummary {
     pub kind: PacketKind,
     pub boundary: Boundary,
     pub is_start_point: bool,
-    pub step: ProgressStep,
+    /// The media time since the previous packet.
+    pub step_ms: u32,
 }
 
 /// How well a packet identifies one position of a stream.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PacketKind {
     /// It has a PCR or a PTS, so it recurs only in a byte-exact loop.
-    Timestamp,
+    Timestamp(Timestamp),
     /// It recurs in filler and still pictures, and may be shared by two encoders.
     Payload,
     /// Padding or the start of a table.
@@ -100,6 +110,13 @@ pub struct PacketBatch {
 }
 
 impl LoggedPacket {
+    pub fn get_timestamp(&self) -> Option<Timestamp> {
+        match self.summary.kind {
+            PacketKind::Timestamp(timestamp) => Some(timestamp),
+            _ => None,
+        }
+    }
+
     /// Returns whether the packet follows an outage of its feed, whose last packet came at `previous_time`.
     pub fn follows_outage(&self, previous_time: Option<Time>) -> bool {
         self.summary.boundary != Boundary::Clean
@@ -108,13 +125,18 @@ impl LoggedPacket {
 }
 
 impl PacketLog {
-    /// Returns an empty log whose next packet has `start_index`, and whose last was due at `end_time`.
-    pub fn starting_at(start_index: u64, end_time: Option<Time>) -> Self {
-        Self {
+    /// Removes every packet. The next has `start_index`, and follows one that was due at `end_time`.
+    /// The stream keeps its PIDs, or a feed that shares only its audio would count as a lossy copy.
+    pub fn restart_at(&mut self, start_index: u64, end_time: Option<Time>) {
+        let time = end_time.or(self.end_time).unwrap_or_default();
+        *self = Self {
             start_index: start_index.min(MAX_INDEX),
+            started_at: self.started_at,
+            media_time: self.media_time,
             end_time,
+            timestamp_times: self.list_timestamp_pids().map(|pid| (pid, time)).collect(),
             ..Self::default()
-        }
+        };
     }
 
     pub fn start_index(&self) -> u64 {
@@ -128,6 +150,32 @@ impl PacketLog {
     /// The time of the newest packet.
     pub fn end_time(&self) -> Option<Time> {
         self.end_time
+    }
+
+    pub fn started_at(&self) -> Option<Time> {
+        self.started_at
+    }
+
+    /// Of all packets so far.
+    pub fn media_time(&self) -> Duration {
+        self.media_time
+    }
+
+    /// Returns the media time that the log had reached at `time`, or at its oldest packet.
+    pub fn get_media_time(&self, time: Time) -> Duration {
+        let count = (self.packets).partition_point(|(packet, _)| packet.time <= time);
+        (self.packets.get(count.saturating_sub(1)))
+            .map_or(self.media_time, |(_, links)| links.media_time)
+    }
+
+    /// Yields the timestamps of the last second of media, newest first, each with the media time after it.
+    pub fn list_last_timestamps(&self) -> impl Iterator<Item = (Timestamp, Duration)> {
+        let count = (self.find_last_timestamp().and(self.last_timestamp_index))
+            .map_or(0, |index| index + 1 - self.start_index);
+        (self.packets.range(..count as usize).rev())
+            .map(|(packet, links)| (packet, self.media_time - links.media_time))
+            .take_while(|(_, tail)| *tail <= MAX_TIMESTAMP_INTERVAL)
+            .filter_map(|(packet, tail)| Some((packet.get_timestamp()?, tail)))
     }
 
     /// Returns the last packet with a timestamp, unless the stream carries too few to rely on.
@@ -188,7 +236,7 @@ impl PacketLog {
                 earlier.summary.boundary = earlier.summary.boundary.max(Boundary::Suspect);
             }
         }
-        if summary.kind == PacketKind::Timestamp {
+        if packet.get_timestamp().is_some() {
             self.last_timestamp_index = Some(index);
             self.timestamp_times.insert(summary.pid, time);
         }
@@ -204,7 +252,13 @@ impl PacketLog {
         self.pids.insert(summary.pid);
         let previous_index = self.latest_indices.insert(summary.fingerprint, index);
         let distance = previous_index.map_or(0, |previous_index| index - previous_index);
-        self.packets.push_back((packet, distance as u32));
+        self.started_at.get_or_insert(time);
+        self.media_time += millis(summary.step_ms.into());
+        let links = Links {
+            distance: distance as u32,
+            media_time: self.media_time,
+        };
+        self.packets.push_back((packet, links));
         while self.packets.len() > MAX_PACKET_COUNT || time - self.packets[0].0.time > RETENTION {
             if let Some((oldest, _)) = self.packets.pop_front()
                 && let Entry::Occupied(entry) =
@@ -223,6 +277,7 @@ impl PacketLog {
             && let Some((newest, _)) = self.packets.back()
         {
             let fingerprint = newest.summary.fingerprint;
+            self.media_time -= millis(newest.summary.step_ms.into());
             let previous_index = self.list_occurrences(fingerprint).nth(1);
             match previous_index {
                 Some(index) => self.latest_indices.insert(fingerprint, index),
@@ -262,7 +317,7 @@ impl PacketLog {
     /// Yields the indices of the packets with `fingerprint`, newest first.
     pub fn list_occurrences(&self, fingerprint: Fingerprint) -> impl Iterator<Item = u64> {
         std::iter::successors(self.latest_indices.get(&fingerprint).copied(), |index| {
-            let distance = u64::from(self.get_entry(*index)?.1);
+            let distance = u64::from(self.get_entry(*index)?.1.distance);
             (1..=index - self.start_index)
                 .contains(&distance)
                 .then(|| index - distance)
@@ -272,7 +327,7 @@ impl PacketLog {
     /// Returns the index of the packet with `fingerprint` if there is exactly one.
     pub fn find_unique(&self, fingerprint: Fingerprint) -> Option<u64> {
         let index = *self.latest_indices.get(&fingerprint)?;
-        (self.get_entry(index)?.1 == 0).then_some(index)
+        (self.get_entry(index)?.1.distance == 0).then_some(index)
     }
 
     /// Among the packets with `fingerprint` from `first_index` on, finds the one nearest to `time`.
@@ -302,7 +357,7 @@ impl PacketLog {
     /// Returns whether `packet` identifies its position in this log.
     pub fn is_anchor(&self, packet: &LoggedPacket) -> bool {
         match packet.summary.kind {
-            PacketKind::Timestamp => true,
+            PacketKind::Timestamp(_) => true,
             PacketKind::Payload => self.find_unique(packet.summary.fingerprint).is_some(),
             PacketKind::Recurring => false,
         }
@@ -342,7 +397,7 @@ impl PacketLog {
         }
     }
 
-    fn get_entry(&self, index: u64) -> Option<&(LoggedPacket, u32)> {
+    fn get_entry(&self, index: u64) -> Option<&(LoggedPacket, Links)> {
         let offset = usize::try_from(index.checked_sub(self.start_index)?).ok()?;
         self.packets.get(offset)
     }
@@ -350,8 +405,8 @@ impl PacketLog {
 
 impl PacketSummary {
     pub fn new(packet: Packet) -> Self {
-        let kind = if packet.has_timestamp() {
-            PacketKind::Timestamp
+        let kind = if let Some(timestamp) = Timestamp::parse(packet) {
+            PacketKind::Timestamp(timestamp)
         } else if packet.is_null() || packet.is_unit_start() {
             PacketKind::Recurring
         } else {
@@ -364,7 +419,7 @@ impl PacketSummary {
             kind,
             boundary: Boundary::Clean,
             is_start_point: false,
-            step: ProgressStep::default(),
+            step_ms: 0,
         }
     }
 }

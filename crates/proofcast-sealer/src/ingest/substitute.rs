@@ -52,7 +52,7 @@ pub fn find_entry_index(feed: &FeedBuffer, end_time: Time) -> Option<u64> {
     let index = (packets.last_start_point_index())
         .filter(|index| *index >= packets.start_index())
         .unwrap_or(live_indices.start);
-    live_indices.contains(&index).then_some(index)
+    (live_indices.contains(&index) && feed.is_new_packet(index)).then_some(index)
 }
 
 /// Two copies that both ran [`MAX_SKEW`] ago overlap by now, whichever of them leads.

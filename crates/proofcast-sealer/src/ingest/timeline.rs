@@ -2,10 +2,13 @@
 
 use proofcast_media::{Packet, split_packets};
 
+use super::lag_meter::{StepClock, Stream};
 use super::packet_log::{LoggedPacket, PacketLog};
 use super::timeline_history::TimelineHistory;
-use proofcast_cluster::{StepClock, StreamProgress};
 use proofcast_proto::{PACKET_SIZE, SourceHistory, Time};
+
+/// A viewer remembers every 16th packet of a stream without timestamps.
+const UNTIMED_OVERLAP_COUNT: u64 = 32;
 
 const RATE_DECAY_SECONDS: f64 = 1.5;
 
@@ -16,8 +19,6 @@ const MAX_PID_DISTANCE: usize = 8_192;
 #[derive(Default)]
 pub struct Timeline {
     packets: PacketLog,
-    /// It outlasts the packets, so that a copy is recognized however much it lags.
-    progress: StreamProgress,
     history: TimelineHistory,
     /// For the packets of blocks. Those of feeds bring their steps.
     step_clock: StepClock,
@@ -29,8 +30,11 @@ impl Timeline {
         &self.packets
     }
 
-    pub fn progress(&self) -> &StreamProgress {
-        &self.progress
+    pub fn as_stream(&self) -> Stream<'_> {
+        Stream {
+            packets: &self.packets,
+            history: self.history.source(),
+        }
     }
 
     pub fn history(&self) -> &TimelineHistory {
@@ -59,6 +63,23 @@ impl Timeline {
         self.decayed_byte_count / RATE_DECAY_SECONDS / 125.0
     }
 
+    /// Returns where an epoch starts that continues at `position`: at the last timestamp before it, which
+    /// shows a viewer that the two epochs agree. Nothing is repeated that was due before `since`.
+    pub fn find_overlap(&self, position: u64, since: Time) -> u64 {
+        let end_index = convert_to_index(position);
+        let indices = self.packets.find_index(since).min(end_index)..end_index;
+        let timestamp_index = indices.clone().rfind(|index| {
+            (self.packets.get_packet(*index)).is_some_and(|packet| packet.get_timestamp().is_some())
+        });
+        let untimed_index = end_index
+            .saturating_sub(UNTIMED_OVERLAP_COUNT)
+            .max(indices.start);
+        match end_index <= self.packets.end_index() {
+            true => convert_to_position(timestamp_index.unwrap_or(untimed_index)),
+            false => position,
+        }
+    }
+
     /// Returns whether the continuity counter of `packet` follows that of its PID's last packet.
     pub fn is_continued_by(&self, packet: Packet) -> bool {
         let previous_counter = (self.packets.start_index()..self.packets.end_index())
@@ -80,14 +101,12 @@ impl Timeline {
         let elapsed = packet.time - self.packets.end_time().unwrap_or(packet.time);
         self.decayed_byte_count *= (-elapsed.as_secs_f64() / RATE_DECAY_SECONDS).exp();
         self.decayed_byte_count += PACKET_SIZE as f64;
-        let summary = packet.summary;
-        (self.progress).record_packet(packet.time, summary.step, || summary.fingerprint);
         self.packets.push_packet(packet);
     }
 
     /// Forgets every packet, and continues at `index` after a packet that was due at `end_time`.
     pub fn restart_at(&mut self, index: u64, end_time: Option<Time>) {
-        self.packets = PacketLog::starting_at(index, end_time);
+        self.packets.restart_at(index, end_time);
     }
 
     /// Notes that the next block does not follow the last one that [`Self::overwrite_packets`] has taken.
@@ -117,7 +136,7 @@ impl Timeline {
             }
             if index == self.packets.end_index() {
                 for bytes in split_packets(packet.payload.as_deref().unwrap_or_default()) {
-                    packet.summary.step = self.step_clock.compute_step(packet.time, bytes);
+                    packet.summary.step_ms = self.step_clock.compute_step(packet.time, bytes);
                 }
                 self.push_packet(packet);
             }

@@ -328,7 +328,7 @@ impl TimelineLock {
             PacketKind::Recurring => None,
             // In a loop every iteration continues with the same bytes, so the nearest in time serves.
             // That is the one within half a period, which may not have arrived yet.
-            PacketKind::Timestamp => {
+            PacketKind::Timestamp(_) => {
                 let timeline_index = timeline.list_occurrences(fingerprint).next()?;
                 let due_at = timeline.get_packet(timeline_index)?.time;
                 let expected_at = self.skew().unwrap_or_default().to_feed_time(due_at);
@@ -392,6 +392,6 @@ impl Default for State {
 
 /// Returns whether a match of `packet`, which is in `feed`, is evidence of a common encoder.
 fn is_strong_anchor(packet: &LoggedPacket, feed: &PacketLog, timeline: &PacketLog) -> bool {
-    packet.summary.kind == PacketKind::Timestamp
+    packet.get_timestamp().is_some()
         || (timeline.find_last_timestamp().is_none() && feed.is_anchor(packet))
 }

@@ -1,11 +1,12 @@
 //! One splitter's feed loses bytes or lags, while the other's is intact.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use proofcast_proto::wire::Notice;
 use proofcast_proto::{DatagramOutcome, PACKET_SIZE, millis};
 use proofcast_splitter::{SplitterEvent, StoreEvent};
 use proofcast_viewer::ViewerEvent;
+use proofcast_viewer::lab::ViewerHooks;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -93,20 +94,11 @@ fn standby_fills_its_own_gap_before_it_takes_over() {
 #[test]
 fn successor_sends_again_what_was_sealed_while_udp_was_blocked() {
     let mut network = Network::start();
-    let cut_position = network.source.len() as u64;
     network.is_dropped =
         |datagram| [datagram.source, datagram.destination].contains(&get_splitter_address(0));
     network.drops_connection_attempts = true;
     network.run_for(5_000);
-    let first_position =
-        (network.datagrams.iter()).find_map(|datagram| match datagram.notices.get(1)? {
-            Notice::EpochStart(start) => Some(start.description.unverified_value().first_position),
-            _ => None,
-        });
-    assert!(
-        first_position.is_some_and(|position| position <= cut_position),
-        "resumed at {first_position:?} after a cut at {cut_position}"
-    );
+    (0..TEAM_SIZE).for_each(|index| network.assert_playback(index));
 }
 
 #[test]
@@ -143,18 +135,25 @@ fn splitter_that_never_heard_its_successor_continues_the_timeline() {
     network.run_for(800);
     network.is_dropped = |datagram| datagram.source == get_splitter_address(1);
     network.run_for(2_500);
-    let mut lineages = Vec::from_iter(network.datagrams.iter().filter_map(|datagram| {
-        match datagram.notices.get(1)? {
-            Notice::EpochStart(start) => Some((datagram.source, start.certificate.lineage)),
-            _ => None,
-        }
-    }));
-    lineages.sort();
-    lineages.dedup();
-    assert_eq!(
-        lineages,
-        [0, 1].map(|index| (get_splitter_address(index), lineages[1].1))
-    );
+    let starts = (network
+        .datagrams
+        .iter()
+        .flat_map(|datagram| &datagram.notices))
+    .filter_map(|notice| match notice {
+        Notice::EpochStart(start) => Some((
+            start.certificate.splitter.subject,
+            start.certificate.lineage,
+        )),
+        _ => None,
+    });
+    let lineage = network.viewers[0]
+        .viewer
+        .epoch()
+        .unwrap()
+        .certificate()
+        .lineage;
+    let expected = network.splitter_keys.iter().map(|key| (*key, lineage));
+    assert_eq!(BTreeSet::from_iter(starts), BTreeSet::from_iter(expected));
     (0..TEAM_SIZE).for_each(|index| network.assert_playback(index));
 }
 
@@ -181,11 +180,20 @@ fn standby_accepts_each_beacon_of_the_active_splitter_once() {
 
 #[test]
 fn output_never_moves_backward_across_takeovers_between_partitioned_splitters() {
+    assert_eq!(list_rewinding_seeds(true), [0; 0]);
+}
+
+#[test]
+fn output_without_timestamps_never_moves_backward_across_those_takeovers() {
+    assert_eq!(list_rewinding_seeds(false), [0; 0]);
+}
+
+fn list_rewinding_seeds(has_timestamps: bool) -> Vec<u64> {
     let seed_count =
         std::env::var("PROOFCAST_SEED_COUNT").map_or(30, |count| count.parse().unwrap());
-    let failed_seeds =
-        (0..seed_count).filter(|seed| !run_random_takeovers(*seed).is_sorted_by(|a, b| a < b));
-    assert_eq!(Vec::from_iter(failed_seeds), [0; 0]);
+    (0..seed_count)
+        .filter(|seed| !run_random_takeovers(*seed, has_timestamps).is_sorted_by(|a, b| a < b))
+        .collect()
 }
 
 /// See journal/own-lineage-offset-unchecked.md.
@@ -193,18 +201,18 @@ fn output_never_moves_backward_across_takeovers_between_partitioned_splitters() 
 fn takeover_right_after_a_gap_repeats_nothing() {
     for seed in [37, 156] {
         assert!(
-            run_random_takeovers(seed).is_sorted_by(|a, b| a < b),
+            run_random_takeovers(seed, false).is_sorted_by(|a, b| a < b),
             "seed {seed}"
         );
     }
 }
 
 /// Cuts each splitter off in turn while the feeds lag and fail. Returns the played packets' indices.
-fn run_random_takeovers(seed: u64) -> Vec<usize> {
+fn run_random_takeovers(seed: u64, has_timestamps: bool) -> Vec<usize> {
     let mut random = StdRng::seed_from_u64(seed);
     let mut network = Network::create_without_feed(1, seed, 0, &Default::default());
     let lags = [(); 2].map(|()| [0, 0, 10, 40, 150][random.random_range(0..5)]);
-    network.feed_lags = lags.map(Some);
+    (network.feed_lags, network.has_timestamps) = (lags.map(Some), has_timestamps);
     network.run_for(100);
     network.add_viewers(1);
     network.run_for(4_000);

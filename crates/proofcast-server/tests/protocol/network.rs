@@ -78,6 +78,8 @@ pub struct Network {
     pub connections: Vec<(usize, ConnectionId, usize)>,
     pub source: Vec<u8>,
     pub chunks_per_second: u64,
+    /// Whether each chunk of the source starts with a PCR.
+    pub has_timestamps: bool,
     /// Carries what the first splitter sends to viewers.
     pub link: Option<ShapedLink>,
     /// They follow `link`, by the viewer's index.
@@ -171,7 +173,8 @@ impl Network {
         network
     }
 
-    fn create_groups(
+    /// Returns a network that has not run, has no open link, and whose splitters get no media.
+    pub fn create_groups(
         root_seed: u8,
         seed: u64,
         groups: &[(&str, usize, bool)],
@@ -267,6 +270,7 @@ impl Network {
             connections: Vec::new(),
             source: Vec::new(),
             chunks_per_second: 1_000 / CHUNK_INTERVAL_MS,
+            has_timestamps: false,
             link: None,
             downlinks: BTreeMap::new(),
             random,
@@ -557,6 +561,13 @@ impl Network {
             self.source.extend([0x47, 0x01, 0x00, 0x10 | counter]);
             self.source
                 .extend(self.random.random::<[u8; PACKET_SIZE - 4]>());
+        }
+        if self.has_timestamps {
+            let start = self.source.len() - CHUNK_SIZE;
+            let pcr = ((start / CHUNK_SIZE) as u64 * 90_000 / self.chunks_per_second) << 15;
+            self.source[start + 3] |= 0x20;
+            self.source[start + 4..start + 6].copy_from_slice(&[7, 0x10]);
+            self.source[start + 6..start + 12].copy_from_slice(&pcr.to_be_bytes()[2..]);
         }
         for (index, lag) in self.feed_lags.into_iter().enumerate() {
             let rate = self.feed_rates[index];

@@ -121,6 +121,21 @@ fn shown_epoch_is_exceeded_only_until_its_certificate_expires() {
 }
 
 #[test]
+fn highest_epoch_that_a_viewer_shows_prevents_no_election() {
+    let mut network = Network::start();
+    let certificate = create_stolen_epoch(&network, None).certificate().clone();
+    network.send_to_splitter(
+        0,
+        0,
+        &Message::Signal(Signal::Superseded(Box::new(certificate))),
+    );
+    network.run_for(1_000);
+    network.active_index = 1;
+    network.run_for(2_000);
+    (0..TEAM_SIZE).for_each(|index| network.assert_playback(index));
+}
+
+#[test]
 fn forged_certificates_share_one_budget_and_do_not_displace_a_genuine_one() {
     let mut network = Network::start();
     let genuine = create_next_epoch(&network, None);

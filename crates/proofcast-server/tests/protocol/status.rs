@@ -305,7 +305,11 @@ fn splitter_is_not_ready_after_its_certificate_expires() {
     splitter.handle_timeout(Time::ZERO);
     splitter.handle_store(now, StoreEvent::BansLoaded { read_at: now });
     splitter.handle_store(now, StoreEvent::EpochsReserved(Epoch(1)));
-    splitter.handle_timeout(now);
+    // The splitter becomes active, which elects its sealer.
+    let now = (1..=5).fold(now, |now, _| {
+        splitter.handle_timeout(now);
+        now + std::time::Duration::from_millis(10)
+    });
     for (unix_time_s, expected) in [
         (1_000, Readiness::Ready),
         (1_001, Readiness::CertificateExpired),

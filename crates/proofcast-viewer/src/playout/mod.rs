@@ -91,6 +91,8 @@ struct EpochEntry {
     has_discontinuity: bool,
     /// Whether it is proven to have another source than the played packets.
     has_new_source: bool,
+    /// Whether it may be a lagging copy: it has other packets below the played position, or earlier samples.
+    is_lagging: bool,
 }
 
 /// The search of a new epoch's blocks for the packets that were played after a gap.
@@ -354,7 +356,7 @@ impl Playout {
             if !self.landmarks.is_contradicted_by(list_block_chunks(block)) {
                 return PositionCheck::Playable;
             }
-            self.position = None;
+            (self.position, self.epoch_entry.is_lagging) = (None, true);
         }
         let alignment = self.landmarks.align_with(list_chunks(blocks, self.block));
         self.position =
@@ -369,7 +371,8 @@ impl Playout {
         let may_differ = self.gap_search.is_some()
             || is_confirmed == Some(false)
             || (alignment.is_none() && is_end_contradicted && is_adjacent)
-            || self.epoch_entry.has_discontinuity;
+            || self.epoch_entry.has_discontinuity
+            || self.epoch_entry.is_lagging;
         match alignment.map(|alignment| alignment.landmark_before_gap) {
             None if self.may_precede_playback(block, positions.start, may_differ) => {
                 PositionCheck::InsideGap
@@ -390,7 +393,7 @@ impl Playout {
         let may_lie_between_landmarks = self.epoch_entry.unmatched_size < MIN_LANDMARK_DISTANCE * 2;
         let may_precede_join = match self.sources.order_payload(self.block.epoch(), start) {
             SourceOrder::Earlier => {
-                self.position = None;
+                (self.position, self.epoch_entry.is_lagging) = (None, true);
                 true
             }
             SourceOrder::Unknown
@@ -491,7 +494,8 @@ impl Playout {
         let Some(gap_duration) = self.landmarks.find_longest_gap() else {
             return PositionCheck::Playable;
         };
-        let duration = MIN_GAP_SEARCH + landmark.map_or(Duration::ZERO, |_| gap_duration);
+        let is_copy = landmark.is_some() || self.epoch_entry.is_lagging;
+        let duration = MIN_GAP_SEARCH + gap_duration * u32::from(is_copy);
         self.gap_search
             .take_if(|search| landmark.is_some() && search.landmark != landmark);
         let search = self.gap_search.get_or_insert(GapSearch {
