@@ -1,7 +1,7 @@
 //! Datagrams by which the active splitter shows its standbys that it lives.
 //!
 //! One lost segment stalls every later heartbeat until TCP has retransmitted it, which takes seconds on
-//! a full uplink. Beacons are lost independently, and an offer needs five in a row to be lost.
+//! a full uplink. Beacons are lost independently, and an offer needs three in a row to be lost.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;

@@ -25,7 +25,7 @@ fn standby_replaces_an_active_splitter_whose_certificate_has_expired() {
 
 #[test]
 fn standby_without_members_takes_over_at_a_closed_port_or_after_an_unanswered_offer() {
-    for (has_crashed, standby_ms, active_ms) in [(true, 150, 250), (false, 1_150, 1_250)] {
+    for (has_crashed, standby_ms, active_ms) in [(true, 50, 200), (false, 1_050, 1_200)] {
         let mut network = Network::create(1, 1, 0, &Default::default());
         network.run_for(4_000);
         network.active_index = 1;

@@ -66,8 +66,6 @@ pub struct Cluster {
 pub struct LocalState<'a> {
     pub has_bans: bool,
     pub is_certificate_expired: bool,
-    /// Whether the process would be healthy as a standby that has the members.
-    pub is_ready: bool,
     pub member_count: usize,
     /// The members whose current pings name this process's generation.
     pub follower_count: usize,

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use proofcast_cluster::HEARTBEAT_TIMEOUT;
 use proofcast_proto::{Time, millis};
 
 use super::active::ActiveSplitter;
@@ -12,6 +11,9 @@ use super::standby::Standby;
 use super::{Cluster, LocalState, Role};
 use crate::server_message::{ActiveState, Heartbeat, TakeoverRank};
 use crate::status::Readiness;
+
+/// A standby offers to take over after three missed heartbeats. A needless offer costs each member two pings.
+const OFFER_TIMEOUT: Duration = millis(130);
 
 /// A starting process listens this long for an active one that it cannot rule out.
 pub const DISCOVERY_TIMEOUT: Duration = millis(1_500);
@@ -76,7 +78,7 @@ impl Cluster {
             || (is_revoked && self.count_better_standbys(now, local) == 0)
         {
             LeaderState::Resigned
-        } else if now - standby.heard_at.max(self.resumed_at) < HEARTBEAT_TIMEOUT {
+        } else if now - standby.heard_at.max(self.resumed_at) < OFFER_TIMEOUT {
             LeaderState::Heard
         } else {
             LeaderState::Silent
@@ -124,7 +126,6 @@ impl Cluster {
         };
         let own = Successor {
             rank,
-            is_unready: !local.is_ready,
             server_index: self.config.server_index,
         };
         let better = (self.servers.list_successors(now)).filter(|other| *other < own);
@@ -231,8 +232,13 @@ impl Cluster {
             })
         };
         let named_index = self.role.successor_index();
+        // One that lacks a feed would need another's sealer.
+        let is_unready = |index| {
+            (self.servers.get_heartbeat(now, index))
+                .is_none_or(|heartbeat| heartbeat.state.readiness != Readiness::Ready)
+        };
         (self.servers.list_successors(now).filter(is_suitable))
-            .min_by_key(|successor| (Some(successor.server_index) != named_index, *successor))
             .map(|successor| successor.server_index)
+            .min_by_key(|index| (Some(*index) != named_index, is_unready(*index), *index))
     }
 }

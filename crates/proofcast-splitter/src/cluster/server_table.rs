@@ -11,8 +11,6 @@ use proofcast_proto::Time;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Successor {
     pub rank: TakeoverRank,
-    /// Such a process lacks a feed, so its sealer could not continue the stream.
-    pub is_unready: bool,
     pub server_index: usize,
 }
 
@@ -54,7 +52,6 @@ impl ServerTable {
         (self.list_heartbeats(now)).filter_map(|(server_index, heartbeat)| {
             Some(Successor {
                 rank: heartbeat.standby?.takeover_rank?,
-                is_unready: heartbeat.state.readiness != Readiness::Ready,
                 server_index,
             })
         })

@@ -28,7 +28,7 @@ const RECORDS_PER_MESSAGE: usize = 1_000;
 impl Coordinator {
     /// Returns whether viewers wait for this process's media, so that it needs a sealer.
     pub fn needs_stream(&self, now: Time) -> bool {
-        let local = create_local_state(&self.admission, self.sealer.as_ref(), self.shards.status());
+        let local = create_local_state(&self.admission, self.shards.status());
         self.cluster.needs_stream(now, local)
     }
 
@@ -37,7 +37,7 @@ impl Coordinator {
             self.cluster.begin_shutdown(now);
         }
         self.cluster.report_missing_successor(now, &mut self.outbox);
-        let local = create_local_state(&self.admission, self.sealer.as_ref(), self.shards.status());
+        let local = create_local_state(&self.admission, self.shards.status());
         let is_member = |session| self.admission.members().get_location(session).is_some();
         if let Some(transition) = self.cluster.poll_transition(now, local, is_member) {
             self.change_role(now, transition);

@@ -35,16 +35,9 @@ impl Coordinator {
         }
     }
 
-    /// Queues an envelope of another part of the process. A group shares a site, so the stream's copy for a
-    /// standby takes nothing from the viewers' uplink.
+    /// Queues an envelope of another part of the process, and charges it to the uplink.
     pub fn send_envelope(&mut self, node_index: usize, envelope: bytes::Bytes) {
-        if node_index >= self.config.servers.len() {
-            self.outbox.charge_uplink(envelope.len());
-        }
-        self.outbox.push_event(SplitterEvent::SendServer {
-            server_index: node_index,
-            message: envelope,
-        });
+        self.outbox.send_envelope(node_index, envelope);
     }
 
     /// Returns whether `key` is neither revoked nor possibly so.

@@ -53,11 +53,7 @@ pub struct CoordinatorView<'a> {
     pub control_byte_count: u64,
 }
 
-pub fn create_local_state<'a>(
-    admission: &'a Admission,
-    sealer: Option<&CandidateStatus>,
-    shard: &ShardStatus,
-) -> LocalState<'a> {
+pub fn create_local_state<'a>(admission: &'a Admission, shard: &ShardStatus) -> LocalState<'a> {
     let trust = admission.trust();
     LocalState {
         has_bans: admission.records().is_loaded(),
@@ -67,7 +63,6 @@ pub fn create_local_state<'a>(
         member_count: admission.members().member_count(),
         follower_count: shard.follower_count,
         member_heard_at: shard.member_heard_at,
-        is_ready: get_sealer_readiness(sealer) == Readiness::Ready,
         revocations: trust.revocations(),
     }
 }
@@ -84,7 +79,7 @@ fn get_sealer_readiness(sealer: Option<&CandidateStatus>) -> Readiness {
 
 impl CoordinatorView<'_> {
     pub fn get_readiness(self) -> Readiness {
-        let local = create_local_state(self.admission, self.sealer, self.shard);
+        let local = create_local_state(self.admission, self.shard);
         match self.cluster.get_readiness(local) {
             Readiness::Ready if !self.cluster.role().is_active() => {
                 get_sealer_readiness(self.sealer)
@@ -170,7 +165,7 @@ impl CoordinatorView<'_> {
 
     pub fn create_heartbeat(self) -> Heartbeat {
         let (now, admission) = (self.now, self.admission);
-        let local = create_local_state(admission, self.sealer, self.shard);
+        let local = create_local_state(admission, self.shard);
         let mut heartbeat = (self.cluster).create_heartbeat(now, local, self.get_process_state());
         heartbeat.is_catching_up = admission.records().is_catching_up(now);
         if let Some(state) = &mut heartbeat.active {

@@ -23,7 +23,7 @@ enum ActiveState {
     Serving,
     /// It answers, but has had no media for [`Acceptance::MEDIA_TIMEOUT`].
     Starved,
-    /// It has ignored a ping during a stall, or three in a row.
+    /// It has ignored three pings in a row, or one after an offer or during a stall.
     Silent,
 }
 
@@ -39,6 +39,7 @@ impl SplitterPaths {
 
     /// Checks the active splitter, which the one at `address` cannot hear, and answers that one.
     pub fn handle_offer(&mut self, address: std::net::SocketAddr) {
+        self.has_offer = true;
         for (index, path) in self.paths.iter_mut().enumerate() {
             if path.unanswered_count == 0 && (index == 0 || path.address == address) {
                 path.advance_ping(PONG_JITTER);
@@ -84,6 +85,7 @@ impl SplitterPaths {
         let pong_delay = self.round_trip.unwrap_or_default() + PONG_JITTER;
         let timeout = match self.is_active_quiet(now) {
             true => pong_delay.min(MAX_STALLED_PONG_DELAY),
+            false if self.has_offer => pong_delay + PONG_JITTER,
             false => pong_delay + PING_RETRY_INTERVAL * 2,
         };
         if self.is_tunneled() || !self.is_address_proven {

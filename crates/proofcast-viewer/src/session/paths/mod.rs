@@ -100,6 +100,8 @@ pub(crate) struct SplitterPaths {
     media_received_at: Time,
     /// Since when the viewer would follow another splitter of its group.
     accepting_since: Option<Time>,
+    /// Whether an offer has arrived since the active splitter's last pong.
+    has_offer: bool,
     /// The active splitter first, then its predecessors. A search for a successor starts at the end.
     paths: Vec<Path>,
     pending_pings: VecDeque<PendingPing>,
@@ -199,6 +201,7 @@ impl SplitterPaths {
             manifest_received_at: now,
             media_received_at: now,
             accepting_since: None,
+            has_offer: false,
             mtu: MtuProbe::new(now),
             ping_backoff: Backoff::new(PING_RETRY_INTERVAL, MAX_PING_RETRY_DELAY),
             random: Box::new(StdRng::seed_from_u64(welcome.session.0)),
@@ -254,6 +257,7 @@ impl SplitterPaths {
         self.report.generation = generation;
         self.last_received_at = now;
         (self.pong_awaited_since, self.plain_pong_awaited_since) = (None, None);
+        self.has_offer = false;
     }
 
     pub fn active_address(&self) -> SocketAddr {

@@ -159,7 +159,7 @@ impl SplitterPaths {
 
     fn apply_active_state(&mut self, now: Time, pong: &Pong) {
         self.pong_awaited_since.take_if(|_| !pong.is_stream_unknown);
-        self.plain_pong_awaited_since = None;
+        (self.plain_pong_awaited_since, self.has_offer) = (None, false);
         (self.is_stream_unknown, self.is_refused) =
             (pong.is_stream_unknown, pong.is_fallback_refused);
         self.ping_interval =
