@@ -16,6 +16,9 @@ use crate::team::{Member, Presence, compute_ping_interval};
 /// still be taken over. It exceeds two of the intervals at which a viewer pings a standby.
 const FOREIGN_PING_TIMEOUT: Duration = millis(20_000);
 
+/// Exceeds the round trip of a distant member.
+const ANSWER_DELAY: Duration = millis(500);
+
 /// What a member's latest ping has said of its splitter and its stream.
 #[derive(Clone, Copy)]
 pub struct PingSummary {
@@ -68,6 +71,8 @@ impl Shard {
                 let interval = compute_ping_interval(team.members().len());
                 session.follower_lease = Some(self.followers.acquire_lease(now, interval));
             }
+            // It may have answered the offer before the announcement reached it.
+            (false, None) if is_announced && now - self.resumed_at < ANSWER_DELAY => {}
             (false, None) => team.handle_presence(now, slot, Presence::Silent),
             // The announcement is retransmitted at once.
             (false, Some(_)) if is_announced => session.handle_acknowledgement(now, None),
