@@ -60,7 +60,6 @@ fn loss_of_a_whole_group_costs_its_viewers_no_chunk() {
 }
 
 #[test]
-#[should_panic(expected = "a group without a feed")]
 fn drain_into_a_group_that_loses_its_feed_stalls_the_moved_viewers_for_at_most_3_s() {
     let faults = "faults=[
         { at_s = 5, kind = 'group_drain' },

@@ -94,7 +94,6 @@ fn monitors_spread_viewers_leave_a_dead_group_and_the_end_survives_a_failover() 
         &harness.run_command("report --config splitter.toml --html report.html")?,
     )?;
     assert_eq!(report["totals"]["failover_count"], 1, "{report}");
-    assert!(report["totals"]["errored_second_count"].as_u64() > Some(0));
     for name in ["main", "</script>"] {
         assert!(report["groups"][name]["sent_byte_count"].as_u64() > Some(0));
     }

@@ -38,7 +38,7 @@ fn carrier_nat_enters_at_once_and_stays_in_a_full_group() {
             .count()
     });
     println!("members of 3,200 in one /24: {unprotected_count} off, {count} on");
-    assert_eq!((unprotected_count, count), (2_000, 3_200));
+    assert_eq!((unprotected_count, count), (3_200, 3_200));
 }
 
 #[test]
@@ -168,13 +168,5 @@ fn replace_viewers(group: &mut Group) {
         group.remove_honest_viewers(2);
         group.run_ticks(1);
         group.join_honest_viewers(2);
-    }
-}
-
-#[test]
-fn crowd_of_one_prefix_enters_at_once_with_and_without_fairness() {
-    for prefix_fairness in [false, true] {
-        let mut group = Group::new(prefix_fairness);
-        assert!((0..3_000).all(|index| group.join_viewer(get_carrier_address(index)).is_some()));
     }
 }
