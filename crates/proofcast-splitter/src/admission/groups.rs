@@ -53,7 +53,7 @@ impl Admission {
             outbox.send_to_shard(ShardInput::SetLostGroups(lost_groups));
         }
         let must_move = self.is_active && (self.is_leaving || directory.is_isolated());
-        if must_move && self.move_ordered_at.is_none() && directory.has_hosts() {
+        if must_move && self.move_ordered_at.is_none() && directory.has_fallback_groups() {
             self.move_ordered_at = Some(now);
             for record in self.members().list_records() {
                 outbox.send_notice(record.session, Notice::Move);
@@ -125,6 +125,10 @@ impl Admission {
 
     /// Returns whether to pass the group's status to [`Self::publish_group`] now.
     pub fn poll_publication(&mut self, now: Time) -> bool {
+        let can_host = self.can_host(now);
+        if std::mem::replace(&mut self.could_host, can_host) != can_host {
+            self.timers.set_deadline(Timer::Publish, now);
+        }
         self.is_active && (self.timers).poll_periodic(Timer::Publish, now, PUBLISH_INTERVAL)
     }
 

@@ -96,6 +96,8 @@ pub struct Admission {
     /// Whether this process is active, and stops without a successor.
     is_leaving: bool,
     move_ordered_at: Option<Time>,
+    /// As of the last tick. The other groups learn of a change at once.
+    could_host: bool,
     /// As the shards have been told.
     lost_groups: Vec<GroupId>,
     shard_lags: ShardLags,
@@ -175,6 +177,7 @@ impl Admission {
             is_active: false,
             is_leaving: false,
             move_ordered_at: None,
+            could_host: false,
             lost_groups: Vec::new(),
             shard_lags: ShardLags::default(),
             viewer_connected_at: None,

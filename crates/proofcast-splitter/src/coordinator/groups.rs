@@ -59,7 +59,7 @@ impl Coordinator {
     /// Returns whether this process stops without a successor, and its members may not know yet.
     pub(super) fn is_announcing_move(&self, now: Time) -> bool {
         self.get_presence(now) == Presence::Leaving
-            && self.admission.directory().has_hosts()
+            && self.admission.directory().has_fallback_groups()
             && self.admission.members().member_count() > 0
             && (self.admission.move_ordered_at())
                 .is_none_or(|time| now - time < MOVE_NOTICE_DURATION)

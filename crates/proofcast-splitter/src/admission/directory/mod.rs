@@ -139,8 +139,9 @@ impl Directory {
         self.address_version
     }
 
-    pub fn has_hosts(&self) -> bool {
-        self.host_count > 0
+    /// Returns whether the members know of another group.
+    pub fn has_fallback_groups(&self) -> bool {
+        !self.fallback_groups.is_empty()
     }
 
     /// Yields every other group that has been live, in the order in which the team at `team_index` tries
