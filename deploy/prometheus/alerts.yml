@@ -79,6 +79,19 @@ groups:
         annotations:
           summary: "The feed of splitter {{ $labels.instance }} exceeds the 20 Mb/s limit."
 
+      - alert: ProofcastRenditionStopped
+        expr: max by (job, rendition) (proofcast_rendition_stopped) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "The feed of rendition {{ $labels.rendition }} has stopped."
+
+      - alert: ProofcastRenditionMisaligned
+        expr: max by (job, rendition) (proofcast_rendition_misaligned) == 1
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "The keyframes or timestamps of rendition {{ $labels.rendition }} are not aligned."
+
       - alert: ProofcastFeedDropped
         expr: rate(proofcast_dropped_feed_bytes_total[1m]) > 0
         labels: { severity: critical }

@@ -83,7 +83,19 @@ tests:
     input_series:
       - { series: 'proofcast_feed_above_limit{instance="a"}', values: 1+0x4 }
       - { series: 'proofcast_dropped_feed_bytes_total{instance="a"}', values: 0+9000x4 }
+      - { series: 'proofcast_rendition_stopped{instance="a",rendition="720p"}', values: 1+0x4 }
+      - { series: 'proofcast_rendition_misaligned{instance="a",rendition="540p"}', values: 1+0x4 }
     alert_rule_test:
+      - eval_time: 1m
+        alertname: ProofcastRenditionStopped
+        exp_alerts:
+          - exp_labels: { severity: critical, rendition: 720p }
+            exp_annotations: { summary: The feed of rendition 720p has stopped. }
+      - eval_time: 1m
+        alertname: ProofcastRenditionMisaligned
+        exp_alerts:
+          - exp_labels: { severity: warning, rendition: 540p }
+            exp_annotations: { summary: The keyframes or timestamps of rendition 540p are not aligned. }
       - eval_time: 1m
         alertname: ProofcastFeedAboveLimit
         exp_alerts:

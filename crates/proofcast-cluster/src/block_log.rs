@@ -343,6 +343,10 @@ impl BlockLog {
     fn verify_statement(&self, entry: &LogEntry) -> Option<StreamEvent> {
         let epoch = &self.get_followed(entry.rendition)?.epoch;
         match entry.message.clone() {
+            SealerMessage::Description(description) => {
+                description.verify(epoch)?;
+                Some(StreamEvent::Description(description))
+            }
             SealerMessage::StartupHeader(header) => {
                 header.verify(epoch)?;
                 Some(StreamEvent::StartupHeader(header))

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use proofcast_proto::wire::MatchTimes;
-use proofcast_proto::{Epoch, RenditionIndex, Time, millis};
+use proofcast_proto::{Epoch, MAX_RENDITION_COUNT, RenditionIndex, Time, millis};
 
 use crate::{MatchState, SealerMessage, Skew, SubscriberMessage};
 
@@ -25,7 +25,7 @@ pub const MAX_REPAIR_LAG: Duration = millis(2_200);
 pub const RETENTION: Duration = millis(12_000);
 
 pub enum SealerInput {
-    Subscriber(SubscriberMessage),
+    Subscriber(RenditionIndex, SubscriberMessage),
     Control(ControlInput),
 }
 
@@ -81,7 +81,10 @@ pub struct CandidateStatus {
     pub is_handover_possible: bool,
     /// Whether it could start an epoch without the store.
     pub has_next_epoch: bool,
+    /// Of the highest rendition whose feed is live, with the bytes of all.
     pub feed: FeedStatus,
+    /// When each rendition's feed has last delivered.
+    pub feed_arrivals: [Option<Time>; MAX_RENDITION_COUNT],
     /// Bytes that the own feed lost and another process supplied.
     pub repaired_byte_count: u64,
 }

@@ -5,9 +5,6 @@ use std::time::Duration;
 
 use proofcast_proto::{Time, millis};
 
-/// A multiple of the usual keyframe intervals, so that a keyframe does not show as a peak.
-const WINDOW: Duration = millis(4_000);
-
 /// Bytes that arrive within this time share one entry, which bounds the memory at any packet rate.
 const BUCKET_DURATION: Duration = millis(50);
 
@@ -19,6 +16,9 @@ pub struct RateMeter {
 }
 
 impl RateMeter {
+    /// A multiple of the usual keyframe intervals, so that a keyframe does not show as a peak.
+    pub const WINDOW: Duration = millis(4_000);
+
     pub fn record_bytes(&mut self, now: Time, byte_count: usize) {
         if byte_count == 0 {
             return;
@@ -27,19 +27,20 @@ impl RateMeter {
         match self.buckets.back_mut() {
             Some((start, total)) if now - *start < BUCKET_DURATION => *total += byte_count as u64,
             _ => {
-                self.buckets.retain(|(start, _)| now - *start < WINDOW);
+                self.buckets
+                    .retain(|(start, _)| now - *start < Self::WINDOW);
                 self.buckets.push_back((now, byte_count as u64));
             }
         }
     }
 
-    /// Returns the mean rate of the last [`WINDOW`].
+    /// Returns the mean rate of the last [`Self::WINDOW`].
     pub fn get_rate_kbps(&self, now: Time) -> u32 {
         let byte_count: u64 = (self.buckets.iter())
-            .filter(|(start, _)| now - *start < WINDOW)
+            .filter(|(start, _)| now - *start < Self::WINDOW)
             .map(|(_, byte_count)| byte_count)
             .sum();
-        (byte_count * 8 / WINDOW.as_millis() as u64) as u32
+        (byte_count * 8 / Self::WINDOW.as_millis() as u64) as u32
     }
 
     /// Returns the time since the last byte, or `None` before the first.

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use proofcast_media::StartupHeader;
 use proofcast_proto::wire::{EpochStart, SignedStreamHistory};
 use proofcast_proto::{
-    CertifiedMatchEnd, EpochCertificate, Manifest, SealedBlock, Signed, Time, VerifiedEpoch,
+    CertifiedMatchEnd, EpochCertificate, EpochDescription, Manifest, SealedBlock, Signed, Time,
+    VerifiedEpoch,
 };
 
 use crate::{BlockMessage, RequestId};
@@ -21,6 +22,7 @@ pub enum StreamEvent {
         start: Box<EpochStart>,
         clock: SealerClock,
     },
+    Description(Box<Signed<EpochDescription>>),
     StartupHeader(Signed<StartupHeader>),
     History {
         history: Option<SignedStreamHistory>,

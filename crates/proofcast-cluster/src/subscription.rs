@@ -7,8 +7,8 @@ use bytes::Bytes;
 use proofcast_media::StartupHeader;
 use proofcast_proto::wire::{EpochStart, SignedStreamHistory};
 use proofcast_proto::{
-    Accusation, BlockId, BlockKey, CertifiedMatchEnd, EpochCertificate, Manifest, SealTime,
-    SealedBlock, Signature, Signed, VerifiedEpoch, VerifiedManifest,
+    Accusation, BlockId, BlockKey, CertifiedMatchEnd, EpochCertificate, EpochDescription, Manifest,
+    SealTime, SealedBlock, Signature, Signed, VerifiedEpoch, VerifiedManifest,
 };
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,8 @@ use serde::{Deserialize, Serialize};
 pub enum SealerMessage {
     /// It has the keys of the first blocks.
     EpochStarted(Box<EpochStart>),
+    /// Replaces the description of the start, because a bitrate or a fault in its catalog has changed.
+    Description(Box<Signed<EpochDescription>>),
     /// Follows the start of an epoch, and each change.
     StartupHeader(Signed<StartupHeader>),
     /// For new viewers. It follows the start of an epoch, and precedes each block.

@@ -11,7 +11,7 @@ use crate::tables::Location;
 use crate::video::{FrameType, ParameterSets, VideoTrack};
 
 /// Exceeds the longest usual keyframe interval. Times that are further apart come from unrelated clocks.
-const MAX_KEYFRAME_DISTANCE: Duration = Duration::from_secs(12);
+pub const MAX_KEYFRAME_DISTANCE: Duration = Duration::from_secs(12);
 
 /// The presentation time of a video frame. Unlike its decoding time, it is the same in all renditions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +33,22 @@ pub enum ResumePoint {
     BeforeKeyframe(FrameTime),
     /// Within the interval between two keyframes that has this frame.
     AfterFrame(FrameTime),
+}
+
+/// What impairs one rendition of a ladder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum RenditionFault {
+    #[error("its feed has stopped, so its viewers play a lower rendition if there is one")]
+    FeedStopped,
+    #[error(
+        "its keyframes are not aligned with the lowest rendition's, so a switch can skip frames; force the same keyframes in all"
+    )]
+    KeyframesMisaligned,
+    #[error(
+        "its timestamps are not aligned with the lowest rendition's, so a switch skips or repeats frames; make all renditions in one encoder"
+    )]
+    TimestampsMisaligned,
 }
 
 impl ResumePoint {

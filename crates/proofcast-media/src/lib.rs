@@ -29,7 +29,7 @@ mod video;
 
 pub use datagram::DatagramFramer;
 pub use framer::{FormatError, Framer};
-pub use keyframe::{FrameTime, ResumePoint, VideoStart};
+pub use keyframe::{FrameTime, MAX_KEYFRAME_DISTANCE, RenditionFault, ResumePoint, VideoStart};
 pub use media_clock::MediaClock;
 pub use overlap::{FeedHistory, OverlapFilter};
 pub use pacer::Pacer;

@@ -1,5 +1,6 @@
 //! The renditions of a broadcast. Each is a stream of its own, so its chunks and proofs fit no other.
 
+use proofcast_media::RenditionFault;
 use serde::{Deserialize, Serialize};
 
 use crate::{Ladder, PerRendition, PublicKey, RenditionIndex, StreamId, StreamName, VerifiedEpoch};
@@ -16,8 +17,9 @@ pub struct Rendition {
     /// What users see and select.
     pub name: StreamName,
     pub epoch_key: PublicKey,
-    /// The feed's mean rate, as the sealer has measured it. It is 0 until the feed has had media.
+    /// As the sealer has measured it over a few seconds. It is 0 until then, and without a ladder.
     pub bitrate_kbps: u32,
+    pub fault: Option<RenditionFault>,
 }
 
 impl Catalog {
@@ -32,6 +34,7 @@ impl Catalog {
                 name: *name,
                 epoch_key,
                 bitrate_kbps: 0,
+                fault: None,
             });
         Self {
             broadcast: broadcast.name(),
@@ -67,6 +70,26 @@ impl Catalog {
             .find_map(|(index, rendition)| (rendition.name == name).then_some(index))
     }
 
+    pub fn is_stopped(&self, index: RenditionIndex) -> bool {
+        (self.renditions.get(index))
+            .is_some_and(|entry| entry.fault == Some(RenditionFault::FeedStopped))
+    }
+
+    /// Yields the renditions that a viewer with the limit `max_name` should play, best first: those that
+    /// have not stopped, or without any, all. It yields none for a `max_name` that is not listed.
+    pub fn list_choices(
+        &self,
+        max_name: Option<StreamName>,
+    ) -> impl Iterator<Item = RenditionIndex> {
+        let count = max_name.map_or(self.renditions.rendition_count(), |name| {
+            self.find_index(name)
+                .map_or(0, |index| index.as_usize() + 1)
+        });
+        let indices = RenditionIndex::list_all(count).rev();
+        let have_all_stopped = indices.clone().all(|index| self.is_stopped(index));
+        indices.filter(move |index| have_all_stopped || !self.is_stopped(*index))
+    }
+
     /// Two renditions with one epoch key would share the keys and nonces that encrypt their blocks.
     fn is_well_formed(&self) -> bool {
         let renditions = || self.renditions.values();
@@ -88,6 +111,27 @@ mod tests {
             name: format!("level{index}").parse().unwrap(),
             epoch_key: PublicKey([index; 32]),
             bitrate_kbps: 0,
+            fault: None,
+        }
+    }
+
+    #[test]
+    fn choices_are_the_running_renditions_up_to_the_limit() {
+        let mut catalog = Catalog {
+            broadcast: StreamName::DEFAULT,
+            renditions: (0..4).map(create_rendition).collect(),
+        };
+        for index in [0, 2] {
+            catalog.renditions[RenditionIndex(index)].fault = Some(RenditionFault::FeedStopped);
+        }
+        for (max_name, expected) in [
+            (None, &[3, 1][..]),
+            (Some("level2"), &[1]),
+            (Some("level0"), &[0]),
+            (Some("level4"), &[]),
+        ] {
+            let choices = catalog.list_choices(max_name.map(|name| name.parse().unwrap()));
+            assert_eq!(Vec::from_iter(choices.map(|index| index.0)), expected);
         }
     }
 

@@ -6,8 +6,8 @@ use crate::config::SealerConfig;
 use crate::ingest::{BlockSealer, Timeline, TimelineEnd, convert_to_index};
 use proofcast_cluster::BlockConfig;
 use proofcast_proto::{
-    Accusation, BlockId, BlockKey, BlockKeySchedule, CHUNK_SIZE, DeliveryParameters, Proof,
-    SealedBlock, SecretKey, Time, VerifiedEpoch, millis,
+    Accusation, BlockId, BlockKey, BlockKeySchedule, CHUNK_SIZE, Catalog, DeliveryParameters,
+    EpochDescription, Proof, SealedBlock, SecretKey, Signed, Time, VerifiedEpoch, millis,
 };
 
 /// A viewer ignores turns of an epoch whose announcement has not reached it.
@@ -104,6 +104,15 @@ impl ActiveEpoch {
             let epoch_key = self.epoch.certificate().key;
             schedule.derive_member_keys(epoch_key, self.next_block, KEY_BACKLOG_BLOCK_COUNT)
         })
+    }
+
+    pub fn sign_description(&self, catalog: Catalog) -> Signed<EpochDescription> {
+        let description = EpochDescription {
+            first_block: self.first_block,
+            first_position: self.first_position,
+            catalog,
+        };
+        Signed::sign(description, self.epoch.stream(), &self.key)
     }
 
     /// Returns an unverified proof, if this epoch has not issued the number of `accusation`.

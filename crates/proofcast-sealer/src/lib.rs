@@ -17,6 +17,7 @@ mod feed_event;
 mod follower;
 mod history_announcer;
 mod ingest;
+mod ladder_monitor;
 mod leader;
 mod media_source;
 mod message;

@@ -203,6 +203,14 @@ impl Rendition {
         (self.outbox).send_to_subscribers(SealerMessage::Attestation(request, proof));
     }
 
+    /// Does nothing unless this candidate seals.
+    pub fn sign_catalog(&mut self, catalog: &Catalog) {
+        if let Role::Leader(leader) = &self.role {
+            let description = leader.epoch().sign_description(catalog.clone());
+            self.send_to_subscribers(SealerMessage::Description(Box::new(description)));
+        }
+    }
+
     pub fn send_to_subscribers(&mut self, message: SealerMessage) {
         self.outbox.send_to_subscribers(message);
     }

@@ -4,12 +4,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use proofcast_cluster::{
-    CandidateStatus, ControlInput, ControlOutput, HEARTBEAT_INTERVAL, NodeReport, ProcessState,
-    SealerInput, SealerMessage, SealerOutput, StreamEvent, TICK_INTERVAL,
+    CandidateStatus, ControlInput, ControlOutput, FeedStatus, HEARTBEAT_INTERVAL, NodeReport,
+    ProcessState, SealerInput, SealerMessage, SealerOutput, StreamEvent, TICK_INTERVAL,
 };
 use proofcast_proto::wire::decode_message;
 use proofcast_proto::{
-    Epoch, EpochCertificate, PerRendition, RenditionIndex, Time, TimerTable, millis,
+    Catalog, Epoch, EpochCertificate, PerRendition, RenditionIndex, Time, TimerTable, millis,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -19,6 +19,7 @@ use crate::config::SealerConfig;
 use crate::election::Action;
 use crate::epoch_keys::EpochKeys;
 use crate::feed_event::FeedEvent;
+use crate::ladder_monitor::LadderMonitor;
 use crate::message::{CandidateMessage, FeedRank};
 use crate::rendition::{Backlog, Rendition};
 
@@ -32,6 +33,9 @@ pub struct Sealer {
     random: StdRng,
     candidate: Candidate,
     renditions: PerRendition<Rendition>,
+    ladder: LadderMonitor,
+    /// As this candidate has last signed it.
+    catalog: Option<Catalog>,
     /// The keys that this candidate has announced as the likely successor.
     next_keys: Option<EpochKeys>,
     /// The next epoch that this sealer has last passed on, and when.
@@ -62,6 +66,11 @@ impl Sealer {
             renditions: PerRendition::from_fn(config.ladder.rendition_count(), |index| {
                 Rendition::new(now, &config, index)
             }),
+            ladder: LadderMonitor::new(
+                config.ladder.rendition_count(),
+                config.blocks.parameters.play_deadline(),
+            ),
+            catalog: None,
             next_keys: None,
             announcement: None,
             process: ProcessState::default(),
@@ -95,7 +104,9 @@ impl Sealer {
         match event {
             StreamEvent::EpochStarted { epoch, .. } => self.candidate.record_epoch(epoch.number()),
             StreamEvent::Block { block, .. } => {
-                self.candidate.record_block(now, block.header.block)
+                self.candidate.record_block(now, block.header.block);
+                (self.ladder).record_block(rendition, block.header.sealed_at, &block.media);
+                self.update_catalog();
             }
             _ => {}
         }
@@ -116,8 +127,10 @@ impl Sealer {
 
     pub fn handle_input(&mut self, now: Time, input: SealerInput) {
         match input {
-            SealerInput::Subscriber(message) => {
-                self.renditions[RenditionIndex::LOWEST].answer_subscriber(message)
+            SealerInput::Subscriber(rendition, message) => {
+                if let Some(rendition) = self.renditions.get_mut(rendition) {
+                    rendition.answer_subscriber(message);
+                }
             }
             SealerInput::Control(input) => self.handle_control(now, input),
         }
@@ -259,7 +272,8 @@ impl Sealer {
         let keys = (self.next_keys.take())
             .filter(|keys| keys.number() == number)
             .unwrap_or_else(|| EpochKeys::new(&self.config, number, &mut self.random));
-        let catalog = keys.create_catalog(&self.config);
+        let catalog = self.catalog.insert(keys.create_catalog(&self.config));
+        self.ladder.update_catalog(catalog);
         for (rendition, key) in self
             .renditions
             .values_mut()
@@ -269,6 +283,14 @@ impl Sealer {
             rendition.handle_process(now, &self.process);
         }
         self.announcement = None;
+    }
+
+    fn update_catalog(&mut self) {
+        if let Some(catalog) = &mut self.catalog
+            && self.ladder.update_catalog(catalog)
+        {
+            (self.renditions.values_mut()).for_each(|rendition| rendition.sign_catalog(catalog));
+        }
     }
 
     fn get_lineage(&self) -> Option<Epoch> {
@@ -341,13 +363,20 @@ impl Sealer {
     }
 
     fn report_status(&mut self, now: Time) {
-        let lowest = &self.renditions[RenditionIndex::LOWEST];
+        let feeds = Vec::from_iter(
+            (self.renditions.values()).map(|rendition| rendition.get_feed_status(now)),
+        );
+        let feed = FeedStatus {
+            byte_count: feeds.iter().map(|feed| feed.byte_count).sum(),
+            ..*feeds.iter().rfind(|feed| feed.is_live).unwrap_or(&feeds[0])
+        };
         self.outputs
             .push_back(ControlOutput::Status(CandidateStatus {
                 is_sealer: self.is_sealing(),
                 is_handover_possible: self.candidate.is_handover_possible(now),
                 has_next_epoch: self.candidate.epochs().get_next_epoch().is_some(),
-                feed: lowest.get_feed_status(now),
+                feed,
+                feed_arrivals: std::array::from_fn(|index| feeds.get(index)?.arrived_at),
                 repaired_byte_count: (self.renditions.values())
                     .map(Rendition::repaired_byte_count)
                     .sum(),

@@ -137,7 +137,10 @@ fn only_an_unissued_number_is_attested() {
             signature: statement.sign(&epoch, &forger),
         };
         let request = SubscriberMessage::Accusation(RequestId(7), Box::new(accusation));
-        let request = SealerInput::Subscriber(decode_message(&encode_message(&request)).unwrap());
+        let request = SealerInput::Subscriber(
+            Default::default(),
+            decode_message(&encode_message(&request)).unwrap(),
+        );
         subscription.sealer.handle_input(subscription.now, request);
         let [SealerMessage::Attestation(RequestId(7), proof)] = &subscription.run_packets(0)[..]
         else {

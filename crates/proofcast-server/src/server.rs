@@ -245,8 +245,8 @@ impl Server {
         loop {
             if let Some(input) = self.coordinator.poll_sealer_input() {
                 match input {
-                    SealerInput::Subscriber(message) => {
-                        (self.node).handle_request(now, RenditionIndex::LOWEST, message)
+                    SealerInput::Subscriber(rendition, message) => {
+                        (self.node).handle_request(now, rendition, message)
                     }
                     SealerInput::Control(input) => self.control_sealer(now, input),
                 }
@@ -258,9 +258,9 @@ impl Server {
             } else if let Some((node_index, envelope)) = self.node.poll_transmit() {
                 self.coordinator.send_envelope(node_index, envelope);
             } else if let Some(sealer) = &mut self.sealer
-                && let Some((_, message)) = self.node.poll_sealer_request()
+                && let Some((rendition, message)) = self.node.poll_sealer_request()
             {
-                sealer.handle_input(now, SealerInput::Subscriber(message));
+                sealer.handle_input(now, SealerInput::Subscriber(rendition, message));
             } else if let Some(output) = self.sealer.as_mut().and_then(Sealer::poll_output) {
                 self.handle_sealer_output(now, output);
             } else {

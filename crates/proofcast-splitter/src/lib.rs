@@ -47,8 +47,8 @@ pub use crate::load_budget::{Cost, LoadState, SpareLoad};
 pub use crate::match_tracker::MatchState;
 pub use crate::server_message::MAX_SERVER_MESSAGE_SIZE;
 pub use crate::status::{
-    GroupStatus, ProcessState, ProcessStatus, Readiness, SplitterCounters, SplitterRole,
-    SplitterStatus, StaleGroup, TeamStatus,
+    GroupStatus, ProcessState, ProcessStatus, Readiness, RenditionStatus, SplitterCounters,
+    SplitterRole, SplitterStatus, StaleGroup, TeamStatus,
 };
 
 pub use crate::config::MAX_SHARD_COUNT;

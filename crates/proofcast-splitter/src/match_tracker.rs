@@ -5,7 +5,7 @@ use std::time::Duration;
 pub use proofcast_cluster::MatchState;
 use proofcast_cluster::records::RecordSet;
 use proofcast_proto::wire::MatchTimes;
-use proofcast_proto::{CertifiedMatchEnd, MatchNumber, Signed, Time, millis};
+use proofcast_proto::{CertifiedMatchEnd, MAX_RENDITION_COUNT, MatchNumber, Signed, Time, millis};
 
 /// Four polls of the store. After that the match may have ended unnoticed.
 const CONFIRMATION_LIFETIME: Duration = millis(1_000);
@@ -21,8 +21,8 @@ pub struct MatchTracker {
     play_deadline: Duration,
     /// Oldest first. Each applies to the members that no earlier one covers.
     ends: Vec<MatchEnd>,
-    /// The latest end that the sealer has signed.
-    signed_end: Option<CertifiedMatchEnd>,
+    /// The latest end that the sealer has signed in each rendition.
+    signed_ends: [Option<CertifiedMatchEnd>; MAX_RENDITION_COUNT],
 }
 
 struct MatchEnd {
@@ -30,7 +30,7 @@ struct MatchEnd {
     state: MatchState,
     learned_at: Time,
     /// The sealer's statement with the position, and when it arrived.
-    announcement: Option<(Signed<proofcast_proto::MatchEnd>, Time)>,
+    announcements: [Option<(Signed<proofcast_proto::MatchEnd>, Time)>; MAX_RENDITION_COUNT],
 }
 
 /// What the active splitter does with a member of an ended match.
@@ -48,7 +48,7 @@ impl MatchTracker {
             state: MatchState::default(),
             play_deadline,
             ends: Vec::new(),
-            signed_end: None,
+            signed_ends: Default::default(),
         }
     }
 
@@ -87,7 +87,7 @@ impl MatchTracker {
             self.ends.push(MatchEnd {
                 state,
                 learned_at: now,
-                announcement: None,
+                announcements: Default::default(),
             });
         }
         self.state = state;
@@ -95,52 +95,57 @@ impl MatchTracker {
     }
 
     pub fn signed_end(&self) -> Option<&CertifiedMatchEnd> {
-        self.signed_end.as_ref()
+        self.signed_ends[0].as_ref()
     }
 
     /// The first statement of a new epoch restarts the phases, because members verify under that epoch.
     pub fn handle_signed_end(&mut self, now: Time, certified: CertifiedMatchEnd) {
         let statement = *certified.end.unverified_value();
-        let previous = self.signed_end.take_if(|previous| {
+        let index = certified.certificate.rendition().as_usize();
+        let previous = self.signed_ends[index].take_if(|previous| {
             previous.certificate != certified.certificate
                 || previous.end.unverified_value().number <= statement.number
         });
         let is_new_epoch =
             previous.is_some_and(|previous| previous.certificate != certified.certificate);
         for end in &mut self.ends {
-            end.announcement.take_if(|_| is_new_epoch);
+            end.announcements[index].take_if(|_| is_new_epoch);
             if statement.position.is_some()
                 && end.state.get_last_ended_match() <= Some(statement.number)
             {
-                end.announcement
-                    .get_or_insert_with(|| (certified.end.clone(), now));
+                end.announcements[index].get_or_insert_with(|| (certified.end.clone(), now));
             }
         }
-        self.signed_end.get_or_insert(certified);
+        self.signed_ends[index].get_or_insert(certified);
     }
 
-    /// Returns the phase of each end with the state that caused it, oldest first.
-    pub fn poll_end_phases(&mut self, now: Time) -> Vec<(MatchState, EndPhase)> {
+    /// Returns the phases of each end by rendition with the state that caused it, oldest first.
+    pub fn poll_end_phases(
+        &mut self,
+        now: Time,
+    ) -> Vec<(MatchState, [EndPhase; MAX_RENDITION_COUNT])> {
         let phases = Vec::from_iter(
-            (self.ends.iter()).map(|end| (end.state, end.get_phase(now, self.play_deadline))),
+            (self.ends.iter()).map(|end| (end.state, end.list_phases(now, self.play_deadline))),
         );
         let last_removal_index = phases
             .iter()
-            .rposition(|(_, phase)| *phase == EndPhase::Removing);
+            .rposition(|(_, phases)| phases.contains(&EndPhase::Removing));
         self.ends.drain(..last_removal_index.unwrap_or(0));
         phases
     }
 }
 
 impl MatchEnd {
-    fn get_phase(&self, now: Time, play_deadline: Duration) -> EndPhase {
-        match &self.announcement {
-            None => EndPhase::Sealing,
-            Some((end, signed_at)) if now - *signed_at < play_deadline + REMOVAL_MARGIN => {
-                EndPhase::Announcing(Box::new(end.clone()))
-            }
-            Some(_) => EndPhase::Removing,
-        }
+    fn list_phases(&self, now: Time, play_deadline: Duration) -> [EndPhase; MAX_RENDITION_COUNT] {
+        self.announcements
+            .each_ref()
+            .map(|announcement| match announcement {
+                None => EndPhase::Sealing,
+                Some((end, signed_at)) if now - *signed_at < play_deadline + REMOVAL_MARGIN => {
+                    EndPhase::Announcing(Box::new(end.clone()))
+                }
+                Some(_) => EndPhase::Removing,
+            })
     }
 }
 
@@ -202,8 +207,9 @@ mod tests {
                     },
                 );
             }
+            let phases = tracker.poll_end_phases(now).into_iter();
             assert_eq!(
-                tracker.poll_end_phases(now),
+                Vec::from_iter(phases.map(|(state, [lowest, ..])| (state, lowest))),
                 [(tracker.state(), expected)],
                 "at {time_ms} ms"
             );

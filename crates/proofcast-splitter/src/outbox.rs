@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use proofcast_cluster::{Channel, ControlInput, MessageId, SealerInput, SubscriberMessage};
 use proofcast_proto::wire::{Notice, SplitterMessage, encode_message};
-use proofcast_proto::{ConnectionId, SessionId};
+use proofcast_proto::{ConnectionId, RenditionIndex, SessionId};
 
 use crate::config::SplitterConfig;
 use crate::event::SplitterEvent;
@@ -47,9 +47,9 @@ impl Outbox {
         self.shard_inputs.push_back(input);
     }
 
-    pub fn send_to_sealer(&mut self, message: SubscriberMessage) {
+    pub fn send_to_sealer(&mut self, rendition: RenditionIndex, message: SubscriberMessage) {
         self.sealer_inputs
-            .push_back(SealerInput::Subscriber(message));
+            .push_back(SealerInput::Subscriber(rendition, message));
     }
 
     pub fn control_sealer(&mut self, input: ControlInput) {

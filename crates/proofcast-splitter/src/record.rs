@@ -4,7 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use bytes::Bytes;
 use proofcast_proto::wire::{AccountEvidence, AccountSeal, MeshRole, NatBehavior};
-use proofcast_proto::{AccountId, MatchNumber, PeerId, SessionId, Slot};
+use proofcast_proto::{AccountId, MatchNumber, PeerId, RenditionIndex, SessionId, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::admission::SourceAddress;
@@ -40,6 +40,8 @@ pub struct MemberRecord {
     /// Whether it has entered its team with that team's move from a lost group. No hash then moves it.
     pub is_hosted: bool,
     pub max_peer_count: Option<u16>,
+    /// That of its whole team.
+    pub rendition: RenditionIndex,
     /// Drawn at each entry into a team.
     pub nonce: u32,
     pub state: MemberState,
@@ -136,6 +138,7 @@ impl MemberRecord {
             is_receive_only: false,
             is_hosted: false,
             max_peer_count: None,
+            rendition: RenditionIndex::LOWEST,
             nonce: 0,
             state: MemberState::default(),
         }

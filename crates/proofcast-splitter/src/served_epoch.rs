@@ -6,7 +6,8 @@ use proofcast_cluster::SealerClock;
 use proofcast_media::StartupHeader;
 use proofcast_proto::wire::{EpochStart, SignedStreamHistory};
 use proofcast_proto::{
-    BlockId, BlockKey, Epoch, EpochCertificate, SealTime, SealedBlock, Signed, Time, VerifiedEpoch,
+    BlockId, BlockKey, Catalog, Epoch, EpochCertificate, EpochDescription, SealTime, SealedBlock,
+    Signed, Time, VerifiedEpoch,
 };
 
 pub struct ServedEpoch {
@@ -46,6 +47,10 @@ impl ServedEpoch {
 
     pub fn lineage(&self) -> Epoch {
         self.epoch.certificate().lineage
+    }
+
+    pub fn catalog(&self) -> &Catalog {
+        &self.start.description.unverified_value().catalog
     }
 
     pub fn clock(&self) -> SealerClock {
@@ -93,6 +98,10 @@ impl ServedEpoch {
         if self.seal_times.len() as u64 > SealTime::MAX_AGE_S {
             self.seal_times.pop_front();
         }
+    }
+
+    pub fn set_description(&mut self, description: Signed<EpochDescription>) {
+        self.start.description = description;
     }
 
     pub fn set_header(&mut self, header: Signed<StartupHeader>) {

@@ -81,7 +81,7 @@ pub struct ActiveState {
     pub successor_index: Option<usize>,
     /// Whether a viewer has just completed a handshake with the sender.
     pub has_recent_connection: bool,
-    pub open_team_count: usize,
+    pub open_teams: crate::admission::OpenTeams,
     pub is_draining: bool,
 }
 

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
+use proofcast_media::RenditionFault;
 use proofcast_proto::Epoch;
 use proofcast_proto::wire::DatagramCounts;
 use proofcast_proto::wire::DeliveryMode;
@@ -52,6 +53,9 @@ pub struct SplitterStatus {
     /// By how much the own feed lags the stream (negative: leads). `None` unless it is a copy of it.
     pub feed_lag_ms: Option<i64>,
     pub teams: Vec<TeamStatus>,
+    /// From the lowest to the highest, as the sealer lists them.
+    #[serde(default)]
+    pub renditions: Vec<RenditionStatus>,
     /// This process's group.
     pub group: GroupStatus,
     /// The other live groups of the broadcast.
@@ -173,6 +177,9 @@ pub struct GroupStatus {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TeamStatus {
+    /// An index into [`SplitterStatus::renditions`].
+    #[serde(default)]
+    pub rendition_index: usize,
     pub mode: DeliveryMode,
     pub viewer_count: usize,
     pub monitor_count: usize,
@@ -183,6 +190,26 @@ pub struct TeamStatus {
     pub parity_ratio: f64,
     /// The share of relay turns for which the team has no uplink.
     pub shortfall_ratio: f64,
+}
+
+/// One rendition in this process's group.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RenditionStatus {
+    pub name: String,
+    /// See [`proofcast_proto::Rendition::bitrate_kbps`].
+    pub bitrate_kbps: u32,
+    pub fault: Option<RenditionFault>,
+    /// What `fault` means, for display to the operator.
+    pub problem: Option<String>,
+    /// The time since this process's own feed last delivered, if it ever has.
+    pub feed_idle_ms: Option<u64>,
+    pub viewer_count: usize,
+    pub team_count: usize,
+    /// This rendition's parts of the [`SplitterCounters`] of the same meaning.
+    pub viewer_second_count: u64,
+    pub errored_viewer_second_count: u64,
+    pub peer_byte_count: u64,
+    pub due_media_byte_count: u64,
 }
 
 /// Totals since the process started.
@@ -235,6 +262,10 @@ impl SplitterStatus {
                 self.awaited_hosts.join(" and ")
             )
         })
+    }
+
+    pub fn list_rendition_problems(&self) -> impl Iterator<Item = &str> {
+        (self.renditions.iter()).filter_map(|rendition| rendition.problem.as_deref())
     }
 
     /// Returns whether this process's own feed exceeds [`crate::MAX_STREAM_KBPS`].

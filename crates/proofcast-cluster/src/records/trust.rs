@@ -44,7 +44,7 @@ impl TrustPolicy {
             && self
                 .unix_time_s
                 .is_some_and(|time| epoch.splitter.is_expired(time));
-        epoch.stream_name == self.stream.name()
+        epoch.stream_name.get_broadcast() == self.stream.name()
             && !is_expired
             && !self.revocations.contains_key(epoch.splitter.subject)
     }

@@ -1,8 +1,10 @@
 //! The Prometheus text exposition of one process. The number of series is bounded.
 
+use proofcast_media::RenditionFault;
 use proofcast_proto::wire::DatagramCounts;
 use proofcast_splitter::{
-    ProcessState, Readiness, SplitterCounters, SplitterRole, SplitterStatus, TeamStatus,
+    ProcessState, Readiness, RenditionStatus, SplitterCounters, SplitterRole, SplitterStatus,
+    TeamStatus,
 };
 
 use crate::origin::OriginCounters;
@@ -70,6 +72,7 @@ pub(super) fn render_metrics(status: &SplitterStatus) -> String {
         let value = u8::from(status.readiness == readiness);
         text += &format!("proofcast_readiness{{state=\"{state}\"}} {value}\n");
     }
+    text += &render_rendition_metrics(status);
     let ProcessState { key, version, .. } = status.get_own_state();
     text += &format_metadata(
         "splitter_info",
@@ -97,6 +100,31 @@ pub(super) fn render_origin_metrics(counters: &OriginCounters) -> String {
         "proofcast_origin_sent_bytes_total {}\n",
         counters.body_byte_count()
     )
+}
+
+#[rustfmt::skip]
+fn render_rendition_metrics(status: &SplitterStatus) -> String {
+    type Field = fn(&RenditionStatus) -> u64;
+    let metrics: [(&str, &str, Field, &str); 9] = [
+        ("viewers", "gauge", |entry| entry.viewer_count as u64, "Viewers of the group, by rendition."),
+        ("teams", "gauge", |entry| entry.team_count as u64, "Teams with viewers, by rendition."),
+        ("bytes_per_second", "gauge", |entry| u64::from(entry.bitrate_kbps) * 125, "The bitrate in the catalog of a ladder."),
+        ("stopped", "gauge", |entry| (entry.fault == Some(RenditionFault::FeedStopped)).into(), "1 while the rendition has no feed, and another has."),
+        ("misaligned", "gauge", |entry| entry.fault.is_some_and(|fault| fault != RenditionFault::FeedStopped).into(), "1 while its keyframes or timestamps differ from the lowest rendition's."),
+        ("viewer_seconds_total", "counter", |entry| entry.viewer_second_count, "Viewer-seconds by rendition, as viewers report them."),
+        ("errored_viewer_seconds_total", "counter", |entry| entry.errored_viewer_second_count, "Those with missing media."),
+        ("viewer_peer_bytes_total", "counter", |entry| entry.peer_byte_count, "Bytes that its viewers received from teammates, as they report them."),
+        ("due_media_bytes_total", "counter", |entry| entry.due_media_byte_count, "Its sealed bytes times its viewer count."),
+    ];
+    let mut text = String::new();
+    for (name, kind, get_value, help) in metrics {
+        text += &format_metadata(&format!("rendition_{name}"), kind, help);
+        for entry in &status.renditions {
+            // No character of a name needs escaping.
+            text += &format!("proofcast_rendition_{name}{{rendition=\"{}\"}} {}\n", entry.name, get_value(entry));
+        }
+    }
+    text
 }
 
 fn format_metadata(name: &str, kind: &str, help: &str) -> String {

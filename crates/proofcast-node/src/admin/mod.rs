@@ -159,10 +159,15 @@ async fn get_health(State(status): StatusState) -> (StatusCode, String) {
     let is_stopped = status.has_changed().is_err();
     let is_catch_up_overdue = status.borrow().is_catch_up_overdue;
     let is_unreachable = status.borrow().is_unreachable;
-    let reason = match status.borrow().readiness {
+    let readiness = status.borrow().readiness;
+    let reason = match readiness {
         _ if is_stopped => "the splitter has stopped\n",
         Readiness::Ready if is_unreachable => "viewers cannot reach the splitter\n",
-        Readiness::Ready => return (StatusCode::OK, "ok\n".to_owned()),
+        // Every host has the same renditions, so a fault of one is no reason to replace this host.
+        Readiness::Ready => {
+            let lines = String::from_iter(status.borrow().list_rendition_problems().flat_map(|problem| [problem, "\n"]));
+            return (StatusCode::OK, if lines.is_empty() { "ok\n".to_owned() } else { lines });
+        }
         Readiness::CatchingUp if is_catch_up_overdue => {
             &(wait_description.unwrap_or_else(|| {
                 "the splitter admits no new viewer until its group answers or catch_up_timeout_s has passed".to_owned()

@@ -1,4 +1,4 @@
-//! Warns about a feed that exceeds the supported rate or is not sealed in full.
+//! Warns about a feed that exceeds the supported rate or is not sealed in full, and about the faults of a ladder.
 
 use std::time::Duration;
 
@@ -13,18 +13,23 @@ pub struct FeedWarnings {
     warned_at: Option<Time>,
     /// The value of `dropped_feed_byte_count` at the last warning.
     dropped_byte_count: u64,
+    /// As of the last call. A new one is logged at once.
+    rendition_problems: Vec<String>,
 }
 
 impl FeedWarnings {
     /// Returns the warning that is due for `status`, if any.
     pub fn poll_warning(&mut self, now: Time, status: &SplitterStatus) -> Option<String> {
-        if self
-            .warned_at
-            .is_some_and(|time| now - time < WARNING_INTERVAL)
+        let mut faults = Vec::from_iter(status.list_rendition_problems().map(str::to_owned));
+        let previous = std::mem::replace(&mut self.rendition_problems, faults.clone());
+        if faults.is_empty() && !previous.is_empty() {
+            tracing::info!("all renditions run and are aligned again");
+        }
+        if (self.warned_at).is_some_and(|time| now - time < WARNING_INTERVAL)
+            && faults.iter().all(|fault| previous.contains(fault))
         {
             return None;
         }
-        let mut faults = Vec::new();
         if status.is_feed_above_limit() {
             faults.push(format!(
                 "the feed rate of {:.1} Mb/s exceeds the limit of {} Mb/s, so lower the encoder's bitrate",

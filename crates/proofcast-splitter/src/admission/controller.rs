@@ -7,7 +7,8 @@ use proofcast_cluster::records::{BanSet, TicketUse, TicketVerifier};
 use proofcast_proto::rate_limit::TokenBucket;
 use proofcast_proto::wire::{Join, Refusal, TicketError, WaitingPass};
 use proofcast_proto::{
-    AccountId, MatchNumber, PeerId, RevocationList, Role, SessionId, StreamId, Time, millis,
+    AccountId, MatchNumber, PeerId, RenditionIndex, RevocationList, Role, SessionId, StreamId,
+    Time, millis,
 };
 
 use super::bans::{Backoff, BanDebts};
@@ -62,6 +63,8 @@ pub struct Applicant {
     pub is_monitor: bool,
     pub is_receive_only: bool,
     pub max_peer_count: Option<u16>,
+    /// It gets a lower one if this has no room.
+    pub rendition: RenditionIndex,
     /// When the viewer last played, by its own account.
     pub played_at: Option<Time>,
 }
@@ -320,6 +323,7 @@ impl AdmissionController {
             None => (self.find_account(request, conditions)).map_err(Refusal::InvalidTicket)?,
         };
         Ok(Applicant {
+            rendition: RenditionIndex::LOWEST,
             peer_id,
             account,
             placement_hash: compute_placement_hash(&self.placement_secret, peer_id, account),

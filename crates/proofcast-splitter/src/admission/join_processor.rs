@@ -372,6 +372,6 @@ fn host_member(
 /// Returns the teams in which a liveness check may find a vacancy for `applicant`.
 fn list_checked_teams(applicant: Applicant, membership: &Membership) -> Vec<usize> {
     let (placement, teams) = (membership.placement(), membership.members().teams());
-    let choices = placement.list_team_choices(applicant.placement_hash);
+    let choices = placement.list_team_choices(applicant.rendition, applicant.placement_hash);
     select_checked_teams(choices.map(|index| (index, teams[index].member_count())))
 }

@@ -6,7 +6,10 @@ use std::net::IpAddr;
 
 use std::time::Duration;
 
-use proofcast_proto::{AccountId, MatchNumber, PeerId, SessionId, Slot, Time, millis};
+use proofcast_proto::{
+    AccountId, MAX_RENDITION_COUNT, MatchNumber, PeerId, RenditionIndex, SessionId, Slot, Time,
+    millis,
+};
 
 use super::departure_log::DepartureLog;
 use super::prefix_table::PrefixTable;
@@ -35,6 +38,7 @@ pub struct MemberTable {
     prefixes: PrefixTable,
     /// The member count of each match that has any.
     match_counts: BTreeMap<MatchNumber, usize>,
+    rendition_counts: [usize; MAX_RENDITION_COUNT],
     departures: DepartureLog,
 }
 
@@ -44,6 +48,8 @@ pub struct TeamRecords {
     records: SlotMap<(MemberRecord, Time)>,
     monitor_count: usize,
     hosted_count: usize,
+    /// Of the member that has entered last.
+    rendition: RenditionIndex,
     /// The member count of each prefix that has any.
     prefix_counts: HashMap<IpAddr, usize>,
     /// The slots whose records the standbys have not been sent.
@@ -58,6 +64,10 @@ impl TeamRecords {
 
     pub fn monitor_count(&self) -> usize {
         self.monitor_count
+    }
+
+    pub fn rendition(&self) -> RenditionIndex {
+        self.rendition
     }
 
     pub fn hosted_count(&self) -> usize {
@@ -105,6 +115,10 @@ impl MemberTable {
 
     pub fn prefixes(&self) -> &PrefixTable {
         &self.prefixes
+    }
+
+    pub fn count_rendition_members(&self, rendition: RenditionIndex) -> usize {
+        self.rendition_counts[rendition.as_usize()]
     }
 
     pub fn count_monitors(&self) -> usize {
@@ -220,6 +234,8 @@ impl MemberTable {
             *team.prefix_counts.entry(prefix).or_default() += 1;
         }
         team.monitor_count += usize::from(record.is_monitor);
+        team.rendition = record.rendition;
+        self.rendition_counts[record.rendition.as_usize()] += 1;
         team.hosted_count += usize::from(record.is_hosted);
         team.unreplicated_slots.insert(location.slot);
         team.records.insert(location.slot, (record, now));
@@ -240,6 +256,7 @@ impl MemberTable {
             self.match_counts.insert(record.match_number, count - 1);
         }
         team.monitor_count -= usize::from(record.is_monitor);
+        self.rendition_counts[record.rendition.as_usize()] -= 1;
         team.hosted_count -= usize::from(record.is_hosted);
         team.unreplicated_slots.insert(location.slot);
         self.peer_sessions.remove(&record.peer_id);

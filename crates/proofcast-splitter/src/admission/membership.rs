@@ -15,7 +15,10 @@ use bytes::Bytes;
 use proofcast_proto::wire::{
     AccountSealKey, MatchTimes, MoveTokenKey, Refusal, Resume, SplitterMessage, Welcome,
 };
-use proofcast_proto::{AccountId, ConnectionId, MatchNumber, PeerId, SessionId, Time};
+use proofcast_proto::{
+    AccountId, Catalog, ConnectionId, MAX_RENDITION_COUNT, MatchNumber, PeerId, RenditionIndex,
+    SessionId, Time,
+};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
@@ -30,6 +33,7 @@ use super::placement::{Assignment, Placement};
 use super::redirect_limiter::RedirectLimiter;
 use super::remote_sessions::{AccountMessage, AccountQuery, RemoteSessions};
 use super::shard_lags::ShardLags;
+use super::team_layout::OpenTeams;
 use crate::config::{MAX_TEAM_COUNT, SplitterConfig};
 use crate::event::SplitterEvent;
 use crate::group_addresses::{AddressVersion, GroupAddresses};
@@ -80,7 +84,7 @@ pub struct MaintenanceInput<'a> {
     pub match_times: MatchTimes,
     pub unix_time_s: u64,
     /// For the members of the matches that each state has ended, oldest first.
-    pub end_phases: &'a [(MatchState, EndPhase)],
+    pub end_phases: &'a [(MatchState, [EndPhase; MAX_RENDITION_COUNT])],
     pub addresses: &'a GroupAddresses,
     pub directory: &'a Directory,
 }
@@ -136,6 +140,7 @@ impl Membership {
             is_monitor,
             is_receive_only,
             max_peer_count,
+            rendition,
             played_at,
         } = applicant;
         if let Some(previous) = self.members.find_record(peer_id) {
@@ -145,10 +150,8 @@ impl Membership {
                     self.placement.shard_lags().is_stalled(location.team_index)
                 });
             if is_stalled
-                && (self
-                    .placement
-                    .select_team(&self.members, previous.get_team_hash(), is_monitor))
-                .is_none_or(|index| self.placement.shard_lags().is_overloaded(index))
+                && (self.placement.select_team(&self.members, previous))
+                    .is_none_or(|index| self.placement.shard_lags().is_overloaded(index))
             {
                 return Err(Refusal::Overloaded);
             }
@@ -169,9 +172,8 @@ impl Membership {
             self.remote_sessions.queue_query(account, None);
             return Err(Refusal::RateLimited);
         }
-        self.resize_teams(self.members.member_count() + 1, outbox);
         let session = SessionId(self.random.random());
-        let record = MemberRecord {
+        let mut record = MemberRecord {
             match_number,
             session,
             session_key: self.random.random(),
@@ -193,18 +195,24 @@ impl Membership {
             is_receive_only,
             is_hosted: false,
             max_peer_count,
+            rendition,
             nonce: self.random.random(),
             state: MemberState::default(),
         };
-        let vacant_index =
-            match self
-                .placement
-                .select_team(&self.members, record.get_team_hash(), is_monitor)
-            {
-                Some(index) => index,
-                None if may_evict => self.evict_member(now, record.get_prefix(), outbox)?,
-                None => return Err(Refusal::AtCapacity),
-            };
+        let renditions = Vec::from_iter(self.placement.layout.list_renditions(rendition));
+        let vacancy = renditions.iter().find_map(|rendition| {
+            record.rendition = *rendition;
+            self.find_vacancy(&record, outbox)
+        });
+        let vacant_index = match vacancy {
+            Some(index) => index,
+            None if may_evict => {
+                let index = self.evict_member(now, record.get_prefix(), &renditions, outbox)?;
+                record.rendition = self.members.teams()[index].rendition();
+                index
+            }
+            None => return Err(Refusal::AtCapacity),
+        };
         let assignment = (self.placement).assign_team(
             &self.members,
             &record,
@@ -248,16 +256,14 @@ impl Membership {
             }
             self.remove_member(now, known.session, None, outbox);
         }
-        self.resize_teams(self.members.member_count() + 1, outbox);
         let record = MemberRecord {
             ordinal: self.select_ordinal(&record),
             nonce: self.random.random(),
             is_hosted: false,
             ..record
         };
-        let (hash, peer_id) = (record.get_team_hash(), record.peer_id);
-        let Some(team_index) = (self.placement).select_team(&self.members, hash, record.is_monitor)
-        else {
+        let peer_id = record.peer_id;
+        let Some(team_index) = self.find_vacancy(&record, outbox) else {
             return false;
         };
         self.insert_member(now, self.find_free_location(team_index), record, outbox);
@@ -417,18 +423,21 @@ impl Membership {
         self.placement.set_shard_lags(shard_lags);
     }
 
-    /// Opens or closes a team to suit `viewer_count`.
-    pub fn resize_teams(&mut self, viewer_count: usize, outbox: &mut Outbox) {
-        self.set_open_team_count(
-            self.placement
-                .select_team_count(&self.members, viewer_count),
-            outbox,
-        );
+    /// Opens or closes a team of each rendition to suit its members.
+    pub fn resize_teams(&mut self, outbox: &mut Outbox) {
+        for rendition in RenditionIndex::list_all(MAX_RENDITION_COUNT) {
+            (self.placement.layout).resize_rendition(&self.members, rendition, 0);
+        }
+        self.allocate_teams(0, outbox);
     }
 
-    pub fn set_open_team_count(&mut self, count: usize, outbox: &mut Outbox) {
-        self.placement.set_open_team_count(count);
-        self.allocate_teams(self.placement.open_team_count(), outbox);
+    pub fn set_open_teams(&mut self, open_teams: &OpenTeams, outbox: &mut Outbox) {
+        self.placement.layout.replace_open_teams(open_teams);
+        self.allocate_teams(0, outbox);
+    }
+
+    pub fn set_catalog(&mut self, catalog: Catalog) {
+        self.placement.layout.set_catalog(catalog);
     }
 
     /// Returns the records that have changed since the last call.
@@ -477,7 +486,7 @@ impl Membership {
 
     /// Visits a few members of each team: timeouts, the end of a match, addresses, moves and draining.
     pub fn maintain_teams(&mut self, now: Time, input: MaintenanceInput, outbox: &mut Outbox) {
-        self.resize_teams(self.members.member_count(), outbox);
+        self.resize_teams(outbox);
         let is_draining = input.directory.is_evacuating(now) && !input.match_state.has_ended;
         let mut move_count = self.compact_ordinals(now, outbox);
         let mut redirect_count = 0;
@@ -599,16 +608,27 @@ impl Membership {
             >= MAX_SESSIONS_PER_ACCOUNT
     }
 
-    /// Removes a member for a viewer from `prefix`, and returns the index of the team that it was in.
+    /// Returns a team of the rendition of `record` that has room for it, which may have just opened.
+    fn find_vacancy(&mut self, record: &MemberRecord, outbox: &mut Outbox) -> Option<usize> {
+        (self.placement.layout).resize_rendition(&self.members, record.rendition, 1);
+        self.allocate_teams(0, outbox);
+        self.placement.select_team(&self.members, record)
+    }
+
+    /// Removes a member of one of `renditions` for a viewer from `prefix`, and returns the index of the team that it was in.
     fn evict_member(
         &mut self,
         now: Time,
         prefix: Option<IpAddr>,
+        renditions: &[RenditionIndex],
         outbox: &mut Outbox,
     ) -> Result<usize, Refusal> {
         let members = &self.members;
         let (session, location) = (self.placement.select_evicted_member(members, prefix))
             .and_then(|session| Some((session, members.get_location(session)?)))
+            .filter(|(_, location)| {
+                renditions.contains(&members.teams()[location.team_index].rendition())
+            })
             .ok_or(Refusal::AtCapacity)?;
         if self
             .placement
@@ -715,7 +735,7 @@ impl Membership {
                 .end_phases
                 .last()
                 .filter(|_| input.match_state.has_ended));
-        match end.map(|(_, phase)| phase) {
+        match end.map(|(_, phases)| &phases[record.rendition.as_usize()]) {
             Some(EndPhase::Announcing(end)) => {
                 let (end, times) = (end.clone(), input.match_times);
                 outbox.send_notice(session, Notice::MatchEnd { end, times })
@@ -805,9 +825,10 @@ impl Membership {
         }
     }
 
+    /// Creates the teams up to `count` and the open ones, and drops the unused ones beyond both.
     fn allocate_teams(&mut self, count: usize, outbox: &mut Outbox) {
         let previous_count = self.members.teams().len();
-        self.members.resize_teams(count);
+        (self.members).resize_teams(count.max(self.placement.layout.count_required_teams()));
         if self.members.teams().len() != previous_count {
             outbox.send_to_shard(ShardInput::SetTeamCount(self.members.teams().len()));
         }

@@ -23,6 +23,7 @@ mod redirect_limiter;
 mod remote_sessions;
 mod shard_lags;
 mod source_address;
+mod team_layout;
 #[cfg(test)]
 mod tests;
 
@@ -39,7 +40,8 @@ use proofcast_proto::wire::{
     MatchTimes, Refusal, SplitterMessage, ViewerMessage, Welcome, decode_message,
 };
 use proofcast_proto::{
-    BlockId, CertifiedMatchEnd, ConnectionId, Revocation, SessionId, Time, TimerTable, millis,
+    BlockId, Catalog, CertifiedMatchEnd, ConnectionId, PerRendition, Revocation, SessionId, Time,
+    TimerTable, millis,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -62,6 +64,7 @@ pub use self::placement::compute_team_index;
 pub use self::prefix_budget::PrefixBudget;
 pub use self::shard_lags::ShardLags;
 pub use self::source_address::{SourceAddress, get_address_prefix};
+pub use self::team_layout::OpenTeams;
 use crate::config::SplitterConfig;
 use crate::event::{ConnectionEvent, DurableRecord, SplitterEvent};
 use crate::group_addresses::GroupAddresses;
@@ -116,6 +119,7 @@ pub enum AdmissionInput {
     Debts(Vec<DebtRecord>),
     /// From the sealer.
     MatchEnd(Box<CertifiedMatchEnd>),
+    Catalog(Catalog),
     UnixTime {
         seconds: u64,
     },
@@ -143,7 +147,7 @@ pub enum AdmissionInput {
     AbsentCounts(Vec<usize>),
     ShardLoad(ShardLags, SpareLoad),
     /// From the active splitter to a standby.
-    OpenTeamCount(usize),
+    OpenTeams(OpenTeams),
     LeaderDraining(bool),
     TeamCount(usize),
     TeamUpdate(TeamUpdate),
@@ -188,8 +192,8 @@ impl Admission {
         self.membership.members()
     }
 
-    pub fn open_team_count(&self) -> usize {
-        self.membership.placement().open_team_count()
+    pub fn open_teams(&self) -> &OpenTeams {
+        self.membership.placement().layout.open_teams()
     }
 
     pub fn records(&self) -> &RecordSet {
@@ -257,7 +261,7 @@ impl Admission {
                     true => {
                         // A standby hears no pings, so it has counted every member as absent.
                         membership.set_absent_counts(Vec::new());
-                        membership.resize_teams(membership.members().member_count(), outbox);
+                        membership.resize_teams(outbox);
                     }
                     false => membership.disconnect_members(outbox),
                 }
@@ -343,7 +347,8 @@ impl Admission {
                 membership.set_shard_lags(lags.clone());
                 self.shard_lags = lags;
             }
-            AdmissionInput::OpenTeamCount(count) => membership.set_open_team_count(count, outbox),
+            AdmissionInput::OpenTeams(teams) => membership.set_open_teams(&teams, outbox),
+            AdmissionInput::Catalog(catalog) => membership.set_catalog(catalog),
             AdmissionInput::TeamCount(count) => {
                 for team_index in count..membership.members().teams().len() {
                     let update = TeamUpdate {
@@ -469,12 +474,12 @@ impl Admission {
         &mut self,
         now: Time,
         service: Service,
-        next_block: Option<BlockId>,
+        next_blocks: &PerRendition<Option<BlockId>>,
         outbox: &mut Outbox,
     ) -> Vec<JoinOutcome> {
         let conditions = ReportConditions {
             membership: &self.membership,
-            next_block,
+            next_blocks,
         };
         self.enforcer
             .check_reports(now, conditions, &mut self.records, outbox);
@@ -498,12 +503,12 @@ impl Admission {
         &mut self,
         now: Time,
         answer: (proofcast_cluster::RequestId, Option<bytes::Bytes>),
-        next_block: Option<BlockId>,
+        next_blocks: &PerRendition<Option<BlockId>>,
         outbox: &mut Outbox,
     ) {
         let conditions = ReportConditions {
             membership: &self.membership,
-            next_block,
+            next_blocks,
         };
         (self.enforcer).handle_attestation(now, answer, conditions, &mut self.records, outbox);
         self.drain_records(now, outbox);

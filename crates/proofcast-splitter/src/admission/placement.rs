@@ -9,22 +9,17 @@ use std::collections::{HashMap, VecDeque};
 use std::net::IpAddr;
 
 use proofcast_proto::wire::encode_message;
-use proofcast_proto::{AccountId, PeerId, SessionId, Slot, Time};
+use proofcast_proto::{AccountId, PeerId, RenditionIndex, SessionId, Slot, Time};
 use rand::Rng;
 
 use super::arrivals::Arrivals;
-use super::member_table::{MemberTable, TeamRecords};
+use super::member_table::MemberTable;
 use super::notice_table::NoticeTable;
 use super::shard_lags::ShardLags;
-use crate::config::{Limits, MAX_TEAM_COUNT, SplitterConfig};
+use super::team_layout::TeamLayout;
+use crate::config::{Limits, SplitterConfig};
 use crate::record::{MemberRecord, PrefixOrdinal};
 use crate::team::SETTLING_TIME;
-
-/// A team opens when the teams are this full on average, because hashing fills them unevenly.
-const SPLIT_FILL_RATIO: f64 = 0.92;
-
-/// A team closes when the others can absorb it and stay this empty, so that the count does not oscillate.
-const MERGE_FILL_RATIO: f64 = 0.75;
 
 /// A team that is small enough to be fed directly can take this many moves at once.
 const MIN_CONCURRENT_MOVES: usize = 4;
@@ -52,10 +47,9 @@ const MIN_HOSTED_COUNT: usize = 8;
 
 pub struct Placement {
     pub arrivals: Arrivals,
+    pub layout: TeamLayout,
     secret: [u8; 32],
     limits: Limits,
-    /// Teams from this index on take no new members. They are hosted, or are being merged into the others.
-    open_team_count: usize,
     /// By team index, as the shard last reported them.
     absent_counts: Vec<usize>,
     shard_lags: ShardLags,
@@ -114,19 +108,11 @@ impl Placement {
             arrivals: Arrivals::default(),
             secret: config.placement_secret,
             limits: config.limits.clone(),
-            open_team_count: 0,
+            layout: TeamLayout::new(&config.limits),
             absent_counts: Vec::new(),
             shard_lags: ShardLags::default(),
             move_times: HashMap::new(),
         }
-    }
-
-    pub fn open_team_count(&self) -> usize {
-        self.open_team_count
-    }
-
-    pub fn set_open_team_count(&mut self, count: usize) {
-        self.open_team_count = count.min(MAX_TEAM_COUNT as usize);
     }
 
     pub fn set_absent_counts(&mut self, absent_counts: Vec<usize>) {
@@ -141,47 +127,31 @@ impl Placement {
         self.shard_lags = shard_lags;
     }
 
-    /// Returns the count of open teams that suits `viewer_count`, at most one from the current count.
-    pub fn select_team_count(&self, members: &MemberTable, viewer_count: usize) -> usize {
-        let (limits, count) = (&self.limits, self.open_team_count);
-        let closed_teams = members.teams().iter().skip(count);
-        let hosted_count: usize = closed_teams.clone().map(TeamRecords::hosted_count).sum();
-        let full_team_count =
-            viewer_count.saturating_sub(hosted_count) as f64 / f64::from(limits.team_capacity);
-        let merging_teams = closed_teams.filter(|team| team.member_count() > team.hosted_count());
-        let is_merging = merging_teams.count() > count / 8;
-        let count = if full_team_count > (count as f64 * SPLIT_FILL_RATIO).max(1.0) {
-            count + 1
-        } else if full_team_count < (count as f64 - 1.0) * MERGE_FILL_RATIO && !is_merging {
-            count - 1
-        } else {
-            count
-        };
-        count.clamp(
-            limits.min_team_count as usize,
-            limits.max_team_count as usize,
-        )
-    }
-
     /// Returns the index for a team of a lost group, if the limit on teams allows another.
     pub fn find_unused_team(&self, members: &MemberTable) -> Option<usize> {
-        (self.open_team_count..self.limits.max_team_count as usize).find(|index| {
+        self.layout.list_closed_teams(members).find(|index| {
             (members.teams().get(*index)).is_none_or(|team| team.member_count() == 0)
                 && !self.arrivals.contains_index(*index)
                 && !self.shard_lags.is_stalled(*index)
         })
     }
 
-    /// Yields the open teams, starting at the one that the hash selects.
-    pub fn list_team_choices(&self, placement_hash: u64) -> impl Iterator<Item = usize> + use<> {
-        let first_index = select_bucket(placement_hash, self.open_team_count);
-        (first_index..self.open_team_count).chain(0..first_index)
+    /// Yields the open teams of `rendition`, starting at the one that the hash selects.
+    pub fn list_team_choices(
+        &self,
+        rendition: RenditionIndex,
+        placement_hash: u64,
+    ) -> impl Iterator<Item = usize> {
+        let indices = &self.layout.open_teams()[rendition];
+        let (before, after) = indices.split_at(select_bucket(placement_hash, indices.len()));
+        after.iter().chain(before).copied()
     }
 
     /// Returns whether the group can admit another viewer.
     pub fn has_vacancy(&self, members: &MemberTable) -> bool {
         members.member_count() < self.limits.get_viewer_capacity()
-            || self.select_team(members, 0, false).is_some()
+            || (self.layout.open_teams().values().flatten())
+                .any(|index| self.has_team_vacancy(members, *index))
     }
 
     pub fn count_vacancies(&self, members: &MemberTable) -> usize {
@@ -243,15 +213,21 @@ impl Placement {
         };
         // A prefix's further members would be a large share of a team that has just opened. They
         // enter the team that their hash selected before, and move at everyone else's rate.
-        let min_member_count = members.member_count() / self.open_team_count / 2;
-        let mut team_index = select_bucket(record.get_team_hash(), self.open_team_count);
+        let indices = &self.layout.open_teams()[record.rendition];
+        if indices.is_empty() {
+            return Assignment::to_vacancy(vacant_index);
+        }
+        let min_member_count =
+            members.count_rendition_members(record.rendition) / indices.len() / 2;
+        let mut bucket = select_bucket(record.get_team_hash(), indices.len());
         let has_other_members = members.prefixes().count_members(prefix) > 0;
         while has_other_members
-            && team_index > 0
-            && members.teams()[team_index].member_count() < min_member_count
+            && bucket > 0
+            && members.teams()[indices[bucket]].member_count() < min_member_count
         {
-            team_index = select_bucket(record.get_team_hash(), team_index);
+            bucket = select_bucket(record.get_team_hash(), bucket);
         }
+        let team_index = indices[bucket];
         if self.has_team_vacancy(members, team_index) {
             return Assignment::to_vacancy(team_index);
         }
@@ -270,16 +246,11 @@ impl Placement {
     }
 
     /// Returns the first choice with a vacancy. A monitor goes where monitors are fewest.
-    pub fn select_team(
-        &self,
-        members: &MemberTable,
-        team_hash: u64,
-        is_monitor: bool,
-    ) -> Option<usize> {
+    pub fn select_team(&self, members: &MemberTable, record: &MemberRecord) -> Option<usize> {
         let teams = members.teams();
-        let mut indices = (self.list_team_choices(team_hash))
+        let mut indices = (self.list_team_choices(record.rendition, record.get_team_hash()))
             .filter(|index| self.has_team_vacancy(members, *index));
-        if is_monitor {
+        if record.is_monitor {
             indices.min_by_key(|index| teams[*index].monitor_count())
         } else {
             indices.next()
@@ -297,7 +268,11 @@ impl Placement {
         random: &mut impl Rng,
     ) -> Option<Assignment> {
         let assignment = self.find_better_team(members, team_index, record, notices, random)?;
-        let index = assignment.team_index;
+        (self.take_move_token(now, members, assignment.team_index)).then_some(assignment)
+    }
+
+    /// Returns whether the team at `index` can take a move now, and counts that move.
+    pub fn take_move_token(&mut self, now: Time, members: &MemberTable, index: usize) -> bool {
         let move_times = self.move_times.entry(index).or_default();
         while move_times
             .pop_front_if(|moved_at| now - *moved_at > SETTLING_TIME)
@@ -306,10 +281,10 @@ impl Placement {
         // The settled members relay for the new ones, so a team grows by a bounded factor at a time.
         if move_times.len() >= (members.teams()[index].member_count() / 4).max(MIN_CONCURRENT_MOVES)
         {
-            return None;
+            return false;
         }
         move_times.push_back(now);
-        Some(assignment)
+        true
     }
 
     fn find_better_team(
@@ -327,18 +302,18 @@ impl Placement {
         {
             return None;
         }
-        if team_index >= self.open_team_count {
-            let vacant_index = self.select_team(members, team_hash, record.is_monitor)?;
+        if !self.layout.is_open(team_index) {
+            let vacant_index = self.select_team(members, record)?;
             return Some(self.assign_team(members, record, vacant_index, notices, random));
         }
         if record.is_monitor {
-            return (self.select_team(members, team_hash, true))
+            return (self.select_team(members, record))
                 .filter(|index| {
                     teams[*index].monitor_count() + 1 < teams[team_index].monitor_count()
                 })
                 .map(Assignment::to_vacancy);
         }
-        let hashed_index = select_bucket(team_hash, self.open_team_count);
+        let hashed_index = self.list_team_choices(record.rendition, team_hash).next()?;
         if hashed_index == team_index || self.shard_lags.is_overloaded(hashed_index) {
             return None;
         }

@@ -328,7 +328,7 @@ impl Cluster {
                     .collect(),
                 successor_index: self.role.successor_index(),
                 has_recent_connection: false,
-                open_team_count: 0,
+                open_teams: Default::default(),
                 is_draining: false,
             }),
         }

@@ -46,10 +46,10 @@ impl Coordinator {
             self.create_view(now).get_service(),
             self.cluster.role().is_active(),
         );
-        let next_block = self.served.as_ref().map(ServedEpoch::next_block);
+        let next_blocks = self.served.map_epochs(ServedEpoch::next_block);
         for outcome in self
             .admission
-            .handle_tick(now, service, next_block, &mut self.outbox)
+            .handle_tick(now, service, &next_blocks, &mut self.outbox)
         {
             self.complete_join(now, outcome);
         }
@@ -67,15 +67,16 @@ impl Coordinator {
         let Some(welcome) = view.create_welcome(&join) else {
             return;
         };
+        let served = self.served.get_epoch(welcome.epoch.certificate.rendition());
         let (connection, session) = (join.connection.id, join.session);
         if let Some(message) = view.sign_welcome(&join, &welcome) {
             self.outbox.send_control(connection, message);
         }
         self.admission.send_welcome(join, welcome, &mut self.outbox);
-        if let Some(certificate) = self.served.as_ref().and_then(ServedEpoch::next_epoch) {
+        if let Some(certificate) = served.and_then(ServedEpoch::next_epoch) {
             (self.outbox).send_notice(session, Notice::NextEpoch(Box::new(certificate.clone())));
         }
-        if let Some(history) = self.served.as_ref().and_then(ServedEpoch::history) {
+        if let Some(history) = served.and_then(ServedEpoch::history) {
             (self.outbox).send_control(connection, SplitterMessage::StreamHistory(history.clone()));
         }
     }

@@ -47,8 +47,9 @@ impl Coordinator {
         source: SocketAddr,
     ) {
         let (session, service) = (claim.record.session, self.create_view(now).get_service());
+        let claim_rendition = claim.record.rendition;
         let request = ((claim, next_block), source);
-        if self.served.is_some()
+        if self.served.get_epoch(claim_rendition).is_some()
             && (self.admission).handle_move_request(now, request, service, &mut self.outbox)
             && let Some(activation) = self.create_activation(now, None, Some(now))
         {

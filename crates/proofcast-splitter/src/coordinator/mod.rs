@@ -4,6 +4,7 @@ mod audience;
 mod groups;
 mod roles;
 mod seal_statistics;
+mod served_stream;
 mod servers;
 mod shard_reports;
 mod shard_router;
@@ -21,9 +22,9 @@ use proofcast_proto::{EpochCertificate, Time, TimerTable, VerifiedEpoch};
 use rand::Rng;
 
 use self::seal_statistics::SealStatistics;
+use self::served_stream::ServedStream;
 use self::view::CoordinatorView;
 use crate::admission::{Admission, AdmissionInput};
-use crate::block_archive::BlockArchive;
 use crate::cluster::Cluster;
 use crate::config::SplitterConfig;
 use crate::event::{Command, SplitterEvent, StoreEvent};
@@ -43,11 +44,10 @@ pub struct Coordinator {
     /// Of the own sealer, for the status. An edge has none.
     sealer: Option<CandidateStatus>,
     /// `None` until a sealer has been heard.
-    served: Option<ServedEpoch>,
+    served: ServedStream,
     /// The latest epoch that a viewer has shown.
     shown_epoch: Option<VerifiedEpoch>,
     statistics: SealStatistics,
-    blocks: BlockArchive,
     /// Whether the process has an HTTP origin.
     has_origin: bool,
     cluster: Cluster,
@@ -83,10 +83,9 @@ impl Coordinator {
         }
         Ok(Self {
             sealer: None,
-            served: None,
+            served: ServedStream::new(config.delivery.parameters()),
             shown_epoch: None,
             statistics: SealStatistics::default(),
-            blocks: BlockArchive::new(config.delivery.parameters()),
             has_origin: false,
             messages: MessageFilter::default(),
             cluster: Cluster::new(now, config.clone(), random.random()),
@@ -138,7 +137,7 @@ impl Coordinator {
 
     /// Returns an epoch that a viewer has played, and that keeps it from following the served one.
     pub fn get_later_epoch(&self) -> Option<&VerifiedEpoch> {
-        let served = self.served.as_ref()?.epoch().number();
+        let served = self.served.epoch()?.epoch().number();
         let revocations = self.admission.trust().revocations();
         (self.shown_epoch.as_ref())
             .filter(|shown| shown.number() > served && !revocations.contains_epoch(shown))
@@ -147,7 +146,7 @@ impl Coordinator {
     fn record_shown_epoch(&mut self, certificate: &EpochCertificate) {
         let trust = self.admission.trust();
         if Some(certificate.epoch) > self.get_later_epoch().map(VerifiedEpoch::number)
-            && self.served.as_ref().map(ServedEpoch::lineage) == Some(certificate.lineage)
+            && self.served.epoch().map(ServedEpoch::lineage) == Some(certificate.lineage)
             && trust.accepts_epoch(certificate)
             && let Ok(epoch) = trust.revocations().verify_epoch(certificate)
         {
@@ -330,9 +329,8 @@ impl Coordinator {
             config: &self.config,
             sealer: self.sealer.as_ref(),
             statistics: &self.statistics,
-            blocks: &self.blocks,
             cluster: &self.cluster,
-            served: self.served.as_ref(),
+            served: &self.served,
             admission: &self.admission,
             shard: self.shards.status(),
             control_byte_count: self.outbox.control_byte_count(),

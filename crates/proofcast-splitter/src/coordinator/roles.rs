@@ -81,7 +81,7 @@ impl Coordinator {
     /// Tells the driver the role, once it and the epoch are known.
     pub(super) fn report_role(&mut self) {
         let role = self.cluster.role();
-        if let Some(served) = &self.served
+        if let Some(served) = self.served.epoch()
             && (role.is_active() || role.as_standby().is_some())
         {
             self.outbox.push_event(SplitterEvent::RoleChanged {
@@ -154,7 +154,7 @@ impl Coordinator {
                 resume_window_ms: resume_window_ms as u16,
             },
             own_addresses: addresses.own_addresses().to_vec(),
-            epoch: (self.served.as_ref()).map(|served| served.create_start(now)),
+            epoch: (self.served.epoch()).map(|served| served.create_start(now)),
             resend_since,
         }))
     }

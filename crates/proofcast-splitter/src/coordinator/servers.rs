@@ -135,7 +135,7 @@ impl Coordinator {
         }
         if let Some(leader) = self.cluster.handle_heartbeat(now, server_index, heartbeat) {
             for input in [
-                AdmissionInput::OpenTeamCount(leader.open_team_count),
+                AdmissionInput::OpenTeams(leader.open_teams.clone()),
                 AdmissionInput::LeaderDraining(leader.is_draining),
             ] {
                 self.update_admission(now, input);

@@ -48,10 +48,7 @@ impl Coordinator {
 
     /// Returns whether the certifier of an epoch of any rendition is neither revoked nor expired.
     pub fn is_epoch_trusted(&self, certificate: &EpochCertificate) -> bool {
-        self.admission.trust().accepts_epoch(&EpochCertificate {
-            stream_name: self.config.stream.name(),
-            ..certificate.clone()
-        })
+        self.admission.trust().accepts_epoch(certificate)
     }
 
     pub fn is_key_revoked(&self, key: PublicKey) -> bool {
@@ -99,14 +96,23 @@ impl Coordinator {
                 start,
                 clock,
             } => {
-                let served = self.served.insert(ServedEpoch::new(*epoch, *start, clock));
+                let served = ServedEpoch::new(*epoch, *start, clock);
                 let start = served.create_start(now);
+                self.update_admission(now, AdmissionInput::Catalog(served.catalog().clone()));
+                self.served.insert_epoch(served);
                 self.outbox
                     .send_to_shard(ShardInput::BeginEpoch(Box::new(start)));
                 self.report_role();
             }
+            StreamEvent::Description(description) => {
+                let catalog = description.unverified_value().catalog.clone();
+                self.update_admission(now, AdmissionInput::Catalog(catalog));
+                if let Some(served) = self.served.get_epoch_mut(rendition) {
+                    served.set_description(*description);
+                }
+            }
             StreamEvent::StartupHeader(header) => {
-                if let Some(served) = &mut self.served {
+                if let Some(served) = self.served.get_epoch_mut(rendition) {
                     served.set_header(header);
                 }
             }
@@ -115,9 +121,9 @@ impl Coordinator {
                 needs_announcement,
             } => {
                 if let Some(history) = history.as_ref().filter(|_| needs_announcement) {
-                    self.notify_members(&Notice::StreamHistory(history.clone()));
+                    self.notify_members(rendition, &Notice::StreamHistory(history.clone()));
                 }
-                if let Some(served) = &mut self.served {
+                if let Some(served) = self.served.get_epoch_mut(rendition) {
                     served.set_history(history);
                 }
             }
@@ -125,20 +131,20 @@ impl Coordinator {
                 block,
                 message,
                 is_own,
-            } => self.serve_block(now, block, *message, is_own),
+            } => self.serve_block(now, rendition, block, *message, is_own),
             StreamEvent::NextEpoch(certificate) => {
-                self.notify_members(&Notice::NextEpoch(certificate.clone()));
-                if let Some(served) = &mut self.served {
+                self.notify_members(rendition, &Notice::NextEpoch(certificate.clone()));
+                if let Some(served) = self.served.get_epoch_mut(rendition) {
                     served.set_next_epoch(*certificate);
                 }
             }
             StreamEvent::MatchEnd(end) => self.update_admission(now, AdmissionInput::MatchEnd(end)),
             StreamEvent::Attestation(request, proof) => {
-                let next_block = self.served.as_ref().map(ServedEpoch::next_block);
+                let next_blocks = self.served.map_epochs(ServedEpoch::next_block);
                 (self.admission).handle_attestation(
                     now,
                     (request, proof),
-                    next_block,
+                    &next_blocks,
                     &mut self.outbox,
                 );
             }
@@ -148,11 +154,12 @@ impl Coordinator {
     fn serve_block(
         &mut self,
         now: Time,
+        rendition: RenditionIndex,
         block: Arc<SealedBlock>,
         message: BlockMessage,
         is_own: bool,
     ) {
-        let Some(served) = &mut self.served else {
+        let Some(served) = self.served.get_epoch_mut(rendition) else {
             return;
         };
         let certificate = Box::new(served.epoch().certificate().clone());
@@ -169,23 +176,25 @@ impl Coordinator {
             message.dropped_byte_count,
             self.cluster.takeover_count() > 0,
         );
-        let viewer_count = self.create_view(now).count_audience();
+        let members = self.admission.members();
+        let viewer_count = self.create_view(now).count_audience()
+            * members.count_rendition_members(rendition)
+            / members.member_count().max(1);
         self.statistics
-            .record_block(now, block.media.len(), viewer_count);
+            .record_block(now, rendition, block.media.len(), viewer_count);
         if is_own {
             self.outbox.push_event(SplitterEvent::BlockSealed {
-                rendition: certificate.rendition(),
+                rendition,
                 block: block.header.block,
                 manifest: block.manifest.clone(),
             });
         }
-        self.blocks
-            .insert_block(block.clone(), block.header.sealed_at);
+        self.served.blocks[rendition].insert_block(block.clone(), block.header.sealed_at);
         if self.has_origin {
             // For one cache's fetch of the block.
             self.outbox.charge_uplink(block.media.len());
         }
-        let (rendition, lineage) = (certificate.rendition(), certificate.lineage);
+        let lineage = certificate.lineage;
         if message.is_published {
             let block = block.clone();
             self.send_publication(Publication::Block { certificate, block });
@@ -205,9 +214,10 @@ impl Coordinator {
             .send_to_shard(ShardInput::DispatchBlock { block, stream_kbps });
     }
 
-    fn notify_members(&mut self, notice: &Notice) {
+    fn notify_members(&mut self, rendition: RenditionIndex, notice: &Notice) {
         if self.cluster.role().is_active() {
-            for record in self.admission.members().list_records() {
+            let records = self.admission.members().list_records();
+            for record in records.filter(|record| record.rendition == rendition) {
                 self.outbox.send_notice(record.session, notice.clone());
             }
         }

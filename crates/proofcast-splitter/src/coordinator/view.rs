@@ -7,16 +7,16 @@ use proofcast_proto::wire::{MediaPath, SplitterMessage, Welcome, WelcomeSignatur
 use proofcast_proto::{Time, millis};
 
 use super::seal_statistics::SealStatistics;
+use super::served_stream::ServedStream;
 use crate::admission::{AcceptedJoin, Admission, Service};
-use crate::block_archive::{BlockArchive, StartRule};
+use crate::block_archive::StartRule;
 use crate::cluster::{Cluster, LocalState};
 use crate::config::SplitterConfig;
 use crate::message::ShardStatus;
-use crate::served_epoch::ServedEpoch;
 use crate::server_message::Heartbeat;
 use crate::status::{
-    GroupStatus, ProcessState, ProcessStatus, Readiness, SplitterCounters, SplitterRole,
-    SplitterStatus, TeamStatus,
+    GroupStatus, ProcessState, ProcessStatus, Readiness, RenditionStatus, SplitterCounters,
+    SplitterRole, SplitterStatus, TeamStatus,
 };
 use proofcast_cluster::{CandidateStatus, FeedState, FeedStatus, MAX_STREAM_KBPS};
 
@@ -43,9 +43,8 @@ pub struct CoordinatorView<'a> {
     pub config: &'a SplitterConfig,
     pub sealer: Option<&'a CandidateStatus>,
     pub statistics: &'a SealStatistics,
-    pub blocks: &'a BlockArchive,
     pub cluster: &'a Cluster,
-    pub served: Option<&'a ServedEpoch>,
+    pub served: &'a ServedStream,
     pub admission: &'a Admission,
     /// Of all shards.
     pub shard: &'a ShardStatus,
@@ -84,13 +83,13 @@ impl CoordinatorView<'_> {
             Readiness::Ready if !self.cluster.role().is_active() => {
                 get_sealer_readiness(self.sealer)
             }
-            Readiness::Ready if self.served.is_none() => Readiness::NoEpoch,
+            Readiness::Ready if self.served.epoch().is_none() => Readiness::NoEpoch,
             readiness => readiness,
         }
     }
 
     pub fn get_service(self) -> Service {
-        let (Some(active), Some(_)) = (self.cluster.role().as_active(), self.served) else {
+        let (Some(active), Some(_)) = (self.cluster.role().as_active(), self.served.epoch()) else {
             return Service::Standby {
                 active_index: self.cluster.servers().find_active_index(self.now),
             };
@@ -110,7 +109,8 @@ impl CoordinatorView<'_> {
             self.admission.members(),
             self.admission.addresses(),
         );
-        let (active, record) = (self.served?, members.get_record(join.session)?);
+        let record = members.get_record(join.session)?;
+        let active = self.served.get_epoch(record.rendition)?;
         let team_index = members.get_location(join.session)?.team_index;
         let team = &members.teams()[team_index];
         // A newcomer fetches its start point from teammates that have finished fetching theirs.
@@ -126,13 +126,11 @@ impl CoordinatorView<'_> {
             None => (active.start_position().filter(can_serve_start_point))
                 .map_or(StartRule::LiveEdge, StartRule::StartPoint),
         };
-        let (start_block, start_block_sealed_at) =
-            (self
-                .blocks
-                .find_start_block(now, active.epoch().number(), start_rule))
-            .map_or((active.next_block(), now), |block| {
-                (block.header.block, block.header.sealed_at)
-            });
+        let (start_block, start_block_sealed_at) = (self.served.blocks[record.rendition]
+            .find_start_block(now, active.epoch().number(), start_rule))
+        .map_or((active.next_block(), now), |block| {
+            (block.header.block, block.header.sealed_at)
+        });
 
         Some(Welcome {
             match_number: record.match_number,
@@ -171,7 +169,7 @@ impl CoordinatorView<'_> {
         if let Some(state) = &mut heartbeat.active {
             state.has_recent_connection =
                 admission.viewer_connected_at() > Some(now - CONNECT_TIMEOUT);
-            state.open_team_count = admission.open_team_count();
+            state.open_teams = admission.open_teams().clone();
             state.is_draining = admission.directory().is_draining();
         }
         heartbeat
@@ -188,6 +186,7 @@ impl CoordinatorView<'_> {
             .iter()
             .zip(&self.shard.teams)
             .map(|(team, summary)| TeamStatus {
+                rendition_index: team.rendition().as_usize(),
                 viewer_count: team.member_count(),
                 monitor_count: team.monitor_count(),
                 ..summary.status.clone()
@@ -216,6 +215,7 @@ impl CoordinatorView<'_> {
             is_ready: readiness == Readiness::Ready && !is_unreachable,
             epoch: self
                 .served
+                .epoch()
                 .map(|served| served.epoch().number())
                 .unwrap_or_default(),
             viewer_count: members.member_count(),
@@ -223,6 +223,7 @@ impl CoordinatorView<'_> {
             feed_kbps: state.feed_kbps,
             feed_lag_ms: self.get_feed().lag_ms,
             teams: teams.collect(),
+            renditions: self.list_renditions(),
             group: self.get_group_status(),
             other_groups: directory.list_live_groups(self.now),
             stale_groups: self.admission.list_stale_groups(self.now),
@@ -310,7 +311,7 @@ impl CoordinatorView<'_> {
         let feed_kbps = feed.rate_kbps;
         ProcessState {
             // Without an epoch it can serve nobody yet.
-            role: match self.cluster.role().is_active() && self.served.is_some() {
+            role: match self.cluster.role().is_active() && self.served.epoch().is_some() {
                 true => SplitterRole::Active,
                 false => SplitterRole::Standby,
             },
@@ -325,6 +326,34 @@ impl CoordinatorView<'_> {
             key: self.config.certificate.subject.to_string(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
         }
+    }
+
+    fn list_renditions(self) -> Vec<RenditionStatus> {
+        let members = self.admission.members();
+        let entries =
+            (self.served.catalog().into_iter()).flat_map(|catalog| catalog.renditions.iter());
+        Vec::from_iter(entries.map(|(index, entry)| {
+            let arrived_at =
+                (self.sealer).and_then(|status| status.feed_arrivals[index.as_usize()]);
+            let totals = self.shard.counters.sources.renditions[index.as_usize()];
+            let teams = members
+                .teams()
+                .iter()
+                .filter(|team| team.member_count() > 0);
+            RenditionStatus {
+                name: entry.name.to_string(),
+                bitrate_kbps: entry.bitrate_kbps,
+                fault: entry.fault,
+                problem: (entry.fault).map(|fault| format!("rendition {}: {fault}", entry.name)),
+                feed_idle_ms: arrived_at.map(|time| (self.now - time).as_millis() as u64),
+                viewer_count: members.count_rendition_members(index),
+                team_count: teams.filter(|team| team.rendition() == index).count(),
+                viewer_second_count: totals.second_count,
+                errored_viewer_second_count: totals.errored_second_count,
+                peer_byte_count: totals.peer_byte_count,
+                due_media_byte_count: self.statistics.get_due_byte_count(index),
+            }
+        }))
     }
 
     fn get_feed(self) -> FeedStatus {

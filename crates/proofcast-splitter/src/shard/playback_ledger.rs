@@ -2,7 +2,7 @@
 
 use proofcast_proto::rate_limit::TokenBucket;
 use proofcast_proto::wire::{MediaPath, PlaybackReport};
-use proofcast_proto::{PeerId, SessionId, Time};
+use proofcast_proto::{MAX_RENDITION_COUNT, PeerId, SessionId, Time};
 
 use crate::expiring_map::ExpiringMap;
 
@@ -28,6 +28,14 @@ pub struct SourceTotals {
     pub cache_byte_count: u64,
     /// In the order of [`MediaPath::ALL`].
     pub second_counts: [u64; MediaPath::ALL.len()],
+    pub renditions: [RenditionTotals; MAX_RENDITION_COUNT],
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct RenditionTotals {
+    pub second_count: u64,
+    pub errored_second_count: u64,
+    pub peer_byte_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,6 +59,17 @@ impl SourceTotals {
         for (total, count) in self.second_counts.iter_mut().zip(other.second_counts) {
             *total += count;
         }
+        for (total, counts) in self.renditions.iter_mut().zip(other.renditions) {
+            total.add_totals(counts);
+        }
+    }
+}
+
+impl RenditionTotals {
+    fn add_totals(&mut self, other: Self) {
+        self.second_count += other.second_count;
+        self.errored_second_count += other.errored_second_count;
+        self.peer_byte_count += other.peer_byte_count;
     }
 }
 
@@ -104,6 +123,11 @@ impl PlaybackLedger {
             self.sources.cache_byte_count +=
                 report.limit_byte_count(report.cache_byte_count.into());
             self.sources.second_counts[report.path as usize] += report.count_seconds();
+            self.sources.renditions[0].add_totals(RenditionTotals {
+                second_count: report.count_seconds(),
+                errored_second_count: report.errored_second_count.into(),
+                peer_byte_count: report.limit_byte_count(report.peer_byte_count.into()),
+            });
             ReportOutcome::Accepted
         } else {
             ReportOutcome::RateLimited

@@ -6,6 +6,7 @@ import {
   getFeedState,
   getGroupState,
   getReadinessState,
+  getRenditionState,
   getStaleGroupState,
   hasStream,
   listAlerts,
@@ -261,6 +262,20 @@ function createTeamRow(team, index) {
   ]);
 }
 
+function createRenditionRow(rendition) {
+  const { fault, viewer_second_count, errored_viewer_second_count, peer_byte_count, due_media_byte_count } = rendition;
+  return createRow([
+    rendition.name,
+    createBadge(getRenditionState(fault)),
+    formatRate(rendition.bitrate_kbps || NaN),
+    rendition.viewer_count,
+    rendition.team_count,
+    formatPercent(1 - errored_viewer_second_count / viewer_second_count, 2),
+    // Viewers count headers and parity too.
+    formatPercent(Math.min(peer_byte_count / due_media_byte_count, 1), 0),
+  ]);
+}
+
 function createBanRow(ban) {
   const createId = (id) => (id ? createElement("code", { title: id }, `${id.slice(0, 12)}…`) : "–");
   return createRow([
@@ -290,6 +305,8 @@ async function refreshStatus() {
     renderAlerts(listAlerts(status, sample.droppingGroupNames));
     renderCards(status, sample);
     renderGroups(status);
+    getElement("ladder").hidden = status.renditions.length < 2;
+    renderList("renditions", status.renditions, createRenditionRow);
     renderList("teams", status.teams, createTeamRow);
     document.body.classList.remove("stale");
   } catch (error) {

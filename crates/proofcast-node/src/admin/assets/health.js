@@ -54,6 +54,11 @@ export function getReadinessState(state) {
   return [state.readiness === "ready" ? "ok" : "warning", READINESS_LABELS[state.readiness] ?? state.readiness];
 }
 
+export function getRenditionState(fault) {
+  if (!fault) return ["ok", "running"];
+  return [fault === "feed_stopped" ? "critical" : "warning", fault.replace("_", " ")];
+}
+
 export function getFeedState({ feed_idle_ms, feed_kbps, is_feed_above_limit }) {
   if (feed_idle_ms === null) return ["warning", "no media yet"];
   if (!isFlowing(feed_idle_ms)) return ["critical", `silent for ${formatSeconds(feed_idle_ms)}`];
@@ -74,6 +79,9 @@ export function listAlerts(status, droppingGroupNames) {
       ? ["critical", `no splitter has reported ${period}`]
       : ["warning", "its state is unknown, because the store’s directory is not being updated"];
     addGroupAlert(last_status.name, alert);
+  }
+  for (const { fault, problem } of status.renditions.filter(({ fault }) => fault)) {
+    alerts.push([getRenditionState(fault)[0], `${problem[0].toUpperCase()}${problem.slice(1)}.`]);
   }
   if (status.is_unreachable) addGroupAlert(status.group.name, ["critical", "viewers cannot reach the active splitter"]);
   if (status.role === "standby") {

@@ -9,7 +9,7 @@ use proofcast_cluster::records::{EvidenceOrigin, RecordInput, RecordSet};
 use proofcast_cluster::{PendingRequests, RequestId, SubscriberMessage};
 use proofcast_proto::rate_limit::FairBudget;
 use proofcast_proto::wire::{AccountEvidence, AccountSeal, Notice};
-use proofcast_proto::{AccountId, BlockId, PeerId, Proof, SessionId, Time};
+use proofcast_proto::{AccountId, BlockId, PeerId, PerRendition, Proof, SessionId, Time};
 
 use self::ban_debts::Debtor;
 pub use self::ban_debts::{Backoff, BanDebts, DebtRecord};
@@ -66,8 +66,8 @@ struct OpenReport {
 #[derive(Clone, Copy)]
 pub struct ReportConditions<'a> {
     pub membership: &'a Membership,
-    /// The first block that the sealer has not sent. `None` unless this process is active.
-    pub next_block: Option<BlockId>,
+    /// The first block of each rendition that the sealer has not sent.
+    pub next_blocks: &'a PerRendition<Option<BlockId>>,
 }
 
 impl BanEnforcer {
@@ -113,7 +113,9 @@ impl BanEnforcer {
 
     pub fn queue_report(&mut self, reporter: &MemberRecord, report: Report) {
         let report = match report {
-            Report::Accusation(accusation, seal) => QueuedReport::Accusation(accusation, seal),
+            Report::Accusation(accusation, seal) => {
+                QueuedReport::Accusation(accusation, seal, reporter.rendition)
+            }
             Report::Proof(bytes, seal) => match Proof::from_bytes(&bytes) {
                 Ok(proof) => QueuedReport::Proof(Box::new(proof), seal),
                 Err(_) => return self.rejected_report_count += 1,
@@ -186,12 +188,16 @@ impl BanEnforcer {
                     self.check_count += cost;
                     Some(*proof)
                 }
-                QueuedReport::Accusation(accusation, _)
-                    if (conditions.next_block).is_some_and(|next| accusation.is_unissued(next)) =>
+                QueuedReport::Accusation(accusation, _, rendition)
+                    if (conditions.next_blocks.get(rendition).copied().flatten())
+                        .is_some_and(|next| accusation.is_unissued(next)) =>
                 {
                     self.check_count += cost;
                     let request = self.accusations.insert_request(report);
-                    outbox.send_to_sealer(SubscriberMessage::Accusation(request, accusation));
+                    outbox.send_to_sealer(
+                        rendition,
+                        SubscriberMessage::Accusation(request, accusation),
+                    );
                     continue;
                 }
                 QueuedReport::Accusation(..) => None,

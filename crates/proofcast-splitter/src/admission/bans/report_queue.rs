@@ -5,7 +5,7 @@ use std::net::IpAddr;
 
 use proofcast_proto::rate_limit::{FairBudget, Usage};
 use proofcast_proto::wire::AccountSeal;
-use proofcast_proto::{Accusation, PeerId, Proof, SessionId, Time};
+use proofcast_proto::{Accusation, PeerId, Proof, RenditionIndex, SessionId, Time};
 
 use crate::record::MemberRecord;
 
@@ -31,7 +31,8 @@ pub struct ReporterId {
 /// Each with what the reporter names as the seal of the accused.
 pub enum QueuedReport {
     Proof(Box<Proof>, Option<AccountSeal>),
-    Accusation(Box<Accusation>, Option<AccountSeal>),
+    /// It names no stream, so it concerns the reporter's rendition.
+    Accusation(Box<Accusation>, Option<AccountSeal>, RenditionIndex),
 }
 
 /// Follows the member's last checked report.
@@ -65,14 +66,14 @@ impl From<&MemberRecord> for ReporterId {
 impl QueuedReport {
     pub fn seal(&self) -> Option<AccountSeal> {
         match self {
-            Self::Proof(_, seal) | Self::Accusation(_, seal) => *seal,
+            Self::Proof(_, seal) | Self::Accusation(_, seal, _) => *seal,
         }
     }
 
     pub fn accused(&self) -> PeerId {
         match self {
             Self::Proof(proof, _) => proof.accused,
-            Self::Accusation(accusation, _) => accusation.accused,
+            Self::Accusation(accusation, ..) => accusation.accused,
         }
     }
 }

@@ -41,6 +41,7 @@ impl Process {
             ..
         } = MemberRecord::create_numbered(number);
         let applicant = Applicant {
+            rendition: Default::default(),
             is_receive_only: false,
             max_peer_count: None,
             played_at: None,
@@ -139,10 +140,7 @@ fn standby_and_shards_follow_random_joins_leaves_and_lost_updates() {
                 );
             }
         }
-        let member_count = active.membership.members().member_count();
-        active
-            .membership
-            .resize_teams(member_count, &mut active.outbox);
+        active.membership.resize_teams(&mut active.outbox);
         active.check_shard_inputs();
         let updates = match (round % 7, active.membership.take_updates()) {
             (0 | 1, _) => continue,

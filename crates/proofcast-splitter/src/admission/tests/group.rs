@@ -234,7 +234,7 @@ impl Group {
         let reporter = membership.members().find_record(reporter).unwrap().into();
         let conditions = ReportConditions {
             membership,
-            next_block: None,
+            next_blocks: &Default::default(),
         };
         let priority =
             enforcer.authorize_ban(self.now, reporter, forger, conditions, &mut self.outbox);
@@ -267,10 +267,12 @@ impl Group {
         let Self {
             now, active_since, ..
         } = *self;
-        for outcome in self
-            .admission
-            .handle_tick(now, Service::Everyone, None, &mut self.outbox)
-        {
+        for outcome in self.admission.handle_tick(
+            now,
+            Service::Everyone,
+            &Default::default(),
+            &mut self.outbox,
+        ) {
             self.send_welcome(outcome);
         }
 
@@ -286,8 +288,8 @@ impl Group {
     /// Replaces the process with one that knows only what replication has told it.
     pub fn fail_over(&mut self) {
         self.run_ticks(1);
-        let mut inputs = vec![AdmissionInput::OpenTeamCount(
-            self.admission.open_team_count(),
+        let mut inputs = vec![AdmissionInput::OpenTeams(
+            self.admission.open_teams().clone(),
         )];
         inputs.extend(self.members().create_snapshot(0).map(|update| {
             AdmissionInput::TeamUpdate(decode_message(&encode_message(&update)).unwrap())
