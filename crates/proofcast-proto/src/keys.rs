@@ -105,6 +105,7 @@ pub(crate) enum Domain {
     EpochDescription = 16,
     StartupHeader = 17,
     MatchEnd = 18,
+    Bulletin = 32,
 }
 
 impl SecretKey {

@@ -184,6 +184,7 @@ pub fn create_snapshot(peer_count: u16) -> RosterUpdate {
     RosterUpdate {
         own_entry: Some((Slot(peer_count), 7)),
         is_snapshot: true,
+        quotas: Vec::new(),
         entries: (0..peer_count)
             .map(|index| (Slot(index), Some(create_entry(index))))
             .collect(),

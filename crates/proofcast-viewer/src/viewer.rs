@@ -1,5 +1,7 @@
 //! Routes the driver's inputs to the viewer's parts, and each part's outputs to the others.
 
+mod roster;
+
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -9,7 +11,7 @@ use rand::{Rng, SeedableRng};
 
 use proofcast_proto::cache::{CachePath, VerifiedLiveDocument};
 use proofcast_proto::wire::{
-    Datagram, DeliveryMode, MemberMessage, Message, Origin, PendingFragment, RosterState, Signal,
+    Datagram, DeliveryMode, MemberMessage, Message, Origin, PendingFragment, Signal,
 };
 use proofcast_proto::{
     ConnectionId, DatagramOutcome, PeerId, Revocation, Slot, Time, TimerTable, millis,
@@ -23,7 +25,7 @@ use crate::cache_client::{CacheClient, CacheResponse};
 use crate::egress::{EgressScheduler, MediaClass, Transmit};
 use crate::event_queue::EventQueue;
 use crate::messages::{Arrival, PathStatus, PingUrgency, Recipient, StreamUpdate};
-use crate::peers::{PeerChange, PeerTable};
+use crate::peers::{PeerTable, Roster};
 use crate::pipeline::{MediaPipeline, PipelineEvent};
 use crate::playback_meter::Sources;
 use crate::reporter::ForgeryReporter;
@@ -45,6 +47,7 @@ pub struct Viewer {
     config: ViewerConfig,
     peer_id: PeerId,
     session: SplitterSession,
+    roster: Roster,
     peers: PeerTable,
     media: MediaPipeline,
     reporter: ForgeryReporter,
@@ -79,6 +82,7 @@ impl Viewer {
         Self {
             peer_id: config.identity.public_key(),
             session: SplitterSession::new(now, &config),
+            roster: Roster::new(config.stream),
             peers: PeerTable::new(&config, random.random()),
             media: MediaPipeline::new(now, &config),
             reporter: ForgeryReporter::default(),
@@ -324,6 +328,7 @@ impl Viewer {
         let is_proven_address = self.peers.record_contact(now, slot, source);
         let reply = match signal {
             Signal::Hello(hello) => self.peers.handle_hello(now, slot, source, hello),
+            Signal::Bulletin(bulletin) => return self.handle_bulletin(now, slot, &bulletin),
             Signal::PathChallenge(cookie) => {
                 self.peers.handle_path_challenge(slot);
                 Some(Signal::PathResponse(cookie))
@@ -447,10 +452,8 @@ impl Viewer {
                     .create_receipts(view, path.and_then(|path| path.mode)),
             );
         }
-        self.session.send_roster_state(now, || RosterState {
-            own_entry: self.peers.own_entry(),
-            revisions: self.peers.list_revisions(),
-            neighbors: self.peers.neighbor_slots().to_vec(),
+        self.session.send_roster_state(now, || {
+            (self.roster).create_state(|slot| self.peers.get_peer(slot).is_some())
         });
         self.submit_reports(now);
     }
@@ -498,6 +501,7 @@ impl Viewer {
         Some(PingReport {
             uplink_kbps: self.egress.uplink().capacity_kbps(),
             mesh_role: self.peers.get_mesh_role(now),
+            mesh_position: self.roster.get_position(),
             nat: self.peers.get_nat_behavior(),
             playback_report: self.media.poll_playback_report(is_ping_due, sources),
         })
@@ -537,7 +541,8 @@ impl Viewer {
                         .for_each(|cache| cache.record_manifest(now, &manifest));
                 }
                 PipelineEvent::ForgeryDetected(forgery) => {
-                    if (self.reporter).handle_forgery(now, *forgery, self.session.epochs()) {
+                    let delay = self.draw_report_delay(&forgery);
+                    if (self.reporter).handle_forgery(now, *forgery, self.session.epochs(), delay) {
                         self.submit_reports(now);
                     }
                 }
@@ -581,24 +586,15 @@ impl Viewer {
                 }
                 self.run_pipeline(now, |media, view, _| media.handle_update(view, update));
             }
-            SessionEvent::Roster(mut update) => {
-                self.reporter.update_trust(self.session.epochs());
-                self.reporter.remove_forgers(&mut update);
-                for change in self.peers.apply_update(now, update) {
-                    if let PeerChange::Added(slot, _) = change {
-                        self.media.reset_slot(slot);
-                    }
-                    self.events.push_back(change.into());
-                }
+            SessionEvent::Roster(update) => {
+                let effects = self.roster.handle_update(update);
+                self.apply_roster_effects(now, effects)
             }
-            SessionEvent::Expelled(peer_ids) => {
-                for peer_id in self.reporter.record_expulsions(peer_ids) {
-                    let change = self.peers.remove_peer(peer_id);
-                    self.counters.expelled_peer_count +=
-                        u64::from(change.is_some() || self.reporter.has_removed(peer_id));
-                    self.events.extend(change.map(ViewerEvent::from));
-                }
+            SessionEvent::Mesh(notice) => {
+                let effects = self.roster.handle_notice(notice);
+                self.apply_roster_effects(now, effects)
             }
+            SessionEvent::Expelled(peer_ids) => self.expel_peers(peer_ids),
             SessionEvent::Signalling(slot, payload) => self.events.extend(
                 (self.peers.get_peer_id(slot))
                     .map(|peer_id| ViewerEvent::Signalling { peer_id, payload }),

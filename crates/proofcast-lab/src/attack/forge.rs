@@ -169,7 +169,11 @@ fn sign_forgery(
             ..RelayStatement::new(genuine)
         },
     };
-    let mut signature = statement.sign(context.viewer.epoch()?, &context.config.identity);
+    // A turn can arrive after the next epoch has begun.
+    let previous = (context.previous_epoch.as_ref().map(|(epoch, _)| epoch))
+        .filter(|epoch| epoch.number() == forged.number().epoch());
+    let epoch = previous.or(context.viewer.epoch())?;
+    let mut signature = statement.sign(epoch, &context.config.identity);
     if sender_auth == SenderAuth::Noncanonical {
         // `S + L` satisfies the verification equation, so only a range check rejects it.
         let mut sum = 0;

@@ -224,6 +224,9 @@ impl Strategy {
                         ChunkFilter::Manifests => !is_chunk,
                     }
             }
+            (Withhold | Delay, Message::Signal(Signal::Bulletin(_))) => {
+                behavior.channel != Some(Channel::Repair)
+            }
             // Silence costs the requester a timeout, where a refusal would cost one round trip.
             (Withhold | Delay, Message::Signal(Signal::Block(signal))) => {
                 !signal.refused.is_empty() && behavior.channel != Some(Channel::Relay)

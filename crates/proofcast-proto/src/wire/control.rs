@@ -93,6 +93,7 @@ pub enum Notice {
     /// Removes proven forgers ahead of the roster update.
     Expel(Vec<PeerId>),
     Roster(RosterUpdate),
+    Mesh(super::MeshNotice),
     /// The report against this peer needs no resubmission: its ban is durable.
     BanConfirmed(PeerId),
     /// Answers an accusation with the proof of a ban that is not durable yet. The viewer can
@@ -146,10 +147,10 @@ pub enum MemberMessage {
 pub struct RosterState {
     /// The viewer's own slot and nonce.
     pub own_entry: Option<(Slot, u32)>,
-    /// The revision of the roster entry in each slot, or 0.
+    /// The revision of the mesh's entry in each slot, or 0.
     pub revisions: Vec<u32>,
-    /// A successor of the splitter restores the edges that both ends claim.
-    pub neighbors: Vec<Slot>,
+    /// Each with the revision of its entry. A successor of the splitter restores the edges that both ends claim.
+    pub neighbors: Vec<(Slot, u32)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -243,14 +244,17 @@ pub struct EpochStart {
     pub block_keys: Vec<BlockKey>,
 }
 
+/// The changes of a viewer's neighbors.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RosterUpdate {
     /// The recipient's own slot and nonce, after a join or a move to another team.
     pub own_entry: Option<(Slot, u32)>,
-    /// Whether the entries replace the whole roster.
+    /// Whether the entries replace the whole roster, the mesh included.
     pub is_snapshot: bool,
 
     pub entries: Vec<(Slot, Option<RosterEntry>)>,
+    /// For the neighbors of which nothing else has changed.
+    pub quotas: Vec<(Slot, EdgeQuotas)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

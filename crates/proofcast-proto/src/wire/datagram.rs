@@ -82,14 +82,14 @@ pub enum Purpose {
 }
 
 /// The teammates that a burst is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Scope {
     Mesh,
     Neighbors,
 }
 
 /// The members of `scope` whose slot is congruent to `index` modulo `count`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Slice {
     pub scope: Scope,
     pub index: u8,
@@ -198,6 +198,7 @@ impl Message {
             (_, Some(content)) => content.payload().len() + RELAY_OVERHEAD + IP_AND_UDP_HEADER_SIZE,
             (Self::Signal(signal), _) if signal.is_padded() => CHUNK_WIRE_SIZE,
             (Self::Signal(Signal::Segment(segment)), _) => segment.bytes.len() + 64,
+            (Self::Signal(Signal::Bulletin(bulletin)), _) => bulletin.get_wire_size(),
             _ => 80,
         }
     }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use subtle::ConstantTimeEq;
 
 use super::datagram::TAG_SIZE;
-use super::{Datagram, DatagramOutcome, Message, Origin};
+use super::{Datagram, DatagramOutcome, Message, Origin, Signal};
 use crate::{PeerId, SecretKey, StreamId};
 
 /// The largest UDP payload at IPv6's minimum MTU of 1,280 bytes.
@@ -85,7 +85,13 @@ impl Link {
             self.send_sequence = self.send_sequence.saturating_add(1);
         }
         output.clear();
-        message.write_fields(origin, self.send_sequence, output);
+        match message {
+            Message::Signal(Signal::Bulletin(bulletin)) => {
+                let encrypted = Signal::Bulletin(bulletin.encrypt_body(&self.send_key));
+                Message::Signal(encrypted).write_fields(origin, self.send_sequence, output)
+            }
+            _ => message.write_fields(origin, self.send_sequence, output),
+        }
         let tag = compute_tag(&self.send_key, output, message);
         if let Some(content) = message.content() {
             output.extend_from_slice(content.payload());
@@ -166,7 +172,13 @@ impl Link {
         {
             return Err(DatagramOutcome::Duplicate);
         }
-        Ok(datagram.message)
+        match datagram.message {
+            Message::Signal(Signal::Bulletin(bulletin)) => (bulletin
+                .decrypt_body(&self.receive_key))
+            .map(|bulletin| Message::Signal(Signal::Bulletin(bulletin)))
+            .ok_or(DatagramOutcome::Malformed),
+            message => Ok(message),
+        }
     }
 
     fn accept_sequence(&mut self, sequence: u32) -> bool {

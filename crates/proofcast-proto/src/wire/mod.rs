@@ -5,6 +5,7 @@ mod control;
 mod datagram;
 mod gateway;
 mod link;
+mod mesh;
 mod playback_report;
 mod reader;
 mod refusal;
@@ -32,6 +33,7 @@ pub use gateway::{
 pub use link::Link;
 pub use link::PendingFragment;
 pub use link::compute_cookie;
+pub use mesh::{Bulletin, Expulsion, MeshChanges, MeshNotice, MeshPosition};
 pub use playback_report::{MediaPath, PlaybackReport};
 pub use reader::Malformed;
 pub(crate) use reader::Reader;

@@ -30,6 +30,8 @@ pub enum Signal {
     /// Between members: asks for proof that the sender receives at an address outside the roster.
     PathChallenge([u8; 8]),
     PathResponse([u8; 8]),
+    /// Between the members of a mesh.
+    Bulletin(super::Bulletin),
     /// Filler for measuring the sender's uplink.
     Padding,
     /// Between neighbors, and between a viewer and the splitter.
@@ -170,6 +172,7 @@ pub struct Ping {
     pub uplink_kbps: Option<u32>,
     pub needs_small_datagrams: bool,
     pub mesh_role: MeshRole,
+    pub mesh_position: Option<super::MeshPosition>,
     pub nat: NatBehavior,
     pub is_padded: bool,
     pub needs_padded_reply: bool,

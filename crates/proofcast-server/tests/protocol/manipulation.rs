@@ -168,10 +168,14 @@ fn signals_reach_a_member_that_left_the_roster_and_returned() {
     let viewer = &mut network.viewers[0].viewer;
 
     // A member keeps its nonce and its links while it is tunneled through TLS.
-    for entry in [None, viewer.get_teammate(slot).copied()] {
+    let entry = viewer.get_teammate(slot).copied();
+    let stop = proofcast_proto::wire::MeshNotice::Stop;
+    viewer.handle_notice(network.now, Notice::Mesh(stop));
+    for entry in [None, entry] {
         let update = RosterUpdate {
             own_entry: None,
             is_snapshot: false,
+            quotas: Vec::new(),
             entries: vec![(slot, entry)],
         };
         viewer.handle_notice(network.now, Notice::Roster(update));

@@ -94,7 +94,7 @@ fn mutated_messages_on_a_control_stream_affect_no_other_member() {
         MemberMessage::RosterState(RosterState {
             own_entry: Some((Slot(0), 1)),
             revisions: vec![1; 12],
-            neighbors: vec![Slot(1), Slot(2)],
+            neighbors: vec![(Slot(1), 1), (Slot(2), 1)],
         }),
         MemberMessage::Signalling(Slot(1), "offer".into()),
         MemberMessage::Report("proof".into(), Some(seal)),

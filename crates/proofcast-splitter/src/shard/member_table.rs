@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use proofcast_proto::wire::{EpochStart, Notice, Takeover};
-use proofcast_proto::{
-    ControlStream, ControlStreamId, PeerId, Route, SessionId, Slot, Time, Urgency, millis,
-};
+use proofcast_proto::{ControlStreamId, Route, SessionId, Slot, Time, Urgency, millis};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -28,9 +26,6 @@ const MAX_DELTAS_PER_TICK: usize = 200;
 /// The timeout grows with the shard's members by the time to send one copy and answer its ping.
 const ANNOUNCEMENT_TIMEOUT: Duration = millis(80);
 const ANNOUNCEMENT_TIMEOUT_PER_MEMBER: Duration = Duration::from_micros(40);
-
-/// This many identities fit one segment.
-const MAX_PEERS_PER_NOTICE: usize = 35;
 
 pub struct MemberTable {
     pub teams: TeamTable,
@@ -160,17 +155,6 @@ impl MemberTable {
     fn get_announcement_urgency(&self) -> Urgency {
         let member_count = self.sessions.session_count() as u32;
         Urgency::Urgent(ANNOUNCEMENT_TIMEOUT + ANNOUNCEMENT_TIMEOUT_PER_MEMBER * member_count)
-    }
-
-    pub fn announce_expulsions(&mut self, now: Time, team_index: usize, peer_ids: &[PeerId]) {
-        let urgency = Urgency::Urgent(ControlStream::DEFAULT_TIMEOUT);
-        let recipients = self.teams[team_index].take_expulsion_recipients();
-        for peer_ids in peer_ids.chunks(MAX_PEERS_PER_NOTICE) {
-            let notice = Notice::Expel(peer_ids.to_vec());
-            for session in &recipients {
-                self.sessions.push_notice(now, *session, &notice, urgency);
-            }
-        }
     }
 
     /// Passes `payload` from the member `id` to the one in `neighbor`, if the two are neighbors.

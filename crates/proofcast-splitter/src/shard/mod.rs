@@ -408,8 +408,10 @@ impl Shard {
                 }
             }
             MemberInput::Notify(notice) => {
-                if matches!(*notice, Notice::Redirect(_)) {
-                    team.handle_presence(now, slot, Presence::Redirected);
+                match *notice {
+                    Notice::Redirect(_) => team.handle_presence(now, slot, Presence::Redirected),
+                    Notice::BanConfirmed(peer_id) => team.announce_durable_ban(peer_id),
+                    _ => {}
                 }
                 self.members.sessions.forward_notice(now, id, &notice);
             }
@@ -520,7 +522,8 @@ impl Shard {
     }
 
     fn announce_expulsions(&mut self, now: Time, team_index: usize, peer_ids: &[PeerId]) {
-        self.members.announce_expulsions(now, team_index, peer_ids);
+        self.members.teams[team_index].announce_expulsions(now, peer_ids);
+        self.drain_team(now, team_index);
         self.send_segments(now);
     }
 
@@ -729,6 +732,9 @@ impl Shard {
                 }
                 TeamOutput::Signal { session, signal } => {
                     self.transmitter.egress.push_signal(session, signal)
+                }
+                TeamOutput::Notice(id, notice, urgency) => {
+                    (self.members.sessions).push_notice(now, id, &notice, urgency)
                 }
                 TeamOutput::StateChanged { session, state } => self
                     .outputs

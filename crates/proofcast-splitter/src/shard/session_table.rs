@@ -2,12 +2,12 @@
 
 use crate::record::Location;
 use crate::record::SessionMap;
-use crate::team::Team;
+use crate::team::{RosterDelta, Team};
 use proofcast_proto::Route;
 use proofcast_proto::wire::RosterState;
 use std::time::Duration;
 
-use proofcast_proto::wire::{Notice, RosterUpdate};
+use proofcast_proto::wire::Notice;
 use proofcast_proto::{ControlStream, ControlStreamId, Segment, SessionId, Time, Urgency, millis};
 
 use super::session::Session;
@@ -76,13 +76,15 @@ impl SessionTable {
         &mut self,
         now: Time,
         id: SessionId,
-        mut poll_delta: impl FnMut() -> Option<(RosterUpdate, Urgency)>,
+        mut poll_delta: impl FnMut() -> Option<RosterDelta>,
     ) -> usize {
         let mut delta_count = 0;
         while self.get_stream(id).is_some_and(ControlStream::has_capacity)
-            && let Some((delta, urgency)) = poll_delta()
+            && let Some((notices, urgency)) = poll_delta()
         {
-            self.push_notice(now, id, &Notice::Roster(delta), urgency);
+            for notice in &notices {
+                self.push_notice(now, id, notice, urgency);
+            }
             delta_count += 1;
         }
         delta_count
@@ -137,7 +139,7 @@ impl SessionTable {
         else {
             return;
         };
-        if let Some(roster) = team.create_roster(now, slot, state) {
+        if let Some(notices) = team.create_roster(now, slot, state) {
             self.push_notice(
                 now,
                 id,
@@ -148,7 +150,9 @@ impl SessionTable {
             if let Some(session) = self.sessions.get_mut(&id) {
                 session.extend_retransmissions();
             }
-            self.forward_notice(now, id, &Notice::Roster(roster));
+            for notice in &notices {
+                self.forward_notice(now, id, notice);
+            }
             self.push_deltas(now, id, || team.poll_roster_delta(now, slot));
         }
     }

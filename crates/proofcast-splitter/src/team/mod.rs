@@ -4,6 +4,7 @@
 //! owner drains [`Team::poll_output`].
 
 mod block_plan;
+mod bulletins;
 mod deficit_monitor;
 mod delivery_tracker;
 mod dispatch;
@@ -11,6 +12,7 @@ mod failure_log;
 mod liveness;
 mod member;
 mod mesh_budget;
+mod mesh_log;
 mod mesh_queue;
 mod neighbor_graph;
 mod output;
@@ -26,8 +28,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use proofcast_proto::wire::{DeliveryMode, Ping, Receipt, RosterState, RosterUpdate, Signal};
-use proofcast_proto::{SealedBlock, SessionId, Slot, Time, TimerTable, Urgency, millis};
+use proofcast_proto::wire::{DeliveryMode, MeshRole, Notice, Ping, Receipt, RosterState, Signal};
+use proofcast_proto::{SealedBlock, SecretKey, SessionId, Slot, Time, TimerTable, millis};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -41,6 +43,7 @@ use self::neighbor_graph::NeighborGraph;
 pub use self::output::{PingReply, TeamOutput, TeamSummary};
 pub use self::relay_score::RelayScore;
 use self::relay_score::TurnResult;
+pub use self::roster_log::RosterDelta;
 use self::roster_log::RosterLog;
 use self::turn_scheduler::{TurnContext, TurnScheduler};
 use crate::block_archive::BlockArchive;
@@ -77,6 +80,10 @@ pub struct Team {
     random: StdRng,
     members: SlotMap<Member>,
     roster: RosterLog,
+    /// Never leaves this team, so a successor of the splitter announces its own.
+    bulletin_key: SecretKey,
+    /// As of the last plan.
+    stream_kbps: f64,
     graph: NeighborGraph,
     turns: TurnScheduler,
     /// The neighbors of the members that were expelled since the last announcement.
@@ -97,6 +104,7 @@ pub struct Team {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Timer {
+    Bulletin,
     PingRequest,
     LivenessCheckEnd,
     LivenessCheckResult,
@@ -113,11 +121,15 @@ struct MemberCounts {
 
 impl Team {
     pub fn new(config: TeamConfig, seed: [u8; 32]) -> Self {
+        let bulletin_key =
+            SecretKey::from_bytes(&blake3::derive_key("proofcast 4 bulletin key", &seed));
         Self {
             config,
             random: StdRng::from_seed(seed),
             members: SlotMap::default(),
-            roster: RosterLog::default(),
+            roster: RosterLog::new(bulletin_key.public_key()),
+            bulletin_key,
+            stream_kbps: 0.0,
             graph: NeighborGraph::default(),
             turns: TurnScheduler::default(),
             forger_neighbors: BTreeSet::new(),
@@ -190,22 +202,16 @@ impl Team {
     pub fn remove_member(&mut self, now: Time, slot: Slot, is_expelled: bool) -> Option<Member> {
         self.forger_neighbors
             .extend(self.graph.list_neighbors(slot).filter(|_| is_expelled));
-        self.roster.remove_member(slot, is_expelled, &self.graph);
+        self.roster.remove_member(slot, &self.graph);
         self.update_graph(|graph| graph.remove_member(now, slot));
         self.turns.remove_member(slot);
         let member = self.members.remove(slot)?;
+        if is_expelled {
+            self.roster.mesh_mut().record_removal(member.peer_id());
+        }
         self.counts.absent =
             (self.counts.absent).saturating_sub(member.liveness().is_absent(now).into());
         Some(member)
-    }
-
-    /// Returns the members that may hold a forger that was expelled since the last call.
-    pub fn take_expulsion_recipients(&mut self) -> Vec<SessionId> {
-        let neighbors = std::mem::take(&mut self.forger_neighbors);
-        let members = (self.members.iter()).filter(|(slot, _)| {
-            neighbors.contains(slot) || !self.roster.sees_only_neighbors(*slot)
-        });
-        members.map(|(_, member)| member.session()).collect()
     }
 
     /// Starts delivery after a time in which no pings were passed in. Every member but those with
@@ -249,6 +255,8 @@ impl Team {
             member.update_sample(now, sample_probability, &mut self.random);
         }
 
+        let can_follow = address.is_some() && ping.mesh_role != MeshRole::Partial;
+        (self.roster.mesh_mut()).handle_position(slot, ping.mesh_position, can_follow);
         self.update_member(now, slot, |member| member.handle_ping(now, address, ping));
         if self.graph.count_neighbors(slot) == 0 {
             self.update_graph(|graph| graph.maintain_member(now, slot));
@@ -307,13 +315,13 @@ impl Team {
         reporter.is_some()
     }
 
-    /// Returns the first roster update after a join or a move. With `resume`, it may hold only differences.
+    /// Returns the first roster notices after a join or a move. With `resume`, it may hold only differences.
     pub fn create_roster(
         &mut self,
         now: Time,
         slot: Slot,
         resume: Option<&RosterState>,
-    ) -> Option<RosterUpdate> {
+    ) -> Option<Vec<Notice>> {
         let member = self.members.get(slot)?;
         let (own_entry, is_bounded) = ((slot, member.nonce()), member.is_bounded());
         let resume = resume.filter(|resume| resume.own_entry == Some(own_entry));
@@ -323,7 +331,7 @@ impl Team {
         self.update_graph(|graph| graph.synchronize_member(now, slot, &claimed));
         Some(
             self.roster
-                .create_snapshot(now, own_entry, is_bounded, resume, &self.graph),
+                .create_snapshot(own_entry, is_bounded, resume, &self.graph),
         )
     }
 
@@ -333,7 +341,7 @@ impl Team {
             .find_map(|slot| Some((slot, self.members.get(slot)?.session())))
     }
 
-    pub fn poll_roster_delta(&mut self, now: Time, slot: Slot) -> Option<(RosterUpdate, Urgency)> {
+    pub fn poll_roster_delta(&mut self, now: Time, slot: Slot) -> Option<RosterDelta> {
         self.roster.poll_delta(now, slot, &self.graph)
     }
 
@@ -390,6 +398,7 @@ impl Team {
                 .filter(|member| member.liveness().is_absent(now))
                 .count();
         }
+        self.publish_bulletins(now);
         for evaluation in self
             .turns
             .evaluate_blocks(now, self.queue_delay, &self.graph)
@@ -416,6 +425,7 @@ impl Team {
             self.counts.absent += usize::from(member.liveness().is_absent(now));
             self.counts.demoted += usize::from(member.state().relay_state == RelayState::Demoted);
         }
+        self.stream_kbps = load.stream_kbps;
         self.turns.set_load(now, load);
         self.roster.set_load(now, load);
         self.graph.set_uplink_busy(

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use proofcast_proto::wire::{DeliveryMode, Signal, Slice};
-use proofcast_proto::{BlockId, Content, PeerId, SessionId};
+use proofcast_proto::wire::{DeliveryMode, Notice, Signal, Slice};
+use proofcast_proto::{BlockId, Content, PeerId, SessionId, Urgency};
 
 use crate::record::MemberState;
 use crate::status::TeamStatus;
@@ -21,6 +21,8 @@ pub enum TeamOutput {
         session: SessionId,
         signal: Signal,
     },
+    /// For the member's control stream.
+    Notice(SessionId, Notice, Urgency),
     StateChanged {
         session: SessionId,
         state: MemberState,

@@ -1,19 +1,20 @@
 //! A team's roster as each member sees it, and how far each has been told.
 //!
-//! A member sees its neighbors. The members without a peer limit also see each other. That takes
-//! the square of the team's size in entries, so they are sent within a budget, after the neighbors,
-//! and only while the team can use a mesh and the splitter's uplink can pay for it.
+//! A member sees its neighbors. The members without a peer limit also see each other, in the [`MeshLog`].
+//! That takes the square of the team's size in entries, so they are sent within a budget, after the
+//! neighbors, and only while the team can use a mesh and the splitter's uplink can pay for it.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use proofcast_proto::wire::{
-    AccountSeal, MAX_NEIGHBOR_COUNT, RosterEntry, RosterState, RosterUpdate,
+    AccountSeal, MAX_NEIGHBOR_COUNT, MeshNotice, Notice, RosterEntry, RosterState, RosterUpdate,
 };
-use proofcast_proto::{ControlStream, Slot, Time, Urgency, millis};
+use proofcast_proto::{ControlStream, PublicKey, Slot, Time, Urgency, millis};
 
 use super::block_plan::{MIN_MESH_RATIO, TeamLoad};
 use super::mesh_budget::MeshBudget;
+use super::mesh_log::MeshLog;
 use super::mesh_queue::MeshQueue;
 use super::neighbor_graph::{EdgeChange, NeighborGraph};
 use crate::slot_map::SlotMap;
@@ -22,8 +23,7 @@ use crate::slot_map::SlotMap;
 /// and their account seals most of the rest.
 const MAX_ENTRIES_PER_DELTA: usize = 120;
 
-/// A team whose mesh takes longer to send with all its spare uplink has none. Joins and expulsions
-/// cost a datagram to every member of a mesh, and that uplink could not keep up with them either.
+/// A team whose mesh takes longer to send with all its spare uplink has none.
 const MAX_MESH_SECONDS: f64 = 10.0;
 
 /// The wire size of an entry with an IPv4 address.
@@ -38,8 +38,8 @@ const URGENT_DELTA_INTERVAL: Duration = millis(100);
 /// The member whose visit is next lacks twice as much.
 const MAX_TYPICAL_LAG_RATIO: f64 = 0.4;
 
-/// Exceeds the slots of the largest team with its absent members, and bounds the answer to a false claim.
-const MAX_SLOT_COUNT: usize = 1_300;
+/// Notices that share their segments, and how soon their loss must be detected.
+pub type RosterDelta = (Vec<Notice>, Urgency);
 
 pub struct RosterLog {
     mesh_budget: MeshBudget,
@@ -47,10 +47,10 @@ pub struct RosterLog {
     has_mesh: bool,
     entries: SlotMap<RosterEntry>,
     queue: MeshQueue,
-    /// The version at which each slot of the mesh last changed, in ascending order.
-    mesh_changes: Vec<(u64, Slot)>,
-    mesh_version: u64,
-    expulsion_version: u64,
+    mesh: MeshLog,
+    bulletin_key: PublicKey,
+    /// It starts at a random value, so that the subscriptions of two splitters differ.
+    last_subscription: u32,
     /// Of the members that have been sent a snapshot.
     cursors: SlotMap<Cursor>,
     /// The members whose next delta must not wait for their visit.
@@ -59,33 +59,40 @@ pub struct RosterLog {
 
 struct Cursor {
     is_bounded: bool,
-    /// `None` for a member that sees only its neighbors.
-    sent_mesh_version: Option<u64>,
+    /// The neighbors that the member holds, each with the revision of its entry.
+    sent_neighbors: Vec<(Slot, u32)>,
     /// The current and former neighbors whose changes have not been sent.
     changed_neighbors: Vec<Slot>,
-    /// The slots that the member lacks of the mesh, or still holds of a mesh that has ended.
-    deferred_slots: Vec<Slot>,
     is_urgent: bool,
     delta_sent_at: Time,
 }
 
-impl Default for RosterLog {
-    fn default() -> Self {
+impl RosterLog {
+    /// `bulletin_key` must be random.
+    pub fn new(bulletin_key: PublicKey) -> Self {
         Self {
             mesh_budget: MeshBudget::default(),
             has_mesh: true,
             entries: SlotMap::default(),
             queue: MeshQueue::default(),
-            mesh_changes: Vec::new(),
-            mesh_version: 0,
-            expulsion_version: 0,
+            mesh: MeshLog::default(),
+            bulletin_key,
+            last_subscription: u32::from_le_bytes(std::array::from_fn(|index| {
+                bulletin_key.0[index]
+            })),
             cursors: SlotMap::default(),
             urgent_slots: BTreeSet::new(),
         }
     }
-}
 
-impl RosterLog {
+    pub fn mesh(&self) -> &MeshLog {
+        &self.mesh
+    }
+
+    pub fn mesh_mut(&mut self) -> &mut MeshLog {
+        &mut self.mesh
+    }
+
     /// Sets the budget for the entries of the mesh, and decides whether the team has one.
     pub fn set_load(&mut self, now: Time, load: TeamLoad) {
         let has_seals = self
@@ -109,10 +116,8 @@ impl RosterLog {
     /// Lets waiting members into the mesh as fast as its members learn of them, or all unless `is_mesh_running`.
     pub fn admit_newcomers(&mut self, now: Time, is_mesh_running: bool) {
         let allowance = is_mesh_running.then(|| {
-            let cursors =
-                (self.cursors.values()).filter(|cursor| cursor.sent_mesh_version.is_some());
             let mut lags = Vec::from_iter(
-                cursors.map(|cursor| cursor.select_unsent(&self.mesh_changes).len()),
+                (self.cursors.iter()).filter_map(|(slot, _)| self.mesh.count_new_changes(slot)),
             );
             let mesh_size = lags.len();
             // Otherwise entries are waiting for the budget.
@@ -123,9 +128,7 @@ impl RosterLog {
             window.saturating_sub(*lags.select_nth_unstable(mesh_size / 2).1)
         });
         for slot in self.queue.release_members(now, allowance) {
-            if self.entries.get(slot).is_some() {
-                self.record_mesh_change(slot);
-            }
+            self.update_mesh_entry(slot);
             self.urgent_slots.insert(slot);
         }
     }
@@ -141,30 +144,24 @@ impl RosterLog {
 
     /// Returns whether the member in `slot` lacks too much of the mesh to relay to it.
     pub fn is_lagging(&self, slot: Slot) -> bool {
-        let is_lagging = |cursor: &Cursor| {
-            let unsent_count =
-                cursor.deferred_slots.len() + cursor.select_unsent(&self.mesh_changes).len();
-            cursor.sent_mesh_version.is_none() || unsent_count > compute_max_lag(self.entries.len())
-        };
-        !self.has_mesh || self.cursors.get(slot).is_some_and(is_lagging)
+        !self.has_mesh
+            || (self.has_snapshot(slot)
+                && (self.mesh.count_lacking_changes(slot))
+                    .is_none_or(|count| count > compute_max_lag(self.entries.len())))
     }
 
     /// Returns the neighbors that `resume` claims, and whose current revision it knows. Revisions are
     /// random, so a false claim reveals no address.
     pub fn list_claimed_neighbors(&self, resume: &RosterState) -> Vec<Slot> {
-        Vec::from_iter(resume.neighbors.iter().copied().filter(|slot| {
-            let revision = resume.revisions.get(usize::from(slot.0));
-            self.entries
-                .get(*slot)
-                .is_some_and(|entry| revision == Some(&entry.revision))
-        }))
+        let claims = resume.neighbors.iter().filter(|(slot, revision)| {
+            (self.entries.get(*slot)).is_some_and(|entry| entry.revision == *revision)
+        });
+        claims.map(|(slot, _)| *slot).collect()
     }
 
     /// Returns whether the member in `slot` is known to see only its current neighbors.
     pub fn sees_only_neighbors(&self, slot: Slot) -> bool {
-        (self.cursors.get(slot)).is_some_and(|cursor| {
-            cursor.sent_mesh_version.is_none() && cursor.deferred_slots.is_empty()
-        })
+        self.has_snapshot(slot) && !self.mesh.is_subscribed(slot)
     }
 
     pub fn set_entry(&mut self, slot: Slot, entry: Option<RosterEntry>, graph: &NeighborGraph) {
@@ -175,10 +172,9 @@ impl RosterLog {
         if previous == entry {
             return;
         }
-        if previous.iter().chain(&entry).any(|entry| !entry.is_bounded)
-            && !self.queue.is_waiting(slot)
-        {
-            self.record_mesh_change(slot);
+        self.update_mesh_entry(slot);
+        if let (Some(cursor), None) = (self.cursors.get_mut(slot), previous) {
+            cursor.is_urgent = true;
         }
         for neighbor in graph.list_neighbors(slot) {
             self.record_neighbor_change(neighbor, slot, true);
@@ -196,80 +192,60 @@ impl RosterLog {
         self.record_neighbor_change(right, left, is_urgent);
     }
 
-    pub fn remove_member(&mut self, slot: Slot, is_expelled: bool, graph: &NeighborGraph) {
-        self.cursors.remove(slot);
+    pub fn remove_member(&mut self, slot: Slot, graph: &NeighborGraph) {
+        self.clear_cursor(slot);
         self.set_entry(slot, None, graph);
         self.queue.remove_member(slot);
-        if is_expelled {
-            self.expulsion_version = self.mesh_version;
-        }
     }
 
     /// Stops the deltas to every member until its next snapshot.
     pub fn clear_cursors(&mut self) {
         self.cursors = SlotMap::default();
+        self.mesh.clear_subscriptions();
         self.admit_newcomers(Time::MIN, false);
         self.urgent_slots.clear();
     }
 
-    /// Returns the roster of the member with the slot and nonce `own_entry`, or only its differences
-    /// from `resume`.
+    /// Returns the neighbors of the member with the slot and nonce `own_entry`, or only their differences
+    /// from `resume`. The deltas that follow have the mesh.
     pub fn create_snapshot(
         &mut self,
-        now: Time,
         own_entry: (Slot, u32),
         is_bounded: bool,
         resume: Option<&RosterState>,
         graph: &NeighborGraph,
-    ) -> RosterUpdate {
-        let sees_mesh = self.has_mesh && !is_bounded && !self.queue.is_waiting(own_entry.0);
+    ) -> Vec<Notice> {
+        let slot = own_entry.0;
+        let claims = resume.iter().flat_map(|resume| &resume.neighbors);
+        let sent_neighbors = Vec::from_iter(claims.copied().take(MAX_NEIGHBOR_COUNT));
+        let is_unchanged = |other: &Slot| {
+            let revision = self.entries.get(*other).map(|entry| entry.revision);
+            graph.get_quotas(slot, *other).is_some()
+                && revision.is_some_and(|revision| sent_neighbors.contains(&(*other, revision)))
+        };
+        let slots =
+            (sent_neighbors.iter().map(|(other, _)| *other)).chain(graph.list_neighbors(slot));
+        let changed_slots = BTreeSet::from_iter(slots.filter(|other| !is_unchanged(other)));
         let cursor = Cursor {
             is_bounded,
-            sent_mesh_version: sees_mesh.then_some(self.mesh_version),
-            changed_neighbors: Vec::new(),
-            deferred_slots: Vec::new(),
+            sent_neighbors,
+            changed_neighbors: Vec::from_iter(changed_slots),
             is_urgent: false,
             delta_sent_at: Time::MIN,
         };
-        self.cursors.insert(own_entry.0, cursor);
-        let revisions = resume.map_or(&[][..], |resume| &resume.revisions);
-        let neighbors = resume.map_or(&[][..], |resume| &resume.neighbors);
-        // The member may know of slots that the previous splitter filled and never replicated.
-        let slot_count = self
-            .entries
-            .slot_count()
-            .max(revisions.len().min(MAX_SLOT_COUNT));
-        let entries = (0..slot_count).filter_map(|index| {
-            let slot = Slot(index as u16);
-            let entry = self.get_visible_entry(own_entry.0, slot, graph);
-            let known = (
-                revisions.get(index).copied().unwrap_or(0),
-                neighbors
-                    .iter()
-                    .take(MAX_NEIGHBOR_COUNT)
-                    .any(|neighbor| *neighbor == slot),
-            );
-            (entry.map_or((0, false), |entry| (entry.revision, entry.quotas.is_some())) != known)
-                .then_some((slot, entry))
-        });
-        let mut entries = Vec::from_iter(entries);
-        if sees_mesh
-            && (entries.len() > MAX_ENTRIES_PER_DELTA
-                || !self.mesh_budget.try_take(now, entries.len()))
-        {
-            let deferred_slots = &mut self.cursors[own_entry.0].deferred_slots;
-            entries.retain_mut(|(slot, entry)| {
-                let is_deferred = entry.take_if(|entry| entry.quotas.is_none()).is_some();
-                deferred_slots.extend(is_deferred.then_some(*slot));
-                // The previous occupant is removed at once, because it may have been expelled.
-                !is_deferred || revisions.get(usize::from(slot.0)) > Some(&0)
-            });
-        }
-        RosterUpdate {
+        self.cursors.insert(slot, cursor);
+        self.mesh.unsubscribe_member(slot);
+        let update = RosterUpdate {
             own_entry: Some(own_entry),
             is_snapshot: resume.is_none(),
-            entries,
-        }
+            ..self.take_neighbor_changes(slot, graph)
+        };
+        let revisions = resume.map_or(&[][..], |resume| &resume.revisions);
+        let mesh_notice = match self.sees_mesh(slot, !revisions.is_empty()) {
+            true => Some(self.subscribe_member(slot, revisions)),
+            false => (!revisions.is_empty()).then_some(MeshNotice::Stop),
+        };
+        Vec::from_iter(std::iter::once(Notice::Roster(update)).chain(mesh_notice.map(Notice::Mesh)))
     }
 
     /// Returns whether the member in `slot` has been sent a snapshot on its current stream.
@@ -279,13 +255,14 @@ impl RosterLog {
 
     /// Returns whether the member in `slot` is to get a delta as soon as its stream has capacity.
     pub fn is_delta_due(&self, slot: Slot) -> bool {
-        (self.cursors.get(slot))
-            .is_some_and(|cursor| cursor.is_urgent || !cursor.deferred_slots.is_empty())
+        (self.cursors.get(slot)).is_some_and(|cursor| cursor.is_urgent)
+            || self.mesh.is_catching_up(slot)
     }
 
     /// Stops the deltas to the member in `slot` until its next snapshot.
     pub fn clear_cursor(&mut self, slot: Slot) {
         self.cursors.remove(slot);
+        self.mesh.unsubscribe_member(slot);
     }
 
     /// Returns a member for which [`Self::poll_delta`] is due now.
@@ -304,7 +281,7 @@ impl RosterLog {
                 true => URGENT_DELTA_INTERVAL,
                 false => DELTA_INTERVAL,
             };
-            cursor.delta_sent_at <= now - interval || !cursor.deferred_slots.is_empty()
+            cursor.delta_sent_at <= now - interval || self.mesh.is_catching_up(slot)
         })
     }
 
@@ -315,85 +292,95 @@ impl RosterLog {
         now: Time,
         slot: Slot,
         graph: &NeighborGraph,
-    ) -> Option<(RosterUpdate, Urgency)> {
-        let cursor = self.cursors.get_mut(slot)?;
-        let sees_mesh = self.has_mesh && !cursor.is_bounded && !self.queue.is_waiting(slot);
-        if cursor.sent_mesh_version.is_some() != sees_mesh {
-            cursor.sent_mesh_version = sees_mesh.then_some(self.mesh_version);
-            // The member gets no more expulsions once it has been sent the removals.
-            cursor.is_urgent = true;
-            cursor.deferred_slots = Vec::from_iter(self.mesh_changes.iter().map(|(_, slot)| *slot));
-        }
-        let neighbor_count = cursor.changed_neighbors.len().min(MAX_ENTRIES_PER_DELTA);
-        let mut slots = BTreeSet::from_iter(cursor.changed_neighbors.drain(..neighbor_count));
-        cursor.is_urgent = false;
+    ) -> Option<RosterDelta> {
+        self.cursors.get_mut(slot)?.is_urgent = false;
+        let update = self.take_neighbor_changes(slot, graph);
+        let max_count = MAX_ENTRIES_PER_DELTA - update.entries.len();
+        let mut notices =
+            Vec::from_iter((update != RosterUpdate::default()).then_some(Notice::Roster(update)));
         // A lost edge is one of many, and the next ping shows the loss. So only an expulsion is acknowledged.
         let mut is_urgent = false;
-        let changes = cursor.select_unsent(&self.mesh_changes);
-        let mesh_count = (cursor.deferred_slots.len() + changes.len())
-            .min(MAX_ENTRIES_PER_DELTA - neighbor_count);
-        if mesh_count > 0 && (!self.has_mesh || self.mesh_budget.try_take(now, mesh_count)) {
-            is_urgent |= cursor.sent_mesh_version < Some(self.expulsion_version);
-            for (version, changed) in changes.iter().take(mesh_count) {
-                cursor.sent_mesh_version = Some(*version);
-                slots.insert(*changed);
+        let is_subscribed = self.mesh.is_subscribed(slot);
+        match (self.sees_mesh(slot, is_subscribed), is_subscribed) {
+            (true, false) => notices.push(Notice::Mesh(self.subscribe_member(slot, &[]))),
+            (false, true) => {
+                self.mesh.unsubscribe_member(slot);
+                notices.push(Notice::Mesh(MeshNotice::Stop));
+                // The member gets no more expulsions of the mesh.
+                is_urgent = true;
             }
-            slots.extend(
-                cursor
-                    .deferred_slots
-                    .drain(..mesh_count.saturating_sub(changes.len())),
-            );
+            _ => {}
         }
-        if cursor.deferred_slots.is_empty() {
-            cursor.deferred_slots.shrink_to_fit();
+        let take_budget = |count| self.mesh_budget.try_take(now, count);
+        if let Some((changes, has_expulsion)) = self.mesh.poll_changes(slot, max_count, take_budget)
+        {
+            notices.push(Notice::Mesh(MeshNotice::Changes(changes)));
+            is_urgent |= has_expulsion;
         }
-        if slots.is_empty() {
+        if notices.is_empty() {
             return None;
         }
-        cursor.delta_sent_at = now;
+        self.cursors[slot].delta_sent_at = now;
         self.urgent_slots.remove(&slot);
-        let delta = RosterUpdate {
-            own_entry: None,
-            is_snapshot: false,
-            entries: Vec::from_iter(
-                slots
-                    .into_iter()
-                    .map(|other| (other, self.get_visible_entry(slot, other, graph))),
-            ),
-        };
-        Some((
-            delta,
-            if is_urgent {
-                Urgency::Urgent(ControlStream::DEFAULT_TIMEOUT)
-            } else {
-                Urgency::Routine
-            },
-        ))
-    }
-
-    /// Returns the entry of `other` as the member in `slot` sees it.
-    fn get_visible_entry(
-        &self,
-        slot: Slot,
-        other: Slot,
-        graph: &NeighborGraph,
-    ) -> Option<RosterEntry> {
-        let (entry, quotas) = (self.entries.get(other)?, graph.get_quotas(slot, other));
-        let cursor = self.cursors.get(slot)?;
-        let is_bounded = entry.is_bounded || cursor.is_bounded;
-        let is_in_mesh =
-            !is_bounded && cursor.sent_mesh_version.is_some() && !self.queue.is_waiting(other);
-        (is_in_mesh || quotas.is_some()).then_some(RosterEntry {
-            is_bounded,
-            quotas,
-            ..*entry
+        Some(match is_urgent {
+            true => (notices, Urgency::Urgent(ControlStream::DEFAULT_TIMEOUT)),
+            false => (notices, Urgency::Routine),
         })
     }
 
-    fn record_mesh_change(&mut self, slot: Slot) {
-        self.mesh_version += 1;
-        self.mesh_changes.retain(|(_, changed)| *changed != slot);
-        self.mesh_changes.push((self.mesh_version, slot));
+    /// A member without a proven address has no use for the mesh, but keeps one that it holds.
+    fn sees_mesh(&self, slot: Slot, holds_mesh: bool) -> bool {
+        self.has_mesh
+            && !self.cursors[slot].is_bounded
+            && !self.queue.is_waiting(slot)
+            && (holds_mesh || self.entries.get(slot).is_some())
+    }
+
+    fn subscribe_member(&mut self, slot: Slot, held_revisions: &[u32]) -> MeshNotice {
+        self.last_subscription = self.last_subscription.wrapping_add(1);
+        MeshNotice::Start {
+            subscription: self.last_subscription,
+            key: self.bulletin_key,
+            removed_slots: (self.mesh).subscribe_member(
+                slot,
+                self.last_subscription,
+                held_revisions,
+            ),
+        }
+    }
+
+    /// A neighbor whose entry the member in `slot` holds takes 4 bytes, and one that came and went none.
+    fn take_neighbor_changes(&mut self, slot: Slot, graph: &NeighborGraph) -> RosterUpdate {
+        let (cursor, mut update) = (&mut self.cursors[slot], RosterUpdate::default());
+        // Removals come first, so that the member never holds more than its limit.
+        (cursor.changed_neighbors).sort_by_key(|other| graph.get_quotas(slot, *other).is_some());
+        for other in cursor.changed_neighbors.drain(..) {
+            let sent = (cursor.sent_neighbors).extract_if(.., |(sent, _)| *sent == other);
+            let sent_revision = sent.last().map(|(_, revision)| revision);
+            let Some((entry, quotas)) = self.entries.get(other).zip(graph.get_quotas(slot, other))
+            else {
+                update.entries.extend(sent_revision.map(|_| (other, None)));
+                continue;
+            };
+            cursor.sent_neighbors.push((other, entry.revision));
+            if sent_revision == Some(entry.revision) {
+                update.quotas.push((other, quotas));
+            } else {
+                let entry = RosterEntry {
+                    is_bounded: entry.is_bounded || cursor.is_bounded,
+                    quotas: Some(quotas),
+                    ..*entry
+                };
+                update.entries.push((other, Some(entry)));
+            }
+        }
+        update
+    }
+
+    fn update_mesh_entry(&mut self, slot: Slot) {
+        let entry = (self.entries.get(slot))
+            .filter(|entry| !entry.is_bounded && !self.queue.is_waiting(slot));
+        self.mesh.set_entry(slot, entry.copied());
     }
 
     fn record_neighbor_change(&mut self, slot: Slot, neighbor: Slot, is_urgent: bool) {
@@ -407,126 +394,10 @@ impl RosterLog {
     }
 }
 
-impl Cursor {
-    fn select_unsent<'a>(&self, mesh_changes: &'a [(u64, Slot)]) -> &'a [(u64, Slot)] {
-        let sent_version = self.sent_mesh_version.unwrap_or(u64::MAX);
-        &mesh_changes[mesh_changes.partition_point(|(version, _)| *version <= sent_version)..]
-    }
-}
-
 /// Returns how many of `entry_count` entries a relay may lack.
 fn compute_max_lag(entry_count: usize) -> usize {
     MAX_NEIGHBOR_COUNT.max(entry_count / 5)
 }
 
 #[cfg(test)]
-mod tests {
-    use proofcast_proto::wire::Notice;
-    use proofcast_proto::{PublicKey, millis};
-    use rand::rngs::StdRng;
-    use rand::{Rng, SeedableRng};
-
-    use super::*;
-
-    const OWN_ENTRY: (Slot, u32) = (Slot(0), 0);
-
-    /// Returns an entry with the largest encoding.
-    fn create_entry(revision: u32) -> RosterEntry {
-        RosterEntry {
-            account_seal: Some(
-                proofcast_proto::wire::AccountSealKey::new(&[0; 32]).seal_account(
-                    proofcast_proto::PublicKey([0; 32]),
-                    proofcast_proto::AccountId([0; 32]),
-                ),
-            ),
-            peer_id: PublicKey([1; 32]),
-            nonce: u32::MAX,
-            revision: u32::MAX - revision,
-            address: "[2001:db8::1]:65535".parse().unwrap(),
-            needs_small_datagrams: false,
-            is_offline: false,
-            is_bounded: false,
-            is_receive_only: false,
-            quotas: None,
-        }
-    }
-
-    #[test]
-    fn deltas_and_partial_snapshots_reproduce_the_roster() {
-        let mut random = StdRng::seed_from_u64(1);
-        let (mut log, graph) = (RosterLog::default(), &NeighborGraph::default());
-        let (mut expected, mut replica) = (vec![None; 400], vec![None::<RosterEntry>; 400]);
-
-        for round in 0..60 {
-            for _ in 0..random.random_range(0..500) {
-                let index = random.random_range(0..expected.len());
-                expected[index] = random.random_bool(0.8).then(|| create_entry(round));
-                log.set_entry(Slot(index as u16), expected[index], graph);
-            }
-            let mut entries = Vec::new();
-            let now = Time::ZERO + millis(2_000) * round;
-            // Every second snapshot finds the budget spent.
-            if round % 20 == 10 {
-                while log.mesh_budget.try_take(now, 1) {}
-            }
-            if round % 10 == 0 {
-                let revisions = replica
-                    .iter()
-                    .map(|entry| entry.map_or(0, |entry| entry.revision));
-                let resume = RosterState {
-                    revisions: revisions.collect(),
-                    ..RosterState::default()
-                };
-                let update = log.create_snapshot(now, OWN_ENTRY, false, Some(&resume), graph);
-                entries.extend(&update.entries);
-                assert!(
-                    proofcast_proto::wire::encode_message(&Notice::Roster(update)).len()
-                        <= ControlStream::MAX_MESSAGE_SIZE
-                );
-            }
-            while let Some((delta, _)) = log.poll_delta(now + millis(1_000), Slot(0), graph) {
-                entries.extend(&delta.entries);
-                assert!(
-                    proofcast_proto::wire::encode_message(&Notice::Roster(delta)).len()
-                        <= ControlStream::MAX_MESSAGE_SIZE
-                );
-            }
-            for (slot, entry) in entries {
-                replica[usize::from(slot.0)] = entry;
-            }
-            assert_eq!(replica, expected, "round {round}");
-        }
-    }
-
-    #[test]
-    fn answer_to_the_largest_claim_fits_one_message() {
-        let (mut log, graph) = (RosterLog::default(), &NeighborGraph::default());
-        let resume = RosterState {
-            revisions: vec![1; 16_000],
-            ..RosterState::default()
-        };
-        let update = log.create_snapshot(Time::ZERO, OWN_ENTRY, true, Some(&resume), graph);
-        assert!(
-            proofcast_proto::wire::encode_message(&Notice::Roster(update)).len()
-                <= ControlStream::MAX_MESSAGE_SIZE
-        );
-    }
-
-    #[test]
-    fn deltas_wait_for_the_snapshot_and_only_an_expulsion_is_urgent() {
-        let (mut log, graph) = (RosterLog::default(), &NeighborGraph::default());
-        log.set_entry(Slot(1), Some(create_entry(0)), graph);
-        assert!(log.poll_delta(Time::ZERO, Slot(0), graph).is_none());
-        log.create_snapshot(Time::ZERO, OWN_ENTRY, false, None, graph);
-        log.set_entry(Slot(1), Some(create_entry(1)), graph);
-        assert!(matches!(
-            log.poll_delta(Time::ZERO, Slot(0), graph),
-            Some((_, Urgency::Routine))
-        ));
-        log.remove_member(Slot(1), true, graph);
-        assert!(matches!(
-            log.poll_delta(Time::ZERO, Slot(0), graph),
-            Some((_, Urgency::Urgent(_)))
-        ));
-    }
-}
+mod tests;

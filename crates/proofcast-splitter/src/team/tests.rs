@@ -2,6 +2,8 @@ use std::collections::BTreeSet;
 
 use proofcast_proto::{ContentKind, ContentSet};
 
+use proofcast_proto::wire::MeshNotice;
+
 use super::*;
 use crate::load_budget::QueueSample;
 use crate::record::MemberRecord;
@@ -105,13 +107,14 @@ fn bounded_member_and_the_others_learn_of_each_other_only_as_neighbors() {
         send_ping(&mut team, START, number, true);
     }
     let mut list_visible = |slot| {
-        Vec::from_iter(
-            team.create_roster(START, slot, None)
-                .unwrap()
-                .entries
-                .into_iter()
-                .map(|(other, _)| other),
-        )
+        let mut roster = BTreeSet::new();
+        apply_roster(&mut roster, team.create_roster(START, slot, None).unwrap());
+        while let Some((notices, _)) = team.poll_roster_delta(START, slot) {
+            apply_roster(&mut roster, notices);
+        }
+        Vec::from_iter(BTreeSet::from_iter(
+            roster.into_iter().map(|(other, _)| other),
+        ))
     };
     let neighbors = list_visible(bounded);
     assert_eq!(neighbors.len(), 8);
@@ -261,16 +264,8 @@ fn team_has_a_mesh_only_while_the_uplink_can_pay_for_its_rosters() {
             },
         );
         let deltas = std::iter::from_fn(|| Some(team.poll_roster_delta(now, Slot(0))?.0));
-        for (slot, entry) in update
-            .take()
-            .into_iter()
-            .chain(deltas)
-            .flat_map(|update| update.entries)
-        {
-            match entry {
-                Some(_) => known_slots.insert(slot),
-                None => known_slots.remove(&slot),
-            };
+        for notices in update.take().into_iter().chain(deltas) {
+            apply_roster(&mut known_slots, notices);
         }
         assert_eq!(known_slots.len(), if has_mesh { 200 } else { 0 });
         assert_eq!(team.turns.plan().mode == DeliveryMode::Mesh, has_mesh);
@@ -323,7 +318,7 @@ fn member_that_claims_a_long_round_trip_gets_no_stripes_and_cannot_postpone_its_
 }
 
 /// Runs the visits, the deltas and the plan of the block interval that ends at `now`.
-fn run_block_interval(team: &mut Team, now: Time, rosters: &mut [BTreeSet<Slot>]) {
+fn run_block_interval(team: &mut Team, now: Time, rosters: &mut [BTreeSet<(Slot, bool)>]) {
     let visits = (0..17 * crate::tick::VISITS_PER_TEAM_AND_TICK)
         .filter_map(|_| Some(team.visit_next_slot(now, now)?.0));
     let mut slots = Vec::from_iter(visits);
@@ -344,12 +339,24 @@ fn run_block_interval(team: &mut Team, now: Time, rosters: &mut [BTreeSet<Slot>]
     );
 }
 
-fn apply_roster(roster: &mut BTreeSet<Slot>, update: RosterUpdate) {
-    for (slot, entry) in update.entries {
-        _ = match entry {
-            Some(_) => roster.insert(slot),
-            None => roster.remove(&slot),
+/// `roster` has each slot with whether it is a neighbor's entry or the mesh's.
+fn apply_roster(roster: &mut BTreeSet<(Slot, bool)>, notices: Vec<Notice>) {
+    for notice in notices {
+        let (entries, is_neighbor) = match notice {
+            Notice::Roster(update) => (update.entries, true),
+            Notice::Mesh(MeshNotice::Changes(changes)) => (changes.entries, false),
+            Notice::Mesh(MeshNotice::Stop) => {
+                roster.retain(|(_, is_neighbor)| *is_neighbor);
+                continue;
+            }
+            _ => continue,
         };
+        for (slot, entry) in entries {
+            _ = match entry {
+                Some(_) => roster.insert((slot, is_neighbor)),
+                None => roster.remove(&(slot, is_neighbor)),
+            };
+        }
     }
 }
 
@@ -391,7 +398,7 @@ fn wave_of_joins_enters_a_running_mesh_without_ending_it() {
             assert!(
                 rosters
                     .iter()
-                    .filter(|roster| roster.contains(&slot))
+                    .filter(|roster| roster.iter().any(|(other, _)| *other == slot))
                     .count()
                     <= 32
             );
@@ -399,6 +406,12 @@ fn wave_of_joins_enters_a_running_mesh_without_ending_it() {
     }
     assert!(max_waiting_count > 200, "{max_waiting_count}");
     for (slot, roster) in (0..).map(Slot).zip(&rosters) {
-        assert_eq!(roster.iter().filter(|other| **other != slot).count(), 299);
+        assert_eq!(
+            roster
+                .iter()
+                .filter(|(other, is_neighbor)| *other != slot && !is_neighbor)
+                .count(),
+            299
+        );
     }
 }

@@ -4,6 +4,7 @@
 //! one direction opens the reverse path. That one rule covers every NAT type and address family.
 
 mod peer;
+mod roster;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -23,6 +24,7 @@ use crate::api::{PeerTransport, ViewerConfig, ViewerEvent, get_channel_address};
 use crate::messages::{OutgoingSignal, Recipient};
 use crate::sealing::SealedDatagram;
 use peer::{KEEPALIVE_INTERVAL, Peer, SETTLING_TIME};
+pub(crate) use roster::{Roster, RosterEffects};
 
 /// Reaches a team of 500 in half a second.
 const MAX_HELLOS_PER_TICK: usize = 20;
@@ -99,6 +101,7 @@ impl PeerTable {
         }
     }
 
+    #[cfg(feature = "lab")]
     pub fn own_entry(&self) -> Option<(Slot, u32)> {
         self.own_entry
     }
@@ -123,13 +126,6 @@ impl PeerTable {
 
     pub fn get_peer_id(&self, slot: Slot) -> Option<PeerId> {
         Some(self.get_peer(slot)?.entry().peer_id)
-    }
-
-    /// Returns the revision of the roster entry in each slot, or 0.
-    pub fn list_revisions(&self) -> Vec<u32> {
-        (self.peers.iter())
-            .map(|peer| peer.as_ref().map_or(0, |peer| peer.entry().revision))
-            .collect()
     }
 
     pub fn neighbor_slots(&self) -> &[Slot] {

@@ -40,7 +40,13 @@ fn update_replaces_a_teammate_only_if_its_nonce_changes_and_skips_the_own_slot()
             ..create_snapshot(1)
         };
         assert_eq!(peers.apply_update(Time::ZERO, update), expected);
-        assert_eq!((peers.peer_count(), peers.list_revisions()), (1, vec![2]));
+        assert_eq!(
+            (
+                peers.peer_count(),
+                peers.get_peer(Slot(0)).map(|peer| peer.entry().revision)
+            ),
+            (1, Some(2))
+        );
         assert_eq!(peers.reachable_slots().is_empty(), nonce == 99);
     }
 }

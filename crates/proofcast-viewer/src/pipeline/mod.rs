@@ -158,6 +158,16 @@ impl MediaPipeline {
         self.relay.set_link_rate(link_kbps);
     }
 
+    pub fn queue_bulletin(
+        &mut self,
+        now: Time,
+        bulletin: proofcast_proto::wire::Bulletin,
+        recipients: Vec<Slot>,
+    ) {
+        self.relay
+            .queue_signal(now, Signal::Bulletin(bulletin), recipients);
+    }
+
     pub fn take_reply_token(&mut self, now: Time, slot: Slot) -> bool {
         self.relay.take_reply_token(now, slot)
     }

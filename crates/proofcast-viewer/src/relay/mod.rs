@@ -183,6 +183,16 @@ impl RelayService {
         DatagramOutcome::Accepted
     }
 
+    /// Queues `signal` for each of `recipients`, at the pace of a burst.
+    pub fn queue_signal(
+        &mut self,
+        now: Time,
+        signal: proofcast_proto::wire::Signal,
+        recipients: Vec<Slot>,
+    ) {
+        self.queue.push_signal(now, signal, recipients);
+    }
+
     /// Queues what the neighbor's quota allows and the uplink can send soon, and returns it. A neighbor that
     /// ignores the viewer's own requests, so that `is_reliable` is false, has half its quota.
     pub fn serve_request(

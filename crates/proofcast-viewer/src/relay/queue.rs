@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use proofcast_proto::wire::{Message, Purpose};
+use proofcast_proto::wire::{Message, Purpose, Signal};
 use proofcast_proto::{BlockId, ContentKind, STRIPE_SIZE, Slot, Time, millis};
 
 use crate::egress::MediaClass;
@@ -58,6 +58,16 @@ impl MediaQueue {
         } else {
             self.bursts.push_back(burst)
         }
+    }
+
+    pub fn push_signal(&mut self, now: Time, signal: Signal, recipients: Vec<Slot>) {
+        self.bursts.truncate(MAX_BURST_COUNT - 1);
+        self.bursts.push_back(Burst {
+            message: Message::Signal(signal),
+            recipients,
+            stripe: None,
+            queued_at: now,
+        });
     }
 
     pub fn push_reply(&mut self, slot: Slot, message: Message) {

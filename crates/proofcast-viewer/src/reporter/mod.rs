@@ -92,8 +92,14 @@ impl ForgeryReporter {
     }
 
     /// Adds a report if the sender's relay signature on the forgery is valid. Returns whether the
-    /// report is a new proof, which should be submitted at once.
-    pub fn handle_forgery(&mut self, now: Time, forgery: Forgery, epochs: &EpochTable) -> bool {
+    /// report is a new proof, which is due after `proof_delay`.
+    pub fn handle_forgery(
+        &mut self,
+        now: Time,
+        forgery: Forgery,
+        epochs: &EpochTable,
+        proof_delay: Duration,
+    ) -> bool {
         let Forgery {
             sender,
             statement,
@@ -122,7 +128,11 @@ impl ForgeryReporter {
                 || statement.is_signed_by(epoch, &accused, &sender.signature))
         {
             let proof = accusation.into_proof(epoch, Evidence::Manifest(manifest));
-            self.add_report(create_report(ReportBody::Proof(proof.to_bytes().into())));
+            self.add_report(Report {
+                updated_at: now + proof_delay,
+                due_at: now + proof_delay,
+                ..create_report(ReportBody::Proof(proof.to_bytes().into()))
+            });
             return true;
         }
         false
@@ -172,6 +182,11 @@ impl ForgeryReporter {
 
     pub fn remove_report(&mut self, accused: PeerId) {
         self.reports.retain(|report| report.accused != accused);
+    }
+
+    /// The ban of the identity `accused` is durable, which says nothing of its account.
+    pub fn remove_report_without_seal(&mut self, accused: PeerId) {
+        (self.reports).retain(|report| report.accused != accused || report.account_seal.is_some());
     }
 
     /// Empties the slots of proven forgers. A standby that took over after a partition lists them

@@ -10,7 +10,7 @@ fn create_reporter(content: Content, signing_key: u8, kind: ForgeryKind) -> Forg
         kind,
     };
     let mut reporter = ForgeryReporter::default();
-    reporter.handle_forgery(Time::ZERO, forgery, &Fixture::new(0).epochs);
+    reporter.handle_forgery(Time::ZERO, forgery, &Fixture::new(0).epochs, Duration::ZERO);
     reporter
 }
 

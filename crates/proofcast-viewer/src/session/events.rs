@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use proofcast_proto::PeerId;
-use proofcast_proto::wire::{PlaybackReport, PlayedPosition, RosterUpdate};
+use proofcast_proto::wire::{MeshNotice, PlaybackReport, PlayedPosition, RosterUpdate};
 
 use crate::api::ViewerEvent;
 use crate::egress::UplinkSample;
@@ -22,6 +22,7 @@ pub(crate) enum SessionEvent {
     Datagram(Vec<u8>, SocketAddr),
     /// The next change of the roster.
     Roster(RosterUpdate),
+    Mesh(MeshNotice),
     /// The splitter has expelled these proven forgers.
     Expelled(Vec<PeerId>),
     Signalling(proofcast_proto::Slot, Bytes),

@@ -60,6 +60,7 @@ impl SplitterSession {
             Notice::Route(route) => paths.set_route(route),
             Notice::Expel(peer_ids) => self.push_event(SessionEvent::Expelled(peer_ids)),
             Notice::Roster(update) => self.push_event(SessionEvent::Roster(update)),
+            Notice::Mesh(notice) => self.push_event(SessionEvent::Mesh(notice)),
             Notice::BanConfirmed(peer_id) => {
                 self.push_event(SessionEvent::BanConfirmed(peer_id));
                 self.notify_driver(ViewerEvent::BanConfirmed { peer_id });

@@ -141,6 +141,7 @@ impl Harness {
         let roster = RosterUpdate {
             own_entry: Some((Slot(0), 0)),
             is_snapshot: true,
+            quotas: Vec::new(),
             entries: entries.collect(),
         };
         attacker.handle_timeout(now);

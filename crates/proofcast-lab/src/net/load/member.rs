@@ -236,6 +236,7 @@ impl LoadMember {
                 acknowledgement,
                 is_padded,
                 needs_padded_reply: is_padded,
+                mesh_position: self.roster.position(),
                 ..self.ping
             }),
         ))
@@ -353,6 +354,7 @@ impl LoadMember {
                 }
                 Notice::Route(route) => self.route = route,
                 Notice::Roster(update) => self.roster.apply_update(update),
+                Notice::Mesh(notice) => self.roster.apply_mesh_notice(notice),
                 _ => {}
             }
         }

@@ -129,6 +129,7 @@ pub(crate) struct PingReport {
     /// `None` until measured, 0 if the viewer does not relay.
     pub uplink_kbps: Option<u32>,
     pub mesh_role: MeshRole,
+    pub mesh_position: Option<proofcast_proto::wire::MeshPosition>,
     pub nat: NatBehavior,
     pub playback_report: Option<PlaybackReport>,
 }
@@ -469,7 +470,7 @@ impl SplitterPaths {
         if !self.pauses.lacks_cpu() {
             self.report.mesh_role = report.mesh_role;
         }
-        self.report.nat = report.nat;
+        (self.report.nat, self.report.mesh_position) = (report.nat, report.mesh_position);
         if self.has_symmetric_nat() {
             self.report.nat = NatBehavior::Symmetric;
         }

@@ -1,0 +1,99 @@
+//! Applies the changes of the roster to the viewer's other parts.
+
+use std::time::Duration;
+
+use proofcast_proto::wire::{Bulletin, DeliveryMode, MAX_NEIGHBOR_COUNT, Slice};
+use proofcast_proto::{DatagramOutcome, PeerId, Slot, Time, millis};
+use rand::Rng;
+
+use super::Viewer;
+use crate::api::ViewerEvent;
+use crate::messages::Forgery;
+use crate::peers::{PeerChange, RosterEffects};
+
+/// A forged burst reaches up to half of a mesh, and one proof suffices. So the other members wait for this
+/// long, in which a bulletin confirms the ban. It leaves the splitter's retry within promise 2.
+const REPORT_DELAY: Duration = millis(600);
+
+impl Viewer {
+    /// About [`MAX_NEIGHBOR_COUNT`] members of a mesh would report at once, as would the neighbors of a forger
+    /// without one. A proof with an account seal always goes, because it may name an account that the others do not.
+    pub(super) fn draw_report_delay(&mut self, forgery: &Forgery) -> Duration {
+        let mode = self
+            .session
+            .paths()
+            .and_then(|paths| paths.get_status().mode);
+        let can_wait = mode == Some(DeliveryMode::Mesh)
+            && self.roster.has_bulletins()
+            && forgery.sender.account_seal.is_none()
+            && self.config.monitor_credential.is_none();
+        let must_wait =
+            can_wait && self.random.random_range(0..=self.peers.peer_count()) > MAX_NEIGHBOR_COUNT;
+        REPORT_DELAY * u32::from(must_wait)
+    }
+
+    pub(super) fn handle_bulletin(
+        &mut self,
+        now: Time,
+        sender: Slot,
+        bulletin: &Bulletin,
+    ) -> DatagramOutcome {
+        match self.roster.handle_bulletin(sender, bulletin) {
+            Ok(effects) => {
+                self.apply_roster_effects(now, effects);
+                DatagramOutcome::Accepted
+            }
+            Err(outcome) => outcome,
+        }
+    }
+
+    pub(super) fn apply_roster_effects(&mut self, now: Time, effects: RosterEffects) {
+        let RosterEffects {
+            expulsions,
+            mut update,
+            turn,
+        } = effects;
+        self.expel_peers(
+            expulsions
+                .iter()
+                .map(|expulsion| expulsion.peer_id)
+                .collect(),
+        );
+        for expulsion in expulsions.iter().filter(|expulsion| expulsion.is_confirmed) {
+            self.reporter.remove_report_without_seal(expulsion.peer_id);
+        }
+        if update.own_entry.is_some() || !update.entries.is_empty() {
+            self.reporter.update_trust(self.session.epochs());
+            self.reporter.remove_forgers(&mut update);
+            for change in self.peers.apply_update(now, update) {
+                if let PeerChange::Added(slot, _) = change {
+                    self.media.reset_slot(slot);
+                }
+                self.events.push_back(change.into());
+            }
+        }
+        if let Some((bulletin, slice)) = turn {
+            self.relay_bulletin(now, bulletin, slice);
+        }
+    }
+
+    pub(super) fn expel_peers(&mut self, peer_ids: Vec<PeerId>) {
+        for peer_id in self.reporter.record_expulsions(peer_ids) {
+            let change = self.peers.remove_peer(peer_id);
+            self.counters.expelled_peer_count +=
+                u64::from(change.is_some() || self.reporter.has_removed(peer_id));
+            self.events.extend(change.map(ViewerEvent::from));
+        }
+    }
+
+    fn relay_bulletin(&mut self, now: Time, bulletin: Bulletin, slice: Slice) {
+        let recipients = self.roster.list_mesh_slots().filter(|slot| {
+            slice.contains(*slot)
+                && (self.peers.get_peer(*slot))
+                    .is_some_and(|peer| peer.is_reachable() && !peer.entry().is_bounded)
+        });
+        if self.egress.uplink().capacity_kbps() != Some(0) {
+            (self.media).queue_bulletin(now, bulletin, recipients.collect());
+        }
+    }
+}
