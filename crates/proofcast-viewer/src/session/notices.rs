@@ -15,8 +15,8 @@ use std::net::SocketAddr;
 const SUPERSEDED_NOTICES_PER_TEAM: usize = 8;
 
 /// The delay from the revocation of the current epoch to a reconnection. A takeover normally
-/// redirects the viewer sooner.
-const REVOCATION_RECONNECT_DELAY_MS: std::ops::Range<u64> = 500..1_500;
+/// redirects the viewer sooner. The longest leaves 0.8 s of the play deadline for the join and the backlog.
+const REVOCATION_RECONNECT_DELAY_MS: std::ops::Range<u64> = 500..1_200;
 
 impl SplitterSession {
     pub(super) fn handle_segment(
