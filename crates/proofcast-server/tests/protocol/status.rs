@@ -126,14 +126,15 @@ fn heavy_loss_of_media_and_pongs_is_reported_once_across_a_failover() {
     check_reports_across_a_failover(is_lost);
 }
 
-fn check_reports_across_a_failover(is_lost_in_last_300_ms: fn(&SentDatagram) -> bool) {
+/// The last second exceeds the longest delay between two pings that go unanswered.
+fn check_reports_across_a_failover(is_lost_in_last_second: fn(&SentDatagram) -> bool) {
     let mut network = Network::start();
     network.is_dropped = is_lost;
     // The viewers would escape the loss through their tunnels.
     network.drops_connection_attempts = true;
-    network.run_for(7_700);
-    network.is_dropped = is_lost_in_last_300_ms;
-    network.run_for(300);
+    network.run_for(7_000);
+    network.is_dropped = is_lost_in_last_second;
+    network.run_for(1_000);
     network.active_index = 1;
     network.is_dropped = |datagram| is_lost(datagram) || is_for_first_splitter(datagram);
     network.run_for(8_000);

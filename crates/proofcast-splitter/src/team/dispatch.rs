@@ -65,10 +65,12 @@ pub struct SliceOutcome {
     pub turns: Vec<(Assignment, TurnOutcome)>,
     /// The contents that the slice needs again.
     pub missing_contents: ContentSet,
-    /// Whether the slice has lacked data in an earlier round too.
+    /// Whether stripes have been lacking in an earlier round too. A mesh counts only the members that a relay reaches.
     pub is_repeated: bool,
     /// The reporters that cannot decode a block that a quorum of the others can, with what each holds.
     pub cut_off_reporters: Vec<(Slot, ContentSet)>,
+    /// The contents that have reached only one side of a partition of the mesh, each with the reporters that lack it.
+    pub split_contents: Vec<(ContentSet, Vec<Slot>)>,
 }
 
 #[derive(Clone, Copy)]
@@ -199,17 +201,22 @@ impl Dispatch {
             state
                 .in_flight
                 .retain(|(_, due_at)| *due_at > covered_until);
-            let missing_contents = match is_incomplete {
-                true => state.find_missing_contents(&holdings, self.parity_count),
-                false => ContentSet::EMPTY,
+            let (missing_contents, split_contents) = match (is_incomplete, state.slice.scope) {
+                (false, _) => (ContentSet::EMPTY, Vec::new()),
+                (true, Scope::Mesh) => state.find_missing_bursts(&reporters, self.parity_count),
+                (true, _) => (
+                    state.find_missing_contents(&holdings, self.parity_count),
+                    Vec::new(),
+                ),
             };
             self.is_incomplete |= !missing_contents.is_empty();
             SliceOutcome {
                 slice: state.slice,
                 turns: state.evaluate_turns(&mut reporters, covered_until, graph),
                 missing_contents,
-                is_repeated: state.incomplete_round_count > 1,
+                is_repeated: state.slice.scope != Scope::Mesh && state.incomplete_round_count > 1,
                 cut_off_reporters,
+                split_contents,
             }
         });
         let outcomes = outcomes.collect();
@@ -228,6 +235,70 @@ impl Dispatch {
 }
 
 impl SliceState {
+    /// Returns the contents that a slice of the mesh needs again, and [`SliceOutcome::split_contents`] of them.
+    fn find_missing_bursts(
+        &self,
+        reporters: &[Reporter],
+        parity_count: usize,
+    ) -> (ContentSet, Vec<(ContentSet, Vec<Slot>)>) {
+        // No relay reaches the others, so what they lack must not hide what these lack.
+        let is_reached = |Reporter { receipt, .. }: &&Reporter| {
+            receipt.chunk_mask != 0 || receipt.manifest_mask != 0
+        };
+        let reached = Vec::from_iter(reporters.iter().filter(is_reached));
+        let incomplete = reached
+            .iter()
+            .filter(|reporter| reporter.receipt.is_incomplete);
+        let holdings = Vec::from_iter(incomplete.map(|reporter| reporter.receipt.held));
+        let in_flight: ContentSet = self
+            .in_flight
+            .iter()
+            .map(|(contents, _)| *contents)
+            .collect();
+        if reached.len() * QUORUM_DIVISOR < reporters.len() && holdings.len() < MIN_REPORTER_COUNT {
+            let holdings = Vec::from_iter(
+                (reporters
+                    .iter()
+                    .filter(|reporter| reporter.receipt.is_incomplete))
+                .map(|reporter| reporter.receipt.held),
+            );
+            return (
+                self.find_missing_contents(&holdings, parity_count),
+                Vec::new(),
+            );
+        }
+        let mut missing = match holdings.len() >= MIN_REPORTER_COUNT {
+            true => self.find_missing_contents(&holdings, parity_count),
+            false => ContentSet::EMPTY,
+        };
+        let assigned = ContentSet::from_chunks(self.chunk_mask) | ContentSet::MANIFEST;
+        // Across a partition a member misses a large part of the bursts. One that is merely behind gets them all.
+        let due_mask = self.chunk_mask & !in_flight.chunk_mask();
+        let is_cut_off = |Reporter { receipt, .. }: &Reporter| {
+            (due_mask & !receipt.chunk_mask).count_ones() as usize * QUORUM_DIVISOR
+                > due_mask.count_ones() as usize
+        };
+        let split_contents =
+            Vec::from_iter((assigned - in_flight - missing).iter().filter_map(|index| {
+                let content = ContentSet::from_index(index);
+                let lacking = reporters.iter().filter(|reporter| {
+                    reporter.receipt.is_incomplete
+                        && !reporter.receipt.held.intersects(content)
+                        && (index.is_none() || (is_reached(reporter) && is_cut_off(reporter)))
+                });
+                let slots = Vec::from_iter(lacking.map(|reporter| reporter.slot));
+                // A chunk that some hold is one request away, unless it has had the time to spread.
+                let is_split = slots.len() >= MIN_REPORTER_COUNT
+                    && slots.len() * QUORUM_DIVISOR > reached.len()
+                    && (index.is_none() || self.incomplete_round_count > SPREADING_ROUND_COUNT);
+                is_split.then_some((content, slots))
+            }));
+        missing = split_contents
+            .iter()
+            .fold(missing, |all, (content, _)| all | *content);
+        (missing, split_contents)
+    }
+
     /// Returns the rarest contents, as far as the members with the incomplete `holdings` need them
     /// beyond what they can request from each other.
     fn find_missing_contents(&self, holdings: &[ContentSet], parity_count: usize) -> ContentSet {

@@ -144,6 +144,10 @@ impl Member {
         self.round_trip
     }
 
+    pub fn busy_until(&self) -> Time {
+        self.busy_until
+    }
+
     pub fn liveness(&self) -> &Liveness {
         &self.liveness
     }

@@ -203,6 +203,7 @@ impl TurnScheduler {
             missing_contents,
             is_repeated,
             cut_off_reporters,
+            split_contents,
             ..
         } = outcome;
         // What has failed once must not take the uplink from members that have no other source.
@@ -232,7 +233,13 @@ impl TurnScheduler {
                 (context.members.get(slot))
                     .is_some_and(|member| member.has_delivered_since(block.header.block))
             });
-            self.assign_bursts(context, block, missing_contents, std::iter::once(slice));
+            let sent = self.assign_split_contents(context, block, &split_contents, slice);
+            self.assign_bursts(
+                context,
+                block,
+                missing_contents - sent,
+                std::iter::once(slice),
+            );
         }
         budget.grant_packets(context.now, context.outputs.len() - output_count);
     }
@@ -240,6 +247,26 @@ impl TurnScheduler {
     /// Returns whether earlier turns occupy the splitter's uplink for more than one block interval.
     fn is_backlogged(&self, config: &TeamConfig) -> bool {
         self.load.turn_backlog > config.delivery.parameters().block_interval()
+    }
+
+    /// Gives each content to a relay that lacks it, and so is on the side that needs it. Returns those that had one.
+    fn assign_split_contents(
+        &mut self,
+        context: &mut TurnContext,
+        block: &SealedBlock,
+        split_contents: &[(ContentSet, Vec<Slot>)],
+        slice: Slice,
+    ) -> ContentSet {
+        let relays = Vec::from_iter(self.planner.plan().relays.iter().map(|(slot, _)| *slot));
+        let contents = split_contents.iter().filter_map(|(content, slots)| {
+            let candidates = slots.iter().filter(|slot| relays.contains(slot));
+            let slot = *candidates
+                .min_by_key(|slot| context.members.get(**slot).map(Member::busy_until))?;
+            let turn = block.create_content(context.config.stream, content.iter().next()?);
+            self.send_turn(context, slot, &[turn], slice);
+            Some(*content)
+        });
+        contents.collect()
     }
 
     /// Gives each content for each slice to the next relay.
