@@ -108,6 +108,7 @@ pub(crate) enum Domain {
     StartupHeader = 17,
     MatchEnd = 18,
     SealTime = 24,
+    Bulletin = 32,
 }
 
 impl SecretKey {

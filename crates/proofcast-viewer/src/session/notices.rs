@@ -11,8 +11,8 @@ use rand::rngs::StdRng;
 use std::net::SocketAddr;
 
 /// The delay from the revocation of the current epoch to a reconnection. A takeover normally
-/// redirects the viewer sooner.
-const REVOCATION_RECONNECT_DELAY_MS: std::ops::Range<u64> = 500..1_500;
+/// redirects the viewer sooner. The longest leaves 0.8 s of the play deadline for the join and the backlog.
+const REVOCATION_RECONNECT_DELAY_MS: std::ops::Range<u64> = 500..1_200;
 
 impl SplitterSession {
     pub(super) fn handle_segment(
@@ -60,6 +60,7 @@ impl SplitterSession {
             Notice::Route(route) => paths.set_route(route),
             Notice::Expel(peer_ids) => self.push_event(SessionEvent::Expelled(peer_ids)),
             Notice::Roster(update) => self.push_event(SessionEvent::Roster(update)),
+            Notice::Mesh(notice) => self.push_event(SessionEvent::Mesh(notice)),
             Notice::BanConfirmed(peer_id) => {
                 self.push_event(SessionEvent::BanConfirmed(peer_id));
                 self.notify_driver(ViewerEvent::BanConfirmed { peer_id });
