@@ -27,7 +27,8 @@ fn two_crashes_in_a_row_lose_no_byte_and_no_ban() -> Result<()> {
         let old_epoch = harness.splitters[index].get_status()?.epoch;
         harness.signal_splitter(index, Signal::SIGKILL)?;
         harness.assert_takeover(index + 1)?;
-        assert!(harness.splitters[index + 1].get_status()?.epoch > old_epoch);
+        harness.splitters[index + 1]
+            .wait_for_status("a later epoch", |status| status.epoch > old_epoch)?;
         harness.assert_identical_output(0)?;
     }
     harness.assert_banned(&forgers)?;

@@ -214,7 +214,8 @@ fn successive_takeovers_need_no_store() -> Result<()> {
         let old_epoch = harness.splitters[index].get_status()?.epoch;
         harness.signal_splitter(index, Signal::SIGSTOP)?;
         harness.assert_takeover(1 - index)?;
-        assert!(harness.splitters[1 - index].get_status()?.epoch > old_epoch);
+        harness.splitters[1 - index]
+            .wait_for_status("a later epoch", |status| status.epoch > old_epoch)?;
         harness.signal_splitter(index, Signal::SIGCONT)?;
         harness.splitters[1 - index].wait_for_standbys(1)?;
         harness.assert_identical_output(0)?;

@@ -33,7 +33,7 @@ fn upgrade_behind_the_documented_srt_command_loses_no_byte() -> Result<()> {
 }
 
 #[test]
-fn standby_without_a_feed_is_unhealthy_and_gets_no_handover() -> Result<()> {
+fn standby_without_a_feed_is_unhealthy_and_gets_the_sessions_after_a_warning() -> Result<()> {
     let mut harness = Harness::new(2)?;
     harness.start_nodes(1)?;
     (harness.feed).remove_destination(harness.splitters[1].input_address);
@@ -44,8 +44,9 @@ fn standby_without_a_feed_is_unhealthy_and_gets_no_handover() -> Result<()> {
     harness.signal_splitter(0, Signal::SIGTERM)?;
     let process = harness.get_splitter_process(0);
     process.wait_for_exit()?;
-    let log = process.read_log();
-    assert!(log.contains(NO_SUCCESSOR_WARNING) && !log.contains("standby of epoch"));
+    assert!(process.read_log().contains(NO_SUCCESSOR_WARNING));
+    harness.assert_takeover(1)?;
+    assert_eq!(harness.splitters[1].get_status()?.viewer_count, 1);
     Ok(())
 }
 

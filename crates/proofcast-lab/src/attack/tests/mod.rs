@@ -145,7 +145,9 @@ fn misreport_alters_every_ping_with_the_mode_that_concerns_it() {
         .outputs
         .iter()
         .filter_map(|output| match &output.message {
-            Ok(Message::Signal(Signal::Ping(ping))) => Some(ping.uplink_kbps > Some(1_000_000)),
+            Ok(Message::Signal(Signal::Ping(ping))) => {
+                Some(ping.uplink_kbps > Some(1_000_000) || ping.acceptance.is_some())
+            }
             _ => None,
         })
         .collect();
