@@ -77,6 +77,8 @@ pub struct ActiveState {
     pub audience_count: usize,
     /// The processes whose heartbeats arrive.
     pub heard_indices: Vec<usize>,
+    /// The sequence of the next update to each standby, by server index. It reveals the loss of the last ones.
+    pub next_sequences: Vec<(usize, u64)>,
     /// The standby that is to take over at once.
     pub successor_index: Option<usize>,
     /// Whether a viewer has just completed a handshake with the sender.

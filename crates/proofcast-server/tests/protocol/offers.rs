@@ -225,6 +225,19 @@ fn viewers_without_udp_lose_no_chunk() {
     (0..4).for_each(|index| network.assert_playback(index));
 }
 
+#[test]
+fn standby_notices_the_loss_of_the_last_updates() {
+    let mut network = start_group(2);
+    network.cut_link(FIRST, SECOND);
+    network.delivers_beacons = true;
+    network.add_viewers(1);
+    network.run_for(3_000);
+    network.cut_links.clear();
+    network.run_for(200);
+    network.stopped_indices.insert(FIRST);
+    assert_seamless_playback(&mut network, &[SECOND]);
+}
+
 /// Returns a network that has not run for long enough for a lone edge to become active.
 fn create_group(edge_count: usize) -> Network {
     let groups = [("core", 1, true), ("edge", edge_count, false)];

@@ -45,6 +45,11 @@ impl DeferredJoins {
             .any(|join| join.request.connection.id == id)
     }
 
+    pub fn list_takeover_connections(&self) -> impl Iterator<Item = ConnectionId> {
+        (self.joins.iter().filter(|join| join.awaits_takeover))
+            .map(|join| join.request.connection.id)
+    }
+
     pub fn defer_until_takeover(&mut self, now: Time, request: JoinRequest) {
         self.joins.push(DeferredJoin {
             request,

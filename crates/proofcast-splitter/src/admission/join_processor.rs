@@ -98,6 +98,10 @@ impl JoinProcessor {
             .insert(now, record.session, record.peer_id);
     }
 
+    pub fn list_takeover_connections(&self) -> impl Iterator<Item = proofcast_proto::ConnectionId> {
+        self.deferred_joins.list_takeover_connections()
+    }
+
     pub fn record_queue_delay(&mut self, queue_delay: Duration) {
         self.gate.record_queue_delay(queue_delay);
     }

@@ -383,6 +383,14 @@ impl Admission {
         self.membership.list_served_members()
     }
 
+    /// Yields the members whose joins this standby holds until a takeover.
+    pub fn list_waiting_members(&self) -> impl Iterator<Item = SessionId> {
+        self.joins.list_takeover_connections().filter_map(|id| {
+            let peer_id = self.membership.connections().get_connection(id)?.peer_id;
+            Some(self.members().find_record(peer_id)?.session)
+        })
+    }
+
     /// When a viewer last opened a connection.
     pub fn viewer_connected_at(&self) -> Option<Time> {
         self.viewer_connected_at

@@ -54,9 +54,10 @@ impl AcceptanceTable {
         self.members.insert(session, entry);
     }
 
-    pub fn record_join(&mut self, now: Time, joiner: Joiner) {
+    /// The viewer counts from `lost_at`, unless it is known already.
+    pub fn record_join(&mut self, now: Time, joiner: Joiner, lost_at: Time) {
         let first = Entry {
-            lost_at: now,
+            lost_at,
             renewed_at: now,
             expires_at: now,
         };
@@ -87,7 +88,9 @@ impl AcceptanceTable {
     pub fn count_acceptances(&self) -> AcceptanceCounts {
         let is_stranded = |entry: &&Entry| entry.is_stranded();
         AcceptanceCounts {
-            member_count: self.members.len(),
+            member_count: (self.members.values())
+                .filter(|entry| entry.lost_at <= entry.renewed_at)
+                .count(),
             stranded_member_count: self.members.values().filter(is_stranded).count(),
             stranded_newcomer_count: self.newcomers.values().filter(is_stranded).count(),
         }
@@ -124,9 +127,9 @@ mod tests {
         ] {
             let now = Time::ZERO + millis(time_ms);
             if joins {
-                table.record_join(now, Joiner::Member(SessionId(1)));
-                table.record_join(now, Joiner::Member(SessionId(2)));
-                table.record_join(now, newcomer);
+                table.record_join(now, Joiner::Member(SessionId(1)), now);
+                table.record_join(now, Joiner::Member(SessionId(2)), now);
+                table.record_join(now, newcomer, now);
             }
             table.remove_expired(now, |session| session == SessionId(1));
             let counts = table.count_acceptances();

@@ -48,7 +48,7 @@ impl MediaMonitor {
         is_due
     }
 
-    fn has_media(&self, now: Time) -> bool {
+    pub fn has_media(&self, now: Time) -> bool {
         (self.run).is_some_and(|(_, last_at)| now - last_at < Acceptance::MEDIA_TIMEOUT)
     }
 }

@@ -43,6 +43,9 @@ use crate::status::{ProcessState, Readiness};
 /// A standby can be healthy this long before its heartbeat says so here.
 const READINESS_DELAY: Duration = millis(300);
 
+/// A member joins a standby only after its own splitter has been silent for this long.
+const MEMBER_JOIN_DELAY: Duration = millis(400);
+
 pub struct Cluster {
     config: SplitterConfig,
     random: StdRng,
@@ -178,11 +181,21 @@ impl Cluster {
         self.servers.record_heartbeat(now, server_index, heartbeat);
         let leader_index = self.role.as_standby()?.leader_index;
         let state = (self.get_leader_state(now)).filter(|_| server_index == leader_index)?;
+        let own_sequence = (state.next_sequences.iter()).find_map(|(index, sequence)| {
+            (*index == self.config.server_index).then_some(*sequence)
+        });
         // Newcomers that return while others connect have a fault of their own.
         if state.has_recent_connection {
             self.acceptances.clear_newcomers();
         }
-        self.role.as_standby_mut()?.heard_at = now;
+        let standby = self.role.as_standby_mut()?;
+        standby.heard_at = now;
+        if let Replica::Loading { next_sequence } | Replica::Current { next_sequence } =
+            standby.replica
+            && own_sequence != Some(next_sequence)
+        {
+            standby.replica = Replica::NeedsSnapshot;
+        }
         self.get_leader_state(now)
     }
 
@@ -211,9 +224,16 @@ impl Cluster {
         }
     }
 
-    /// Takes a join that this process cannot answer because it is not active.
-    pub fn handle_join_attempt(&mut self, now: Time, joiner: Joiner) {
-        self.acceptances.record_join(now, joiner);
+    /// Takes a join that this process cannot answer because it is not active, on its arrival and on
+    /// each tick while it is held.
+    pub fn handle_join_attempt(&mut self, now: Time, joiner: Joiner, has_feed: bool) {
+        // A member's join may be a trial, for which it waits no longer than a takeover takes.
+        let lost_at = match joiner {
+            Joiner::Member(_) if has_feed || self.media.has_media(now) => now - MEMBER_JOIN_DELAY,
+            Joiner::Member(_) => now + TAKEOVER_TIMEOUT,
+            _ => now,
+        };
+        self.acceptances.record_join(now, joiner, lost_at);
     }
 
     /// Runs once per tick. The result is to be passed to [`Self::apply_transition`].
@@ -326,6 +346,7 @@ impl Cluster {
                 heard_indices: (self.servers.list_heartbeats(now))
                     .map(|(index, _)| index)
                     .collect(),
+                next_sequences: active.replicator.list_next_sequences(),
                 successor_index: self.role.successor_index(),
                 has_recent_connection: false,
                 open_teams: Default::default(),

@@ -102,11 +102,13 @@ impl Cluster {
         if counts.member_count * 3 > local.member_count {
             return Demand::Quorum;
         }
-        let is_vacant = match &self.role {
-            Role::Offering(standby, _) if self.servers.has_refused(standby.leader_index) => {
-                local.member_count == 0 || self.is_offer_unanswered(now, local)
-            }
-            _ => local.member_count == 0 && self.is_offer_unanswered(now, local),
+        // With nobody to move, a takeover costs nothing, and the next viewer needs it.
+        let is_stopped = (self.role.as_standby())
+            .is_some_and(|standby| self.servers.has_refused(standby.leader_index));
+        let is_vacant = match local.member_count {
+            _ if self.role.is_active() => false,
+            0 => is_stopped || !self.acceptances.is_empty() || self.is_offer_unanswered(now, local),
+            _ => is_stopped && self.is_offer_unanswered(now, local),
         };
         match stranded_count > 0 || is_vacant {
             true => Demand::Minority,
@@ -133,14 +135,14 @@ impl Cluster {
     }
 
     fn is_first_process(&self, now: Time) -> bool {
-        let uptime = now - self.started_at;
+        let (uptime, listened) = (now - self.started_at, now - self.resumed_at);
         let is_ruled_out = |index| match self.servers.get_heartbeat(now, index) {
             Some(Heartbeat {
                 standby: Some(state),
                 ..
-            }) => uptime.min(state.leader_silence) >= TAKEOVER_TIMEOUT,
-            Some(other) => other.uptime < uptime || uptime >= TAKEOVER_TIMEOUT,
-            None => self.servers.has_refused(index) || now - self.resumed_at >= DISCOVERY_TIMEOUT,
+            }) => listened.min(state.leader_silence) >= TAKEOVER_TIMEOUT,
+            Some(other) => other.uptime < uptime || listened >= TAKEOVER_TIMEOUT,
+            None => self.servers.has_refused(index) || listened >= DISCOVERY_TIMEOUT,
         };
         self.config.list_other_servers().all(is_ruled_out)
     }

@@ -81,6 +81,10 @@ impl Replicator {
         }
     }
 
+    pub fn list_next_sequences(&self) -> Vec<(usize, u64)> {
+        Vec::from_iter((self.streams.iter()).map(|(index, stream)| (*index, stream.next_sequence)))
+    }
+
     /// Returns the queued messages, each after its recipient's index.
     pub fn take_messages(&mut self) -> Vec<(usize, ServerMessage)> {
         std::mem::take(&mut self.messages)

@@ -83,7 +83,10 @@ impl Coordinator {
 
     fn complete_join(&mut self, now: Time, outcome: JoinOutcome) {
         match outcome {
-            JoinOutcome::NotActive(Some(joiner)) => self.cluster.handle_join_attempt(now, joiner),
+            JoinOutcome::NotActive(Some(joiner)) => {
+                self.cluster
+                    .handle_join_attempt(now, joiner, self.has_feed())
+            }
             JoinOutcome::NotActive(None) => {}
             JoinOutcome::Accepted(join) => self.send_welcome(now, join),
         }

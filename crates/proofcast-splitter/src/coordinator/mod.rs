@@ -264,10 +264,7 @@ impl Coordinator {
                 acceptance,
                 ..
             } => {
-                let has_feed = self
-                    .sealer
-                    .as_ref()
-                    .is_some_and(|status| status.feed.is_steady);
+                let has_feed = self.has_feed();
                 self.cluster
                     .handle_acceptance(now, session, acceptance, has_feed)
             }
@@ -315,6 +312,10 @@ impl Coordinator {
 
     pub fn poll_event(&mut self) -> Option<SplitterEvent> {
         self.outbox.poll_event()
+    }
+
+    fn has_feed(&self) -> bool {
+        (self.sealer.as_ref()).is_some_and(|status| status.feed.is_steady)
     }
 
     fn route_inputs(&mut self) {

@@ -13,7 +13,7 @@ use crate::block_archive::DELIVERY_TIME;
 use crate::cluster::{Scope, Transition};
 use crate::event::SplitterEvent;
 use crate::message::{Activation, MemberInput, ShardInput};
-use crate::record::MemberRecord;
+use crate::record::{Joiner, MemberRecord};
 use crate::server_message::ServerMessage;
 
 /// The roster states that a successor takes per millisecond, beside its media.
@@ -35,6 +35,10 @@ impl Coordinator {
     pub(super) fn update_role(&mut self, now: Time) {
         if self.timers.poll_expired(Timer::Shutdown, now) {
             self.cluster.begin_shutdown(now);
+        }
+        // A viewer closes such a join as soon as its own splitter answers.
+        for session in self.admission.list_waiting_members() {
+            (self.cluster).handle_join_attempt(now, Joiner::Member(session), self.has_feed());
         }
         self.cluster.report_missing_successor(now, &mut self.outbox);
         let local = create_local_state(&self.admission, self.shards.status());
