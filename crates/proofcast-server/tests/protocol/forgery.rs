@@ -193,7 +193,8 @@ fn forgery_in_a_flood_beyond_the_budget_is_proven_or_unread_and_honest_relays_ar
         // Every second forger waits until the budget has refilled a little.
         network.run_for(forger as u64 % 2 * 300);
         match send_forgery(&mut network, forger, blocks[1].0.get_chunk_number(31)) {
-            DatagramOutcome::Forged => rejected_forgers.push(forger),
+            // It waits for its manifest if the flooders were that one's relays.
+            DatagramOutcome::Forged | DatagramOutcome::Accepted => rejected_forgers.push(forger),
             DatagramOutcome::RateLimited => unread_count += 1,
             outcome => panic!("unexpected outcome {outcome:?}"),
         }

@@ -53,9 +53,9 @@ impl FallbackServer {
 
     /// Returns the uplink that the turns must leave, or a reservation would end.
     pub fn get_reserved_kbps(&self, now: Time, egress: &EgressScheduler) -> f64 {
-        let signal_kbps = egress.get_spare_kbps(now) - egress.get_fallback_kbps(now);
+        let control_kbps = egress.get_control_kbps(now);
         (self.budget.get_reserved_kbps())
-            .map_or(0.0, |reserved_kbps| reserved_kbps + f64::from(signal_kbps))
+            .map_or(0.0, |reserved_kbps| reserved_kbps + f64::from(control_kbps))
     }
 
     pub fn record_takeover(&mut self, members: Vec<Requester>) {
