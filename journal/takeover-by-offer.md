@@ -1,0 +1,40 @@
+# Takeover by offer
+
+## Problem
+A takeover was one function with about 15 conditions and six sources of evidence: heartbeats, beacons, viewers' manifests, joins, the group's record in the store, and the own feed.
+It also began an epoch. An edge has no store, feed or epoch key, so it could not take over at all.
+
+## Options
+| Question | Chosen | Rejected |
+|---|---|---|
+| What is the offer? | A signal of one byte. The viewer answers in its pings, and the takeover follows. | The `Takeover` itself. It saves no round trip, because turns must wait for the acceptances anyway. A viewer could also accept an offer that had been withdrawn, and follow a process that serves nobody. |
+| Who is asked? | Every member, once | A sample of 32, as before: that is a vote, and moves viewers who did not ask. |
+| May a viewer accept without an offer? | Yes, after a stall and an unanswered ping | Only with one. With servers 270 ms apart, the viewers notice the failure before the offer arrives. |
+| When does the standby become active? | At a third of the members, or for one that has asked for 700 ms | At the first acceptance. In a cut, some viewer of 500 has a burst of loss every second. |
+| Whom does it give turns? | Everyone after a quorum; otherwise only those that asked | Always everyone: one liar would double the team's traffic. Only acceptors: the first plan would see a third of the team, and leave the mesh. |
+| What shows a viewer that its splitter lives? | A pong | A manifest. The epoch no longer changes, so the successor's blocks would keep a late viewer with the dead splitter. |
+| Generation numbers | Random, and compared only for equality | Counting by server index. A standby that was cut off offers a lower number than a dead successor's, and a restarted process repeats its own. A handover names the generation that it replaces, and a viewer never opens a stream that it has left. |
+| What is sent again? | From the median of the first blocks that a team's acceptors lack | The leader's last report, which is stale after a cut |
+| A merge | The splitter with fewer followers sends its records and steps down at once | Redirects, which cost a join each |
+| A splitter without media | Its viewers accept another's offer after 1 s | Yielding to a standby that has media. It was built and removed: a splitter that hears its standby gets the stream from it. |
+
+Beacons stay, as a second carrier of the heartbeat. Without them a full uplink would cause offers just when viewers lose pongs.
+
+## Wrong guesses and failures
+- **Any unanswered ping is a silence.** MTU probes and the pings that follow a train are padded, are dropped on purpose, and are not repeated. A viewer whose MTU fell moved between the splitters for ever. Only plain pings count now.
+- **The stream's copy for a standby is free.** It crosses the same capped uplink. Uncharged, it cut the estimate of a 25 Mb/s link to 13 Mb/s, and TCP left one replica with 358 of 483 members and the logs 2 s behind. In `two_failures`, charging it took the missed pairs from 8,934 to 795, together with the next two changes.
+- **Readiness should rank the standbys.** It changes at an election, so each of two standbys found itself the best. The rank is now the replica's state and the index.
+- **Acceptance needs a stall.** In stripes, manifests keep arriving for 200 ms after the failure. Accepting on an offer and one lost ping moved the takeover from 480 to 310 ms.
+- **`distant_splitters` measured a failure detector.** Its servers had never been linked: two round trips of 540 ms exceeded the dial's timeout of 1 s. Both were active, and there was no replica.
+- **A replica notices a lost update at the next one.** That held only while manifests were replicated too. With a constant audience it stayed "current" without a member. Heartbeats now carry the sequence.
+- **Joins count towards the quorum.** Refused viewers without UDP wait 1.6 s before they search, so two served ones among twelve waited 800 ms. A join that stays open now counts as a repeated acceptance.
+
+## Tests that were replaced
+| Before | Now |
+|---|---|
+| `cluster/tests.rs`, and the tests of `failure_detector.rs` and `reachability.rs` | `protocol/offers.rs`, with real viewers |
+| `live_record_delays_no_takeover_from_a_splitter_without_its_process_or_its_feed` | `standby_without_members_takes_over_at_a_closed_port_or_after_an_unanswered_offer`, `viewers_move_to_the_side_of_a_cut_that_has_the_feed` |
+| `starting_process_does_not_wait_for_an_expired_splitter_whose_links_it_refuses` | `starting_process_serves_once_it_has_ruled_out_an_active_one` |
+| `takeover_needs_a_certified_later_generation_and_is_never_undone`, `earlier_generation_gets_no_viewer_back_unless_its_successor_is_revoked` | `takeover_needs_a_certificate_and_a_silent_or_consenting_splitter`, `replayed_takeover_opens_no_stream_again`, `welcome_of_an_earlier_epoch_is_answered_with_the_later_one` |
+| `higher_epoch_supersedes_the_active_splitter_only_until_its_certificate_expires` | `shown_epoch_is_exceeded_only_until_its_certificate_expires` |
+| `standby_without_a_feed_is_unhealthy_and_gets_no_handover` | `standby_without_a_feed_is_unhealthy_and_gets_the_sessions_after_a_warning`: another core may seal for it |
