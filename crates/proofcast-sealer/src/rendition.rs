@@ -28,8 +28,8 @@ pub enum Backlog {
     Unsealed,
     /// The same within two play deadlines, for the viewers of a cache, which play a block however late it is.
     Extended,
-    /// Also what was sealed within the play deadline, for viewers that have come from a higher epoch.
-    Repeated,
+    /// Also what was due within this time, for the viewers of a higher epoch.
+    Repeated(Duration),
 }
 
 pub struct Rendition {
@@ -298,12 +298,10 @@ impl Rendition {
     ) {
         let timeline = self.source.ingest().timeline();
         let position = self.lineage.map(|_| match backlog {
-            Backlog::Repeated => convert_to_position(
-                timeline
-                    .packets()
-                    .find_index(now - self.play_deadline * 3 / 4),
-            )
-            .min(self.get_next_position()),
+            Backlog::Repeated(duration) => {
+                convert_to_position(timeline.packets().find_index(now - duration))
+                    .min(self.get_next_position())
+            }
             _ => timeline.find_overlap(self.get_next_position(), now - self.play_deadline / 2),
         });
         self.lineage = Some(epoch.certificate().lineage);

@@ -215,10 +215,16 @@ impl Sealer {
         }
         match action {
             Some(Action::TakeOver { .. }) => self.take_over(now),
-            Some(Action::RenewEpoch) if self.candidate.has_new_audience(now) => {
-                self.start_epoch(now, Backlog::Repeated)
+            Some(Action::RenewEpoch) => {
+                // A rival's viewers lack its next block. Those that have only just come have also searched.
+                let share = if self.candidate.has_new_audience(now) {
+                    0.75
+                } else {
+                    0.25
+                };
+                let duration = self.config.blocks.parameters.play_deadline().mul_f64(share);
+                self.start_epoch(now, Backlog::Repeated(duration))
             }
-            Some(Action::RenewEpoch) => self.start_epoch(now, Backlog::Unsealed),
             Some(Action::Stop) => {
                 (self.renditions.values_mut()).for_each(|rendition| rendition.stop_sealing(now))
             }

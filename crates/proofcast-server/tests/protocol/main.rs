@@ -5,6 +5,7 @@ mod ban_replication;
 mod ban_retention;
 mod block_keys;
 mod edges;
+mod election;
 mod feed_faults;
 mod forgery;
 mod group_selection;

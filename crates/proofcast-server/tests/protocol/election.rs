@@ -1,0 +1,209 @@
+//! Which core node seals.
+
+use std::collections::BTreeSet;
+
+use proofcast_proto::wire::{Message, Notice, Signal};
+use proofcast_proto::{BlockId, Epoch, EpochCertificate};
+use proofcast_splitter::{Command, SplitterEvent, SplitterRole};
+use proofcast_viewer::lab::ViewerHooks;
+
+use crate::network::{Network, TEAM_SIZE};
+
+#[test]
+fn viewers_miss_nothing_when_the_sealer_fails_or_shuts_down() {
+    for is_shutdown in [false, true] {
+        let mut network = start_site(&[("core", 2, true), ("edge", 1, false)], &[2, TEAM_SIZE]);
+        assert_eq!(list_sealers(&network), [0]);
+        let epoch = get_epoch(&network, 0);
+        if is_shutdown {
+            network.splitters[0].handle_command(network.now, Command::Shutdown);
+            network.run_for(50);
+            assert!(network.splitters[0].is_shutdown_complete(network.now));
+        }
+        network.stopped_indices.insert(0);
+        network.run_for(if is_shutdown { 100 } else { 500 });
+        assert_eq!(list_sealers(&network), [1]);
+        assert!(get_epoch(&network, 0) > epoch);
+        network.run_for(2_000);
+        assert_all_playback(&network);
+    }
+}
+
+#[test]
+fn cut_between_core_nodes_elects_nobody_while_every_viewer_has_the_stream() {
+    let mut network = start_site(&[("core", 2, true), ("edge", 1, false)], &[3, 3]);
+    let epoch = get_epoch(&network, 0);
+    network.cut_link(0, 1);
+    network.run_for(5_000);
+    assert_eq!(list_sealers(&network), [0]);
+    network.cut_links.clear();
+    network.run_for(2_000);
+    assert_eq!(list_epochs(&network), [epoch].into());
+    assert_all_playback(&network);
+}
+
+#[test]
+fn each_side_of_a_partition_seals_and_the_one_with_fewer_viewers_stops() {
+    for (viewer_counts, expected) in [([4, 2], 0), ([2, 4], 1)] {
+        let mut network = start_site(&[("a", 1, true), ("b", 1, true)], &viewer_counts);
+        network.cut_link(0, 1);
+        network.run_for(4_000);
+        assert_eq!(list_sealers(&network), [0, 1]);
+        network.cut_links.clear();
+        network.run_for(3_000);
+        assert_eq!(list_sealers(&network), [expected]);
+        assert_eq!(list_epochs(&network).len(), 1);
+        assert_all_playback(&network);
+    }
+}
+
+#[test]
+fn two_sealers_that_started_apart_merge_into_one_lineage() {
+    for (viewer_counts, expected) in [([4, 2], 0), ([2, 4], 1)] {
+        let mut network = create_site(&[("a", 1, true), ("b", 1, true)], &viewer_counts);
+        network.cut_link(0, 1);
+        add_viewers(&mut network, &viewer_counts);
+        assert_eq!(list_sealers(&network), [0, 1]);
+        network.cut_links.clear();
+        network.run_for(4_000);
+        assert_eq!(list_sealers(&network), [expected]);
+        assert_all_playback(&network);
+    }
+}
+
+#[test]
+fn sealer_without_media_yields_to_one_with_fewer_viewers() {
+    let mut network = start_site(&[("a", 1, true), ("b", 1, true)], &[4, 2]);
+    network.cut_link(0, 1);
+    network.feed_lags[0] = None;
+    network.run_for(2_000);
+    network.cut_links.clear();
+    network.run_for(1_000);
+    assert_eq!(list_sealers(&network), [1]);
+}
+
+#[test]
+fn edge_that_has_followed_a_dead_sealer_gets_a_higher_epoch() {
+    let groups = [("a", 1, true), ("b", 1, true), ("edge", 1, false)];
+    let mut network = start_site(&groups, &[4, 2, 2]);
+    network.cut_link(0, 1);
+    network.cut_link(0, 2);
+    network.run_for(2_000);
+    let get_epochs = |network: &Network| {
+        [0, 2].map(|index| network.splitters[index].get_status(network.now).epoch)
+    };
+    let [own_epoch, edge_epoch] = get_epochs(&network);
+    assert!(edge_epoch > own_epoch);
+    network.stopped_indices.insert(1);
+    network.cut_links.clear();
+    network.run_for(2_000);
+    let [own_epoch, new_edge_epoch] = get_epochs(&network);
+    assert!(own_epoch > edge_epoch && new_edge_epoch == own_epoch);
+}
+
+#[test]
+fn single_group_seals_at_its_active_splitter() {
+    let mut network = Network::start();
+    network.unreachable_index = Some(0);
+    network.run_for(5_000);
+    assert_eq!(
+        network.splitters[1].get_status(network.now).role,
+        SplitterRole::Active
+    );
+    assert_eq!(list_sealers(&network), [1]);
+}
+
+#[test]
+fn successor_uses_the_announced_key_and_the_announcement_forces_no_epoch() {
+    // The first announcement precedes the joins, and is repeated under the second epoch.
+    let mut network = Network::start_with(1, 1, BlockId::MAX_SEQUENCE - 5);
+    let announced = find_announced_epoch(&network);
+    let epoch = get_epoch(&network, 0);
+    let signal = Signal::Superseded(Box::new(announced.clone()));
+    network.send_to_splitter(0, 0, &Message::Signal(signal));
+    network.run_for(500);
+    assert_eq!(get_epoch(&network, 0), epoch);
+
+    network.splitter_events.clear();
+    network.active_index = 1;
+    network.run_for(2_000);
+    let certificate = network.viewers[0].viewer.epoch().unwrap().certificate();
+    assert_eq!(
+        (certificate.epoch, certificate.key),
+        (announced.epoch, announced.key)
+    );
+    let is_store_request = |event| matches!(event, &SplitterEvent::ReserveEpochs { .. });
+    assert!(!network.splitter_events.iter().any(is_store_request));
+    assert_all_playback(&network);
+}
+
+/// `viewer_counts` has one count for each of `groups`.
+fn start_site(groups: &[(&str, usize, bool)], viewer_counts: &[usize]) -> Network {
+    let mut network = create_site(groups, viewer_counts);
+    (0..network.splitters.len()).for_each(|index| network.open_links(index));
+    add_viewers(&mut network, viewer_counts);
+    network
+}
+
+/// Each group has room for exactly its count of viewers.
+fn create_site(groups: &[(&str, usize, bool)], viewer_counts: &[usize]) -> Network {
+    let mut network = Network::create_groups(1, 1, groups, |config| {
+        let index = groups.iter().position(|group| group.0 == config.group_name);
+        config.limits.team_capacity = viewer_counts[index.unwrap()] as _;
+        (
+            config.limits.max_team_count,
+            config.limits.prefix_join_burst,
+        ) = (1, Some(100));
+    });
+    (network.feed_lags, network.has_timestamps) = ([Some(0); 2], true);
+    network
+}
+
+fn add_viewers(network: &mut Network, viewer_counts: &[usize]) {
+    network.run_for(6_000);
+    network.add_viewers(viewer_counts.iter().sum());
+    // A viewer that finds a group full tries the others.
+    network.run_for(12_000);
+    let counts = (network.splitters.iter())
+        .map(|splitter| splitter.get_status(network.now))
+        .filter(|status| status.role == SplitterRole::Active)
+        .map(|status| status.viewer_count);
+    assert_eq!(Vec::from_iter(counts), viewer_counts);
+}
+
+fn list_epochs(network: &Network) -> BTreeSet<Epoch> {
+    (0..network.viewers.len())
+        .map(|index| get_epoch(network, index))
+        .collect()
+}
+
+fn list_sealers(network: &Network) -> Vec<usize> {
+    (0..network.splitters.len())
+        .filter(|index| network.is_running(*index))
+        .filter(|index| network.splitters[*index].get_status(network.now).is_sealer)
+        .collect()
+}
+
+fn get_epoch(network: &Network, viewer_index: usize) -> Epoch {
+    network.viewers[viewer_index]
+        .viewer
+        .epoch()
+        .unwrap()
+        .number()
+}
+
+fn find_announced_epoch(network: &Network) -> EpochCertificate {
+    let mut notices = network
+        .datagrams
+        .iter()
+        .flat_map(|datagram| &datagram.notices);
+    let certificate = notices.rfind(|notice| matches!(notice, Notice::NextEpoch(_)));
+    match certificate {
+        Some(Notice::NextEpoch(certificate)) => (**certificate).clone(),
+        _ => panic!("no epoch was announced"),
+    }
+}
+
+fn assert_all_playback(network: &Network) {
+    (0..network.viewers.len()).for_each(|index| network.assert_playback(index));
+}
