@@ -105,6 +105,8 @@ pub enum MemberInput {
     TakeOver(Arc<Activation>),
     /// It has just been inserted, with its team from a lost group.
     Hosted(MoveArrival),
+    /// As [`Self::TakeOver`], for such a member. The answer is [`ShardOutput::MemberResumed`].
+    AnnounceHost(Arc<Activation>),
 }
 
 pub struct MoveArrival {

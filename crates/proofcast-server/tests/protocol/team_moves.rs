@@ -171,6 +171,25 @@ fn hosted_team_moves_again_and_survives_a_takeover_at_its_host() {
 }
 
 #[test]
+fn team_that_assembles_slowly_follows_a_takeover_at_its_host_without_a_join() {
+    let mut network = start_site(16, |_, _| {}, |_| {});
+    // Without five late members the team stays below the share at which it starts at once.
+    network.is_dropped = |datagram| {
+        matches!(datagram.message, Message::Signal(Signal::Move(_)))
+            && get_node_index(datagram.source) >= 11
+    };
+    network.stopped_indices.extend([2, 3, 4]);
+    network.run_for(1_000);
+    network.is_dropped = |_| false;
+    network.run_for(600);
+    network.stopped_indices.insert(0);
+    let (events, max_stall) = observe_viewers(&mut network, 4_000);
+    assert!(max_stall < MAX_STALL, "{max_stall:?}");
+    assert!(!(events.iter()).any(|event| matches!(event, ViewerEvent::Connect { .. })));
+    assert_eq!(list_team_sizes(&network, &[1]), [16]);
+}
+
+#[test]
 fn team_skips_a_host_that_is_lost_with_its_group_or_has_no_room() {
     for (full_group, lost_indices, expected_index) in [
         ("main", &[2, 3][..], 4),

@@ -405,6 +405,7 @@ impl Membership {
         address
             .inspect(|address| self.notices.insert_member(session, *address, None))
             .is_some()
+            || self.notices.open_stream(session)
     }
 
     pub fn raise_match_number(&mut self, session: SessionId, match_number: MatchNumber) {

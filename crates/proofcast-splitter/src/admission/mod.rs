@@ -323,9 +323,7 @@ impl Admission {
                 membership.remove_member(now, session, None, outbox)
             }
             AdmissionInput::MemberResumed(session) => {
-                let record = membership.members().get_record(session);
-                let is_hosted = record.is_some_and(|record| record.is_hosted);
-                if membership.resume_member(session) || is_hosted {
+                if membership.resume_member(session) {
                     self.notify_revocations(session, outbox);
                 }
             }

@@ -27,6 +27,8 @@ pub struct SentNotices {
     address: SocketAddr,
     standby_version: Option<AddressVersion>,
     token: Option<SentToken>,
+    /// False while a hosted member awaits its stream, which would drop a notice.
+    has_stream: bool,
 }
 
 struct SentToken {
@@ -52,7 +54,7 @@ impl NoticeTable {
     }
 
     pub fn get_member(&mut self, session: SessionId) -> Option<&mut SentNotices> {
-        self.0.get_mut(&session)
+        (self.0.get_mut(&session)).filter(|notices| notices.has_stream)
     }
 
     /// `standby_version` is that of the member's welcome, if it has had one.
@@ -66,8 +68,21 @@ impl NoticeTable {
             address,
             standby_version,
             token: None,
+            has_stream: true,
         };
         self.0.insert(session, notices);
+    }
+
+    /// Adds a hosted member, which gets no notices before [`Self::open_stream`].
+    pub fn insert_arrival(&mut self, session: SessionId, address: SocketAddr) {
+        self.insert_member(session, address, None);
+        (self.0.entry(session)).and_modify(|notices| notices.has_stream = false);
+    }
+
+    /// Returns whether the member was such an arrival.
+    pub fn open_stream(&mut self, session: SessionId) -> bool {
+        (self.0.get_mut(&session))
+            .is_some_and(|notices| !std::mem::replace(&mut notices.has_stream, true))
     }
 
     pub fn remove_member(&mut self, session: SessionId) {

@@ -53,7 +53,7 @@ impl Coordinator {
             && (self.admission).handle_move_request(now, request, service, &mut self.outbox)
             && let Some(activation) = self.create_activation(now, None, Some(now))
         {
-            (self.outbox).update_member(session, MemberInput::TakeOver(activation));
+            (self.outbox).update_member(session, MemberInput::AnnounceHost(activation));
         }
     }
 

@@ -120,8 +120,8 @@ impl Shard {
         }
     }
 
-    /// Announces this process to the member `id`, once its team has assembled.
-    pub(super) fn take_member_over(
+    /// Announces this process to the hosted member `id`, once its team has assembled.
+    pub(super) fn announce_host(
         &mut self,
         now: Time,
         (id, team_index): (SessionId, usize),
@@ -129,7 +129,7 @@ impl Shard {
     ) {
         match self.hosting.assemblies.get_mut(&team_index) {
             Some(assembly) => assembly.takeovers.push((id, activation)),
-            None => self.members.send_takeover(now, id, &activation),
+            None => self.open_stream(now, id, &activation),
         }
     }
 
@@ -143,7 +143,7 @@ impl Shard {
         let mut starts = Vec::new();
         for (team_index, mut assembly) in Vec::from_iter(assembled) {
             for (id, activation) in assembly.takeovers {
-                self.members.send_takeover(now, id, &activation);
+                self.open_stream(now, id, &activation);
             }
             // A minority of liars cannot move the median far.
             assembly.next_blocks.sort_unstable();
@@ -155,5 +155,10 @@ impl Shard {
             (self.transmitter).push_segments(now, &mut self.members.sessions);
             self.resend_blocks(now, &starts);
         }
+    }
+
+    fn open_stream(&mut self, now: Time, id: SessionId, activation: &Activation) {
+        self.members.send_takeover(now, id, activation);
+        self.outputs.push_back(ShardOutput::MemberResumed(id));
     }
 }

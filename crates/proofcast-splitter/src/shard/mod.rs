@@ -461,9 +461,12 @@ impl Shard {
                 _ = self.receive_datagram(now, Source::Tunnel(id, connection), &datagram)
             }
             MemberInput::TakeOver(activation) if self.epoch.is_active() => {
-                self.take_member_over(now, (id, team_index), activation)
+                self.members.send_takeover(now, id, &activation)
             }
-            MemberInput::TakeOver(_) => {}
+            MemberInput::AnnounceHost(activation) if self.epoch.is_active() => {
+                self.announce_host(now, (id, team_index), activation)
+            }
+            MemberInput::TakeOver(_) | MemberInput::AnnounceHost(_) => {}
             MemberInput::Hosted(arrival) => self.handle_arrival(now, id, arrival),
         }
     }

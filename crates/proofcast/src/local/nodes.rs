@@ -91,6 +91,11 @@ impl LocalSplitter {
         })
     }
 
+    pub fn undrain_group(&self) -> Result<()> {
+        (HTTP_AGENT.post(format!("http://{}/api/undrain", self.admin_address))).send_empty()?;
+        Ok(())
+    }
+
     pub fn wait_until_active(&self) -> Result<()> {
         self.wait_for_status("the splitter is active", |status| {
             status.role == SplitterRole::Active

@@ -58,27 +58,24 @@ fn group_added_during_a_match_exchanges_bans_in_both_directions_without_the_stor
     let mut harness = Harness::new(1)?;
     harness.start_nodes(2)?;
     harness.splitters.push(LocalSplitter::new()?);
-    let [old_address, new_address] =
-        [0, 1].map(|index| harness.splitters[index].listen_address.to_string());
+    let new_address = harness.splitters[1].listen_address;
     edit_config(
         &harness,
         "\n[groups]",
         &format!("\n[groups]\nadded = ['{new_address}']"),
     )?;
-    // Without the directory, neither group redirects a viewer to the other.
-    let directory = rusqlite::Connection::open(harness.get_path("store.sqlite.groups"))?;
-    directory.execute_batch("PRAGMA locking_mode = EXCLUSIVE; DELETE FROM splitter_groups")?;
     harness.start_splitter(1)?;
+    harness.splitters[1].wait_for_status("the added group is ready", |status| status.is_ready)?;
+    // The drains put each forger in the group that has the viewers.
+    harness.splitters[1].drain_group()?;
     let _lock = harness.lock_store()?;
     harness.expel_forgers(1, "")?;
     harness.splitters[1].wait_for_status("the added group has the ban", |status| {
         status.group.ban_count == 1
     })?;
 
-    let link_path = harness.get_path("stream.link");
-    let link = std::fs::read_to_string(&link_path)?;
-    std::fs::write(&link_path, link.replace(&old_address, &new_address))?;
-    (0..2).try_for_each(|_| harness.start_viewer(""))?;
+    harness.splitters[1].undrain_group()?;
+    harness.splitters[0].drain_group()?;
     harness.wait_for_playback(1)?;
     harness.expel_forgers(1, "")?;
     harness

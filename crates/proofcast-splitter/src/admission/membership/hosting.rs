@@ -57,7 +57,7 @@ impl Membership {
         let (session, peer_id) = (record.session, record.peer_id);
         self.insert_member(now, location, record, outbox);
         let (MovePath::Datagram(address) | MovePath::Connection(address)) = path;
-        self.notices.insert_member(session, address, None);
+        self.notices.insert_arrival(session, address);
         let arrival = MoveArrival {
             source: matches!(path, MovePath::Datagram(_)).then_some(address),
             next_block,
