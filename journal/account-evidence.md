@@ -17,6 +17,7 @@ No ban takes its account from a member table. Each member has `AccountEvidence`,
 
 - A seal's key follows from the splitter's own key. Core nodes share theirs through the store, so a seal still opens after its host is lost. The processes of a new site share one key.
 - An edge keeps each member's ticket, replicates it, and submits it with the proof. The core verifies it, without its expiry, because a session outlasts that.
+- A seal of a revoked key counts only if the own group has admitted that member. The first version refused them all, so after a key rotation no earlier member's account was banned; an existing test found that.
 - A waiting pass now excuses only the expiry of a ticket that is otherwise valid.
 - A move token carries the seal, which the new group passes on unopened.
 
@@ -42,4 +43,5 @@ No statement in a welcome had a wall time. The sealer now signs each block's num
 |---|---|
 | The wall time of the epoch's start, in its description | It dates every manifest at no cost, but one wrong clock at the start would lock viewers out for the whole epoch. |
 | A nonce that the sealer signs | It needs no clock, but a round trip to the sealer for each join. |
+| The role in the welcome's generation alone | The first version. A thief could attach a core node's recorded generation, so the viewer now compares it with the key of the TLS connection. |
 | The check in every welcome | A viewer whose clock is 30 s fast could join nowhere. A core node's key can sign any stream anyway, so its welcome is exempt. |

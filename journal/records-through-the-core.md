@@ -28,7 +28,15 @@ A core node that is restarted has a new list, so every edge reads it from the st
 A poll read five tables, the counter, the log and the directory in eight requests, and each write read the schema version first. It is now one transaction that also returns the end of the log,
 and a write compares the version. A watch was not needed for the target, and would have to handle compaction and restored revisions.
 
-RATES
+Transactions a second on etcd 3.4 with one member, from its `grpc_server_handled_total`, over 20 s with a feed and no viewers. The machine was busy, which a count does not depend on.
+
+| Site | Release 0.2.0 | Now |
+|---|---|---|
+| One group of two | 68.0 | 10.6 |
+| Four core groups of two | 280.3 | 45.5 |
+| One core group and three edge groups, of two each | | 12.1 |
+
+That is 5 to 6 for each core node, down from 34 to 35. With all groups in the core, the bytes still grow with the square of the group count (173 and 151 kB/s for four), because each poll returns the directory.
 
 ## Tests replaced
 | Before | Now |
@@ -36,3 +44,7 @@ RATES
 | `durable::{tests, holder_tests, retention_tests}` | `records::tests::{exchange, holders, retention}`, which deliver real heartbeats in place of `ServerConnected` |
 | The 200 ms case of `slow_store_delays_the_confirmation_but_not_the_expulsion` | `second_spool_expels_at_once` |
 | "Another group does not end the wait", in `removal_of_a_host_from_the_config_ends_the_wait_and_another_group_does_not` | `edge_ends_no_wait_of_a_starting_node`. A core node of another group now does. |
+| `ban_commit`'s three tests with one core node, whose spool now confirms a ban | The same with a second core node that is down, so that only the reporters have the proof; and `spool_of_a_single_core_node_keeps_a_ban_without_the_store_and_the_reporters` |
+| `other_group_gets_an_uncommitted_ban_at_once_or_when_its_link_opens`, which copied messages by hand | The same on linked groups, for a core group and an edge group |
+| `group_added_during_a_match_exchanges_bans_in_both_directions_without_the_store`, which prevented redirects by locking the directory | The same with drains |
+| `waiting_pass_stands_in_only_for_a_ticket_that_is_not_valid` | `waiting_pass_excuses_only_the_expiry_of_a_ticket_of_its_account` |

@@ -235,6 +235,7 @@ fn write_broadcast_seeds(network: &Network) -> io::Result<()> {
     write_seeds("control_message", requests.values().chain(replies.values()))?;
     // One input, because a standby accepts members only after a heartbeat.
     let server_input = Vec::from_iter(server_messages.into_values()).join(RECORD_SEPARATOR);
+    write_seeds("edge_messages", [&server_input])?;
     write_seeds("server_messages", [server_input])?;
     let build_input = |routes: &[u8], message: &[u8]| {
         Vec::from_iter(routes.iter().map(|route| [&[*route], message].concat()))

@@ -44,6 +44,31 @@ describe("the dashboard", () => {
     assert.match(standbyText, /peers –/);
   });
 
+  test("names the stream and the sealer, and expects no feed at an edge", async () => {
+    const status = await broadcast.getSplitterStatus(0);
+    const [{ state }] = status.group.splitters;
+    const splitters = [{ address: "192.0.2.1:7000", state: { ...state, feed_idle_ms: null } }];
+    const other_groups = [{ ...status.group, name: "east", splitters }];
+    await page.route("**/api/status", (route) => route.fulfill({ json: { ...status, stream_name: "<b>final", other_groups } }));
+    await openDashboard();
+    await waitForText(page, "h1", /^Proofcast: <b>final$/);
+    assert.match(await page.textContent("#splitters"), /192\.0\.2\.1:7000eastedgeactive–.*core, sealer/);
+    assert.doesNotMatch(await page.textContent("#alerts"), /feed of 192/);
+  });
+
+  test("shows an outage of the store", async () => {
+    const status = await broadcast.getSplitterStatus(0);
+    let changes = {};
+    await page.route("**/api/status", (route) => route.fulfill({ json: { ...status, ...changes } }));
+    await openDashboard();
+    await waitForText(page, "#role", /^active$/);
+    assert.doesNotMatch(await page.textContent("#alerts"), /store/);
+    changes = { store_error: "the store is full" };
+    await waitForText(page, "#alerts", /the store is full/);
+    changes = { store_idle_ms: 12_000 };
+    await waitForText(page, "#alerts", /has not read the store for 12 s/);
+  });
+
   test("names a rejected token", async () => {
     await page.route("**/api/status", (route) => route.fulfill({ status: 401 }));
     await openDashboard();

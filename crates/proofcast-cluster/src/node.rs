@@ -53,6 +53,10 @@ pub struct SubscriptionStatus {
     /// The names of the nodes at which it subscribes, best first.
     pub upstream_names: Vec<String>,
     pub subscriber_count: usize,
+    /// The sealer, if it is this node or has a link to it.
+    pub sealer: Option<NodeEntry>,
+    /// Any other group is one of edges.
+    pub core_group_names: std::collections::BTreeSet<String>,
 }
 
 impl Node {
@@ -93,12 +97,22 @@ impl Node {
 
     pub fn get_status(&self) -> SubscriptionStatus {
         let upstreams = self.upstreams.selected().iter();
+        let get_entry = |index| self.table.get_entry(index);
+        let sealer_index = match self.get_hop_count() {
+            Some(0) => Some(self.table.own_index()),
+            Some(1) => self.upstreams.selected().first().copied(),
+            _ => None,
+        };
         SubscriptionStatus {
             hop_count: self.get_hop_count(),
             upstream_names: (upstreams.filter_map(|index| self.table.get_entry(*index)))
                 .map(|entry| entry.name.clone())
                 .collect(),
             subscriber_count: self.subscribers.subscriber_count(),
+            sealer: sealer_index.and_then(get_entry).cloned(),
+            core_group_names: (self.table.list_cores().iter())
+                .filter_map(|index| Some(get_entry(*index)?.group_name.clone()))
+                .collect(),
         }
     }
 

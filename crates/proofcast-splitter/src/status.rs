@@ -35,6 +35,9 @@ pub struct SplitterStatus {
     /// The time since this process last read the store, if it ever has.
     #[serde(default)]
     pub store_idle_ms: Option<u64>,
+    /// Why the last request to the store has failed. The driver sets it.
+    #[serde(default)]
+    pub store_error: Option<String>,
     /// The processes in `group.splitters` for whose bans it waits without a timeout.
     #[serde(default)]
     pub awaited_splitter_indices: Vec<usize>,
@@ -62,7 +65,7 @@ pub struct SplitterStatus {
     pub other_groups: Vec<GroupStatus>,
     /// The groups that have stopped publishing their status without having been drained.
     pub stale_groups: Vec<StaleGroup>,
-    /// Whether this group's own record advances in the store. If not, `stale_groups` may be alive.
+    /// Whether this process would hear of the other groups. If not, `stale_groups` may be alive.
     pub is_directory_current: bool,
     /// Whether this active splitter hears no viewer, while viewers tell other groups that it has failed them.
     #[serde(default)]

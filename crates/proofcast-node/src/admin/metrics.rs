@@ -144,7 +144,7 @@ fn list_gauges(status: &SplitterStatus) -> Vec<Metric> {
         ("epoch", f64::from(status.epoch.0), "The epoch of the group's active splitter."),
         ("standbys", group.standby_count as f64, "Other processes of the group that could take over."),
         ("unreachable_splitters", group.splitters.iter().filter(|splitter| splitter.state.is_none()).count() as f64, "Other processes of the group whose heartbeats do not arrive."),
-        ("directory_current", f64::from(status.is_directory_current), "1 while the group's own record advances in the store."),
+        ("directory_current", f64::from(status.is_directory_current && status.store_error.is_none()), "1 while a core node's requests to the store succeed, or an edge reaches a core node."),
         ("other_groups", status.other_groups.len() as f64, "Other live groups in the directory."),
         ("viewers", status.viewer_count as f64, "Viewers of the group."),
         ("viewer_capacity", group.viewer_capacity as f64, "The most viewers that the group admits."),

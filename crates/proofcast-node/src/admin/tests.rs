@@ -142,7 +142,8 @@ fn build_group(name: &str, viewer_count: usize) -> GroupStatus {
 }
 
 fn build_status() -> SplitterStatus {
-    SplitterStatus {
+    let mut status = SplitterStatus {
+        is_core: true,
         role: SplitterRole::Active,
         is_ready: true,
         readiness: Readiness::Ready,
@@ -159,7 +160,9 @@ fn build_status() -> SplitterStatus {
         group: build_group("east", 500),
         other_groups: vec![build_group("<b>west</b>", 1_000)],
         ..SplitterStatus::default()
-    }
+    };
+    status.subscription.core_group_names = ["east", "<b>west</b>"].map(str::to_owned).into();
+    status
 }
 
 /// Returns the standard output of a command that must succeed.
@@ -447,7 +450,7 @@ fn dashboard_renders_all_groups_and_bans_in_chromium() {
             "aria-label=\"Alerts\"></ul>",
             "<strong>1,500</strong>",
             "&lt;b&gt;west&lt;/b&gt;",
-            "<code>east:2</code></td><td>east</td><td>standby</td>",
+            "<code>east:2</code></td><td>east</td><td>core</td><td>standby</td>",
             "1–8 of 12",
             &proof_link,
         ],

@@ -20,7 +20,7 @@ pub(super) struct FigureSender(Vec<(String, Vec<u8>)>);
 
 /// On a core node: the latest records of each edge group.
 #[derive(Default)]
-pub(super) struct FigureReceiver(BTreeMap<String, Vec<(String, Vec<u8>)>>);
+pub struct FigureReceiver(BTreeMap<String, Vec<(String, Vec<u8>)>>);
 
 impl FigureSender {
     /// Returns the next message, unless there is no record yet.

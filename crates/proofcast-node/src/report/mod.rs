@@ -9,6 +9,7 @@ mod summary;
 mod tests;
 mod writer;
 
+pub use self::edge_figures::FigureReceiver;
 pub use self::record::has_final_figures;
 pub use self::recorder::{FigureDestination, RecorderThread};
 pub use self::summary::{Figures, MatchReport, TimelineEntry};

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use proofcast_proto::Epoch;
 use proofcast_splitter::{Ban, DurableRecord, StoreEvent};
 use proofcast_store::{ArchivedBan, BanArchive, Record, Spool, Store, Synchronizer};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use super::archive_worker::ArchiveWorker;
 use super::spool_worker::SpoolWorker;
@@ -30,6 +30,8 @@ pub struct StoreWorker {
     /// On an edge, it keeps `updates` open in place of the store's thread.
     _update_sender: Option<mpsc::Sender<Vec<StoreEvent>>>,
     pub updates: mpsc::Receiver<Vec<StoreEvent>>,
+    /// The first error of the last run.
+    pub error: watch::Receiver<Option<String>>,
 }
 
 type Request = Box<dyn FnOnce(&mut Synchronizer) + Send>;
@@ -49,7 +51,9 @@ impl StoreWorker {
         let mut synchronizer = Synchronizer::new();
         synchronizer.merge_recovered_records(recovered_records);
         let spool = SpoolWorker::spawn(spool, update_sender.downgrade());
+        let (error_sender, error) = watch::channel(None);
         let worker = Self {
+            error,
             requests,
             spool: spool.clone(),
             _update_sender: store.is_none().then(|| update_sender.clone()),
@@ -68,7 +72,7 @@ impl StoreWorker {
                 &spool,
                 clock,
                 &request_receiver,
-                &update_sender,
+                (&update_sender, &error_sender),
             )
         });
         worker
@@ -128,10 +132,12 @@ fn synchronize_store(
     spool: &SpoolWorker,
     clock: Clock,
     requests: &Receiver<Request>,
-    updates: &mpsc::Sender<Vec<StoreEvent>>,
+    (updates, last_error): (
+        &mpsc::Sender<Vec<StoreEvent>>,
+        &watch::Sender<Option<String>>,
+    ),
 ) {
     let archive_worker = ArchiveWorker::spawn(archive.clone(), spool.clone());
-    let mut is_failing = false;
     loop {
         requests
             .try_iter()
@@ -146,7 +152,9 @@ fn synchronize_store(
             .run_with_archive(&mut *store, &mut |peer_ids| archive.get_proofs(peer_ids));
         match (
             &output.error,
-            std::mem::replace(&mut is_failing, output.error.is_some()),
+            last_error
+                .send_replace(output.error.as_ref().map(ToString::to_string))
+                .is_some(),
         ) {
             (Some(error), false) => tracing::warn!("a store call failed, retrying: {error}"),
             (None, true) => tracing::info!("the store is available again"),

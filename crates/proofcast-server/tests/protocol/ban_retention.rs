@@ -160,6 +160,8 @@ fn other_group_gets_an_uncommitted_ban_at_once_or_when_its_link_opens() {
             config.splitters.truncate(1);
             config.ticket = Some(index.to_string());
         };
+        let read_at = network.now;
+        network.splitters[0].handle_store(read_at, StoreEvent::BansLoaded { read_at });
         network.splitters[1].handle_command(network.now, Command::SetDraining(true));
         network.run_for(1_000);
         network.add_viewers(TEAM_SIZE);

@@ -210,6 +210,7 @@ impl CoordinatorView<'_> {
             awaited_splitter_indices: (records.list_awaited_nodes().map(|(index, _)| index))
                 .filter(|index| *index < self.config.servers.len())
                 .collect(),
+            store_error: None,
             awaited_hosts: records.list_awaited_nodes().map(|(_, name)| name).collect(),
             splitter_index: self.config.server_index,
             is_ready: readiness == Readiness::Ready && !is_unreachable,

@@ -9,6 +9,7 @@ import {
   getRenditionState,
   getStaleGroupState,
   hasStream,
+  isCoreGroup,
   listAlerts,
   listLiveGroups,
 } from "./health.js";
@@ -191,7 +192,10 @@ function renderRole(severity, text) {
   Object.assign(getElement("role"), { className: `badge ${severity}`, textContent: text });
 }
 
-function renderHeader({ role, readiness, epoch, group, splitter_index }) {
+function renderHeader({ role, readiness, epoch, group, splitter_index, stream_name }) {
+  const title = stream_name ? `Proofcast: ${stream_name}` : "Proofcast";
+  document.title = `${title} dashboard`;
+  document.querySelector("h1").textContent = title;
   const isActive = role === "active";
   const [severity, readinessLabel] = getReadinessState({ readiness });
   if (readiness === "ready") renderRole(isActive ? "ok" : "info", role);
@@ -210,22 +214,29 @@ function renderGroups(status) {
     ...listLiveGroups(status).map((group) => ({ ...group, state: getGroupState(group) })),
     ...status.stale_groups.map((stale) => ({ ...stale.last_status, state: getStaleGroupState(status, stale), isStale: true })),
   ].sort((left, right) => left.name.localeCompare(right.name));
+  const getKind = (name, index) => {
+    if (!isCoreGroup(status, { name })) return "edge";
+    const { sealer } = status.subscription;
+    return sealer?.group_name === name && sealer.server_index === index ? "core, sealer" : "core";
+  };
   const splitters = groups.flatMap(({ name, splitters, isStale, state: groupState }) =>
-    splitters.map(({ address, state }) => ({
+    splitters.map(({ address, state }, index) => ({
       address,
       groupName: name,
+      kind: getKind(name, index),
       readiness: isStale ? groupState : getReadinessState(state),
-      ...(state && !isStale && { role: state.role, feed: getFeedState(state), key: state.key, version: state.version }),
+      ...(state && !isStale && { role: state.role, feed: isCoreGroup(status, { name }) ? getFeedState(state) : undefined, key: state.key, version: state.version }),
     })),
   );
   renderList("groups", groups, createGroupRow);
   renderList("splitters", splitters, createSplitterRow);
 }
 
-function createSplitterRow({ address, groupName, role = "–", feed: [className, feedText] = ["", "–"], readiness, key, version = "–" }) {
+function createSplitterRow({ address, groupName, kind, role = "–", feed: [className, feedText] = ["", "–"], readiness, key, version = "–" }) {
   return createRow([
     createElement("code", {}, address),
     groupName,
+    kind,
     role,
     createElement("span", { className }, feedText),
     createBadge(readiness),

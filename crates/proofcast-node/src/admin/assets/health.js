@@ -2,6 +2,8 @@
 
 // Viewers have nothing left to play after their 2 s deadline.
 const STALL_THRESHOLD_MS = 2000;
+// A core node reads the store four times a second, and passes over an unresponsive member in 2 s.
+const STORE_OUTAGE_THRESHOLD_MS = 3000;
 const SECONDS_PER_DAY = 86400;
 const CERTIFICATE_WARNING_DAYS = 30;
 const CERTIFICATE_CRITICAL_DAYS = 7;
@@ -21,6 +23,7 @@ const READINESS_LABELS = {
 
 export const formatRate = (kbps) => (Number.isFinite(kbps) ? `${(kbps / 1000).toFixed(1)} Mb/s` : "–");
 export const listLiveGroups = (status) => [status.group, ...status.other_groups];
+export const isCoreGroup = (status, { name }) => status.subscription.core_group_names.includes(name);
 export const hasStream = (group) => isFlowing(group.stream_idle_ms);
 
 const isFlowing = (idleMs) => idleMs !== null && idleMs <= STALL_THRESHOLD_MS;
@@ -70,19 +73,20 @@ export function listAlerts(status, droppingGroupNames) {
   const alerts = [];
   const addGroupAlert = (name, [severity, text]) => alerts.push([severity, `Group ${name}: ${text}.`]);
   for (const group of listLiveGroups(status)) {
-    for (const alert of generateGroupAlerts(group)) addGroupAlert(group.name, alert);
+    for (const alert of generateGroupAlerts(group, isCoreGroup(status, group))) addGroupAlert(group.name, alert);
   }
   for (const name of droppingGroupNames) addGroupAlert(name, ["critical", "part of the feed was dropped"]);
   for (const { record_age_ms, last_status } of status.stale_groups.filter(isExpectedToRun)) {
     const period = record_age_ms === null ? "since this one started" : `for ${formatSeconds(record_age_ms)}`;
     const alert = status.is_directory_current
       ? ["critical", `no splitter has reported ${period}`]
-      : ["warning", "its state is unknown, because the store’s directory is not being updated"];
+      : ["warning", "its state is unknown, because this edge reaches no core node"];
     addGroupAlert(last_status.name, alert);
   }
   for (const { fault, problem } of status.renditions.filter(({ fault }) => fault)) {
     alerts.push([getRenditionState(fault)[0], `${problem[0].toUpperCase()}${problem.slice(1)}.`]);
   }
+  alerts.push(...generateStoreAlerts(status));
   if (status.is_unreachable) addGroupAlert(status.group.name, ["critical", "viewers cannot reach the active splitter"]);
   if (status.role === "standby") {
     alerts.push(["info", "This is a standby. The active splitter has this group’s delivery figures."]);
@@ -90,7 +94,21 @@ export function listAlerts(status, droppingGroupNames) {
   return alerts.sort(([left], [right]) => SEVERITY_ORDER.indexOf(left) - SEVERITY_ORDER.indexOf(right));
 }
 
-function* generateGroupAlerts(group) {
+function* generateStoreAlerts({ store_idle_ms, store_error, is_core, is_directory_current }) {
+  const reader = is_core ? "This core node has not read" : "No core node has read";
+  const consequence = "Video, expulsions and failovers continue, but commands wait, and a core node that restarts admits nobody.";
+  if (!is_directory_current) {
+    yield ["critical", "This edge reaches no core node."];
+  } else if (store_idle_ms === null) {
+    yield ["critical", `${reader} the store yet.`];
+  } else if (store_idle_ms > STORE_OUTAGE_THRESHOLD_MS) {
+    yield ["warning", `${reader} the store for ${formatSeconds(store_idle_ms)}. ${consequence}`];
+  } else if (store_error) {
+    yield ["warning", `A request to the store fails: ${store_error}`];
+  }
+}
+
+function* generateGroupAlerts(group, isCore) {
   const { stream_idle_ms, short_team_count, pending_ban_count } = group;
   if (!hasActiveSplitter(group)) {
     yield ["critical", "no active splitter is reachable"];
@@ -102,7 +120,7 @@ function* generateGroupAlerts(group) {
   } else if (!hasStream(group)) {
     yield ["critical", `the stream has had no media for ${formatSeconds(stream_idle_ms)}`];
   }
-  if (isCatchingUp(group)) yield ["critical", "no viewer is admitted until the hosts that may hold bans have answered"];
+  if (isCatchingUp(group)) yield ["critical", "no viewer is admitted until the core nodes that may hold bans have answered"];
   if (countReadyStandbys(group) === 0) yield ["warning", "no standby is ready to take over"];
   for (const { address, state } of group.splitters) {
     const dayCount = (state?.certificate_remaining_s ?? Infinity) / SECONDS_PER_DAY;
@@ -114,10 +132,10 @@ function* generateGroupAlerts(group) {
       yield ["warning", `splitter ${address} is unreachable`];
     } else if (state.is_feed_above_limit) {
       yield ["warning", `the feed of ${address} exceeds the 20 Mb/s limit`];
-    } else if (hasStream(group) && !isFlowing(state.feed_idle_ms)) {
+    } else if (isCore && hasStream(group) && !isFlowing(state.feed_idle_ms)) {
       yield ["warning", `the feed of ${address} delivers no media`];
     }
   }
   if (short_team_count > 0) yield ["warning", `uplinks cannot carry the stream in ${short_team_count} of its teams`];
-  if (pending_ban_count > 0) yield ["warning", `the store has not confirmed ${pending_ban_count} of its bans`];
+  if (pending_ban_count > 0) yield ["warning", `the ${isCore ? "store" : "core"} has not confirmed ${pending_ban_count} of its bans`];
 }
