@@ -14,8 +14,10 @@ pub struct NodeReport {
     pub block_idle: Duration,
     /// The members that have been heard lately.
     pub viewer_count: u32,
-    /// Whether the node serves its group's teams, even without members. Only such a node causes an election.
+    /// Whether viewers may wait for the node's stream. Only such a node causes an election.
     pub is_serving: bool,
+    /// Whether it is its group's active splitter, and has not merely offered to become that.
+    pub is_active: bool,
     /// The epoch that the node or one of its viewers is stuck on, and that the stream must exceed.
     pub later_epoch: Option<Box<EpochCertificate>>,
 }

@@ -42,8 +42,9 @@ pub struct Candidate {
     newest_block: Option<BlockId>,
     /// When `newest_block` arrived or was sealed.
     block_at: Option<Time>,
-    /// These three are from the node's own report.
+    /// These four are from the node's own report.
     is_serving: bool,
+    is_active: bool,
     viewer_count: u32,
     rival_epoch: Epoch,
     /// The highest epoch that an edge has lately proven to be stuck on, and when.
@@ -63,6 +64,8 @@ pub struct LocalState {
     pub process: ProcessState,
     pub feed_rank: FeedRank,
     pub has_media: bool,
+    /// See [`SealerReport::position`].
+    pub position: u64,
     pub is_feed_ahead: bool,
     pub is_stream_behind: bool,
     pub is_epoch_exhausted: bool,
@@ -93,6 +96,7 @@ impl Candidate {
             newest_block: None,
             block_at: None,
             is_serving: false,
+            is_active: false,
             viewer_count: 0,
             rival_epoch: Epoch::default(),
             edge_epoch: None,
@@ -127,6 +131,12 @@ impl Candidate {
         self.has_audience
     }
 
+    /// Returns how far a rival has sealed, if it has viewers.
+    pub fn find_rival_position(&self, now: Time) -> Option<u64> {
+        let rival = self.find_rival(now)?;
+        (rival.viewer_count > 0).then_some(rival.position)
+    }
+
     /// Returns whether all viewers of this sealer have only just come to it.
     pub fn has_new_audience(&self, now: Time) -> bool {
         self.deserted_at > now - RECOUNT_DURATION
@@ -156,7 +166,8 @@ impl Candidate {
     }
 
     pub fn handle_own_report(&mut self, report: &NodeReport) {
-        (self.is_serving, self.viewer_count) = (report.is_serving, report.viewer_count);
+        (self.is_serving, self.is_active) = (report.is_serving, report.is_active);
+        self.viewer_count = report.viewer_count;
         self.rival_epoch = (report.later_epoch.as_ref()).map_or(Epoch(0), |later| later.epoch);
     }
 
@@ -221,11 +232,17 @@ impl Candidate {
                     .map(|(_, report, _)| report.epoch);
                 let replaced_epoch = sealer_epoch.max(self.newest_block.map(BlockId::epoch));
                 let epoch = self.take_epoch();
-                self.term = Some(Term::new(epoch, replaced_epoch.filter(|_| replaces_sealer)));
+                self.term = Some(Term::new(
+                    now,
+                    epoch,
+                    replaced_epoch.filter(|_| replaces_sealer),
+                ));
             }
             Action::RenewEpoch => {
+                let rival_epoch = self.find_rival(now).map(|rival| rival.epoch);
                 let epoch = self.take_epoch();
-                (self.term.iter_mut()).for_each(|term| term.record_renewal(epoch));
+                (self.term.iter_mut())
+                    .for_each(|term| term.record_renewal(now, epoch, rival_epoch));
             }
             Action::Stop => self.term = None,
         }
@@ -308,6 +325,7 @@ impl Candidate {
         let best_successor = self.table.list_successors(now).min();
         let prefers_successor = self.is_single_group
             && !self.is_serving
+            && (self.term.as_ref()).is_some_and(|term| now - term.renewed_at() >= RECOUNT_DURATION)
             && best_successor.is_some_and(|rank| rank.feed == FeedRank::Copy && !rank.is_standby);
         Evidence {
             is_discovery_complete: self.table.count_known_candidates() + 1 >= self.candidate_count
@@ -322,7 +340,9 @@ impl Candidate {
                         && Some(report.epoch) >= self.newest_block.map(BlockId::epoch)
                 }),
             is_sealer_silent: sign_at.is_none_or(|time| now - time >= BLOCK_TIMEOUT),
-            is_stream_requested: self.is_serving || self.table.is_stream_requested(now),
+            is_stream_requested: self.is_active
+                || (self.is_serving && local.has_media)
+                || self.table.is_stream_requested(now, !local.has_media),
             is_stream_behind: local.is_stream_behind,
             better_candidate_count: (self.table.list_successors(now))
                 .filter(|rank| Some(*rank) < own_rank)
@@ -336,22 +356,34 @@ impl Candidate {
 
     fn find_challenge(&self, now: Time, local: &LocalState) -> Option<Challenge> {
         let (term, own) = (self.term.as_ref()?, self.create_own_report(now, local)?);
-        if let Some(rival) = self.table.find_rival(now, own.epoch) {
+        if let Some(rival) = self.find_rival(now) {
+            let [strength, rival_strength] =
+                [own, rival].map(|report| (report.has_media, report.viewer_count));
             let is_replaced = rival
                 .replaced_epoch
                 .is_some_and(|epoch| term.has_used_epoch(epoch));
-            let is_stronger =
-                (rival.has_media, rival.viewer_count) >= (own.has_media, own.viewer_count);
-            return Some(match is_replaced || is_stronger {
-                true => Challenge::StrongerRival,
-                false => Challenge::WeakerRival,
-            });
+            if rival.epoch > own.epoch {
+                return Some(match is_replaced || rival_strength >= strength {
+                    true => Challenge::StrongerRival,
+                    false => Challenge::WeakerRival,
+                });
+            } else if strength >= rival_strength
+                && rival.viewer_count > 0
+                && now - term.renewed_at() >= RECOUNT_DURATION
+            {
+                return Some(Challenge::YieldingRival);
+            }
         }
         let stuck_epoch = self.find_stuck_epoch(now);
         let is_stuck = stuck_epoch > own.epoch
             && self.epochs.get_next_epoch() > Some(stuck_epoch)
             && !self.is_recounting(now);
         (is_stuck || local.is_epoch_exhausted).then_some(Challenge::UnusableEpoch)
+    }
+
+    fn find_rival(&self, now: Time) -> Option<SealerReport> {
+        let term = self.term.as_ref()?;
+        (self.table).find_rival(now, |epoch| epoch > term.epoch() || term.is_unmerged(epoch))
     }
 
     fn find_stuck_epoch(&self, now: Time) -> Epoch {
@@ -398,6 +430,7 @@ impl Candidate {
             is_eligible: self.is_eligible(&local.process),
             is_shutting_down: local.process.is_shutting_down,
             is_serving: self.is_serving,
+            is_active: self.is_active,
             rival_epoch: self.rival_epoch,
         }
     }
@@ -410,6 +443,7 @@ impl Candidate {
             epoch: term.epoch(),
             replaced_epoch: term.replaced_epoch(),
             has_media: local.has_media,
+            position: local.position,
             viewer_count: if self.is_recounting(now) {
                 0
             } else {

@@ -91,11 +91,11 @@ impl CandidateTable {
             .max_by_key(|(_, report, _)| report.epoch)
     }
 
-    /// Returns the sealer with the highest epoch above `epoch`, also if only another candidate hears it.
-    pub fn find_rival(&self, now: Time, epoch: Epoch) -> Option<SealerReport> {
+    /// Returns the sealer with the highest epoch that `is_rival` selects, also if only another candidate hears it.
+    pub fn find_rival(&self, now: Time, is_rival: impl Fn(Epoch) -> bool) -> Option<SealerReport> {
         (self.list_heartbeats(now))
             .filter_map(|(_, heartbeat)| Some((heartbeat.sealer?, heartbeat.assignment.is_some())))
-            .filter(|(report, _)| report.epoch > epoch)
+            .filter(|(report, _)| is_rival(report.epoch))
             .max_by_key(|(report, is_direct)| (report.epoch, *is_direct))
             .map(|(report, _)| report)
     }
@@ -118,9 +118,13 @@ impl CandidateTable {
         signs.max()
     }
 
-    /// Returns whether another node serves viewers and lacks the stream.
-    pub fn is_stream_requested(&self, now: Time) -> bool {
-        (self.list_nodes(now)).any(|node| node.is_serving && node.block_idle >= BLOCK_TIMEOUT)
+    /// Returns whether another node serves viewers and lacks the stream. Only an active splitter counts
+    /// with `needs_active`.
+    pub fn is_stream_requested(&self, now: Time, needs_active: bool) -> bool {
+        (self
+            .list_nodes(now)
+            .filter(|node| node.is_active || !needs_active))
+        .any(|node| node.is_serving && node.block_idle >= BLOCK_TIMEOUT)
     }
 
     /// Counts the viewers of the other nodes that follow no epoch but `epochs`, or have no stream.
@@ -148,6 +152,7 @@ impl CandidateTable {
             block_idle: heartbeat.block_idle,
             viewer_count: heartbeat.viewer_count,
             is_serving: heartbeat.candidacy.is_serving,
+            is_active: heartbeat.candidacy.is_active,
             later_epoch: None,
         });
         let edges = (self.edge_reports.values())
@@ -164,7 +169,7 @@ impl Candidacy {
     pub fn get_rank(&self) -> Option<Rank> {
         self.is_eligible.then_some(Rank {
             feed: self.feed_rank,
-            is_standby: !self.is_serving,
+            is_standby: !self.is_active,
             id: self.id,
         })
     }

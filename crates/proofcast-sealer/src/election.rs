@@ -38,7 +38,7 @@ pub struct Evidence {
     pub is_named: bool,
     /// No core node has had a sign of a sealer for [`proofcast_cluster::BLOCK_TIMEOUT`].
     pub is_sealer_silent: bool,
-    /// A node that serves viewers has had no block for that long.
+    /// A node that serves viewers has had no block for that long. Without a feed, only an active splitter counts.
     pub is_stream_requested: bool,
     /// The sealer's stream lags the own feed, and does not catch up.
     pub is_stream_behind: bool,
@@ -55,6 +55,8 @@ pub enum Challenge {
     StrongerRival,
     /// A sealer with a higher epoch lacks the media that this one has, or has fewer viewers.
     WeakerRival,
+    /// A weaker sealer with a lower epoch is about to stop, and its viewers need an epoch that starts now.
+    YieldingRival,
     /// A node or a viewer is stuck on a higher epoch, or the own one has no block numbers left.
     UnusableEpoch,
 }

@@ -66,8 +66,9 @@ pub struct Candidacy {
     pub is_feed_ahead: bool,
     pub is_eligible: bool,
     pub is_shutting_down: bool,
-    /// See [`proofcast_cluster::NodeReport::is_serving`].
+    /// These two are as in [`proofcast_cluster::NodeReport`].
     pub is_serving: bool,
+    pub is_active: bool,
     /// Of a viewer that cannot follow the sender's stream.
     pub rival_epoch: Epoch,
 }
@@ -93,6 +94,8 @@ pub struct SealerReport {
     /// The epoch whose sealer it has replaced although that still ran.
     pub replaced_epoch: Option<Epoch>,
     pub has_media: bool,
+    /// Where the next block of its lowest rendition starts.
+    pub position: u64,
     /// On all the nodes that follow it.
     pub viewer_count: u32,
 }

@@ -12,7 +12,7 @@ use crate::active_epoch::ActiveEpoch;
 use crate::config::SealerConfig;
 use crate::feed_event::FeedEvent;
 use crate::follower::Follower;
-use crate::ingest::convert_to_position;
+use crate::ingest::{convert_to_index, convert_to_position};
 use crate::leader::Leader;
 use crate::media_source::MediaSource;
 use crate::message::{FeedRank, RenditionMessage};
@@ -28,7 +28,7 @@ pub enum Backlog {
     Unsealed,
     /// The same within two play deadlines, for the viewers of a cache, which play a block however late it is.
     Extended,
-    /// Also what was due within this time, for the viewers of a higher epoch.
+    /// Also what was due within this time and is still playable, for the viewers of another epoch.
     Repeated(Duration),
 }
 
@@ -297,12 +297,14 @@ impl Rendition {
         backlog: Backlog,
     ) {
         let timeline = self.source.ingest().timeline();
-        let position = self.lineage.map(|_| match backlog {
-            Backlog::Repeated(duration) => {
-                convert_to_position(timeline.packets().find_index(now - duration))
-                    .min(self.get_next_position())
-            }
-            _ => timeline.find_overlap(self.get_next_position(), now - self.play_deadline / 2),
+        let position = self.lineage.map(|_| {
+            let position =
+                timeline.find_overlap(self.get_next_position(), now - self.play_deadline / 2);
+            let Backlog::Repeated(duration) = backlog else {
+                return position;
+            };
+            let since = now - duration.min(self.play_deadline * 7 / 8);
+            position.min(convert_to_position(timeline.packets().find_index(since)))
         });
         self.lineage = Some(epoch.certificate().lineage);
         let mut active = ActiveEpoch::new(now, config, epoch, key, position);
@@ -350,7 +352,14 @@ impl Rendition {
         self.outbox.poll_output()
     }
 
-    fn get_next_position(&self) -> u64 {
+    /// Returns how long ago the packet at `position` was due, or zero if the timeline lacks it.
+    pub fn find_age(&self, now: Time, position: u64) -> Duration {
+        let packets = self.source.ingest().timeline().packets();
+        (packets.get_packet(convert_to_index(position)))
+            .map_or(Duration::ZERO, |packet| now - packet.time)
+    }
+
+    pub fn get_next_position(&self) -> u64 {
         match &self.role {
             Role::Follower(follower) => follower.next_position(),
             Role::Leader(leader) => leader.epoch().next_position(),

@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use proofcast_cluster::{
-    CandidateStatus, ControlInput, ControlOutput, FeedStatus, HEARTBEAT_INTERVAL, NodeReport,
-    ProcessState, SealerInput, SealerMessage, SealerOutput, StreamEvent, TICK_INTERVAL,
+    CandidateStatus, ControlInput, ControlOutput, FeedStatus, HEARTBEAT_INTERVAL,
+    HEARTBEAT_TIMEOUT, NodeReport, ProcessState, SealerInput, SealerMessage, SealerOutput,
+    StreamEvent, TICK_INTERVAL,
 };
 use proofcast_proto::wire::decode_message;
 use proofcast_proto::{
@@ -209,6 +210,7 @@ impl Sealer {
         (self.renditions.values_mut())
             .for_each(|rendition| rendition.handle_tick(now, sealer_index));
         let local = self.create_local_state(now);
+        let rival_position = self.candidate.find_rival_position(now);
         let action = self.candidate.poll_action(now, &local);
         for candidate_index in self.candidate.update_assignment(now) {
             self.remove_feed(candidate_index);
@@ -216,13 +218,15 @@ impl Sealer {
         match action {
             Some(Action::TakeOver { .. }) => self.take_over(now),
             Some(Action::RenewEpoch) => {
-                // A rival's viewers lack its next block. Those that have only just come have also searched.
-                let share = if self.candidate.has_new_audience(now) {
-                    0.75
-                } else {
-                    0.25
+                let duration = match rival_position {
+                    _ if self.candidate.has_new_audience(now) => Duration::MAX,
+                    // A rival's viewers are behind by its feed's lag, and by up to a block.
+                    Some(position) => {
+                        self.renditions[RenditionIndex::LOWEST].find_age(now, position)
+                            + HEARTBEAT_TIMEOUT
+                    }
+                    None => Duration::ZERO,
                 };
-                let duration = self.config.blocks.parameters.play_deadline().mul_f64(share);
                 self.start_epoch(now, Backlog::Repeated(duration))
             }
             Some(Action::Stop) => {
@@ -244,6 +248,7 @@ impl Sealer {
             process: self.process,
             feed_rank: (list_renditions().map(|rendition| rendition.get_feed_rank(now)))
                 .fold(FeedRank::NoTimeline, FeedRank::min),
+            position: self.renditions[RenditionIndex::LOWEST].get_next_position(),
             has_media: list_renditions().any(|rendition| rendition.has_media(now)),
             is_feed_ahead: list_renditions().any(Rendition::is_feed_ahead),
             is_stream_behind: list_renditions().any(|rendition| rendition.is_stream_behind(now)),

@@ -21,16 +21,22 @@ pub struct Term {
     /// Newest first.
     recent_epochs: Vec<Epoch>,
     replaced_epoch: Option<Epoch>,
+    /// When the current epoch began.
+    renewed_at: Time,
+    /// The highest epoch of a rival for whose viewers an epoch was begun.
+    merged_epoch: Option<Epoch>,
     assignment: Assignment,
 }
 
 impl Term {
     /// See [`crate::message::SealerReport::replaced_epoch`].
-    pub fn new(epoch: Epoch, replaced_epoch: Option<Epoch>) -> Self {
+    pub fn new(now: Time, epoch: Epoch, replaced_epoch: Option<Epoch>) -> Self {
         Self {
             first_epoch: epoch,
             recent_epochs: vec![epoch],
             replaced_epoch,
+            renewed_at: now,
+            merged_epoch: None,
             assignment: Assignment::default(),
         }
     }
@@ -55,7 +61,17 @@ impl Term {
         epoch == self.first_epoch || self.recent_epochs.contains(&epoch)
     }
 
-    pub fn record_renewal(&mut self, epoch: Epoch) {
+    pub fn renewed_at(&self) -> Time {
+        self.renewed_at
+    }
+
+    /// Returns whether the viewers of the rival with `epoch` have yet to get an epoch that begins at their position.
+    pub fn is_unmerged(&self, epoch: Epoch) -> bool {
+        !self.has_used_epoch(epoch) && Some(epoch) > self.merged_epoch.max(self.replaced_epoch)
+    }
+
+    pub fn record_renewal(&mut self, now: Time, epoch: Epoch, rival_epoch: Option<Epoch>) {
+        (self.renewed_at, self.merged_epoch) = (now, self.merged_epoch.max(rival_epoch));
         self.recent_epochs.insert(0, epoch);
         self.recent_epochs.truncate(RECENT_EPOCH_COUNT);
     }

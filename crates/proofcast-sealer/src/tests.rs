@@ -45,6 +45,7 @@ impl Subscription {
         };
         sealer.handle_own_report(&NodeReport {
             is_serving: true,
+            is_active: true,
             ..NodeReport::default()
         });
         for input in [

@@ -60,6 +60,7 @@ impl Coordinator {
         NodeReport {
             viewer_count: self.shards.status().follower_count as u32,
             is_serving: self.needs_stream(now),
+            is_active: self.cluster.role().is_active(),
             later_epoch: self
                 .get_later_epoch()
                 .map(|epoch| epoch.certificate().clone().into()),
