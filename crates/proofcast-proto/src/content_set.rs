@@ -6,10 +6,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ChunkNumber, ContentKind, MAX_BLOCK_CHUNKS, create_mask, iterate_mask};
 
-/// The chunks of a stripe: an eighth of a default block. With its manifest, a burst of it to 32
-/// neighbors takes 125 ms at 20 Mb/s.
-pub const STRIPE_SIZE: usize = 6;
-
 /// Bit 0 is the manifest, and bit `i + 1` is the chunk at index `i`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "u128")]
@@ -40,12 +36,6 @@ impl ContentSet {
 
     pub fn from_content(kind: ContentKind, number: ChunkNumber) -> Self {
         Self::from_index((kind == ContentKind::Chunk).then_some(number.index()))
-    }
-
-    /// Returns the manifest and the stripe that contains the chunk at `index`.
-    pub fn from_stripe(index: usize) -> Self {
-        Self::from_chunks(create_mask(STRIPE_SIZE) << (index - index % STRIPE_SIZE))
-            | Self::MANIFEST
     }
 
     pub fn chunk_mask(self) -> u64 {
@@ -150,7 +140,8 @@ mod tests {
 
     #[test]
     fn last_stripe_ends_with_the_block() {
-        let indices = Vec::from_iter(ContentSet::from_stripe(63).iter());
+        let indices =
+            Vec::from_iter((ContentSet::from_range(60..64) | ContentSet::MANIFEST).iter());
         assert_eq!(indices, [None, Some(60), Some(61), Some(62), Some(63)]);
     }
 }

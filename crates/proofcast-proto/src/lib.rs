@@ -41,7 +41,7 @@ pub use backoff::Backoff;
 pub use block_key::{BlockKey, BlockKeySchedule};
 pub use catalog::{Catalog, Rendition};
 pub use clock::ClockOffset;
-pub use content_set::{ContentSet, STRIPE_SIZE};
+pub use content_set::ContentSet;
 pub use control_stream::{
     Acknowledgement, ControlKey, ControlStream, ControlStreamId, Segment, Urgency,
 };

@@ -6,15 +6,14 @@ use std::time::Duration;
 use rand::Rng;
 
 use proofcast_proto::wire::{BlockSignal, Signal};
-use proofcast_proto::{BlockId, ChunkNumber, ContentSet, Slot, Time, millis};
+use proofcast_proto::{BlockId, ContentSet, Slot, Time, millis};
 
 use crate::block_buffer::BlockBuffer;
 use crate::messages::{OutgoingSignal, Recipient};
 use crate::stream_view::StreamView;
 
-/// The rest of a stripe follows its first datagram within this time. It also spaces the
-/// announcements of one block to one neighbor.
-const STRIPE_DURATION: Duration = millis(50);
+/// The minimum interval between the announcements of one block to one neighbor.
+const ANNOUNCEMENT_INTERVAL: Duration = millis(50);
 
 #[derive(Default)]
 pub(crate) struct AvailabilityTable {
@@ -22,11 +21,8 @@ pub(crate) struct AvailabilityTable {
 }
 
 pub(crate) struct BlockAvailability {
-    /// When a neighbor first offered or sent a part of the block.
+    /// When a neighbor first offered a part of the block.
     first_offered_at: Option<Time>,
-    /// The stripes whose bursts have begun to arrive, and when the last should be complete.
-    arriving: (ContentSet, Time),
-    has_unannounced_stripe: bool,
     neighbors: BTreeMap<Slot, NeighborState>,
     /// Includes every content that would be news to a neighbor that needs an announcement.
     awaited: ContentSet,
@@ -44,12 +40,6 @@ struct NeighborState {
 impl AvailabilityTable {
     pub fn get_block(&self, id: BlockId) -> Option<&BlockAvailability> {
         self.blocks.get(&id)
-    }
-
-    /// Returns the contents of `id` that the viewer holds, or is about to get in a stripe.
-    pub fn get_expected(&self, now: Time, blocks: &BlockBuffer, id: BlockId) -> ContentSet {
-        let arriving = self.blocks.get(&id).map(|block| block.get_arriving(now));
-        blocks.get_held(id) | arriving.unwrap_or_default()
     }
 
     /// Discards what is known of the previous teammate in `slot`.
@@ -87,20 +77,7 @@ impl AvailabilityTable {
             .announced |= contents;
     }
 
-    /// Records a datagram of the stripe that contains `number`.
-    pub fn record_stripe(&mut self, now: Time, number: ChunkNumber) {
-        let (block, stripe) = (
-            self.get_or_insert_block(number.block()),
-            ContentSet::from_stripe(number.index()),
-        );
-        if !(stripe - block.arriving.0).is_empty() {
-            block.first_offered_at.get_or_insert(now);
-            block.arriving = (block.arriving.0 | stripe, now + STRIPE_DURATION);
-            block.has_unannounced_stripe = true;
-        }
-    }
-
-    /// Announces a stripe's burst to up to `max_count` neighbors, and other news to those that asked for it.
+    /// Announces the news of each block to up to `max_count` of the neighbors that have asked for it.
     pub fn poll_announcements(
         &mut self,
         view: StreamView,
@@ -119,27 +96,17 @@ impl AvailabilityTable {
             if now - buffered.sealed_at() > view.delivery.play_deadline() {
                 break;
             }
-            let held = (blocks.get_held(id) | block.get_arriving(now)) & buffered.list_contents();
-            let is_broadcast = std::mem::take(&mut block.has_unannounced_stripe);
+            let held = buffered.get_held();
             // Most ticks have no news for most blocks. With more neighbors, the rotation below needs a draw.
-            if !is_broadcast
-                && (held & block.awaited).is_empty()
-                && block.neighbors.len() <= max_count
-            {
+            if (held & block.awaited).is_empty() && block.neighbors.len() <= max_count {
                 continue;
             }
-            let mut slots = match is_broadcast {
-                true => Vec::from_iter(view.peers.list_reachable_neighbors().filter(|slot| {
-                    view.peers
-                        .get_quotas(*slot)
-                        .is_some_and(|quotas| quotas.upload_percent > 0)
-                })),
-                false => Vec::from_iter(block.neighbors.iter().filter_map(|(slot, neighbor)| {
+            let mut slots =
+                Vec::from_iter(block.neighbors.iter().filter_map(|(slot, neighbor)| {
                     (neighbor.needs_announcement
-                        && neighbor.announced_at < Some(now - STRIPE_DURATION))
+                        && neighbor.announced_at < Some(now - ANNOUNCEMENT_INTERVAL))
                     .then_some(*slot)
-                })),
-            };
+                }));
             if slots.len() > max_count {
                 let offset = random.random_range(0..slots.len());
                 slots.rotate_left(offset);
@@ -173,8 +140,6 @@ impl AvailabilityTable {
     fn get_or_insert_block(&mut self, id: BlockId) -> &mut BlockAvailability {
         self.blocks.entry(id).or_insert_with(|| BlockAvailability {
             first_offered_at: None,
-            arriving: (ContentSet::EMPTY, Time::MIN),
-            has_unannounced_stripe: false,
             neighbors: BTreeMap::new(),
             awaited: ContentSet::EMPTY,
         })
@@ -200,14 +165,5 @@ impl BlockAvailability {
         self.neighbors
             .get(&slot)
             .map_or(ContentSet::EMPTY, |neighbor| neighbor.held)
-    }
-
-    fn get_arriving(&self, now: Time) -> ContentSet {
-        let (contents, complete_at) = self.arriving;
-        if now < complete_at {
-            contents
-        } else {
-            ContentSet::EMPTY
-        }
     }
 }

@@ -18,7 +18,8 @@
 //!     BlockBuffer       verified manifests and chunks
 //!     RequestScheduler  open requests, source records, the downlink
 //!     AvailabilityTable what each neighbor holds
-//!     RelayService      bursts, replies and their quotas
+//!     PushRouter        the supplier and the subscribers of each stripe
+//!     RelayService      bursts, pushes, replies and their quotas
 //!     Playout           the position of the output
 //!     PlaybackMeter     error-free and errored seconds
 //!   ForgeryReporter     reports that await a durable ban
@@ -44,6 +45,7 @@ mod peers;
 mod pipeline;
 mod playback_meter;
 mod playout;
+mod pushes;
 mod quota;
 mod relay;
 mod reporter;

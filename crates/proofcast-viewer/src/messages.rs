@@ -129,6 +129,7 @@ pub(crate) struct PathStatus {
     pub round_trip: Duration,
     /// The time from a block's seal after which the splitter counts its bursts as late.
     pub max_burst_delay: Duration,
+    pub team_size: crate::pushes::TeamSize,
     pub is_tunneled: bool,
     /// Whether a ping has proven the viewer's address. Until then the splitter ignores requests by UDP.
     pub is_address_proven: bool,

@@ -321,6 +321,8 @@ impl Viewer {
         signal: Signal,
     ) -> DatagramOutcome {
         let is_proven_address = self.peers.record_contact(now, slot, source);
+        // Media goes only to a neighbor, at an address that it has proven.
+        let is_neighbor = is_proven_address && self.peers.get_quotas(slot).is_some();
         let reply = match signal {
             Signal::Hello(hello) => self.peers.handle_hello(now, slot, source, hello),
             Signal::Bulletin(bulletin) => return self.handle_bulletin(now, slot, &bulletin),
@@ -332,11 +334,12 @@ impl Viewer {
                 self.peers.handle_path_response(now, slot, source, cookie);
                 None
             }
-            // Media goes only to a neighbor, at an address that it has proven.
-            Signal::Block(signal) if is_proven_address && self.peers.get_quotas(slot).is_some() => {
-                self.run_pipeline(now, |media, view, _| {
-                    media.handle_signal(view, Source::Neighbor(slot), &signal)
-                })
+            Signal::Block(signal) if is_neighbor => self.run_pipeline(now, |media, view, _| {
+                media.handle_signal(view, Source::Neighbor(slot), &signal)
+            }),
+            Signal::Routes(signal) if is_neighbor => {
+                self.media.handle_routes(now, slot, signal);
+                None
             }
             _ => return DatagramOutcome::Ignored,
         };
@@ -704,10 +707,9 @@ impl ViewerProtocol for Viewer {
 
     fn handle_timeout(&mut self, now: Time) {
         if !self.is_stopped() && self.timers.is_expired(Timer::Tick, now) {
-            let interval = if self.get_media_path() == MediaPath::Neighbors {
-                REQUEST_TICK_INTERVAL
-            } else {
-                TICK_INTERVAL
+            let interval = match self.get_media_path() {
+                MediaPath::Neighbors if !self.media.is_subscribed() => REQUEST_TICK_INTERVAL,
+                _ => TICK_INTERVAL,
             };
             self.timers.set_deadline(Timer::Tick, now + interval);
             self.run_tick(now);

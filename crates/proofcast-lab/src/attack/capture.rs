@@ -42,7 +42,7 @@ impl Captures {
             Some(relay),
             &Message::Relay {
                 signature,
-                purpose: Purpose::Burst | Purpose::Stripe,
+                purpose: Purpose::Burst | Purpose::Stripe(_),
                 ..
             },
         ) = (sender, message)

@@ -279,7 +279,6 @@ fn every_symmetric_nat_gets_the_stream_when_nearly_all_open_members_withhold() {
 }
 
 #[test]
-#[should_panic(expected = "a viewer gets under 99%")]
 fn every_viewer_gets_the_stream_with_400_ms_of_link_delay() {
     let overrides = ["seed=1", "link_classes.3.delay_ms=400"];
     assert_every_viewer_is_on_time("independent/satellite_stripes", &overrides);
@@ -294,9 +293,7 @@ fn every_viewer_gets_the_stream_on_a_flooded_downlink() {
     }
 }
 
-/// A regression since 0.2.0: journal/where-the-time-goes-protocol-4.md.
 #[test]
-#[should_panic(expected = "a class gets under 99%")]
 fn slowest_class_keeps_promise_4_while_attackers_drain_the_repair() {
     for seed in ["seed=1", "seed=3"] {
         let overrides = [seed, "deployment.splitter_uplink_kbps=100000"].map(String::from);

@@ -15,8 +15,8 @@ const RELAY_OVERHEAD: usize = 1 + 2 + 64 + 8 + TAG_SIZE;
 
 pub const IP_AND_UDP_HEADER_SIZE: usize = 28;
 
-/// A full encrypted chunk, relayed or in a turn. With IPv6 and UDP headers it is 1,467 bytes, which fits PPPoE.
-pub const MAX_DATAGRAM_SIZE: usize = CHUNK_SIZE + BlockKey::TAG_SIZE + RELAY_OVERHEAD;
+/// A full encrypted chunk with the number of its stripe. With IPv6 and UDP headers it is 1,469 bytes, which fits PPPoE.
+pub const MAX_DATAGRAM_SIZE: usize = CHUNK_SIZE + BlockKey::TAG_SIZE + RELAY_OVERHEAD + 2;
 
 /// What one relayed chunk costs on an IPv4 link. An encrypted one costs 1% more.
 pub const CHUNK_WIRE_SIZE: usize = CHUNK_SIZE + RELAY_OVERHEAD + IP_AND_UDP_HEADER_SIZE;
@@ -70,22 +70,25 @@ pub enum Message {
     },
 }
 
-/// Why a teammate sent a content. No receiver ever bursts it again.
+/// Why a teammate sent a content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
-    /// A turn, to a slice of the mesh.
-    Burst = 0,
+    /// A turn that its recipients do not forward.
+    Burst,
     /// The answer to a request.
-    Reply = 1,
-    /// A turn that is part of a stripe, to the neighbors.
-    Stripe = 2,
+    Reply,
+    /// A turn of the relay in this slot: from that one to its neighbors, or from a supplier to its subscribers.
+    Stripe(Slot),
 }
 
 /// The teammates that a burst is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Scope {
-    Mesh,
-    Neighbors,
+    Mesh = 0,
+    /// The neighbors, who push it to the subscribers of the relay's stripe.
+    Stripe = 1,
+    /// The neighbors alone. Other members request it.
+    Neighbors = 2,
 }
 
 /// The members of `scope` whose slot is congruent to `index` modulo `count`.
@@ -136,20 +139,22 @@ impl<'a> Datagram<'a> {
             let mut sequence = None;
             let message = match type_byte >> 1 & 7 {
                 code @ 0..=2 => Message::Relay {
-                    purpose: [Purpose::Burst, Purpose::Reply, Purpose::Stripe][usize::from(code)],
+                    purpose: match code {
+                        0 => Purpose::Burst,
+                        1 => Purpose::Reply,
+                        _ => Purpose::Stripe(Slot(reader.read_u16()?)),
+                    },
                     signature: Signature::read(reader)?,
                     content: read_content(reader)?,
                 },
-                code @ (3 | 7) => Message::Turn {
+                3 => Message::Turn {
                     signature: (flag == ContentKind::Chunk as u8)
                         .then(|| Signature::read(reader))
                         .transpose()?,
                     slice: Slice {
-                        scope: if code == 3 {
-                            Scope::Mesh
-                        } else {
-                            Scope::Neighbors
-                        },
+                        scope: *[Scope::Mesh, Scope::Stripe, Scope::Neighbors]
+                            .get(usize::from(reader.read_u8()?))
+                            .ok_or(Malformed("unknown scope"))?,
                         index: reader.read_u8()?,
                         count: reader.read_u8()?,
                     },
@@ -162,6 +167,7 @@ impl<'a> Datagram<'a> {
                     sequence = Some(reader.read_u32()?);
                     Message::Signal(decode_message(reader.read_remainder())?)
                 }
+                7 => return Err(Malformed("unknown message type")),
                 _ => Message::Fragment {
                     id: reader.read_u16()?,
                     is_last: flag == 1,
@@ -199,6 +205,7 @@ impl Message {
             (Self::Signal(signal), _) if signal.is_padded() => CHUNK_WIRE_SIZE,
             (Self::Signal(Signal::Segment(segment)), _) => segment.bytes.len() + 64,
             (Self::Signal(Signal::Bulletin(bulletin)), _) => bulletin.get_wire_size(),
+            (Self::Signal(Signal::Routes(routes)), _) => routes.estimate_size() + 64,
             _ => 80,
         }
     }
@@ -208,11 +215,15 @@ impl Message {
         let (code, flag) = match self {
             Self::Relay {
                 content, purpose, ..
-            } => (*purpose as u8, content.kind() as u8),
-            Self::Turn { content, slice, .. } => (
-                if slice.scope == Scope::Mesh { 3 } else { 7 },
-                content.kind() as u8,
-            ),
+            } => {
+                let code = match purpose {
+                    Purpose::Burst => 0,
+                    Purpose::Reply => 1,
+                    Purpose::Stripe(_) => 2,
+                };
+                (code, content.kind() as u8)
+            }
+            Self::Turn { content, .. } => (3, content.kind() as u8),
             Self::Direct { content } => (4, content.kind() as u8),
             Self::Signal(_) => (5, 0),
             Self::Fragment { is_last, .. } => (6, u8::from(*is_last)),
@@ -231,12 +242,19 @@ impl Message {
             Origin::Splitter => output.put_u8(3 << 4 | type_bits),
         }
         match self {
-            Self::Relay { signature, .. } => output.put_slice(signature.as_bytes()),
+            Self::Relay {
+                signature, purpose, ..
+            } => {
+                if let Purpose::Stripe(stripe) = purpose {
+                    output.put_u16(stripe.0);
+                }
+                output.put_slice(signature.as_bytes());
+            }
             Self::Turn {
                 signature, slice, ..
             } => {
                 output.put_slice(signature.as_ref().map_or(&[], Signature::as_bytes));
-                output.put_slice(&[slice.index, slice.count]);
+                output.put_slice(&[slice.scope as u8, slice.index, slice.count]);
             }
             Self::Direct { .. } => {}
             Self::Signal(signal) => {

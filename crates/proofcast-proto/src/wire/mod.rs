@@ -10,6 +10,7 @@ mod move_token;
 mod playback_report;
 mod reader;
 mod refusal;
+mod routes;
 mod signal;
 mod stream_history;
 
@@ -39,6 +40,7 @@ pub use playback_report::{MediaPath, PlaybackReport};
 pub use reader::Malformed;
 pub(crate) use reader::Reader;
 pub use refusal::{Refusal, TicketError};
+pub use routes::{DistanceVector, RouteSignal, StripeOffer, StripeSet};
 pub use signal::{
     Acceptance, BlockSignal, DeliveryMode, Hello, MAX_RECEIPT_QUEUE_DELAY, MIN_PING_INTERVAL,
     MeshRole, NatBehavior, PathReport, Ping, Pong, RECEIPT_INTERVAL, Receipt, ReportHalf, Signal,

@@ -75,6 +75,8 @@ pub enum Signal {
     PathReport(PathReport),
     /// From a viewer to the splitters of other groups, while its own are silent.
     Move(Box<super::MoveRequest>),
+    /// Between neighbors.
+    Routes(super::RouteSignal),
 }
 
 /// A viewer's answer to a [`Signal::PathProbe`].
@@ -124,7 +126,7 @@ pub enum DeliveryMode {
     Direct,
     /// Relays burst single chunks to the mesh.
     Mesh,
-    /// Relays burst stripes to their neighbors, who announce them to theirs.
+    /// Relays burst single chunks to their neighbors, who push them to their subscribers.
     Stripes,
 }
 
@@ -201,6 +203,10 @@ pub struct Pong {
     pub next_block: Option<BlockId>,
     /// How long after a block is sealed its bursts are late.
     pub max_burst_delay_ms: u16,
+    /// Every slot of the team is below this count.
+    pub slot_count: u16,
+    /// How many members get turns.
+    pub relay_count: u16,
     /// When the splitter expects the next ping.
     pub ping_interval_ms: u16,
     /// Whether the viewer is to send receipts.

@@ -189,7 +189,7 @@ fn recombined_honest_traffic_is_never_played() {
             };
             let number = *[live_number, content.number()].choose(&mut random).unwrap();
             let content = Content::new(network.stream, content.kind(), number, payload);
-            let purpose = *[Purpose::Burst, Purpose::Reply, Purpose::Stripe]
+            let purpose = *[Purpose::Burst, Purpose::Reply, Purpose::Stripe(Slot(0))]
                 .choose(&mut random)
                 .unwrap();
             let message = if random.random_ratio(1, 8) {

@@ -91,13 +91,13 @@ fn session_key_and_splitter_key_obtain_no_relay_signature_under_an_honest_epoch(
 }
 
 #[test]
-fn turn_of_a_full_chunk_leaves_room_only_for_a_tag() {
+fn turn_of_a_full_chunk_leaves_room_only_for_a_tag_and_one_byte() {
     let network = Network::start();
     let turns = (network.datagrams.iter())
         .filter(|datagram| matches!(datagram.message, Message::Turn { .. }));
     assert_eq!(
         turns.map(|datagram| datagram.bytes.len()).max(),
-        Some(MAX_DATAGRAM_SIZE - proofcast_proto::BlockKey::TAG_SIZE)
+        Some(MAX_DATAGRAM_SIZE - proofcast_proto::BlockKey::TAG_SIZE - 1)
     );
 }
 

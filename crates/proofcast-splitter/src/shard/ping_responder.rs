@@ -142,6 +142,8 @@ impl PingResponder {
             generation: epoch.generation(),
             next_block: epoch.next_block(),
             max_burst_delay_ms: reply.max_burst_delay.as_millis() as u16,
+            slot_count: reply.slot_count,
+            relay_count: reply.relay_count,
             ping_interval_ms: reply.ping_interval.as_millis() as u16,
             is_sampled: reply.is_sampled,
             is_stream_unknown: epoch.is_active() && !session.has_stream(ping.acknowledgement),

@@ -6,7 +6,7 @@ use proofcast_proto::rate_limit::{INITIAL_UPLINK_KBPS, compute_send_duration};
 use proofcast_proto::wire::{CHUNK_WIRE_SIZE, DeliveryMode};
 use proofcast_proto::{Slot, millis};
 
-use super::stripe_plan::{RELAYS_PER_STRIPE, plan_stripes};
+use super::stripe_plan::plan_stripes;
 use crate::delivery_config::DeliveryConfig;
 use crate::experiments::Schedule;
 use crate::load_budget::SpareLoad;
@@ -26,7 +26,7 @@ const MIN_CAPACITY_FACTOR: f64 = 1.7;
 /// A team returns from stripes to the mesh once it exceeds both minima by this factor.
 const MESH_RETURN_MARGIN: f64 = 1.15;
 
-/// Stripes take more turns, so an overloaded splitter keeps a mesh down to this part of both minima.
+/// A change of mode costs traffic, so an overloaded splitter keeps a mesh down to this part of both minima.
 const OVERLOADED_MESH_MARGIN: f64 = 0.6;
 
 /// The part of a team's share of the splitter's uplink that its turns may take.
@@ -39,14 +39,17 @@ const MAX_ASSURED_UPLINK_RATIO: f64 = 0.4;
 pub const MAX_IDLE_BACKLOG: Duration = millis(20);
 
 /// Wire bytes per stream byte: headers, manifests and parity.
-const TRAFFIC_FACTOR: f64 = 1.25;
+pub const TRAFFIC_FACTOR: f64 = 1.25;
 
-/// The same for one copy in stripes, each of which has the manifest.
-const STRIPE_TRAFFIC_FACTOR: f64 = 1.45;
+/// The same for one copy with all its parity.
+const MAX_TRAFFIC_FACTOR: f64 = 1.45;
+
+/// The copies that cover a mesh of two slices, or stripes with a manifest in every turn.
+const ASSURED_COPY_COUNT: usize = 2;
 
 /// Relays are added until their uplinks add up to this multiple of the team's need, so that bursts
 /// rarely queue behind each other.
-const TARGET_CAPACITY_FACTOR: f64 = 2.2;
+pub const TARGET_CAPACITY_FACTOR: f64 = 2.2;
 
 /// Toward that sum, an uplink counts as at most this many members' need. So the best-connected
 /// fifth of a team holds under half of the turns wherever the others can carry the rest.
@@ -93,8 +96,7 @@ pub struct PlanInput<'a> {
     pub previous_mode: DeliveryMode,
     /// The share of a block's bursts that a typical member misses.
     pub loss_ratio: f64,
-    /// Whether much of the team has recently lacked a block long after its turns.
-    pub is_falling_short: bool,
+    pub is_loss_measured: bool,
     /// Whether the splitter's load budget is reduced. The plan then adds no turns.
     pub is_overloaded: bool,
 }
@@ -136,6 +138,8 @@ pub struct RelayProfile {
 
     pub is_redirected: bool,
     pub is_in_grace_period: bool,
+    /// How long it has been in the team.
+    pub age: Duration,
     /// Whether it is unproven, or its demotion has ended.
     pub awaits_probe: bool,
     /// Whether it may get a probe although the team does not need its uplink.
@@ -148,8 +152,6 @@ pub struct BlockPlan {
     pub mode: DeliveryMode,
     /// The count of slices that the recipients of a burst are divided into.
     pub slice_count: u8,
-    /// How many relays get each chunk.
-    pub copy_count: usize,
     /// The members in one slice.
     pub burst_size: usize,
     /// Each with its weight, to which its share of the turns is proportional.
@@ -161,6 +163,10 @@ pub struct BlockPlan {
     pub shortfall_ratio: f64,
 
     pub longest_burst: Duration,
+    /// How long the pushes take that follow a burst to the neighbors.
+    pub forwarding_duration: Duration,
+    /// How many of a block's turns to neighbors include the manifest.
+    pub manifest_count: usize,
     pub median_round_trip: Duration,
 }
 
@@ -276,14 +282,16 @@ fn plan_bursts(input: PlanInput, mesh_size: usize, min_capacity_factor: f64) -> 
     let selection = select_relays(candidates, demand);
     let relays = &selection.relays;
     let weight_cap = match config.experiments.schedule {
-        Schedule::Weighted => find_weight_cap(relays, demand.team_kbps * TARGET_CAPACITY_FACTOR),
+        Schedule::Weighted => find_weight_cap(
+            relays.iter().map(|relay| relay.uplink_kbps),
+            demand.team_kbps * TARGET_CAPACITY_FACTOR,
+        ),
         Schedule::RoundRobin => 1.0,
     };
     let get_weight = |relay: &Candidate| relay.uplink_kbps.min(weight_cap);
     Some(BlockPlan {
         mode: DeliveryMode::Mesh,
         slice_count: slice_count as u8,
-        copy_count: slice_count,
         burst_size,
         relays: Vec::from_iter(
             relays
@@ -321,7 +329,7 @@ impl PlanInput<'_> {
 impl TeamLoad {
     /// Returns what the turns of a full team leave. It is positive, so rosters never stop.
     pub fn compute_spare_kbps(self) -> f64 {
-        (self.uplink_kbps - self.compute_copy_kbps() * RELAYS_PER_STRIPE as f64)
+        (self.uplink_kbps - self.compute_copy_kbps() * ASSURED_COPY_COUNT as f64)
             .max(self.uplink_kbps / 10.0)
     }
 
@@ -333,14 +341,14 @@ impl TeamLoad {
     pub fn get_max_direct_count(self) -> usize {
         match self.reserved_kbps > 0.0 {
             true => (((self.uplink_kbps - self.reserved_kbps) / self.compute_copy_kbps()) as usize)
-                .max(RELAYS_PER_STRIPE),
+                .max(ASSURED_COPY_COUNT),
             false => usize::MAX,
         }
     }
 
     /// Returns the uplink that is kept for the turns, however many members the team gets.
     pub fn compute_assured_kbps(self) -> f64 {
-        (self.compute_copy_kbps() * RELAYS_PER_STRIPE as f64)
+        (self.compute_copy_kbps() * ASSURED_COPY_COUNT as f64)
             .min(self.uplink_kbps * MAX_ASSURED_UPLINK_RATIO)
     }
 
@@ -350,7 +358,7 @@ impl TeamLoad {
     }
 
     fn compute_copy_kbps(self) -> f64 {
-        self.stream_kbps.max(1.0) * STRIPE_TRAFFIC_FACTOR
+        self.stream_kbps.max(1.0) * MAX_TRAFFIC_FACTOR
     }
 }
 
@@ -463,8 +471,8 @@ fn select_relays(mut candidates: Vec<Candidate>, demand: Demand) -> Selection {
 
 /// Returns the lowest cap on a relay's weight at which the weights still add up to `total_kbps`.
 /// The flatter the weights, the less the best links gain.
-fn find_weight_cap(relays: &[Candidate], total_kbps: f64) -> f64 {
-    let mut uplinks = Vec::from_iter(relays.iter().map(|relay| relay.uplink_kbps));
+pub fn find_weight_cap(uplinks_kbps: impl Iterator<Item = f64>, total_kbps: f64) -> f64 {
+    let mut uplinks = Vec::from_iter(uplinks_kbps);
     uplinks.sort_by(f64::total_cmp);
     let mut remaining_kbps = total_kbps;
     for (index, uplink_kbps) in uplinks.iter().enumerate() {

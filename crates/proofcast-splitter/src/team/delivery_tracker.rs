@@ -18,16 +18,13 @@ const LOSS_GAIN: f64 = 0.003;
 const MASS_FAILURE_RATIO: f64 = 0.3;
 const MIN_MASS_FAILURE_COUNT: usize = 4;
 
-/// An overdue block counts against the team for this long.
-const SHORTFALL_RETENTION: Duration = Duration::from_secs(3);
-
 #[derive(Default)]
 pub struct DeliveryTracker {
     /// Oldest first.
     dispatches: Vec<Dispatch>,
     loss_ratio: f64,
-    /// When a block was last overdue.
-    overdue_at: Option<Time>,
+    /// The turns that have been evaluated.
+    turn_count: u32,
 }
 
 /// The result of one evaluation round of one block.
@@ -44,9 +41,9 @@ impl DeliveryTracker {
         self.loss_ratio
     }
 
-    /// Returns whether much of the team has recently lacked a block long after its turns.
-    pub fn is_falling_short(&self, now: Time) -> bool {
-        self.overdue_at > Some(now - SHORTFALL_RETENTION)
+    /// Returns whether enough turns have been evaluated for [`Self::loss_ratio`], which they have not after a takeover.
+    pub fn is_loss_measured(&self) -> bool {
+        f64::from(self.turn_count) * LOSS_GAIN >= 0.5
     }
 
     /// Returns the oldest block that the team lacked at last report.
@@ -90,7 +87,6 @@ impl DeliveryTracker {
         let covered_until = now - (RECEIPT_INTERVAL + median_round_trip * 3 / 2);
         let evaluations = Vec::from_iter(self.dispatches.iter_mut().filter_map(|dispatch| {
             let slices = dispatch.evaluate_assignments(covered_until, graph)?;
-            self.overdue_at = self.overdue_at.max(dispatch.is_overdue().then_some(now));
             Some(Evaluation {
                 block: dispatch.block(),
                 relays: evaluate_relays(&slices),
@@ -100,6 +96,7 @@ impl DeliveryTracker {
         for outcome in evaluations.iter().flat_map(|evaluation| &evaluation.slices) {
             for (assignment, turn) in &outcome.turns {
                 if assignment.kind == ContentKind::Chunk {
+                    self.turn_count = self.turn_count.saturating_add(1);
                     self.loss_ratio +=
                         (f64::from(!turn.was_delivered) - self.loss_ratio) * LOSS_GAIN;
                 }
@@ -170,6 +167,7 @@ mod tests {
                 slice: Slice::WHOLE_MESH,
                 due_at: Time::ZERO,
                 is_in_grace_period: false,
+                reaches_only_neighbors: false,
             };
             tracker.add_assignment(BLOCK, assignment);
         }

@@ -31,7 +31,6 @@ pub struct Dispatch {
     receipts: Vec<(Slot, Receipt, Time)>,
 }
 
-/// Stripes spread through the whole team, so they have one state however their turns are sliced.
 struct SliceState {
     slice: Slice,
     unevaluated: Vec<Assignment>,
@@ -44,7 +43,7 @@ struct SliceState {
     incomplete_round_count: u32,
 }
 
-/// One turn: a content or a stripe that a relay is to send to a slice.
+/// One turn: a manifest, or a chunk with or without it, that a relay is to send to a slice.
 #[derive(Clone, Copy, Debug)]
 pub struct Assignment {
     pub slot: Slot,
@@ -57,6 +56,8 @@ pub struct Assignment {
     pub due_at: Time,
     /// Whether the relay is too new to be blamed for a failure.
     pub is_in_grace_period: bool,
+    /// Set for a redispatch to the neighbors, and for a relay so new that other members may have no route to its stripe.
+    pub reaches_only_neighbors: bool,
 }
 
 /// The turns of one slice that fell due since the last round.
@@ -121,11 +122,6 @@ impl Dispatch {
 
     pub fn is_incomplete(&self) -> bool {
         self.is_incomplete
-    }
-
-    /// Returns whether a slice has lacked data for longer than a redispatch should have been needed.
-    pub fn is_overdue(&self) -> bool {
-        (self.slices.iter()).any(|slice| slice.incomplete_round_count > SPREADING_ROUND_COUNT + 1)
     }
 
     pub fn is_finished(&self, now: Time) -> bool {
@@ -314,7 +310,7 @@ impl SliceState {
                 .filter(|held| held.intersects(content))
                 .count()
         };
-        // A viewer holds chunks only once their manifest has arrived. A stripe has its own copy.
+        // A viewer holds chunks only once their manifest has arrived.
         if self.manifest_mask != 0 && count_holders(None) * 2 < holdings.len() {
             return ContentSet::MANIFEST - in_flight;
         }
@@ -344,9 +340,7 @@ impl SliceState {
         covered_until: Time,
         graph: &NeighborGraph,
     ) -> Vec<(Assignment, TurnOutcome)> {
-        // A member gets too few stripes of a block for its receipt to be compared with others.
-        let lacks_manifest =
-            self.slice.scope == Scope::Mesh && self.weigh_reporters(reporters) == 0;
+        let lacks_manifest = self.weigh_reporters(reporters) == 0;
         let mut turns = Vec::new();
         self.unevaluated.retain(|assignment| {
             let is_due = assignment.due_at <= covered_until
@@ -384,11 +378,9 @@ impl Assignment {
     fn check_delivery(&self, reporters: &[Reporter], graph: &NeighborGraph) -> Option<TurnOutcome> {
         let reporters = reporters.iter().filter(|Reporter { slot, .. }| {
             self.slice.contains(*slot)
-                && match self.slice.scope {
-                    Scope::Mesh => *slot != self.slot,
-                    Scope::Neighbors => {
-                        graph.has_edge_since(self.slot, *slot, self.due_at - SETTLING_TIME * 2)
-                    }
+                && match self.reaches_only_neighbors {
+                    false => *slot != self.slot,
+                    true => graph.has_edge_since(self.slot, *slot, self.due_at - SETTLING_TIME * 2),
                 }
         });
         let misses = reporters.clone().filter(|Reporter { receipt, .. }| {

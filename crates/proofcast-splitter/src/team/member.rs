@@ -224,6 +224,7 @@ impl Member {
             neighbor_count,
             is_redirected: (self.redirected_at).is_some_and(|time| now - time < MOVE_TIMEOUT),
             is_in_grace_period: self.is_in_grace_period(now),
+            age: now - self.entered_team_at,
             awaits_probe: self.score.awaits_probe(now),
             is_probe_due: self.score.awaits_probe(now)
                 && now - self.entered_team_at >= FIRST_PROBE_DELAY

@@ -251,7 +251,7 @@ impl Team {
 
     /// Takes what a member says of itself. `address` is proven, or `None` for the control connection.
     pub fn handle_ping(&mut self, now: Time, slot: Slot, address: Option<SocketAddr>, ping: &Ping) {
-        let reporter_count = REPORTERS_PER_SLICE * self.turns.plan().copy_count.max(2) as f64;
+        let reporter_count = REPORTERS_PER_SLICE * f64::from(self.turns.plan().slice_count.max(2));
         let queue = self.roster.queue();
         let sample_probability =
             (reporter_count / (self.members.len() - queue.waiting_count()) as f64).min(1.0);
@@ -295,11 +295,14 @@ impl Team {
             true => DeliveryMode::Stripes,
             false => self.turns.plan().mode,
         };
+        let slot_count = self.members.slot_count() as u16;
         let member = self.members.get_mut(slot)?;
         member.set_ping_interval(ping_interval);
         Some(PingReply {
             ping_interval,
             max_burst_delay: self.turns.get_max_burst_delay(&self.config),
+            slot_count,
+            relay_count: self.turns.plan().relays.len() as u16,
             is_sampled: member.is_sampled() && mode != DeliveryMode::Direct,
             mode,
         })

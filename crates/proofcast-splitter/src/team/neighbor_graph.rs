@@ -27,8 +27,12 @@ const MIN_PEER_LIMIT: usize = 8;
 /// A report of an unreachable neighbor counts for this long, and a removed edge is not drawn again.
 const REPORT_RETENTION: Duration = millis(10_000);
 
-/// Optional edges are added slowly, so that members who join together do not only meet each other.
 const OPTIONAL_EDGES_PER_VISIT: usize = 2;
+
+/// A team gets no optional edges for `GROWTH_TIMEOUT` after it has grown by one in this many members. Those would
+/// take the vacancies and NAT entries that later members need, so each would meet only those who joined with it.
+const GROWTH_DIVISOR: usize = 20;
+const GROWTH_TIMEOUT: Duration = millis(2_000);
 
 /// What a member may request from all its neighbors together, in percent of the stream.
 /// A quarter of them can then supply it.
@@ -59,6 +63,8 @@ pub struct NeighborGraph {
     nodes: SlotMap<Node>,
     changes: Vec<EdgeChange>,
     is_uplink_busy: bool,
+    /// When the team last grew by a step, and its lowest size since then.
+    growth: (Option<Time>, usize),
     symmetric_count: usize,
     open_count: usize,
 }
@@ -167,6 +173,11 @@ impl NeighborGraph {
     pub fn set_profile(&mut self, now: Time, slot: Slot, profile: NodeProfile) {
         self.count_nat_change(slot, profile.nat);
         let Some(node) = self.nodes.get_mut(slot) else {
+            let size = self.nodes.len();
+            self.growth.1 = self.growth.1.min(size);
+            if size > MIN_SUPPLIER_COUNT && (size - self.growth.1) * GROWTH_DIVISOR > size {
+                self.growth = (Some(now), size);
+            }
             return self.nodes.insert(slot, Node::new(profile));
         };
         let was_supplier = std::mem::replace(&mut node.profile, profile).is_supplier();
@@ -270,7 +281,8 @@ impl NeighborGraph {
         } else if self.is_uplink_busy {
             return;
         }
-        for _ in 0..OPTIONAL_EDGES_PER_VISIT * usize::from(!self.is_uplink_busy) {
+        let is_growing = self.growth.0 > Some(now - GROWTH_TIMEOUT);
+        for _ in 0..OPTIONAL_EDGES_PER_VISIT * usize::from(!self.is_uplink_busy && !is_growing) {
             let Some(neighbor) = self.find_optional_neighbor(now, slot) else {
                 break;
             };

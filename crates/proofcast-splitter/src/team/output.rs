@@ -42,6 +42,8 @@ pub enum TeamOutput {
 pub struct PingReply {
     pub ping_interval: Duration,
     pub max_burst_delay: Duration,
+    pub slot_count: u16,
+    pub relay_count: u16,
     pub is_sampled: bool,
     pub mode: DeliveryMode,
 }

@@ -7,7 +7,7 @@ use proofcast_proto::rate_limit::compute_send_duration;
 use proofcast_proto::wire::{
     CHUNK_WIRE_SIZE, DeliveryMode, MAX_RECEIPT_QUEUE_DELAY, Receipt, Scope, Slice,
 };
-use proofcast_proto::{BlockId, Content, ContentSet, STRIPE_SIZE, SealedBlock, Slot, Time, millis};
+use proofcast_proto::{BlockId, Content, ContentSet, SealedBlock, Slot, Time, millis};
 use rand::Rng;
 
 use super::block_plan::{BlockPlan, MAX_IDLE_BACKLOG, PlanInput, TeamLoad, plan_block};
@@ -18,6 +18,7 @@ use super::neighbor_graph::NeighborGraph;
 use super::output::TeamOutput;
 use super::relay_planner::RelayPlanner;
 use super::roster_log::RosterLog;
+use super::stripe_plan::ROUTING_DURATION;
 use crate::config::TeamConfig;
 use crate::load_budget::{LoadBudget, LoadState};
 
@@ -57,7 +58,10 @@ impl TurnScheduler {
 
     /// Returns how long after a block's seal its bursts are late.
     pub fn get_max_burst_delay(&self, config: &TeamConfig) -> Duration {
-        (self.plan().longest_burst + PATH_ALLOWANCE + BURST_ALLOWANCE)
+        (self.plan().longest_burst
+            + self.plan().forwarding_duration
+            + PATH_ALLOWANCE
+            + BURST_ALLOWANCE)
             .min(config.delivery.parameters().play_deadline() / 2)
     }
 
@@ -115,7 +119,7 @@ impl TurnScheduler {
             max_copy_count: self.load.get_max_copy_count(),
             max_direct_count: self.load.get_max_direct_count(),
             loss_ratio: self.tracker.loss_ratio(),
-            is_falling_short: self.tracker.is_falling_short(context.now),
+            is_loss_measured: self.tracker.is_loss_measured(),
             is_overloaded: self.load.spare_load.state != LoadState::Normal,
             previous_mode: previous.mode,
         };
@@ -163,7 +167,7 @@ impl TurnScheduler {
         let (scope, count) = match plan.mode {
             DeliveryMode::Direct => return push_contents(context, block, contents),
             DeliveryMode::Mesh => (Scope::Mesh, plan.slice_count),
-            DeliveryMode::Stripes => (Scope::Neighbors, 1),
+            DeliveryMode::Stripes => (Scope::Stripe, 1),
         };
         let slices = (0..count).map(|index| Slice {
             scope,
@@ -178,8 +182,8 @@ impl TurnScheduler {
             sent_count - data_count,
         );
         self.tracker.add_dispatch(dispatch);
-        if scope == Scope::Neighbors {
-            return self.assign_stripes(context, block, contents, &[]);
+        if scope == Scope::Stripe {
+            return self.assign_stripes(context, block, contents, scope, &[]);
         }
         self.assign_bursts(context, block, contents, slices.clone());
         for content in block.chunks[sent_count..].iter().take(probe_chunk_count) {
@@ -225,8 +229,10 @@ impl TurnScheduler {
         if self.planner.plan().mode == DeliveryMode::Direct {
             // The team has shrunk since the block's turns, and has no relays any more.
             push_contents(context, block, missing_contents);
-        } else if slice.scope == Scope::Neighbors {
-            self.assign_stripes(context, block, missing_contents, &cut_off_reporters);
+        } else if slice.scope == Scope::Stripe {
+            // Pushes would also go to the members that have these chunks, and so deepen a shortage of uplink.
+            let scope = Scope::Neighbors;
+            self.assign_stripes(context, block, missing_contents, scope, &cut_off_reporters);
         } else {
             // The relays that have delivered since the seal are not part of whatever failed.
             self.planner.prefer_relays(chunk_count / 2, |slot| {
@@ -295,73 +301,58 @@ impl TurnScheduler {
         }
     }
 
-    /// Gives each stripe that intersects `contents` to the next relays. An empty block has one stripe.
+    /// Gives each chunk of `contents` to the next relays, and the first of those the manifest too.
     ///
-    /// A stripe that one of `cut_off_reporters` lacks goes to that one instead, because no relay reaches it.
+    /// A chunk that one of `cut_off_reporters` lacks goes to that one instead, because no relay reaches it.
     fn assign_stripes(
         &mut self,
         context: &mut TurnContext,
         block: &SealedBlock,
         contents: ContentSet,
+        scope: Scope,
         cut_off_reporters: &[(Slot, ContentSet)],
     ) {
-        let &BlockPlan {
-            copy_count,
-            slice_count: count,
-            ..
-        } = self.planner.plan();
-        let copy_count = if self.is_backlogged(context.config) {
-            1
-        } else {
-            copy_count
+        let (copy_count, manifest_count) = match contents.has_manifest() {
+            true => (
+                context.config.delivery.manifest_copy_count as usize,
+                self.planner.plan().manifest_count,
+            ),
+            false => (0, 0),
         };
-        let chunk_mask = contents.chunk_mask().max(1);
-        let stripes = (0..block.chunks.len().max(1))
-            .step_by(STRIPE_SIZE)
-            .filter(|first_index| {
-                ContentSet::from_stripe(*first_index).chunk_mask() & chunk_mask != 0
-            })
-            .map(|first_index| {
-                let manifest = block.create_manifest_content(context.config.stream, first_index);
-                let chunks = block.chunks[first_index..]
-                    .iter()
-                    .take(STRIPE_SIZE)
-                    .cloned();
-                Vec::from_iter(std::iter::once(manifest).chain(chunks))
-            });
-        let stripes = Vec::from_iter(stripes);
-        for copy_index in 0..copy_count {
-            for (stripe, stripe_number) in
-                stripes.iter().zip(block.header.block.sequence() as usize..)
-            {
-                let index = ((stripe_number * copy_count + copy_index) % usize::from(count)) as u8;
-                let slice = Slice {
-                    scope: Scope::Neighbors,
-                    index,
-                    count,
-                };
-                // Further copies would only take the uplink from the fallback of those who are cut off.
-                let slot =
-                    match self.select_reporter(context, cut_off_reporters, stripe, stripe_number) {
-                        Some(slot) => (copy_index == 0).then_some(slot),
-                        None => self.planner.take_turn(),
-                    };
-                if let Some(slot) = slot {
-                    self.send_turn(context, slot, stripe, slice);
-                }
+        let manifest_count = manifest_count * usize::from(!self.is_backlogged(context.config));
+        let chunks = Vec::from_iter(contents.iter().flatten().map(|index| &block.chunks[index]));
+        let slice = Slice {
+            scope,
+            index: 0,
+            count: 1,
+        };
+        for index in 0..chunks.len().max(copy_count) {
+            let manifest = (index < manifest_count.max(copy_count))
+                .then(|| block.create_manifest_content(context.config.stream, index));
+            let turn = Vec::from_iter(
+                manifest
+                    .into_iter()
+                    .chain(chunks.get(index).copied().cloned()),
+            );
+            let rotation = block.header.block.sequence() as usize + index;
+            let slot = (self.select_reporter(context, cut_off_reporters, &turn, rotation))
+                .or_else(|| self.planner.take_turn());
+            if let Some(slot) = slot {
+                self.send_turn(context, slot, &turn, slice);
             }
         }
     }
 
-    /// Returns in rotation one of the `reporters` that lack `stripe` and claim the uplink for a stream.
+    /// Returns in rotation one of the `reporters` that lack the last of `contents` and claim the uplink for a stream.
     fn select_reporter(
         &self,
         context: &TurnContext,
         reporters: &[(Slot, ContentSet)],
-        stripe: &[Content],
+        contents: &[Content],
         rotation: usize,
     ) -> Option<Slot> {
-        let last_chunk = ContentSet::from_index(Some(stripe.last()?.number().index()));
+        let last = contents.last()?;
+        let last = ContentSet::from_content(last.kind(), last.number());
         let can_relay = |member: &Member| {
             member.state().uplink_kbps >= Some(self.load.stream_kbps as u32)
                 && member
@@ -369,12 +360,12 @@ impl TurnScheduler {
                     .is_some_and(|entry| !entry.is_receive_only)
         };
         let candidates = Vec::from_iter(reporters.iter().filter(|(slot, held)| {
-            !held.intersects(last_chunk) && context.members.get(*slot).is_some_and(can_relay)
+            !held.intersects(last) && context.members.get(*slot).is_some_and(can_relay)
         }));
         Some(candidates[rotation.checked_rem(candidates.len())?].0)
     }
 
-    /// `contents` is one content or one stripe.
+    /// `contents` is one content, or the manifest and one chunk.
     fn send_turn(
         &mut self,
         context: &mut TurnContext,
@@ -388,7 +379,7 @@ impl TurnScheduler {
         let (session, kind) = (member.session(), last.kind());
         let recipient_count = match slice.scope {
             Scope::Mesh => self.planner.plan().burst_size,
-            Scope::Neighbors => context.graph.count_neighbors(slot) / usize::from(slice.count),
+            Scope::Stripe | Scope::Neighbors => context.graph.count_neighbors(slot),
         };
         let send_duration = compute_send_duration(
             contents.len() * CHUNK_WIRE_SIZE,
@@ -412,8 +403,13 @@ impl TurnScheduler {
                 self.sent_until,
                 recipient_count * contents.len(),
                 max_round_trip,
-            ),
+            ) + self.planner.plan().forwarding_duration / 2,
             is_in_grace_period: member.is_in_grace_period(context.now),
+            reaches_only_neighbors: match slice.scope {
+                Scope::Mesh => false,
+                Scope::Stripe => context.now - member.entered_team_at() < ROUTING_DURATION,
+                Scope::Neighbors => true,
+            },
         };
         self.tracker
             .add_assignment(last.number().block(), assignment);

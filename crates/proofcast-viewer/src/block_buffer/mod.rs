@@ -8,8 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use proofcast_proto::wire::Receipt;
 use proofcast_proto::{
-    BlockId, BlockKey, ChunkNumber, Content, ContentKind, ContentSet, DeliveryParameters,
-    STRIPE_SIZE, StreamId, Time, VerifiedChunk, VerifiedManifest, create_mask, erasure, millis,
+    BlockId, BlockKey, ChunkNumber, Content, ContentKind, ContentSet, DeliveryParameters, StreamId,
+    Time, VerifiedChunk, VerifiedManifest, create_mask, erasure, millis,
 };
 
 use self::key_ring::KeyRing;
@@ -22,6 +22,9 @@ pub(crate) const MAX_LOOKAHEAD: u64 = 16;
 
 /// The stream's rate is estimated from this many manifests, which span a keyframe interval at 3 Mb/s.
 const RATE_SAMPLE_COUNT: usize = 12;
+
+/// The most data chunks of a block, unless the splitter is configured otherwise.
+const DEFAULT_DATA_COUNT: usize = 48;
 
 /// Keeps a `Receipts` signal within the minimum MTU.
 const MAX_RECEIPT_COUNT: usize = 48;
@@ -246,7 +249,7 @@ impl BlockBuffer {
         self.list_recent_manifests()
             .map(|manifest| manifest.data_count())
             .max()
-            .unwrap_or(8 * STRIPE_SIZE)
+            .unwrap_or(DEFAULT_DATA_COUNT)
     }
 
     /// Returns the manifests and data chunks of one second of the stream. A backlog, as after a takeover,

@@ -172,7 +172,7 @@ impl PeerTable {
                 self.list_slots()
                     .filter(|slot| self.get_peer(*slot).is_some_and(Peer::accepts_bursts)),
             ),
-            Scope::Neighbors => self.list_reachable_neighbors().collect(),
+            Scope::Stripe | Scope::Neighbors => self.list_reachable_neighbors().collect(),
         };
         slots.retain(|slot| slice.contains(*slot));
         slots

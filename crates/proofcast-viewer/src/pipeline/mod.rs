@@ -1,5 +1,6 @@
 //! The path of a chunk: verifier, block buffer, then relay service and playout.
 
+mod forwarding;
 mod receipts;
 
 use std::collections::VecDeque;
@@ -24,6 +25,7 @@ use crate::messages::{
 };
 use crate::playback_meter::{PlaybackMeter, Sources};
 use crate::playout::Playout;
+use crate::pushes::PushRouter;
 use crate::relay::RelayService;
 use crate::requests::{OutgoingRequest, RequestScheduler, RequestView, Source};
 use crate::stream_view::StreamView;
@@ -35,6 +37,9 @@ pub(crate) struct MediaPipeline {
     blocks: BlockBuffer,
     availability: AvailabilityTable,
     requests: RequestScheduler,
+    pushes: PushRouter,
+    /// When content of a stripe last arrived.
+    stripe_received_at: Option<Time>,
     relay: RelayService,
     playout: Playout,
     meter: PlaybackMeter,
@@ -61,6 +66,8 @@ impl MediaPipeline {
             blocks: BlockBuffer::new(config.stream),
             availability: AvailabilityTable::default(),
             requests: RequestScheduler::new(now, config.is_repair_enabled, config.has_cache),
+            pushes: PushRouter::new(),
+            stripe_received_at: None,
             relay: RelayService::new(config.stream, config.identity.clone()),
             playout: Playout::default(),
             meter: PlaybackMeter::new(now),
@@ -141,6 +148,7 @@ impl MediaPipeline {
     pub fn reset_slot(&mut self, slot: Slot) {
         self.availability.remove_neighbor(slot);
         self.requests.remove_neighbor(slot);
+        self.pushes.remove_neighbor(slot);
         self.relay.remove_peer(slot);
         self.bursts.remove_peer(slot);
     }
@@ -312,18 +320,6 @@ impl MediaPipeline {
     }
 
     pub fn handle_content(&mut self, view: StreamView, arrival: Arrival) -> DatagramOutcome {
-        let number = arrival.content.number();
-        if let Some(Sender {
-            purpose: Purpose::Stripe,
-            slot,
-            ..
-        }) = arrival.sender
-            && view.peers.get_quotas(slot).is_some()
-            && self.blocks.is_in_window(number.block())
-            && !self.bursts.is_muted(view.now, slot)
-        {
-            self.availability.record_stripe(arrival.received_at, number);
-        }
         let result = match arrival.content.kind() {
             ContentKind::Chunk => self.receive_chunk(view, arrival),
             ContentKind::Manifest => self.receive_manifest(view, arrival),
@@ -410,7 +406,9 @@ impl MediaPipeline {
         let mut signals =
             self.availability
                 .poll_announcements(view, &self.blocks, max_count, random);
+        signals.extend(self.poll_routes(view, path, uplink_kbps));
         let request_view = RequestView {
+            is_subscribed: self.pushes.is_subscribed(),
             stream: view,
             path,
             connections,
@@ -585,14 +583,19 @@ impl MediaPipeline {
             .record_content(received_at, source, id, content);
         let is_first_burst = match sender {
             None => is_new && !was_requested,
-            Some(sender) => {
-                source.is_none()
-                    && self
-                        .bursts
-                        .record_burst(view, &mut self.blocks, statement, sender)
-                    && sender.purpose == Purpose::Burst
-            }
+            Some(sender) => match sender.purpose {
+                Purpose::Reply => false,
+                Purpose::Burst => {
+                    (self.bursts).record_burst(view, &mut self.blocks, statement, sender)
+                }
+                Purpose::Stripe(stripe) => {
+                    self.handle_push(view, statement, sender, stripe, received_at)
+                }
+            },
         };
+        if was_requested && is_new && statement.kind == ContentKind::Chunk {
+            self.pushes.record_chunk(view.now, None);
+        }
         if let Some(block) = self.blocks.get_block(id).filter(|_| is_first_burst) {
             self.requests
                 .record_burst_delay(received_at - block.sealed_at());

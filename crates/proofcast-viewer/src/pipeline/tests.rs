@@ -64,7 +64,7 @@ fn new_teammate_inherits_neither_the_mute_nor_the_offer_nor_the_quota_usage_of_i
     };
     for slot in slots {
         pipeline.bursts.mute_peer(view.now, slot);
-        let offer = BlockSignal::create_announcement(id, ContentSet::from_stripe(0));
+        let offer = BlockSignal::create_announcement(id, ContentSet::from_block(6));
         pipeline.availability.handle_signal(view.now, slot, &offer);
         while is_served(&mut pipeline, slot) {}
     }

@@ -1,4 +1,4 @@
-//! What the viewer signs and gives to its teammates: bursts and replies.
+//! What the viewer signs and gives to its teammates: bursts, pushes and replies.
 //!
 //! It signs only content that the epoch key has signed, so no proof against an honest viewer can exist.
 
@@ -10,20 +10,27 @@ use std::time::Duration;
 use proofcast_proto::rate_limit::{FairBudget, Usage, compute_send_duration};
 use proofcast_proto::wire::{BlockSignal, CHUNK_WIRE_SIZE, Message, Purpose, Scope, Slice};
 use proofcast_proto::{
-    BlockId, Content, ContentKind, ContentSet, DatagramOutcome, RelayStatement, STRIPE_SIZE,
+    BlockId, ChunkNumber, Content, ContentKind, ContentSet, DatagramOutcome, RelayStatement,
     SecretKey, Signature, Slot, StreamId, Time, millis,
 };
 
 use crate::block_buffer::{Block, BlockBuffer};
 use crate::egress::MediaClass;
 use crate::quota::{Quota, QuotaUsage};
+use crate::requests::SMALL_REQUEST_SIZE;
 use crate::stream_view::StreamView;
 use queue::MediaQueue;
 
 /// What the viewer cannot send within this time it refuses, so the requester tries another source.
 const MAX_REPLY_DELAY: Duration = millis(100);
 
-/// About one in this many neighbors that are told of a stripe request it here.
+/// A burst is dropped after this long in the queue, because its recipients have requested the chunk.
+const BURST_TIMEOUT: Duration = millis(1_000);
+
+/// The same for a push, which has already taken a hop or more.
+const PUSH_TIMEOUT: Duration = millis(200);
+
+/// About one in this many neighbors that are told of a chunk request it here.
 const ANNOUNCEMENTS_PER_REQUEST: usize = 4;
 
 /// Small replies take at most a fifth of a 1 Mb/s uplink. The burst answers a whole team at join.
@@ -51,8 +58,8 @@ pub(crate) struct RelayService {
     turns: VecDeque<([u8; 32], Slice)>,
     turn_count: u64,
     usage: BTreeMap<Slot, PeerUsage>,
-    /// The viewer's relay signatures by block and chunk index, made on first use. `None` is the manifest.
-    signatures: BTreeMap<(BlockId, Option<usize>), Signature>,
+    /// The viewer's relay signatures by block, kind and index, made on first use.
+    signatures: BTreeMap<(BlockId, u8, usize), Signature>,
 }
 
 /// One teammate's recent use of the budgets.
@@ -125,7 +132,7 @@ impl RelayService {
 
     /// Returns to how many neighbors the uplink can afford to announce a block now.
     pub fn count_affordable_announcements(&self) -> usize {
-        self.count_spare_datagrams(1.0) / STRIPE_SIZE * ANNOUNCEMENTS_PER_REQUEST
+        self.count_spare_datagrams(1.0) / SMALL_REQUEST_SIZE * ANNOUNCEMENTS_PER_REQUEST
     }
 
     /// Verifies a turn, and queues its burst if `can_upload` is set.
@@ -154,28 +161,23 @@ impl RelayService {
         let is_late = manifest
             .and(blocks.get_block(block))
             .is_some_and(|block| view.now - block.sealed_at() > view.delivery.play_deadline());
-        if can_upload && !is_late {
+        if let Some((own_slot, _)) = view.peers.own_entry().filter(|_| can_upload && !is_late) {
             let signature = RelayStatement::new(content).sign(epoch, &self.identity);
             let message = Message::Relay {
                 content: content.clone(),
                 signature,
                 purpose: match slice.scope {
-                    Scope::Mesh => Purpose::Burst,
-                    Scope::Neighbors => Purpose::Stripe,
+                    Scope::Mesh | Scope::Neighbors => Purpose::Burst,
+                    Scope::Stripe => Purpose::Stripe(own_slot),
                 },
             };
-            // The first recipient varies, so no member is always last. A stripe's contents share it.
+            // The first recipient varies, so no member is always last.
             let mut recipients = view.peers.list_recipients(slice);
-            let stripe_number = block.0 as usize ^ (content.number().index() / STRIPE_SIZE);
-            let offset = match slice.scope {
-                Scope::Mesh => {
-                    usize::from(u16::from_le_bytes([signature.0[0][0], signature.0[0][1]]))
-                }
-                Scope::Neighbors => stripe_number,
-            };
+            let offset = usize::from(u16::from_le_bytes([signature.0[0][0], signature.0[0][1]]));
             let offset = offset % recipients.len().max(1);
             recipients.rotate_left(offset);
-            self.queue.push_burst(view.now, message, recipients);
+            self.queue
+                .push_burst(view.now, BURST_TIMEOUT, message, recipients);
             self.turn_count += 1;
             self.turns.truncate(MAX_REMEMBERED_TURNS - 1);
             self.turns.push_front(turn);
@@ -190,7 +192,26 @@ impl RelayService {
         signal: proofcast_proto::wire::Signal,
         recipients: Vec<Slot>,
     ) {
-        self.queue.push_signal(now, signal, recipients);
+        (self.queue).push_burst(now, BURST_TIMEOUT, Message::Signal(signal), recipients);
+    }
+
+    /// Queues the verified content of `number` for the `subscribers` of `stripe`.
+    pub fn forward_content(
+        &mut self,
+        view: StreamView,
+        block: &Block,
+        (kind, number): (ContentKind, ChunkNumber),
+        stripe: Slot,
+        mut subscribers: Vec<Slot>,
+    ) {
+        if !subscribers.is_empty()
+            && let Some(message) =
+                self.create_message(view, block, (kind, number.index()), Purpose::Stripe(stripe))
+        {
+            let offset = number.0 as usize % subscribers.len();
+            subscribers.rotate_left(offset);
+            (self.queue).push_burst(view.now, PUSH_TIMEOUT, message, subscribers);
+        }
     }
 
     /// Queues what the neighbor's quota allows and the uplink can send soon, and returns it. A neighbor that
@@ -263,30 +284,42 @@ impl RelayService {
         slot: Slot,
         index: Option<usize>,
     ) -> Option<()> {
+        let content = index.map_or((ContentKind::Manifest, 0), |index| {
+            (ContentKind::Chunk, index)
+        });
+        let message = self.create_message(view, block, content, Purpose::Reply)?;
+        self.queue.push_reply(slot, message);
+        Some(())
+    }
+
+    /// Signs the chunk or the copy of the manifest at `index`. `block` holds only what has been verified.
+    fn create_message(
+        &mut self,
+        view: StreamView,
+        block: &Block,
+        (kind, index): (ContentKind, usize),
+        purpose: Purpose,
+    ) -> Option<Message> {
         let manifest = block.manifest()?;
         let id = manifest.header().block;
         let epoch =
             (view.epochs.get_epoch(id.epoch())).filter(|epoch| manifest.is_of_epoch(epoch))?;
-        let content = match index {
-            Some(index) => block.get_chunk(index)?.content().clone(),
-            None => Content::new(
+        let content = match kind {
+            ContentKind::Chunk => block.get_chunk(index)?.content().clone(),
+            ContentKind::Manifest => Content::new(
                 self.stream,
-                ContentKind::Manifest,
-                id.get_chunk_number(0),
+                kind,
+                id.get_chunk_number(index),
                 manifest.as_bytes().clone(),
             ),
         };
-        let signature = *(self.signatures.entry((id, index)))
+        let signature = *(self.signatures.entry((id, kind as u8, index)))
             .or_insert_with(|| RelayStatement::new(&content).sign(epoch, &self.identity));
-        self.queue.push_reply(
-            slot,
-            Message::Relay {
-                content,
-                signature,
-                purpose: Purpose::Reply,
-            },
-        );
-        Some(())
+        Some(Message::Relay {
+            content,
+            signature,
+            purpose,
+        })
     }
 }
 

@@ -119,27 +119,20 @@ fn request_flood_is_limited_and_leaves_budget_for_another_teammate() {
 }
 
 #[test]
-fn each_neighbor_gets_a_whole_stripe_before_the_next() {
+fn only_verified_content_is_forwarded_and_only_until_its_timeout() {
     let (mut service, fixture) = create_service();
-    let slice = Slice {
-        scope: Scope::Neighbors,
-        ..ODD_SLOTS
-    };
-    for content in &create_block(0, 0).chunks[..STRIPE_SIZE] {
-        service.handle_turn(
-            fixture.create_view(0),
-            &fixture.blocks,
-            content,
-            None,
-            slice,
-            true,
+    let (view, id) = (fixture.create_view(0), get_block_id(0));
+    let block = fixture.blocks.get_block(id).unwrap();
+    for (time_ms, expected) in [(0, &[(1, 2), (4, 2)][..]), (200, &[])] {
+        for index in [2, 3] {
+            let content = (ContentKind::Chunk, id.get_chunk_number(index));
+            service.forward_content(view, block, content, Slot(9), vec![Slot(1), Slot(4)]);
+        }
+        assert_eq!(
+            drain_media(&mut service, fixture.create_view(time_ms)),
+            expected
         );
     }
-    let slots = std::iter::from_fn(|| Some(service.poll_media(Time::ZERO, MediaClass::Burst)?.0.0));
-    assert_eq!(
-        Vec::from_iter(slots),
-        [1, 5, 3].map(|slot| [slot; STRIPE_SIZE]).concat()
-    );
 }
 
 #[test]

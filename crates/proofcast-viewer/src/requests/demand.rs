@@ -19,6 +19,8 @@ pub(crate) struct RequestView<'a> {
     pub path: Option<PathStatus>,
     /// The open media connections of a viewer whose UDP is blocked or throttled.
     pub connections: &'a [ConnectionId],
+    /// Whether most stripes are pushed to the viewer.
+    pub is_subscribed: bool,
     pub blocks: &'a BlockBuffer,
     pub availability: &'a AvailabilityTable,
     pub playout: &'a Playout,
@@ -152,9 +154,7 @@ impl RequestView<'_> {
     }
 
     fn get_expected(&self, id: BlockId) -> ContentSet {
-        self.availability
-            .get_expected(self.stream.now, self.blocks, id)
-            | ContentSet::from_chunks(self.verifier.get_pending_mask(id))
+        self.blocks.get_held(id) | ContentSet::from_chunks(self.verifier.get_pending_mask(id))
     }
 }
 

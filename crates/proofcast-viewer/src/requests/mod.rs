@@ -21,7 +21,7 @@ use rand::seq::IteratorRandom;
 
 use proofcast_proto::cache::BlockFetch;
 use proofcast_proto::wire::{BlockSignal, DeliveryMode};
-use proofcast_proto::{Backoff, BlockId, ContentSet, STRIPE_SIZE, Slot, Time, millis};
+use proofcast_proto::{Backoff, BlockId, ContentSet, Slot, Time, millis};
 
 use crate::block_buffer::{Block, BlockBuffer};
 use crate::messages::Recipient;
@@ -37,8 +37,8 @@ use policy::{Policy, PolicySelector, is_late};
 use request_budget::RequestBudget;
 use request_table::{Request, RequestTable};
 use selection::Selector;
-pub(crate) use sources::Source;
 use sources::{CHUNKS_PER_REQUEST, SOURCE_DELAY, SourceTable};
+pub(crate) use sources::{SMALL_REQUEST_SIZE, Source};
 use supplier_reporter::SupplierReporter;
 
 /// The queue that the window allows on a full downlink. Home routers hold at least this much.
@@ -209,6 +209,11 @@ impl RequestScheduler {
         self.policies.burst_delay_mut().record_arrival(delay);
     }
 
+    /// Returns how long after a block's seal its bursts and pushes have usually arrived.
+    pub fn get_burst_delay(&self) -> Duration {
+        self.policies.burst_delay().delay()
+    }
+
     /// Records genuine `content`, and returns whether it was requested. `sender` is `None` for a burst.
     pub fn record_content(
         &mut self,
@@ -270,7 +275,7 @@ impl RequestScheduler {
             Source::Neighbor(_) => !blocks.is_sealed(signal.block),
             _ => !signal.held.intersects(signal.refused),
         };
-        let is_small = refused_count <= STRIPE_SIZE;
+        let is_small = refused_count <= SMALL_REQUEST_SIZE;
         let delay = if is_estimate || sender.is_neighbor() || is_small {
             REFUSAL_RETRY_DELAY
         } else {
@@ -388,6 +393,9 @@ impl RequestScheduler {
                 has_neighbors,
                 self.downlink.get_queue_delay(now),
             );
+            if policy.awaits_pushes {
+                continue;
+            }
             // If a source lacks a block that may not exist, it lacks the later ones too.
             let retry_at = self
                 .requests
@@ -520,9 +528,8 @@ impl RequestScheduler {
             .unwrap_or(demand.sealed_at + POLL_INTERVAL)
             .min(demand.sealed_at + POLL_INTERVAL);
         let is_announced = policy.presumes_holdings
-            || view
-                .path
-                .is_some_and(|path| path.mode == Some(DeliveryMode::Stripes));
+            || (!view.is_subscribed
+                && (view.path).is_some_and(|path| path.mode == Some(DeliveryMode::Stripes)));
         let is_known = offered_at.is_some() || view.blocks.get_block(demand.id).is_some();
         let polled_at = self
             .requests

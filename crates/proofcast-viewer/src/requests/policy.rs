@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
+use proofcast_proto::Time;
 use proofcast_proto::wire::DeliveryMode;
-use proofcast_proto::{STRIPE_SIZE, Time};
 
 use super::burst_delay::BurstDelayEstimator;
 use super::demand::{Demand, RequestView};
 use super::request_table::RequestTable;
-use super::sources::{SOURCE_DELAY, Source, SourceTable};
+use super::sources::{SMALL_REQUEST_SIZE, SOURCE_DELAY, Source, SourceTable};
 use crate::stream_view::StreamView;
 
 /// With less than this part of the play deadline left, stripes have long spread. A block is then
@@ -23,6 +23,8 @@ const FALLBACK_DEADLINE_RATIO: f64 = 0.4;
 pub(super) struct Policy {
     /// Whether neighbors are assumed to hold the block without having announced it.
     pub presumes_holdings: bool,
+    /// Whether a request would only fetch what is on its way.
+    pub awaits_pushes: bool,
     pub uses_cache: bool,
     pub uses_splitter: bool,
     /// Whether those two precede the neighbors.
@@ -45,6 +47,10 @@ impl PolicySelector {
             burst_delay: BurstDelayEstimator::new(),
             near_miss_at: None,
         }
+    }
+
+    pub fn burst_delay(&self) -> &BurstDelayEstimator {
+        &self.burst_delay
     }
 
     pub fn burst_delay_mut(&mut self) -> &mut BurstDelayEstimator {
@@ -74,7 +80,8 @@ impl PolicySelector {
         let gets_pushes = match mode {
             Some(DeliveryMode::Direct) => true,
             Some(DeliveryMode::Mesh) => peers.gets_bursts(),
-            Some(DeliveryMode::Stripes) | None => false,
+            Some(DeliveryMode::Stripes) => view.is_subscribed && has_neighbors,
+            None => false,
         };
         let mut burst_delay = self.burst_delay.delay();
         if gets_pushes && !demand.precedes_bursts {
@@ -136,13 +143,19 @@ impl PolicySelector {
         let is_deficit_small = demand.count_missing_chunks()
             <= match (is_congested, has_time_to_retry) {
                 (true, _) => 2,
-                (false, true) => STRIPE_SIZE,
-                (false, false) => STRIPE_SIZE.max(demand.data_count / 2),
+                (false, true) => (demand.data_count / 8).max(2),
+                (false, false) => SMALL_REQUEST_SIZE.max(demand.data_count / 2),
             };
         let policy = Policy {
+            awaits_pushes: gets_pushes
+                && mode == Some(DeliveryMode::Stripes)
+                && has_neighbors
+                && !are_bursts_over
+                && !demand.precedes_bursts
+                && !is_last_resort,
             presumes_holdings: match mode {
-                Some(DeliveryMode::Mesh | DeliveryMode::Direct) => are_bursts_over,
-                _ => {
+                Some(_) => are_bursts_over || (is_last_resort && !gets_pushes),
+                None => {
                     is_last_resort
                         || now - demand.sealed_at
                             >= delivery
@@ -173,7 +186,7 @@ impl PolicySelector {
         };
         let is_near_miss = remaining_time
             < delivery.play_deadline().mul_f64(FALLBACK_DEADLINE_RATIO)
-            && demand.count_missing_chunks() > STRIPE_SIZE;
+            && demand.count_missing_chunks() > SMALL_REQUEST_SIZE;
         if is_near_miss && policy.prefers_fallback && !demand.precedes_bursts {
             self.near_miss_at = Some(now);
         }

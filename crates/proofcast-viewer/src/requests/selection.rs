@@ -2,15 +2,13 @@
 
 use rand::Rng;
 
-use proofcast_proto::{
-    BlockId, ContentSet, MAX_BLOCK_CHUNKS, STRIPE_SIZE, create_mask, iterate_mask,
-};
+use proofcast_proto::{BlockId, ContentSet, MAX_BLOCK_CHUNKS, create_mask, iterate_mask};
 
 use super::demand::{Demand, RequestView};
 use super::policy::Policy;
 use super::request_budget::RESERVED_REQUEST_COUNT;
 use super::request_table::{BlockRequests, Request, RequestTable};
-use super::sources::{CHUNKS_PER_REQUEST, SOURCE_DELAY, Source, SourceTable};
+use super::sources::{CHUNKS_PER_REQUEST, SMALL_REQUEST_SIZE, SOURCE_DELAY, Source, SourceTable};
 use crate::quota::Quota;
 
 /// As many as a browser runs in parallel over HTTP/1.1.
@@ -90,7 +88,7 @@ impl Selector<'_> {
         let previous_count = in_flight_count;
         // A nearly full window would cause many tiny requests.
         let max_count = previous_count
-            + if window < STRIPE_SIZE.min(target_count.saturating_sub(previous_count)) {
+            + if window < SMALL_REQUEST_SIZE.min(target_count.saturating_sub(previous_count)) {
                 0
             } else {
                 window
@@ -263,7 +261,7 @@ impl Selector<'_> {
                 .get_record(source)
                 .quota_usage()
                 .count_requestable(quota);
-            if available_count >= STRIPE_SIZE {
+            if available_count >= SMALL_REQUEST_SIZE {
                 let offer = if is_presumed {
                     announced | data
                 } else {

@@ -3,12 +3,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use proofcast_proto::{ConnectionId, MAX_BLOCK_CHUNKS, STRIPE_SIZE, Slot, Time, millis};
+use proofcast_proto::{ConnectionId, MAX_BLOCK_CHUNKS, Slot, Time, millis};
 
 use crate::quota::{Quota, QuotaUsage};
 
-/// Two stripes. Small requests spread the load, and limit what one silent source can cost.
-pub(super) const CHUNKS_PER_REQUEST: usize = 2 * STRIPE_SIZE;
+/// So few chunks are a loss, and no sign of a failed source or a full link.
+pub(crate) const SMALL_REQUEST_SIZE: usize = 6;
+
+/// Small requests spread the load, and limit what one silent source can cost.
+pub(super) const CHUNKS_PER_REQUEST: usize = 2 * SMALL_REQUEST_SIZE;
 
 /// What a source's own link and send queue add to the round trip to the splitter.
 pub(super) const SOURCE_DELAY: Duration = millis(70);

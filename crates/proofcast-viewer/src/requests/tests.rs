@@ -44,6 +44,7 @@ impl Harness {
 
     fn poll_all_requests(&mut self, age_ms: u64) -> Vec<OutgoingRequest> {
         let view = RequestView {
+            is_subscribed: false,
             stream: self.fixture.create_view(SEALED_AT_MS + age_ms),
             path: Some(self.path),
             connections: &self.connections,
@@ -106,7 +107,10 @@ fn member_of_the_mesh_requests_exactly_its_deficit_once_after_the_bursts() {
 fn stripe_is_requested_from_its_announcer_and_from_nobody_before() {
     let mut harness = Harness::new(DeliveryMode::Stripes, 20, DATA_COUNT);
     assert_eq!(harness.poll_requests(100), []);
-    let signal = BlockSignal::create_announcement(get_block_id(0), ContentSet::from_stripe(6));
+    let signal = BlockSignal::create_announcement(
+        get_block_id(0),
+        ContentSet::from_range(6..12) | ContentSet::MANIFEST,
+    );
     harness
         .availability
         .handle_signal(get_time(SEALED_AT_MS + 100), Slot(3), &signal);

@@ -119,6 +119,8 @@ fn create_pong(ping: Ping, cookie_byte: u8) -> Signal {
         generation: Some(Generation(1)),
         next_block: Some(get_block_id(1)),
         max_burst_delay_ms: 500,
+        slot_count: 0,
+        relay_count: 0,
         ping_interval_ms: 800,
         is_sampled: false,
         is_stream_unknown: false,

@@ -23,6 +23,7 @@ fn create_members(groups: &[(usize, u32, RelayState)]) -> Vec<RelayProfile> {
                 accepts_bursts: true,
                 neighbor_count: 32,
                 is_redirected: false,
+                age: Duration::MAX,
                 is_in_grace_period: false,
                 awaits_probe: state == Unproven,
                 is_probe_due: state == Unproven,
@@ -36,8 +37,8 @@ fn create_plan(members: &[RelayProfile], loss_ratio: f64) -> BlockPlan {
         config: &DeliveryConfig::default(),
         stream_kbps: 3_000.0,
         max_copy_count: 5,
+        is_loss_measured: true,
         max_direct_count: usize::MAX,
-        is_falling_short: false,
         is_overloaded: false,
         previous_mode: DeliveryMode::Mesh,
         loss_ratio,
@@ -193,7 +194,7 @@ fn any_team_gets_a_valid_plan() {
             assert!(
                 match plan.mode {
                     DeliveryMode::Mesh => 1.0..=uplink_kbps.min(45_000.0),
-                    _ => MIN_CLAIM_FACTOR..=MAX_CLAIM_FACTOR,
+                    _ => f64::MIN_POSITIVE..=MAX_CLAIM_FACTOR,
                 }
                 .contains(weight),
                 "{weight} for {member:?}"

@@ -94,18 +94,30 @@ fn three_hops_reach_200_of_500_members_at_any_join_rate() {
     }
 }
 
-/// TEST-10: members that join together stay a cluster. No promise depends on this reach.
+/// Returns how many members each member of a team of 500 reaches in two hops.
+fn count_two_hop_reaches(joins_per_round: u16) -> Vec<usize> {
+    let harness = Harness::new(500, joins_per_round, |_| 10_000);
+    Vec::from_iter(harness.list_slots().into_iter().map(|slot| {
+        let neighbors = harness.get_neighbors(slot).into_iter();
+        BTreeSet::from_iter(neighbors.flat_map(|other| harness.get_neighbors(other))).len()
+    }))
+}
+
+#[test]
+fn two_hops_reach_two_thirds_of_500_members_on_average_at_any_join_rate() {
+    for joins_per_round in [2, 30, 500] {
+        let mean = count_two_hop_reaches(joins_per_round).iter().sum::<usize>() / 500;
+        assert!(mean > 333, "{joins_per_round} joins per round: {mean}");
+    }
+}
+
+/// TEST-10: the first members of a wave of joins stay a cluster. No promise depends on this reach.
 #[test]
 #[should_panic(expected = "TEST-10")]
 fn two_hops_reach_half_of_500_members_at_any_join_rate() {
     for joins_per_round in [2, 30, 500] {
-        let harness = Harness::new(500, joins_per_round, |_| 10_000);
-        for slot in harness.list_slots() {
-            let neighbors = harness.get_neighbors(slot).into_iter();
-            let reached =
-                BTreeSet::from_iter(neighbors.flat_map(|other| harness.get_neighbors(other)));
-            assert!(reached.len() >= 250, "TEST-10: {} members", reached.len());
-        }
+        let min = count_two_hop_reaches(joins_per_round).into_iter().min();
+        assert!(min >= Some(250), "TEST-10: {min:?} members");
     }
 }
 

@@ -91,6 +91,7 @@ pub(crate) struct SplitterPaths {
     is_sampled: bool,
     timers: TimerTable<Timer>,
     max_burst_delay: Duration,
+    team_size: crate::pushes::TeamSize,
     ping_interval: Duration,
     /// The round trip of an empty path to the active splitter.
     round_trip: Option<Duration>,
@@ -187,6 +188,7 @@ impl SplitterPaths {
             is_sampled: false,
             timers,
             max_burst_delay: millis(welcome.delivery.play_deadline_ms.into()) / 2,
+            team_size: Default::default(),
             paths: Vec::new(),
             pending_pings: VecDeque::new(),
             delays: PathDelayEstimator::default(),
@@ -294,6 +296,7 @@ impl SplitterPaths {
         PathStatus {
             round_trip: self.round_trip.unwrap_or_default(),
             max_burst_delay: self.max_burst_delay,
+            team_size: self.team_size,
             is_tunneled: self.is_tunneled(),
             is_address_proven: self.is_address_proven,
             mode: self.mode,

@@ -167,6 +167,8 @@ impl SplitterPaths {
         self.last_received_at = now;
         self.mode = Some(pong.mode);
         self.is_sampled = pong.is_sampled;
+        self.team_size.slot_count = pong.slot_count;
+        self.team_size.relay_count = pong.relay_count;
         self.max_burst_delay = millis(pong.max_burst_delay_ms.into());
     }
 }

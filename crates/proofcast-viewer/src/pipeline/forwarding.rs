@@ -1,0 +1,92 @@
+//! The pipeline's part in pushes: it keeps the routes, and forwards what it has verified.
+
+use std::time::Duration;
+
+use proofcast_proto::wire::{DeliveryMode, RouteSignal};
+use proofcast_proto::{ContentKind, RelayStatement, Slot, Time, millis};
+
+use super::MediaPipeline;
+use crate::messages::{OutgoingSignal, PathStatus, Sender};
+use crate::pushes::RouteView;
+use crate::requests::Source;
+use crate::stream_view::StreamView;
+
+/// A push that is later than the usual ones by more has been requested instead, here and by the subscribers.
+/// So it is not forwarded, and does not count for its supplier.
+const MAX_EXCESS_DELAY: Duration = millis(100);
+
+impl MediaPipeline {
+    /// Returns whether most stripes are pushed to the viewer.
+    pub fn is_subscribed(&self) -> bool {
+        self.pushes.is_subscribed()
+    }
+
+    pub fn handle_routes(&mut self, now: Time, slot: Slot, signal: RouteSignal) {
+        self.pushes.handle_signal(now, slot, signal);
+    }
+
+    pub(super) fn poll_routes(
+        &mut self,
+        view: StreamView,
+        path: Option<PathStatus>,
+        uplink_kbps: u32,
+    ) -> Vec<OutgoingSignal> {
+        // The subscriptions outlast a session, and a pong that has no mode yet.
+        let Some(path) = path.filter(|path| path.mode.is_some() && !path.is_tunneled) else {
+            return Vec::new();
+        };
+        // A pong takes up to 3 s to tell of a change to stripes.
+        if path.mode != Some(DeliveryMode::Stripes)
+            && self.stripe_received_at < Some(view.now - view.delivery.play_deadline())
+        {
+            self.pushes.stop_routing();
+            return Vec::new();
+        }
+        self.pushes.poll_signals(RouteView {
+            now: view.now,
+            peers: view.peers,
+            team: path.team_size,
+            uplink_kbps,
+            round_trip: path.round_trip,
+            content_rate: self.blocks.estimate_content_rate(),
+            lacks_cpu: path.lacks_cpu,
+            is_reliable: &|slot| self.requests.is_reliable(Source::Neighbor(slot)),
+        })
+    }
+
+    /// Credits verified content of `stripe` to its sender, and forwards it. Returns whether it was the
+    /// first push of its number, because no other has an effect.
+    pub(super) fn handle_push(
+        &mut self,
+        view: StreamView,
+        statement: RelayStatement,
+        sender: Sender,
+        stripe: Slot,
+        received_at: Time,
+    ) -> bool {
+        let RelayStatement { kind, number, .. } = statement;
+        if view.peers.get_quotas(sender.slot).is_none()
+            || !self.pushes.is_supplier(stripe, sender.slot)
+        {
+            return false;
+        }
+        self.stripe_received_at = Some(view.now);
+        let is_first = (self.bursts).record_burst(view, &mut self.blocks, statement, sender);
+        let Some(block) = self.blocks.get_block(number.block()).filter(|_| is_first) else {
+            return false;
+        };
+        let due_at = block.sealed_at() + self.requests.get_burst_delay() + MAX_EXCESS_DELAY;
+        let is_chunk = kind == ContentKind::Chunk;
+        if is_chunk {
+            let supplier = (received_at <= due_at).then_some(sender.slot);
+            self.pushes.record_chunk(view.now, supplier);
+        }
+        if view.now <= due_at
+            && (!is_chunk || (self.pushes).take_stripe_token(stripe, self.blocks.content_count()))
+        {
+            let subscribers = self.pushes.list_subscribers(stripe).collect();
+            (self.relay).forward_content(view, block, (kind, number), stripe, subscribers);
+        }
+        true
+    }
+}
