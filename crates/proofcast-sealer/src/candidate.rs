@@ -19,7 +19,8 @@ use crate::message::{
 use crate::outbox::create_output;
 use crate::term::{MAX_REPORTER_COUNT, Term};
 
-/// A starting process listens this long for the candidates that it cannot rule out.
+/// A starting process listens this long for the candidates that it cannot rule out. A node that hears of a
+/// sealer has as long to get its blocks.
 const DISCOVERY_TIMEOUT: Duration = millis(1_500);
 
 /// After a pause of the process, its counts of viewers are this long out of date.
@@ -42,6 +43,8 @@ pub struct Candidate {
     newest_block: Option<BlockId>,
     /// When `newest_block` arrived or was sealed.
     block_at: Option<Time>,
+    /// Since when the block log has gained nothing although a sealer runs, as behind a one-way cut.
+    unserved_since: Option<Time>,
     /// These four are from the node's own report.
     is_serving: bool,
     is_active: bool,
@@ -95,6 +98,7 @@ impl Candidate {
             resumed_at: None,
             newest_block: None,
             block_at: None,
+            unserved_since: None,
             is_serving: false,
             is_active: false,
             viewer_count: 0,
@@ -222,6 +226,10 @@ impl Candidate {
         if (self.create_own_report(now, local)).is_some_and(|own| own.viewer_count == 0) {
             self.deserted_at = now;
         }
+        let is_recent = |time: Option<Time>| time > Some(now - BLOCK_TIMEOUT);
+        let is_unserved = is_recent(self.table.find_last_sign_of_sealer(self.newest_block))
+            && !is_recent(self.block_at.max(self.resumed_at));
+        self.unserved_since = is_unserved.then(|| self.unserved_since.unwrap_or(now));
         let action;
         (self.state, action) = self.state.decide(now, &self.collect_evidence(now, local));
         match action? {
@@ -339,7 +347,10 @@ impl Candidate {
                         && assignment.successor == Some(self.id)
                         && Some(report.epoch) >= self.newest_block.map(BlockId::epoch)
                 }),
-            is_sealer_silent: sign_at.is_none_or(|time| now - time >= BLOCK_TIMEOUT),
+            is_sealer_silent: sign_at.is_none_or(|time| now - time >= BLOCK_TIMEOUT)
+                || self
+                    .unserved_since
+                    .is_some_and(|since| now - since >= DISCOVERY_TIMEOUT),
             is_stream_requested: self.is_active
                 || (self.is_serving && local.has_media)
                 || self.table.is_stream_requested(now, !local.has_media),

@@ -36,7 +36,8 @@ pub struct Evidence {
     pub is_eligible: bool,
     /// The sealer hands over, and has named this candidate.
     pub is_named: bool,
-    /// No core node has had a sign of a sealer for [`proofcast_cluster::BLOCK_TIMEOUT`].
+    /// No core node has had a sign of a sealer for [`proofcast_cluster::BLOCK_TIMEOUT`], or this one has
+    /// had signs but no blocks for several round trips.
     pub is_sealer_silent: bool,
     /// A node that serves viewers has had no block for that long. Without a feed, only an active splitter counts.
     pub is_stream_requested: bool,

@@ -58,6 +58,20 @@ fn each_side_of_a_partition_seals_and_the_one_with_fewer_viewers_stops() {
 }
 
 #[test]
+fn node_that_hears_the_sealer_but_cannot_subscribe_seals_itself() {
+    let mut network = start_site(&[("a", 1, true), ("b", 1, true)], &[4, 2]);
+    network.cut_links.insert((1, 0));
+    network.run_for(5_000);
+    assert_eq!(list_sealers(&network), [0, 1]);
+    let epochs = list_epochs(&network);
+    network.run_for(3_000);
+    assert_eq!(list_epochs(&network), epochs);
+    network.cut_links.clear();
+    network.run_for(2_000);
+    assert_eq!(list_sealers(&network), [0]);
+}
+
+#[test]
 fn two_sealers_that_started_apart_merge_into_one_lineage() {
     for (viewer_counts, expected) in [([4, 2], 0), ([2, 4], 1)] {
         let mut network = create_site(&[("a", 1, true), ("b", 1, true)], &viewer_counts);

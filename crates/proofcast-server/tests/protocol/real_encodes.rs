@@ -136,9 +136,8 @@ fn standby_that_was_cut_off_for_longer_than_its_buffer_continues_exactly() {
     }
 }
 
-/// Known bug (LOSS-13): a loop's first seam coincides with the cut and the outage of the standby's feed.
+/// A loop's first seam coincides with the cut and the outage of the standby's feed.
 #[test]
-#[should_panic(expected = "the output differs")]
 fn cut_at_the_first_seam_of_a_loop_loses_nothing() {
     let mut broadcast = Broadcast::start([&CLIPS[6].1; 2], [0, 0], 90);
     broadcast.network.drops_server_messages = true;
