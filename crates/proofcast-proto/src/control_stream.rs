@@ -213,7 +213,10 @@ impl ControlStream {
         match urgency {
             Urgency::Urgent(timeout) => {
                 // An undetected loss of an earlier message would block this one for a timeout.
-                if fits_segment {
+                let is_in_flight = self
+                    .backoff
+                    .is_some_and(|backoff| now - backoff.sent_at < backoff.first_timeout);
+                if fits_segment && !is_in_flight {
                     self.sender.schedule_retransmission();
                 }
                 self.await_acknowledgement(now, timeout, now + timeout);
@@ -318,6 +321,17 @@ impl ControlStream {
             bytes,
             needs_acknowledgement: self.backoff.is_some(),
         })
+    }
+
+    /// Records that a segment with data has only now left its sender's queue, so that its timeout starts now.
+    pub fn record_transmission(&mut self, now: Time) {
+        self.data_sent_at = Some(now);
+        if let Some(backoff) = &mut self.backoff {
+            backoff.sent_at = now;
+            let deadline = self.timers.get_deadline(Timer::Retransmission);
+            let deadline = deadline.unwrap_or(now).max(now + backoff.first_timeout);
+            self.timers.set_deadline(Timer::Retransmission, deadline);
+        }
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use proofcast_proto::rate_limit::{Pacer, compute_send_duration};
 use proofcast_proto::wire::{CHUNK_WIRE_SIZE, IP_AND_UDP_HEADER_SIZE, Message, Signal};
-use proofcast_proto::{ConnectionId, SessionId, Time, millis};
+use proofcast_proto::{ConnectionId, Segment, SessionId, Time, millis};
 
 use super::drain_meter::DrainMeter;
 use super::link_estimator::LinkControl;
@@ -56,6 +56,8 @@ const CONGESTED_BACKLOG: Duration = millis(300);
 pub struct EgressScheduler {
     /// Indexed by [`Class`].
     queues: [ClassQueue; Class::Padding as usize + 1],
+    /// The first entries of [`Class::Notice`] that announce a generation or an epoch.
+    announcement_count: usize,
     pacer: Pacer,
     drain: DrainMeter,
     /// Since when the queues have not been empty.
@@ -136,6 +138,7 @@ impl EgressScheduler {
 
         Self {
             queues: Default::default(),
+            announcement_count: 0,
             pacer: Pacer::new(),
             drain: DrainMeter::default(),
             backlogged_since: None,
@@ -226,10 +229,6 @@ impl EgressScheduler {
     /// Returns how many segments of control streams were sent since the last call.
     pub fn take_notice_count(&mut self) -> usize {
         std::mem::take(&mut self.notice_count)
-    }
-
-    pub fn has_queued_notices(&self) -> bool {
-        !self.queues[Class::Notice as usize].entries.is_empty()
     }
 
     /// Returns how long the queues of `class` and the higher ones take to send.
@@ -328,12 +327,29 @@ impl EgressScheduler {
         }
     }
 
+    /// Returns false if the queue is full. An announcement precedes the turns, which are of no use without it.
+    pub fn push_segment(
+        &mut self,
+        session: SessionId,
+        segment: Segment,
+        is_announcement: bool,
+    ) -> bool {
+        let has_room = self.queues[Class::Notice as usize].entries.len() < self.max_queue_length;
+        self.push_signal(session, Signal::Segment(segment));
+        let entries = &mut self.queues[Class::Notice as usize].entries;
+        if let Some(entry) = entries.pop_back_if(|_| has_room && is_announcement) {
+            entries.insert(self.announcement_count, entry);
+            self.announcement_count += 1;
+        }
+        has_room
+    }
+
     pub fn push_signal(&mut self, session: SessionId, signal: Signal) {
         self.push_message(session, Message::Signal(signal), None);
     }
 
     pub fn clear_queues(&mut self) {
-        self.queues = Default::default();
+        (self.queues, self.announcement_count) = Default::default();
     }
 
     /// Returns the next item that pacing allows. Record its bytes if it is sent.
@@ -368,6 +384,10 @@ impl EgressScheduler {
         }
         if !self.pacer.can_send(now) {
             return None;
+        }
+        if self.announcement_count > 0 {
+            self.announcement_count -= 1;
+            return self.queues[Class::Notice as usize].pop_entry();
         }
         // The driver's cost is per datagram, so while it is the limit, the shares are of datagrams.
         if let Some(index) = self.drain.get_cycle_index((1.0 / CONTROL_SHARE) as u32) {

@@ -735,12 +735,8 @@ impl Shard {
         }
     }
 
-    /// Waits while notices are queued: those must not be retransmitted, and later ones then share a segment.
     fn send_segments(&mut self, now: Time) {
-        if !self.transmitter.egress.has_queued_notices() {
-            self.transmitter
-                .push_segments(now, &mut self.members.sessions);
-        }
+        (self.transmitter).push_segments(now, &mut self.members.sessions);
     }
 
     fn send_control(&mut self, connection: ConnectionId, message: &SplitterMessage) {

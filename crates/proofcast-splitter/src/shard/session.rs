@@ -72,6 +72,12 @@ pub struct Session {
     is_stream_used: bool,
     /// Whether [`super::SessionTable`] polls `stream` on its next tick.
     pub is_scheduled: bool,
+    /// The segments that wait for the uplink. Until they have left, nothing is retransmitted and changes accumulate.
+    pub queued_segment_count: usize,
+    /// Whether a roster delta waits for that.
+    pub has_held_delta: bool,
+    /// Whether the next segments have a new generation or epoch.
+    pub has_announcement: bool,
     pub follower_lease: Option<FollowerLease>,
     pub last_ping: Option<PingSummary>,
 }
@@ -99,6 +105,9 @@ impl Session {
             stream: None,
             is_stream_used: false,
             is_scheduled: false,
+            queued_segment_count: 0,
+            has_held_delta: false,
+            has_announcement: false,
             follower_lease: None,
             last_ping: None,
         }
@@ -148,6 +157,7 @@ impl Session {
     pub fn reset_stream(&mut self, id: Option<ControlStreamId>) {
         self.stream = id.map(|id| ControlStream::new(id, self.control_key));
         (self.is_stream_used, self.block_key_period) = (false, 0);
+        self.queued_segment_count = 0;
     }
 
     /// Returns the stream that a member that joins with `claimed_id` has to open, if any. A takeover's
@@ -239,6 +249,7 @@ impl Session {
     }
 
     pub fn push_notice(&mut self, now: Time, notice: &Notice, urgency: Urgency) {
+        self.has_announcement |= matches!(notice, Notice::Takeover(_) | Notice::EpochStart(_));
         if let Some(stream) = &mut self.stream {
             stream.push_message(now, &encode_message(notice), urgency);
         }
@@ -295,6 +306,20 @@ impl Session {
         if let Some(stream) = &mut self.stream {
             stream.handle_acknowledgement(now, acknowledgement);
         }
+    }
+
+    /// Records that `segment` has left the queue. Returns whether a roster delta has waited for that.
+    pub fn record_transmission(&mut self, now: Time, segment: &Segment) -> bool {
+        let stream = self.stream.as_mut();
+        let Some(stream) = stream.filter(|stream| stream.id() == segment.acknowledgement.stream_id)
+        else {
+            return false;
+        };
+        if !segment.bytes.is_empty() {
+            stream.record_transmission(now);
+        }
+        self.queued_segment_count = self.queued_segment_count.saturating_sub(1);
+        self.queued_segment_count == 0 && std::mem::take(&mut self.has_held_delta)
     }
 
     pub fn poll_segment(&mut self, now: Time, queue_delay: Duration) -> Option<Segment> {

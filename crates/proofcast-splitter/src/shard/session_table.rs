@@ -35,7 +35,7 @@ impl SessionTable {
     }
 
     pub fn insert_session(&mut self, id: SessionId, mut session: Session) {
-        session.is_scheduled = session.stream().is_some();
+        (session.is_scheduled, session.queued_segment_count) = (session.stream().is_some(), 0);
         self.scheduled.extend(session.is_scheduled.then_some(id));
         self.sessions.insert(id, session);
     }
@@ -61,6 +61,14 @@ impl SessionTable {
         id: SessionId,
         mut poll_delta: impl FnMut() -> Option<RosterDelta>,
     ) -> usize {
+        if let Some(session) = self
+            .sessions
+            .get_mut(&id)
+            .filter(|session| session.queued_segment_count > 0)
+        {
+            session.has_held_delta = true;
+            return 0;
+        }
         let mut delta_count = 0;
         while self.get_stream(id).is_some_and(ControlStream::has_capacity)
             && let Some((notices, urgency)) = poll_delta()
@@ -141,7 +149,7 @@ impl SessionTable {
         }
     }
 
-    /// Includes the session in the next [`Self::collect_segments`].
+    /// Includes the session in the next [`Self::queue_segments`].
     pub fn schedule_stream(&mut self, id: SessionId) {
         if let Some(session) = self.sessions.get_mut(&id)
             && !std::mem::replace(&mut session.is_scheduled, true)
@@ -150,14 +158,23 @@ impl SessionTable {
         }
     }
 
-    /// Returns the segments that are due.
-    pub fn collect_segments(&mut self, now: Time) -> Vec<(SessionId, Segment)> {
-        let mut segments = Vec::new();
+    /// Passes the segments that are due to `queue_segment`, with whether they are announcements. It returns
+    /// false if it drops one.
+    pub fn queue_segments(
+        &mut self,
+        now: Time,
+        mut queue_segment: impl FnMut(SessionId, Segment, bool) -> bool,
+    ) {
         self.scheduled.retain(|id| {
             self.sessions.get_mut(id).is_some_and(|session| {
-                segments.extend(std::iter::from_fn(|| {
-                    Some((*id, session.poll_segment(now, self.queue_delay)?))
-                }));
+                let is_announcement = std::mem::take(&mut session.has_announcement);
+                if session.queued_segment_count > 0 && !is_announcement {
+                    return true;
+                }
+                while let Some(segment) = session.poll_segment(now, self.queue_delay) {
+                    session.queued_segment_count +=
+                        usize::from(queue_segment(*id, segment, is_announcement));
+                }
                 session.is_scheduled = session
                     .stream()
                     .and_then(ControlStream::poll_timeout)
@@ -165,7 +182,6 @@ impl SessionTable {
                 session.is_scheduled
             })
         });
-        segments
     }
 
     fn get_stream(&self, id: SessionId) -> Option<&ControlStream> {
@@ -208,7 +224,13 @@ mod tests {
             .step_by(10)
             .map(|time_ms| Time::ZERO + millis(time_ms))
         {
-            for (id, segment) in table.collect_segments(now) {
+            let mut segments = Vec::new();
+            table.queue_segments(now, |id, segment, _| {
+                segments.push((id, segment));
+                true
+            });
+            for (id, segment) in segments {
+                (table.get_session(id).unwrap()).record_transmission(now, &segment);
                 copy_counts[id.0 as usize] += 1;
                 if id == SessionId(0) {
                     viewer.handle_segment(now, segment);

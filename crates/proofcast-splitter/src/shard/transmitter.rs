@@ -38,9 +38,9 @@ impl Transmitter {
 
     /// Queues the segments that are due.
     pub fn push_segments(&mut self, now: Time, sessions: &mut SessionTable) {
-        for (id, segment) in sessions.collect_segments(now) {
-            self.egress.push_signal(id, Signal::Segment(segment));
-        }
+        sessions.queue_segments(now, |id, segment, is_announcement| {
+            self.egress.push_segment(id, segment, is_announcement)
+        });
     }
 
     /// Tells a removed member once. If that is lost, its pings go unanswered, and its next join gets the refusal.
@@ -104,7 +104,13 @@ impl Transmitter {
         }
         let session = members.sessions.get_session(id)?;
         let Location { team_index, slot } = session.location();
-        let state = members.teams[team_index].members().get(slot)?.state();
+        let team = &mut members.teams[team_index];
+        if matches!(&message, Message::Signal(Signal::Segment(segment)) if session.record_transmission(now, segment))
+        {
+            (members.sessions).push_deltas(now, id, || team.poll_roster_delta(now, slot));
+        }
+        let session = members.sessions.get_session(id)?;
+        let state = team.members().get(slot)?.state();
         let (path, second_fragment) = session.seal_message(&message, state, path, datagram)?;
         let byte_count = datagram.len() + second_fragment.as_ref().map_or(0, Vec::len);
         self.egress.record_message(now, &message, path, byte_count);

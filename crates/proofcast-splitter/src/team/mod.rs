@@ -84,6 +84,7 @@ pub struct Team {
     bulletin_key: SecretKey,
     /// As of the last plan.
     stream_kbps: f64,
+    is_uplink_busy: bool,
     graph: NeighborGraph,
     turns: TurnScheduler,
     /// The neighbors of the members that were expelled since the last announcement.
@@ -130,6 +131,7 @@ impl Team {
             roster: RosterLog::new(bulletin_key.public_key()),
             bulletin_key,
             stream_kbps: 0.0,
+            is_uplink_busy: false,
             graph: NeighborGraph::default(),
             turns: TurnScheduler::default(),
             forger_neighbors: BTreeSet::new(),
@@ -377,7 +379,11 @@ impl Team {
     }
 
     /// Asks every member for a ping. Those that send none count as absent.
+    /// It takes up to four datagrams for each, so it is skipped while the uplink is busy.
     pub fn start_liveness_check(&mut self, now: Time) {
+        if self.is_uplink_busy {
+            return;
+        }
         for member in self.members.values_mut() {
             member.record_presence(now, Presence::PingRequested);
         }
@@ -436,9 +442,9 @@ impl Team {
         self.stream_kbps = load.stream_kbps;
         self.turns.set_load(now, load);
         self.roster.set_load(now, load);
-        self.graph.set_uplink_busy(
-            load.control_backlog > block_plan::MAX_IDLE_BACKLOG || self.was_congested(now),
-        );
+        self.is_uplink_busy =
+            load.control_backlog > block_plan::MAX_IDLE_BACKLOG || self.was_congested(now);
+        self.graph.set_uplink_busy(self.is_uplink_busy);
         self.schedule_turns(now, |turns, context, random| {
             turns.update_plan(context, random)
         });

@@ -40,6 +40,12 @@ impl MtuProbe {
         self.is_small
     }
 
+    /// The first probe tests only the uplink, since padded pongs were a quarter of the bytes of a join. If only the
+    /// downlink has a small MTU, the missing chunks cause another.
+    pub fn needs_padded_reply(&self) -> bool {
+        self.is_small.is_some()
+    }
+
     pub fn next_probe_at(&self) -> Option<Time> {
         self.next_probe_at
     }

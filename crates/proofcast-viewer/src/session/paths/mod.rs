@@ -171,6 +171,8 @@ struct PendingPing {
     /// The path is proven once a ping has carried the cookie that its pong returns.
     cookie: Option<[u8; 8]>,
     train: Option<Train>,
+    /// Whether any pong to it ends the probe of the MTU.
+    proves_mtu: bool,
 }
 
 impl SplitterPaths {
@@ -648,9 +650,10 @@ impl SplitterPaths {
         }
         let ping = Ping {
             is_padded: true,
-            needs_padded_reply: true,
+            needs_padded_reply: self.mtu.needs_padded_reply(),
             ..self.create_ping(now, 0, None)
         };
+        self.pending_pings[0].proves_mtu = !ping.needs_padded_reply;
         (
             Recipient::SplitterAt(self.active_address()),
             Signal::Ping(ping),
@@ -673,6 +676,7 @@ impl SplitterPaths {
             address: path.address,
             cookie: path.cookie,
             train,
+            proves_mtu: false,
         });
         Ping {
             cookie: path.cookie.unwrap_or_default(),

@@ -115,7 +115,7 @@ impl SplitterPaths {
                 self.paths
                     .iter_mut()
                     .for_each(|path| path.next_ping_at = now);
-            } else if pong.is_padded {
+            } else if pong.is_padded || ping.proves_mtu {
                 self.mtu.record_padded_pong();
             }
         }
