@@ -45,6 +45,9 @@ const MAX_CATCH_UP: Duration = millis(100);
 /// short queue without ever showing as a delay.
 const FALLBACK_SPREAD: Duration = millis(100);
 
+/// The replies on one connection that leave together. They fill seven TCP segments.
+const MAX_BATCH_COUNT: usize = 6;
+
 /// After this time the viewer has repeated its ping.
 const PONG_LIFETIME: Duration = millis(1_000);
 
@@ -58,6 +61,8 @@ pub struct EgressScheduler {
     queues: [ClassQueue; Class::Padding as usize + 1],
     /// The first entries of [`Class::Notice`] that announce a generation or an epoch.
     announcement_count: usize,
+    /// The queue and the connection of the last reply, and how many more may follow it without pacing.
+    batch: Option<(usize, Path, usize)>,
     pacer: Pacer,
     drain: DrainMeter,
     /// Since when the queues have not been empty.
@@ -139,6 +144,7 @@ impl EgressScheduler {
         Self {
             queues: Default::default(),
             announcement_count: 0,
+            batch: None,
             pacer: Pacer::new(),
             drain: DrainMeter::default(),
             backlogged_since: None,
@@ -382,6 +388,9 @@ impl EgressScheduler {
         if byte_count == 0 && self.link.throttle_kbps.is_none() {
             self.throttle = Pacer::new();
         }
+        if let Some(transmit) = self.continue_batch() {
+            return Some(transmit);
+        }
         if !self.pacer.can_send(now) {
             return None;
         }
@@ -413,10 +422,22 @@ impl EgressScheduler {
             return None;
         }
         let transmit = self.queues[index].pop_entry()?;
+        self.batch = (transmit.2)
+            .filter(|path| index >= Class::Reserved as usize && matches!(path, Path::Tunnel(_)))
+            .map(|path| (index, path, MAX_BATCH_COUNT - 1));
         if index == Class::Turn as usize && matches!(transmit.1, Message::Direct { .. }) {
             (self.essential_meter).record_bytes(now, transmit.1.estimate_wire_size());
         }
         Some(transmit)
+    }
+
+    /// A chunk that is written alone takes two TCP segments and draws an acknowledgement. In a batch it takes half of that.
+    fn continue_batch(&mut self) -> Option<Transmit> {
+        let (index, path, count) = self.batch.take()?;
+        let ((.., next_path), _) = self.queues[index].entries.front()?;
+        self.batch =
+            Some((index, path, count.checked_sub(1)?)).filter(|_| *next_path == Some(path));
+        self.batch.and_then(|_| self.queues[index].pop_entry())
     }
 
     fn find_first_queue(&self) -> Option<usize> {
