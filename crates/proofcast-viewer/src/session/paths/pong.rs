@@ -64,6 +64,8 @@ impl SplitterPaths {
             self.apply_active_state(now, pong);
         } else if index == 0
             && pong.next_block.is_none()
+            // The announcement of a takeover can overtake the pongs that its sender queued as a standby.
+            && ping.sent_at > self.selected_at
             && now - self.manifest_received_at >= STALL_THRESHOLD
         {
             // The splitter has become a standby, and its successor does not know the session.
