@@ -197,10 +197,10 @@ impl Group {
                 resume_window_ms: 1_000,
             },
             own_addresses: Vec::new(),
-            epoch: Some(EpochStart {
+            epochs: vec![EpochStart {
                 sent_at: self.now,
                 ..self.sealer.start.clone()
-            }),
+            }],
             resend_since: Some(self.now),
         };
         self.active_index = index;

@@ -154,8 +154,8 @@ pub struct Activation {
     /// The announcement. Each member gets it with one of `own_addresses`.
     pub takeover: Takeover,
     pub own_addresses: Vec<SocketAddr>,
-    /// `None` until a sealer has been heard.
-    pub epoch: Option<EpochStart>,
+    /// The recent ones, oldest first. It is empty until a sealer has been heard.
+    pub epochs: Vec<EpochStart>,
     /// Set if every member is to be told. A team whose members have not said what they lack is sent the
     /// blocks from this time on again.
     pub resend_since: Option<Time>,

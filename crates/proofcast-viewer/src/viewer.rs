@@ -650,10 +650,10 @@ impl ViewerProtocol for Viewer {
             _ if self.is_stopped() => return,
             ControlEvent::Opened => {
                 let (epoch, playout) = (self.session.epochs().current(), self.media.playout());
-                let lineage = epoch.map(|epoch| epoch.certificate().lineage);
                 let resume = ResumeState {
                     playback_reports: self.media.meter().list_unacknowledged_reports(),
-                    played: lineage.and_then(|lineage| playout.get_played_position(now, lineage)),
+                    played: epoch
+                        .and_then(|epoch| playout.get_played_position(now, epoch.certificate())),
                 };
                 self.session.handle_opened(now, connection, resume);
             }

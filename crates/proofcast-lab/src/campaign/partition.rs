@@ -92,6 +92,8 @@ struct ScheduleBuilder {
     has_two_fed_sites: bool,
     /// Whether viewers must have joined before the fault.
     has_initial_viewers: bool,
+    /// Whether a standby must not take over, if it has members.
+    forbids_activation: bool,
 }
 
 impl ScheduleBuilder {
@@ -113,6 +115,7 @@ impl ScheduleBuilder {
             remote_share: 0.2,
             has_two_fed_sites: false,
             has_initial_viewers: false,
+            forbids_activation: false,
             random,
         }
     }
@@ -147,9 +150,7 @@ impl ScheduleBuilder {
         if self.random.random_bool(0.5) {
             self.restart_standby();
         }
-        if self.active_lag_s == 0.0 {
-            self.add_limit(Metric::ActivationCount, 0.0, self.start_s, &[]);
-        }
+        self.forbids_activation = self.active_lag_s == 0.0;
         self.require_no_effect(&[]);
     }
 
@@ -353,6 +354,10 @@ impl ScheduleBuilder {
 
     fn build_scenario(mut self) -> Scenario {
         self.add_viewers();
+        // A standby without members takes over from a silent splitter, which moves nobody.
+        if self.forbids_activation && self.scenario.population.initial_honest_count > 0 {
+            self.add_limit(Metric::ActivationCount, 0.0, self.start_s, &[]);
+        }
         if self.has_two_fed_sites && self.scenario.population.initial_honest_count > 0 {
             // Each site's splitter serves its viewers, however few they are.
             let max_ms = (MAX_FAILOVER_STALL_S + self.feed_skew_s) * 1e3;

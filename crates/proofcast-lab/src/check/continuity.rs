@@ -60,18 +60,21 @@ impl Checker<'_> {
         count
     }
 
+    /// An active splitter also reports its role with each new epoch, which does not count.
     pub(super) fn count_activations(&self, scope: &Scope) -> usize {
-        (self.records.iter())
+        let mut active_nodes = std::collections::HashSet::new();
+        let is_activation = |record: &&crate::history::Record| match record.event {
+            Event::RoleChanged {
+                is_active: true, ..
+            } => active_nodes.insert(record.node),
+            Event::RoleChanged { .. } => {
+                active_nodes.remove(&record.node);
+                false
+            }
+            _ => false,
+        };
+        (self.records.iter().filter(is_activation))
             .filter(|record| scope.interval.contains(&record.at))
-            .filter(|record| {
-                matches!(
-                    record.event,
-                    Event::RoleChanged {
-                        is_active: true,
-                        ..
-                    }
-                )
-            })
             .count()
     }
 }

@@ -190,6 +190,8 @@ pub struct Resume {
 pub struct PlayedPosition {
     /// The epochs of one lineage count positions from the same origin.
     pub lineage: Epoch,
+    /// The latest epoch that the viewer knows.
+    pub epoch: Epoch,
     pub position: u64,
     /// The time since the last played block was sealed.
     pub age_ms: u32,

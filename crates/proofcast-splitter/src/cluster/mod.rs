@@ -217,8 +217,7 @@ impl Cluster {
         acceptance: Acceptance,
         has_feed: bool,
     ) {
-        let offers_media =
-            (has_feed || self.media.is_steady(now)) && self.get_leader_state(now).is_none();
+        let offers_media = (has_feed || self.media.is_steady(now)) && !self.is_in_contact(now);
         if acceptance.is_splitter_silent || offers_media {
             self.acceptances.record_ping(now, session, acceptance);
         }

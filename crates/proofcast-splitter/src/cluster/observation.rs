@@ -70,6 +70,12 @@ impl Cluster {
         (heartbeat.active.as_ref()).filter(|state| state.certificate == standby.leader)
     }
 
+    /// Returns whether this standby and its leader hear each other, and so have the same stream.
+    pub(super) fn is_in_contact(&self, now: Time) -> bool {
+        (self.get_leader_state(now))
+            .is_some_and(|state| state.heard_indices.contains(&self.config.server_index))
+    }
+
     fn observe_leader(&self, now: Time, standby: &Standby, local: LocalState) -> LeaderState {
         let is_named = (self.get_leader_state(now))
             .is_some_and(|state| state.successor_index == Some(self.config.server_index));
@@ -88,18 +94,20 @@ impl Cluster {
     fn measure_demand(&self, now: Time, leader: LeaderState, local: LocalState) -> Demand {
         let counts = self.acceptance_counts;
         let stranded_count = counts.stranded_member_count + counts.stranded_newcomer_count;
+        // A third of the members exceeds the hostile share.
+        let has_quorum = counts.member_count * 3 > local.member_count;
         if leader == LeaderState::Heard {
+            let is_deaf = self.get_leader_state(now).is_some() && !self.is_in_contact(now);
             // A splitter that viewers cannot reach still counts those whose leases have not expired.
             let others_count = (local.member_count).saturating_sub(counts.stranded_member_count);
             let is_outnumbered = (self.get_leader_state(now))
                 .is_some_and(|state| stranded_count > state.audience_count.min(others_count));
-            return match is_outnumbered {
+            return match is_outnumbered || (is_deaf && has_quorum) {
                 true => Demand::Quorum,
                 false => Demand::None,
             };
         }
-        // A third of the members exceeds the hostile share.
-        if counts.member_count * 3 > local.member_count {
+        if has_quorum {
             return Demand::Quorum;
         }
         // With nobody to move, a takeover costs nothing, and the next viewer needs it.

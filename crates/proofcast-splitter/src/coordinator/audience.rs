@@ -67,12 +67,25 @@ impl Coordinator {
         let Some(welcome) = view.create_welcome(&join) else {
             return;
         };
-        let served = self.served.get_epoch(welcome.epoch.certificate.rendition());
+        let (rendition, first_epoch) = (
+            welcome.epoch.certificate.rendition(),
+            welcome.epoch.certificate.epoch,
+        );
+        let served = self.served.get_epoch(rendition);
         let (connection, session) = (join.connection.id, join.session);
         if let Some(message) = view.sign_welcome(&join, &welcome) {
             self.outbox.send_control(connection, message);
         }
         self.admission.send_welcome(join, welcome, &mut self.outbox);
+        let revocations = self.admission.trust().revocations();
+        for later in (self.served.list_recent_epochs(rendition, revocations))
+            .filter(|served| served.epoch().number() > first_epoch)
+        {
+            (self.outbox).send_notice(
+                session,
+                Notice::EpochStart(Box::new(later.create_start(now))),
+            );
+        }
         if let Some(certificate) = served.and_then(ServedEpoch::next_epoch) {
             (self.outbox).send_notice(session, Notice::NextEpoch(Box::new(certificate.clone())));
         }

@@ -158,7 +158,12 @@ impl Coordinator {
                 resume_window_ms: resume_window_ms as u16,
             },
             own_addresses: addresses.own_addresses().to_vec(),
-            epoch: (self.served.epoch()).map(|served| served.create_start(now)),
+            epochs: (self.served.list_recent_epochs(
+                proofcast_proto::RenditionIndex::LOWEST,
+                self.admission.trust().revocations(),
+            ))
+            .map(|served| served.create_start(now))
+            .collect(),
             resend_since,
         }))
     }

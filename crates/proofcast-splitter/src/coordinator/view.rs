@@ -110,7 +110,19 @@ impl CoordinatorView<'_> {
             self.admission.addresses(),
         );
         let record = members.get_record(join.session)?;
-        let active = self.served.get_epoch(record.rendition)?;
+        let current = self.served.get_epoch(record.rendition)?;
+        let revocations = self.admission.trust().revocations();
+        let active = (join
+            .played
+            .as_deref()
+            .filter(|played| played.lineage == current.lineage()))
+        .and_then(|played| {
+            (self
+                .served
+                .list_recent_epochs(record.rendition, revocations))
+            .find(|served| served.epoch().number() > played.epoch)
+        })
+        .unwrap_or(current);
         let team_index = members.get_location(join.session)?.team_index;
         let team = &members.teams()[team_index];
         // A newcomer fetches its start point from teammates that have finished fetching theirs.

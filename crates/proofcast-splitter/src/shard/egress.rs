@@ -367,6 +367,9 @@ impl EgressScheduler {
 
     fn select_transmit(&mut self, now: Time) -> Option<Transmit> {
         if let byte_count @ 1.. = std::mem::take(&mut self.uncharged_byte_count) {
+            // TCP yields to the datagrams during a longer burst, such as a standby's backlog after a cut.
+            let byte_count =
+                byte_count.min(self.rate_kbps as usize * MAX_CATCH_UP.as_millis() as usize / 8);
             self.essential_meter.record_bytes(now, byte_count);
             self.unpaced_meter.record_bytes(now, byte_count);
             self.record_wire_bytes(now, byte_count);

@@ -132,9 +132,10 @@ impl MemberTable {
         session.reset_stream(Some(stream_id));
         session.push_notice(now, &Notice::Takeover(takeover.into()), urgency);
         let known_epoch = session.last_ping.map(|ping| ping.epoch);
-        if let Some(start) = &activation.epoch
-            && known_epoch != Some(start.certificate.epoch)
-        {
+        let known_count = (activation.epochs.iter())
+            .position(|start| Some(start.certificate.epoch) == known_epoch)
+            .map_or(0, |index| index + 1);
+        for start in &activation.epochs[known_count..] {
             session.push_notice(now, &Notice::EpochStart(start.clone().into()), urgency);
         }
         // The member's move may not have reached it, or this process.

@@ -171,10 +171,15 @@ impl Playout {
         block == self.block && (needs_any_chunk || chunk_mask >> self.index & 1 == 1)
     }
 
-    pub fn get_played_position(&self, now: Time, lineage: Epoch) -> Option<PlayedPosition> {
+    pub fn get_played_position(
+        &self,
+        now: Time,
+        epoch: &proofcast_proto::EpochCertificate,
+    ) -> Option<PlayedPosition> {
         Some(PlayedPosition {
             // No splitter has the default lineage, so none takes an unrelated position for its own.
-            lineage: self.position.map_or(Epoch::default(), |_| lineage),
+            lineage: self.position.map_or(Epoch::default(), |_| epoch.lineage),
+            epoch: epoch.epoch,
             position: self.landmarks.end_position(),
             age_ms: u32::try_from((now - self.played_sealed_at?).as_millis()).unwrap_or(u32::MAX),
         })
