@@ -24,7 +24,8 @@ A waiting member needs no new state in the viewer. It holds only neighbors, like
 | Splitter's datagrams, streams | 4.28 | 3.90 |
 | Viewers' download, streams | 1.27 | 1.22 |
 
-A takeover in mid-wave still leads to stripes: the successor does not know who was waiting, so all enter at once.
+A takeover in mid-wave led to 13 s of stripes, because the successor did not know who was waiting. `MemberState` now replicates that,
+and a successor plans its first block like one of a running mesh. `flash_join.toml` with its power loss stays in the mesh and misses no chunk (16 before).
 
 ## Deltas in small teams
 Counting a splitter's datagrams by type showed 60 to 80 control segments for each join into a mesh of 50. A team's visits take the same time per slot, so a small team's

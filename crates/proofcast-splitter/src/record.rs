@@ -91,6 +91,8 @@ pub struct MemberState {
     pub uplink_kbps: Option<u32>,
     pub relay_state: RelayState,
     pub demotion_level: u8,
+    /// Whether it is in the queue of its team's mesh.
+    pub waits_for_mesh: bool,
 }
 
 /// What receipts have shown of a member's bursts.

@@ -66,7 +66,12 @@ impl MemberTable {
             });
         member.apply_record(now, record);
 
-        self.teams[location.team_index].insert_member(now, location.slot, member);
+        self.teams[location.team_index].insert_member(
+            now,
+            location.slot,
+            member,
+            record.state.waits_for_mesh,
+        );
         let mut session = session.unwrap_or_else(|| Session::new(record, location));
         session.set_location(location);
         self.sessions.insert_session(record.session, session);
@@ -94,9 +99,11 @@ impl MemberTable {
         is_active: bool,
     ) -> MemberState {
         member.enter_team(now, nonce, &mut self.random);
-        let (id, state) = (member.session(), member.state());
+        let id = member.session();
         let team = &mut self.teams[location.team_index];
-        team.insert_member(now, location.slot, member);
+        team.insert_member(now, location.slot, member, false);
+        let state =
+            (team.get_member_state(location.slot)).expect("the member has just been inserted");
         session.set_location(location);
         if !is_active {
             session.reset_stream(None);

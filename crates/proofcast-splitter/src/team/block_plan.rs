@@ -14,7 +14,7 @@ use crate::record::RelayState;
 use proofcast_cluster::MAX_PARITY_RATIO;
 
 /// In a smaller team one relay carries too much of a block for parity to cover its loss.
-const MIN_MESH_SIZE: usize = 8;
+pub const MIN_MESH_SIZE: usize = 8;
 
 /// A mesh needs this share of the team's members, so that 20% attackers are at most a third of it.
 pub const MIN_MESH_RATIO: f64 = 0.6;

@@ -156,6 +156,7 @@ impl Member {
         self.is_sampled
     }
 
+    /// [`super::Team::get_member_state`] adds what only the team knows.
     pub fn state(&self) -> MemberState {
         MemberState {
             revision: self.revision,
@@ -167,6 +168,7 @@ impl Member {
             uplink_kbps: self.claims.uplink_kbps,
             relay_state: self.score.state(),
             demotion_level: self.score.demotion_level(),
+            waits_for_mesh: false,
         }
     }
 

@@ -55,16 +55,33 @@ impl MeshQueue {
         let stage = match &mut self.allowance {
             None => return,
             Some(_) if is_bounded => Stage::EnteredAt(now),
-            Some(0) => {
-                self.waiting_slots.push_back(slot);
-                Stage::Waiting
-            }
+            Some(0) => return self.enqueue_member(slot),
             Some(allowance) => {
                 *allowance -= 1;
                 Stage::EnteredAt(now)
             }
         };
         self.stages.insert(slot, stage);
+    }
+
+    pub fn enqueue_member(&mut self, slot: Slot) {
+        self.stages.insert(slot, Stage::Waiting);
+        self.waiting_slots.push_back(slot);
+    }
+
+    /// Continues the queue of another splitter, under which the members in `entered_slots` have lately entered.
+    pub fn resume_admission(&mut self, now: Time, entered_slots: impl Iterator<Item = Slot>) {
+        self.allowance = Some(0);
+        for slot in entered_slots {
+            if !self.is_waiting(slot) {
+                self.stages.insert(slot, Stage::EnteredAt(now));
+            }
+        }
+    }
+
+    /// From now on only [`Self::enqueue_member`] makes a member wait.
+    pub fn suspend_admission(&mut self) {
+        self.allowance = None;
     }
 
     pub fn remove_member(&mut self, slot: Slot) {

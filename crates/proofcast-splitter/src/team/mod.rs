@@ -50,7 +50,7 @@ use crate::block_archive::BlockArchive;
 use crate::config::TeamConfig;
 use crate::load_budget::{LoadBudget, LoadState};
 
-use crate::record::RelayState;
+use crate::record::{MemberState, RelayState};
 use crate::slot_map::SlotMap;
 use crate::status::TeamStatus;
 use crate::tick::TICK_INTERVAL;
@@ -192,10 +192,24 @@ impl Team {
         }
     }
 
-    pub fn insert_member(&mut self, now: Time, slot: Slot, member: Member) {
+    pub fn get_member_state(&self, slot: Slot) -> Option<MemberState> {
+        Some(MemberState {
+            waits_for_mesh: self.roster.queue().is_waiting(slot),
+            ..self.members.get(slot)?.state()
+        })
+    }
+
+    /// `waits_for_mesh` is that of a replicated state. Otherwise the queue decides.
+    pub fn insert_member(&mut self, now: Time, slot: Slot, member: Member, waits_for_mesh: bool) {
         self.graph
             .set_profile(now, slot, member.create_node_profile(now));
-        self.roster.insert_member(now, slot, member.is_bounded());
+        match waits_for_mesh {
+            true => self.roster.queue_mut().enqueue_member(slot),
+            false => self
+                .roster
+                .queue_mut()
+                .insert_member(now, slot, member.is_bounded()),
+        }
         self.roster
             .set_entry(slot, member.create_roster_entry(), &self.graph);
         self.members.insert(slot, member);
@@ -230,6 +244,17 @@ impl Team {
         self.counts = MemberCounts::default();
         for member in self.members.values_mut() {
             member.record_presence(now, Presence::Silent);
+        }
+        // Otherwise the newcomers of a wave would end the mesh. The first plan corrects a wrong guess.
+        if self.members.len() >= block_plan::MIN_MESH_SIZE {
+            let newcomers = self
+                .members
+                .iter()
+                .filter(|(_, member)| member.is_in_grace_period(now));
+            self.roster
+                .queue_mut()
+                .resume_admission(now, newcomers.map(|(slot, _)| slot));
+            self.turns.presume_mesh(&mut self.random);
         }
     }
 
@@ -448,7 +473,10 @@ impl Team {
         self.schedule_turns(now, |turns, context, random| {
             turns.update_plan(context, random)
         });
-        (self.roster).admit_newcomers(now, self.turns.plan().mode == DeliveryMode::Mesh);
+        let is_mesh_running = self.turns.plan().mode == DeliveryMode::Mesh;
+        for slot in self.roster.admit_newcomers(now, is_mesh_running) {
+            self.report_state(slot);
+        }
     }
 
     pub fn dispatch_block(&mut self, now: Time, block: &SealedBlock) {
@@ -498,13 +526,16 @@ impl Team {
             self.roster
                 .set_entry(slot, member.create_roster_entry(), &self.graph);
         }
-        let (session, state, profile) = (
-            member.session(),
-            member.state(),
-            member.create_node_profile(now),
-        );
+        let (state, profile) = (member.state(), member.create_node_profile(now));
         self.update_graph(|graph| graph.set_profile(now, slot, profile));
         if state != previous_state {
+            self.report_state(slot);
+        }
+    }
+
+    fn report_state(&mut self, slot: Slot) {
+        if let Some(state) = self.get_member_state(slot) {
+            let session = self.members[slot].session();
             self.outputs
                 .push_back(TeamOutput::StateChanged { session, state });
         }

@@ -114,7 +114,8 @@ impl RosterLog {
     }
 
     /// Lets waiting members into the mesh as fast as its members learn of them, or all unless `is_mesh_running`.
-    pub fn admit_newcomers(&mut self, now: Time, is_mesh_running: bool) {
+    /// Returns their slots.
+    pub fn admit_newcomers(&mut self, now: Time, is_mesh_running: bool) -> Vec<Slot> {
         let allowance = is_mesh_running.then(|| {
             let mut lags = Vec::from_iter(
                 (self.cursors.iter()).filter_map(|(slot, _)| self.mesh.count_new_changes(slot)),
@@ -127,19 +128,21 @@ impl RosterLog {
             let window = (compute_max_lag(mesh_size) as f64 * MAX_TYPICAL_LAG_RATIO) as usize;
             window.saturating_sub(*lags.select_nth_unstable(mesh_size / 2).1)
         });
-        for slot in self.queue.release_members(now, allowance) {
-            self.update_mesh_entry(slot);
-            self.urgent_slots.insert(slot);
+        let slots = self.queue.release_members(now, allowance);
+        for slot in &slots {
+            self.update_mesh_entry(*slot);
+            self.urgent_slots.insert(*slot);
         }
+        slots
     }
 
     pub fn queue(&self) -> &MeshQueue {
         &self.queue
     }
 
-    /// Call it before the first [`Self::set_entry`] of a member.
-    pub fn insert_member(&mut self, now: Time, slot: Slot, is_bounded: bool) {
-        self.queue.insert_member(now, slot, is_bounded);
+    /// A member that is to wait must be queued before its first [`Self::set_entry`].
+    pub fn queue_mut(&mut self) -> &mut MeshQueue {
+        &mut self.queue
     }
 
     /// Lets the member in `slot`, which has just been inserted, enter the mesh at once.
@@ -208,7 +211,7 @@ impl RosterLog {
     pub fn clear_cursors(&mut self) {
         self.cursors = SlotMap::default();
         self.mesh.clear_subscriptions();
-        self.admit_newcomers(Time::MIN, false);
+        self.queue.suspend_admission();
         self.urgent_slots.clear();
     }
 

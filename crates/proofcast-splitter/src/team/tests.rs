@@ -32,6 +32,7 @@ fn create_team(member_count: u16) -> Team {
             Time::ZERO,
             Slot(number),
             Member::new(Time::ZERO + millis(number.into()), &record, 500),
+            false,
         );
         send_ping(&mut team, START, number, true);
     }
@@ -101,7 +102,7 @@ fn bounded_member_and_the_others_learn_of_each_other_only_as_neighbors() {
         max_peer_count: Some(8),
         ..MemberRecord::create_numbered(bounded.0)
     };
-    team.insert_member(START, bounded, Member::new(START, &record, 500));
+    team.insert_member(START, bounded, Member::new(START, &record, 500), false);
     for number in 0..=bounded.0 {
         team.create_roster(START, Slot(number), None);
         send_ping(&mut team, START, number, true);
@@ -361,6 +362,28 @@ fn apply_roster(roster: &mut BTreeSet<(Slot, bool)>, notices: Vec<Notice>) {
 }
 
 #[test]
+fn takeover_during_a_wave_of_joins_keeps_the_mesh_and_its_queue() {
+    let (mut team, mut standby_team) = (create_team(60), create_team(60));
+    send_block(&mut team);
+    for number in 60..300 {
+        let (slot, record) = (Slot(number), MemberRecord::create_numbered(number));
+        team.insert_member(START, slot, Member::new(START, &record, 500), false);
+        let waits_for_mesh = team.get_member_state(slot).unwrap().waits_for_mesh;
+        standby_team.insert_member(
+            START,
+            slot,
+            Member::new(START, &record, 500),
+            waits_for_mesh,
+        );
+    }
+    standby_team.start_delivery(START);
+    (0..300).for_each(|number| send_ping(&mut standby_team, START, number, true));
+    send_block(&mut standby_team);
+    assert_eq!(standby_team.turns.plan().mode, DeliveryMode::Mesh);
+    assert_eq!(standby_team.roster().queue().waiting_count(), 240);
+}
+
+#[test]
 fn wave_of_joins_enters_a_running_mesh_without_ending_it() {
     let (mut team, mut rosters) = (create_team(60), vec![BTreeSet::new(); 300]);
     let mut max_waiting_count = 0;
@@ -374,7 +397,7 @@ fn wave_of_joins_enters_a_running_mesh_without_ending_it() {
         for number in numbers {
             if number >= 60 {
                 let member = Member::new(now, &MemberRecord::create_numbered(number), 500);
-                team.insert_member(now, Slot(number), member);
+                team.insert_member(now, Slot(number), member, false);
             }
             let snapshot = team.create_roster(now, Slot(number), None).unwrap();
             apply_roster(&mut rosters[usize::from(number)], snapshot);

@@ -78,6 +78,15 @@ impl TurnScheduler {
         self.planner.remove_member(slot);
     }
 
+    /// Plans the next block like one of a running mesh.
+    pub fn presume_mesh(&mut self, random: &mut impl Rng) {
+        let plan = BlockPlan {
+            mode: DeliveryMode::Mesh,
+            ..BlockPlan::default()
+        };
+        self.planner.set_plan(plan, random);
+    }
+
     pub fn clear_dispatches(&mut self) {
         self.tracker.clear_dispatches();
     }
