@@ -2,12 +2,15 @@
 
 #![no_main]
 
-use proofcast_proto::wire::{Datagram, Link, Message};
+use proofcast_proto::wire::{Datagram, JoinProbe, Link, Message};
 use proofcast_proto::{DatagramOutcome, PublicKey, StreamId};
 
 const STREAM: StreamId = StreamId::from_root_key(PublicKey([1; 32]));
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    if let Some(probe) = JoinProbe::parse(bytes) {
+        assert_eq!(JoinProbe::parse(&probe.encode()), Some(probe));
+    }
     let Ok(datagram) = Datagram::parse(STREAM, bytes) else {
         return;
     };

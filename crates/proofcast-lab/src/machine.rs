@@ -15,12 +15,16 @@ pub enum PeerMachine {
 impl PeerMachine {
     pub fn new(
         now: Time,
-        config: ViewerConfig,
+        mut config: ViewerConfig,
         attack: Option<AttackerConfig>,
         seed: [u8; 32],
     ) -> Self {
         match attack {
-            Some(attack) => Self::Hostile(Box::new(Attacker::new(now, config, attack, seed))),
+            Some(attack) => {
+                // It spares no splitter anything.
+                config.probes_before_join = false;
+                Self::Hostile(Box::new(Attacker::new(now, config, attack, seed)))
+            }
             None => Self::Honest(Box::new(Viewer::new(now, config, seed))),
         }
     }

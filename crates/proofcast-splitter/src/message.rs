@@ -47,7 +47,7 @@ pub enum ShardInput {
     },
     /// The sizes of messages that the coordinator has sent by TCP.
     ChargeUplink(Vec<usize>),
-    SendBeacon(Vec<u8>, SocketAddr),
+    SendDatagram(Vec<u8>, SocketAddr),
     AnnounceExpulsions {
         team_index: usize,
         peer_ids: Vec<PeerId>,
@@ -145,6 +145,8 @@ pub enum ShardOutput {
     Superseded(Box<EpochCertificate>),
     /// From this address, by the member of a lost group that lacks this block and the later ones.
     MoveRequest(Box<(MoveClaim, BlockId)>, SocketAddr),
+    /// The nonce and the source of a [`proofcast_proto::wire::JoinProbe`].
+    JoinProbe(u64, SocketAddr),
     /// Sent on every tick.
     Status(Box<ShardStatus>),
 }

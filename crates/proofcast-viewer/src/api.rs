@@ -96,6 +96,9 @@ pub struct ViewerConfig {
     pub peer_transport: PeerTransport,
     /// Whether the driver answers [`ViewerEvent::Fetch`] from an HTTP cache.
     pub has_cache: bool,
+    /// Whether a [`proofcast_proto::wire::JoinProbe`] precedes the first connection. It costs a round trip,
+    /// and spares an overloaded splitter five packets. It needs a driver that has UDP before its first join.
+    pub probes_before_join: bool,
     /// The base URL of that cache, from the link. Only the driver reads it.
     pub cdn_url: Option<CdnUrl>,
     /// Whether the viewer requests the chunks that it lacks. Only the lab turns it off.
@@ -399,6 +402,7 @@ impl ViewerConfig {
             max_peer_count: None,
             peer_transport: PeerTransport::Udp,
             has_cache: false,
+            probes_before_join: false,
             cdn_url: None,
             is_repair_enabled: true,
         }

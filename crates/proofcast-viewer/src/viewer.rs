@@ -637,6 +637,13 @@ impl Viewer {
 
 impl ViewerProtocol for Viewer {
     fn handle_datagram(&mut self, now: Time, source: SocketAddr, bytes: &[u8]) -> DatagramOutcome {
+        if self
+            .session
+            .handle_probe_reply(now, bytes, &mut self.random)
+        {
+            self.route_session_events(now);
+            return DatagramOutcome::Accepted;
+        }
         match self.decode_datagram(bytes) {
             Ok((origin, message)) => {
                 self.dispatch_message(now, Some(source), None, origin, message)

@@ -168,6 +168,7 @@ impl Plan {
         let splitters = self.hosts.iter().map(|host| host.address).collect();
         let peer_id = identity.public_key();
         let mut config = ViewerConfig::new(self.stream, splitters, identity);
+        config.probes_before_join = true;
         config.monitor_credential = (self.peers[peer_index].role == PeerRole::Monitor)
             .then(|| Certificate::issue(&self.root_key, Role::Monitor, peer_id));
         self.apply_viewer_settings(peer_index, &mut config);

@@ -111,6 +111,7 @@ pub async fn resolve_link(
 /// As [`resolve_link`], but leaves the lookups to [`Playback::run`], which repeats them until one succeeds.
 pub fn create_config(link: &StreamLink, identity: SecretKey) -> ViewerConfig {
     let mut config = ViewerConfig::new(link.stream, Vec::new(), identity);
+    config.probes_before_join = true;
     config.splitter_names = link.splitters.clone();
     config.cdn_url = link.cdn_url.clone();
     config.has_cache = link.cdn_url.is_some();

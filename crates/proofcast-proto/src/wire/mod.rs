@@ -4,6 +4,7 @@ mod account_seal;
 mod control;
 mod datagram;
 mod gateway;
+mod join_probe;
 mod link;
 mod mesh;
 mod move_token;
@@ -31,6 +32,7 @@ pub use datagram::{
 pub use gateway::{
     BrowserMessage, GatewayMessage, IdentityProof, Introduction, MAX_SIGNALLING_SIZE,
 };
+pub use join_probe::JoinProbe;
 pub use link::Link;
 pub use link::PendingFragment;
 pub use link::compute_cookie;

@@ -6,8 +6,8 @@ use proofcast_proto::wire::{Message, Signal};
 use proofcast_proto::*;
 use proofcast_server::{FeedEvent, Splitter};
 use proofcast_splitter::{
-    Command, DeliveryConfig, Limits, Readiness, SplitterConfig, SplitterEvent, SplitterRole,
-    SplitterStatus, StoreEvent,
+    Command, DeliveryConfig, Limits, Readiness, SplitterConfig, SplitterRole, SplitterStatus,
+    StoreEvent,
 };
 use proofcast_viewer::{ViewerEvent, ViewerProtocol, ViewerState};
 
@@ -209,35 +209,18 @@ fn group_lists_a_standby_without_a_feed_and_an_unreachable_splitter() {
 }
 
 #[test]
-fn group_whose_record_stops_changing_stays_listed_and_differs_from_a_store_outage() {
-    let mut network = Network::create(1, 1, 0, &Limits::default());
-    // "test" is the name of the own group.
-    for (published_names, expected) in [
-        (&["test", "west"][..], (1, 0, true)),
-        (&["test"], (0, 1, true)),
-        (&[], (0, 1, false)),
+fn group_that_stops_reporting_stays_listed_and_differs_from_the_loss_of_the_core() {
+    let mut network = Network::create_site(&[("main", 1, true), ("b", 1, false), ("c", 1, false)]);
+    let read_at = network.now;
+    network.splitters[0].handle_store(read_at, StoreEvent::BansLoaded { read_at });
+    for (stopped_index, expected) in [
+        (None, (2, 0, true)),
+        (Some(2), (1, 1, true)),
+        (Some(0), (0, 2, false)),
     ] {
-        for _ in 0..5 {
-            network.run_for(1_000);
-            for event in std::mem::take(&mut network.splitter_events) {
-                let SplitterEvent::PublishGroup { record, .. } = event else {
-                    continue;
-                };
-                let offset = record
-                    .windows(4)
-                    .position(|bytes| bytes == b"test")
-                    .unwrap();
-                for name in published_names {
-                    let renamed =
-                        [&record[..offset], name.as_bytes(), &record[offset + 4..]].concat();
-                    network.splitters[0].handle_store(
-                        network.now,
-                        StoreEvent::GroupRecord(renamed.to_vec().into()),
-                    );
-                }
-            }
-        }
-        let status = get_status(&network, 0);
+        network.stopped_indices.extend(stopped_index);
+        network.run_for(5_000);
+        let status = get_status(&network, 1);
         assert_eq!(
             (
                 status.other_groups.len(),

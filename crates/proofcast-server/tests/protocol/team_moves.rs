@@ -255,10 +255,12 @@ fn outage_of_the_whole_core_moves_nobody() {
     let mut network = start_site(12, |_, _| {}, |_| {});
     network.stopped_indices.extend([0, 1]);
     network.run_for(12_000);
-    network.stopped_indices.clear();
-    network.run_for(6_000);
     assert_eq!(count_members(&network), [0, 12, 0]);
-    assert!(get_status(&network, 2).teams[0].relay_count >= 8);
+    network.stopped_indices.clear();
+    network.run_for(4_000);
+    (network.viewers.iter_mut()).for_each(|node| node.events.clear());
+    network.run_for(2_000);
+    (0..12).for_each(|index| network.assert_playback(index));
 }
 
 #[test]

@@ -77,6 +77,9 @@ const OVERLOAD_MEMORY: Duration = millis(2_000);
 /// refused. Otherwise a brief queue at the start of a wave would leave the gate idle for many seconds.
 const FIRST_MAX_WAIT: Duration = millis(1_000);
 
+/// The time constant with which an invitation is forgotten if no connection follows it.
+const INVITATION_MEMORY: Duration = millis(2_000);
+
 /// What a driver knows of a connection when its ClientHello has arrived.
 #[derive(Clone, Copy, Debug)]
 pub struct HandshakeRequest {
@@ -109,6 +112,10 @@ pub struct HandshakeGate {
     member_budget: PrefixBudget,
     priority_budgets: HashMap<PeerId, TokenBucket>,
     newcomer_budget: PrefixBudget,
+    /// Has the same rate. Probes can be spoofed, so they take no token of a handshake.
+    probe_budget: PrefixBudget,
+    /// The probes that were invited to connect, less the connections since.
+    invitation_count: f64,
     /// What the splitter's threads are estimated to carry.
     cpu_rate: f64,
     /// The rate of `newcomer_budget`.
@@ -142,6 +149,8 @@ impl HandshakeGate {
             member_budget: PrefixBudget::new(max_rate, max_rate),
             priority_budgets: HashMap::new(),
             newcomer_budget: PrefixBudget::new(max_rate, max_rate),
+            probe_budget: PrefixBudget::new(max_rate, max_rate),
+            invitation_count: 0.0,
             cpu_rate: max_rate,
             rate: max_rate,
             granted_at: Time::MIN,
@@ -181,6 +190,7 @@ impl HandshakeGate {
         if has_priority && self.member_budget.take_token(now, address).is_ok() {
             return Ok(owner);
         }
+        self.invitation_count = (self.invitation_count - 1.0).max(0.0);
         let is_lagging = request.queue_delay > MAX_NEWCOMER_DELAY
             && self.granted_at > now - Duration::from_secs_f64(1.0 / MIN_RATE);
         let result = self.newcomer_budget.take_token(now, address);
@@ -191,20 +201,19 @@ impl HandshakeGate {
                 Ok(None)
             }
             Err(_) if has_priority => Err(MAX_MEMBER_DELAY),
-            Err(attempt_count) => {
-                self.waiting_count += LIGHT_ATTEMPT_COUNT / (LIGHT_ATTEMPT_COUNT + attempt_count);
-                let (started_at, refused_at) = self.refusal_period;
-                let started_at = if refused_at < now - OVERLOAD_MEMORY {
-                    now
-                } else {
-                    started_at
-                };
-                self.refusal_period = (started_at, now);
-                let wait = self.estimate_wait(now, self.waiting_count.max(attempt_count));
-                Err(match self.has_vacancy {
-                    true => wait.min(FIRST_MAX_WAIT + (now - started_at) / 2),
-                    false => wait,
-                })
+            Err(attempt_count) => Err(self.schedule_retry(now, attempt_count)),
+        }
+    }
+
+    /// Returns the time after which the newcomer at `address` is to probe again, unless it is to connect now.
+    pub fn answer_probe(&mut self, now: Time, address: IpAddr) -> Option<Duration> {
+        // With more open invitations than a burst and a round trip explain, spoofed probes are taking the budget.
+        let is_spoofed = self.invitation_count > self.get_capacity() * 2.0;
+        match self.probe_budget.take_token(now, address) {
+            Err(attempt_count) if !is_spoofed => Some(self.schedule_retry(now, attempt_count)),
+            _ => {
+                self.invitation_count += 1.0;
+                None
             }
         }
     }
@@ -221,6 +230,7 @@ impl HandshakeGate {
         let sample = std::mem::take(&mut self.delay_sample).max(load.shard_lag);
         let decay = compute_decay(DELAY_SMOOTHING);
         self.delay = self.delay.mul_f64(decay) + sample.mul_f64(1.0 - decay);
+        self.invitation_count *= compute_decay(INVITATION_MEMORY);
         self.granted_rate *= compute_decay(RATE_SMOOTHING);
         self.peak_granted_rate =
             (self.peak_granted_rate * compute_decay(PEAK_MEMORY)).max(self.granted_rate);
@@ -244,11 +254,10 @@ impl HandshakeGate {
             _ => spare_load.compute_rate(Cost::JOIN).max(MIN_RATE),
         };
         self.rate = self.cpu_rate.min(link_rate);
-        let capacity = match self.rate < self.max_rate {
-            true => (self.rate * BURST_DURATION.as_secs_f64()).max(MIN_BURST),
-            false => self.max_rate,
-        };
-        self.newcomer_budget.set_rate(now, self.rate, capacity);
+        let capacity = self.get_capacity();
+        for budget in [&mut self.newcomer_budget, &mut self.probe_budget] {
+            budget.set_rate(now, self.rate, capacity);
+        }
 
         self.has_vacancy = load.vacancy_count as f64 > self.waiting_count;
         if headroom < 0.0 || spare_load.state == LoadState::Congested || !self.has_vacancy {
@@ -267,6 +276,30 @@ impl HandshakeGate {
     pub fn prune_budgets(&mut self, now: Time) {
         self.priority_budgets
             .retain(|_, budget| !budget.is_full(now));
+    }
+
+    fn get_capacity(&self) -> f64 {
+        match self.rate < self.max_rate {
+            true => (self.rate * BURST_DURATION.as_secs_f64()).max(MIN_BURST),
+            false => self.max_rate,
+        }
+    }
+
+    /// Counts a refused newcomer, whose prefix has made `attempt_count` attempts, and returns its wait.
+    fn schedule_retry(&mut self, now: Time, attempt_count: f64) -> Duration {
+        self.waiting_count += LIGHT_ATTEMPT_COUNT / (LIGHT_ATTEMPT_COUNT + attempt_count);
+        let (started_at, refused_at) = self.refusal_period;
+        let started_at = if refused_at < now - OVERLOAD_MEMORY {
+            now
+        } else {
+            started_at
+        };
+        self.refusal_period = (started_at, now);
+        let wait = self.estimate_wait(now, self.waiting_count.max(attempt_count));
+        match self.has_vacancy {
+            true => wait.min(FIRST_MAX_WAIT + (now - started_at) / 2),
+            false => wait,
+        }
     }
 
     /// Returns the time in which `newcomer_count` refused newcomers can return.

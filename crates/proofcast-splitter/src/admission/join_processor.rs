@@ -92,6 +92,11 @@ impl JoinProcessor {
             .inspect_err(|_| self.count_refusal(Refusal::Overloaded))
     }
 
+    /// See [`HandshakeGate::answer_probe`].
+    pub fn answer_probe(&mut self, now: Time, address: std::net::IpAddr) -> Option<Duration> {
+        (self.gate.answer_probe(now, address)).inspect(|_| self.count_refusal(Refusal::Overloaded))
+    }
+
     /// A member that has timed out, as in an outage of its network, has priority for one more connection.
     pub fn record_lost_member(&mut self, now: Time, record: &MemberRecord) {
         self.lost_sessions

@@ -394,6 +394,12 @@ impl Admission {
         self.viewer_connected_at
     }
 
+    pub fn answer_probe(&mut self, now: Time, nonce: u64, source: SocketAddr, outbox: &mut Outbox) {
+        let retry_after = self.joins.answer_probe(now, source.ip());
+        let reply = proofcast_proto::wire::JoinProbe::Reply { nonce, retry_after };
+        outbox.send_to_shard(ShardInput::SendDatagram(reply.encode(), source));
+    }
+
     pub fn request_handshake(&mut self, now: Time, request: HandshakeRequest) -> HandshakeDecision {
         (self.joins).request_handshake(now, request, self.membership.members())
     }

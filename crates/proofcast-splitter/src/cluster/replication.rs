@@ -58,7 +58,7 @@ impl Cluster {
             let key = &self.config.key;
             for (datagram, address) in self.beacons.create_beacons(now, key, generation, addresses)
             {
-                outbox.send_to_shard(ShardInput::SendBeacon(datagram, address));
+                outbox.send_to_shard(ShardInput::SendDatagram(datagram, address));
             }
         }
     }

@@ -272,6 +272,9 @@ impl Coordinator {
             ShardOutput::MoveRequest(request, source) => {
                 self.handle_move_request(now, *request, source)
             }
+            ShardOutput::JoinProbe(nonce, source) => {
+                (self.admission).answer_probe(now, nonce, source, &mut self.outbox)
+            }
             ShardOutput::Status(status) => self.shards.handle_status(now, shard_index, *status),
         }
     }

@@ -93,7 +93,7 @@ impl ShardRouter {
             ShardInput::CountLateReports { ref resume, .. } => self
                 .inputs
                 .push_back((usize::from(resume.route.0) % self.shard_count, input)),
-            ShardInput::SendBeacon(..) | ShardInput::ChargeUplink(_) => {
+            ShardInput::SendDatagram(..) | ShardInput::ChargeUplink(_) => {
                 // In turn, so that a stalled shard loses only some beacons.
                 self.charge_count += 1;
                 self.inputs

@@ -25,10 +25,10 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use proofcast_proto::rate_limit::FairBudget;
+use proofcast_proto::rate_limit::{FairBudget, TokenBucket};
 use proofcast_proto::wire::{
-    BlockSignal, Datagram, DeliveryMode, MemberMessage, Message, Notice, Origin, Refusal, Signal,
-    SplitterMessage, encode_message,
+    BlockSignal, Datagram, DeliveryMode, JoinProbe, MemberMessage, Message, Notice, Origin,
+    Refusal, Signal, SplitterMessage, encode_message,
 };
 use proofcast_proto::{
     ConnectionId, ControlStreamId, DatagramOutcome, PeerId, Revocation, SealedBlock, SessionId,
@@ -66,6 +66,9 @@ const STALL_CHECK_INTERVAL: Duration = millis(500);
 const CERTIFICATES_PER_SECOND: f64 = 100.0;
 const CERTIFICATE_BURST: f64 = 32.0;
 
+/// The join probes that all shards pass on: twice the joins that a coordinator can take. The others' senders connect.
+const PROBES_PER_SECOND: f64 = 20_000.0;
+
 /// While this many outputs wait for the coordinator, reports are dropped. Their senders resubmit them.
 const MAX_QUEUED_OUTPUT_COUNT: usize = 16_384;
 
@@ -78,6 +81,7 @@ pub struct Shard {
     epoch: EpochState,
     members: MemberTable,
     certificate_budget: FairBudget,
+    probe_budget: TokenBucket,
     blocks: BlockArchive,
     fallback: FallbackServer,
     hosting: Hosting,
@@ -150,6 +154,10 @@ impl Shard {
             ),
             blocks: BlockArchive::new(config.delivery.parameters()),
             fallback: FallbackServer::new(now, config),
+            probe_budget: TokenBucket::new(
+                PROBES_PER_SECOND / count as f64,
+                PROBES_PER_SECOND / count as f64,
+            ),
             hosting: Hosting::new(config),
             link: LinkEstimator::default(),
             budget: LoadBudget::default(),
@@ -202,7 +210,7 @@ impl Shard {
             ShardInput::ChargeUplink(sizes) => sizes
                 .into_iter()
                 .for_each(|size| self.transmitter.egress.record_other_traffic(size)),
-            ShardInput::SendBeacon(datagram, address) => {
+            ShardInput::SendDatagram(datagram, address) => {
                 self.transmitter.push_sealed_datagram(datagram, address)
             }
             ShardInput::AnnounceExpulsions {
@@ -242,6 +250,13 @@ impl Shard {
         source: SocketAddr,
         bytes: &[u8],
     ) -> DatagramOutcome {
+        if let Some(JoinProbe::Request { nonce }) = JoinProbe::parse(bytes) {
+            if !self.probe_budget.try_take(now, 1.0) {
+                return DatagramOutcome::RateLimited;
+            }
+            push_report(&mut self.outputs, ShardOutput::JoinProbe(nonce, source));
+            return DatagramOutcome::Accepted;
+        }
         let Some(beacon) = Beacon::parse(bytes) else {
             return self.receive_datagram(now, Source::Udp(source), bytes);
         };

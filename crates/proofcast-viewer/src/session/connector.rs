@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 
 use super::paths::{MAX_TAKEOVER_DELAY, SplitterPaths};
 use crate::api::ViewerEvent;
-use proofcast_proto::wire::{MAX_FAILED_ADDRESS_COUNT, Refusal};
+use proofcast_proto::wire::{JoinProbe, MAX_FAILED_ADDRESS_COUNT, Refusal};
 use proofcast_proto::{Backoff, ConnectionId, Time, millis};
 
 /// A host without power answers nothing, so the next address is tried in parallel after this long.
@@ -24,6 +24,10 @@ const MAX_RECOVERY_RETRY_DELAY: Duration = millis(1_000);
 
 /// Replaces `ATTEMPT_REPEAT_DELAY` if media needs the connection; less than TCP's 1 s SYN timeout.
 const URGENT_REPEAT_DELAY: Duration = millis(300);
+
+/// A newcomer connects if its probe is unanswered for this long, as where UDP is blocked. After a refusal
+/// it waits for [`MAX_RECOVERY_RETRY_DELAY`], because the reply may be in the splitter's queue.
+const PROBE_TIMEOUT: Duration = millis(150);
 
 /// A connection is closed if its join is unanswered for this long, the duration of a takeover.
 const JOIN_TIMEOUT: Duration = millis(3_000);
@@ -66,6 +70,8 @@ pub(super) struct Connector {
     /// When each join without an answer was sent. Any of them may yet replace the session.
     unanswered_joins: BTreeMap<ConnectionId, Time>,
     search: Option<Search>,
+    /// Whether the viewer has UDP and has never been admitted, so that a probe precedes a connection.
+    may_probe: bool,
     next_id: ConnectionId,
     events: VecDeque<ViewerEvent>,
 }
@@ -80,8 +86,17 @@ struct Connection {
     started_at: Time,
 }
 
+#[derive(Clone, Copy)]
+struct Probe {
+    address: SocketAddr,
+    nonce: u64,
+    connect_at: Time,
+}
+
 #[derive(Default)]
 struct Search {
+    /// The attempt that awaits the reply to its probe.
+    probe: Option<Probe>,
     /// Tried first in each round.
     preferred_addresses: Vec<SocketAddr>,
     /// Of the groups that may host the viewer's team. They follow `preferred_addresses`.
@@ -124,11 +139,16 @@ impl Connector {
             current: None,
             unanswered_joins: BTreeMap::new(),
             search: None,
+            may_probe: false,
             next_id: ConnectionId(0),
             events: VecDeque::new(),
         };
         connector.start_search(now, Vec::new(), false);
         connector
+    }
+
+    pub fn with_probes(self, may_probe: bool) -> Self {
+        Self { may_probe, ..self }
     }
 
     pub fn poll_event(&mut self) -> Option<ViewerEvent> {
@@ -351,10 +371,17 @@ impl Connector {
         }
     }
 
-    pub fn handle_timeout(&mut self, now: Time, random: &mut StdRng) {
-        let Some(search) = &mut self.search else {
-            return;
-        };
+    /// Returns a probe to send, with its destination.
+    pub fn handle_timeout(
+        &mut self,
+        now: Time,
+        random: &mut StdRng,
+    ) -> Option<(JoinProbe, SocketAddr)> {
+        let search = self.search.as_mut()?;
+        if let Some(probe) = search.probe.take_if(|probe| now >= probe.connect_at) {
+            self.events
+                .push_back(search.start_attempt(now, probe.address, &mut self.next_id));
+        }
         let is_expired = |attempt: &mut Connection| match attempt.is_joining {
             true => now - attempt.started_at >= JOIN_TIMEOUT,
             false => now - attempt.started_at >= ATTEMPT_TIMEOUT,
@@ -377,7 +404,7 @@ impl Connector {
         } else {
             (ATTEMPT_TIMEOUT, MAX_RETRY_DELAY)
         };
-        while now >= search.next_attempt_at {
+        while now >= search.next_attempt_at && search.probe.is_none() {
             let Some(address) = search.queue.pop_front() else {
                 search.queue =
                     search.create_round(&self.other_group_addresses, &self.link_addresses);
@@ -388,7 +415,7 @@ impl Connector {
                     .fold(round_at, Time::min);
                 search.retry_delay = search.retry_delay.mul_f64(1.3).min(max_retry_delay);
                 search.redirect_count = 0;
-                return;
+                return None;
             };
             let is_ready =
                 (search.backoffs.get(&address)).is_none_or(|backoff| backoff.is_ready(now));
@@ -398,22 +425,47 @@ impl Connector {
                         || (!attempt.is_joining && now - attempt.started_at >= repeat_delay)
                 })
             {
-                self.next_id.0 += 1;
-                search.attempts.push(Connection {
-                    id: self.next_id,
-                    address,
-                    is_joining: false,
-                    started_at: now,
-                });
                 if !search.is_urgent {
                     search.next_attempt_at = now + ATTEMPT_INTERVAL;
                 }
-                self.events.push_back(ViewerEvent::Connect {
-                    connection: self.next_id,
-                    address,
-                });
+                // A splitter that has invited the viewer has thinned the wave for those that it redirects to.
+                if self.may_probe && (self.next_id == ConnectionId(0) || search.has_met_overload) {
+                    let timeout = match search.has_met_overload {
+                        true => MAX_RECOVERY_RETRY_DELAY,
+                        false => PROBE_TIMEOUT,
+                    };
+                    let nonce = random.random();
+                    search.probe = Some(Probe {
+                        address,
+                        nonce,
+                        connect_at: now + timeout,
+                    });
+                    return Some((JoinProbe::Request { nonce }, address));
+                }
+                self.events
+                    .push_back(search.start_attempt(now, address, &mut self.next_id));
             }
         }
+        None
+    }
+
+    /// Takes the reply to a probe. Returns its address if it is a refusal, for [`Self::handle_refusal`].
+    pub fn handle_probe_reply(
+        &mut self,
+        now: Time,
+        nonce: u64,
+        is_refusal: bool,
+    ) -> Option<SocketAddr> {
+        let search = self.search.as_mut()?;
+        let probe = search.probe.take_if(|probe| probe.nonce == nonce)?;
+        if is_refusal {
+            search.next_attempt_at = now;
+            return Some(probe.address);
+        }
+        search.next_attempt_at = now + ATTEMPT_INTERVAL;
+        self.events
+            .push_back(search.start_attempt(now, probe.address, &mut self.next_id));
+        None
     }
 
     /// Returns whether to send a join on the connection. Those that are not open yet are closed.
@@ -536,6 +588,7 @@ impl Connector {
 
     /// Makes the connection `id` the current one and returns its address.
     pub fn complete_join(&mut self, id: ConnectionId) -> Option<SocketAddr> {
+        self.may_probe = false;
         let mut attempts = self.search.take()?.attempts;
         let connection = attempts.extract_if(.., |attempt| attempt.id == id).next()?;
         close_connections(attempts, &mut self.events);
@@ -546,6 +599,26 @@ impl Connector {
 }
 
 impl Search {
+    /// Returns the event that opens the connection, whose ID follows `last_id`.
+    fn start_attempt(
+        &mut self,
+        now: Time,
+        address: SocketAddr,
+        last_id: &mut ConnectionId,
+    ) -> ViewerEvent {
+        last_id.0 += 1;
+        self.attempts.push(Connection {
+            id: *last_id,
+            address,
+            is_joining: false,
+            started_at: now,
+        });
+        ViewerEvent::Connect {
+            connection: *last_id,
+            address,
+        }
+    }
+
     /// Returns the addresses of one round, each once.
     fn create_round(
         &self,
@@ -600,121 +673,4 @@ fn close_connections(
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::test_support::create_random;
-
-    #[test]
-    fn blocked_udp_causes_one_join_over_the_other_address_family() {
-        let addresses = ["[2001:db8::1]:1", "192.0.2.1:1"].map(|text| text.parse().unwrap());
-        let mut connector = Connector::new(Time::ZERO, addresses.to_vec());
-        for (id, expected) in (1..).map(ConnectionId).zip(addresses) {
-            connector.handle_timeout(Time::ZERO, &mut create_random(1));
-            assert!(connector.handle_opened(Time::ZERO, id));
-            assert_eq!(connector.complete_join(id), Some(expected));
-            connector.handle_udp_blocked(Time::ZERO);
-        }
-        assert!(!connector.is_searching());
-    }
-
-    #[test]
-    fn join_that_timed_out_or_lost_its_connection_may_still_replace_the_session() {
-        type Action = fn(&mut Connector);
-        let cases: [(Action, bool); 3] = [
-            (|_| {}, true),
-            (
-                |connector| connector.handle_closed(Time::ZERO, ConnectionId(1)),
-                true,
-            ),
-            (
-                |connector| connector.abandon_join(Time::ZERO, ConnectionId(1), &[]),
-                false,
-            ),
-        ];
-        for (end_first_join, expected) in cases {
-            let mut connector = Connector::new(Time::ZERO, vec![([192, 0, 2, 1], 1).into()]);
-            connector.handle_timeout(Time::ZERO, &mut create_random(1));
-            assert!(connector.handle_opened(Time::ZERO, ConnectionId(1)));
-            end_first_join(&mut connector);
-            let now = Time::ZERO + JOIN_TIMEOUT + MIN_RETRY_DELAY;
-            for time in [now - MIN_RETRY_DELAY, now] {
-                connector.handle_timeout(time, &mut create_random(1));
-            }
-            assert!(connector.handle_opened(now, ConnectionId(2)));
-            assert!(connector.complete_join(ConnectionId(2)).is_some());
-            assert_eq!(connector.may_replace_itself(now + JOIN_TIMEOUT), expected);
-            assert!(!connector.may_replace_itself(now + MAX_JOIN_LIFETIME));
-        }
-    }
-
-    /// Returns the time and the address index of each attempt of 60 s, while address 0 refuses every
-    /// handshake and address 1 redirects to it.
-    fn list_refused_attempts(retry_after: Duration) -> Vec<(Duration, usize)> {
-        let addresses = [1, 2].map(|port| SocketAddr::from(([192, 0, 2, 1], port)));
-        let mut connector = Connector::new(Time::ZERO, addresses.to_vec());
-        let (mut random, mut attempts) = (create_random(1), Vec::new());
-        for now in (0..6_000).map(|tick| Time::ZERO + millis(tick * 10)) {
-            connector.handle_timeout(now, &mut random);
-            while let Some(event) = connector.poll_event() {
-                let ViewerEvent::Connect {
-                    connection,
-                    address,
-                } = event
-                else {
-                    continue;
-                };
-                attempts.push((now - Time::ZERO, usize::from(address == addresses[1])));
-                if address == addresses[0] {
-                    connector.handle_closed(now, connection);
-                    connector.handle_refusal(now, address, retry_after, &mut random);
-                } else {
-                    connector.handle_opened(now, connection);
-                    connector.abandon_join(now, connection, &addresses[..1]);
-                }
-            }
-        }
-        attempts
-    }
-
-    #[test]
-    fn refusal_is_honoured_with_jitter_within_a_bound_and_hides_no_other_address() {
-        for (retry_after, expected_delay) in [
-            (millis(3_000), millis(3_000)),
-            (Duration::MAX, MAX_REFUSAL_DELAY),
-        ] {
-            let attempts = list_refused_attempts(retry_after);
-            let list_times = |index| {
-                let attempts = attempts.iter().filter(move |attempt| attempt.1 == index);
-                Vec::from_iter(attempts.map(|attempt| attempt.0))
-            };
-            let (refused_times, other_times) = (list_times(0), list_times(1));
-            let delays =
-                BTreeSet::from_iter(refused_times.windows(2).map(|pair| pair[1] - pair[0]));
-            assert!(delays.len() > 1, "{attempts:?}");
-            let range = expected_delay..=expected_delay * 3 / 2 + millis(300);
-            assert!(
-                delays.iter().all(|delay| range.contains(delay)),
-                "{attempts:?}"
-            );
-            assert!(other_times[0] <= MAX_RETRY_DELAY, "{attempts:?}");
-            assert!(other_times.len() <= refused_times.len(), "{attempts:?}");
-        }
-    }
-
-    #[test]
-    fn urgent_search_keeps_its_retry_delay_when_connections_fail_at_once() {
-        let mut connector = Connector::new(Time::ZERO, Vec::new());
-        connector.close_all();
-        connector.start_search(Time::ZERO, vec![([192, 0, 2, 1], 1).into()], false);
-        connector.mark_search_urgent();
-        for now in [Time::ZERO, Time::ZERO + MIN_RETRY_DELAY] {
-            connector.handle_timeout(now, &mut create_random(1));
-            let Some(ViewerEvent::Connect { connection, .. }) = connector.poll_event() else {
-                panic!("no connection attempt at {now:?}");
-            };
-            connector.handle_closed(now, connection);
-            connector.handle_timeout(now, &mut create_random(1));
-            assert_eq!(connector.poll_event(), None);
-        }
-    }
-}
+mod tests;

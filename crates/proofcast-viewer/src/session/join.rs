@@ -4,7 +4,7 @@ use super::{ResumeState, SplitterPaths, SplitterSession};
 use crate::api::ViewerEvent;
 use crate::messages::StreamUpdate;
 use proofcast_proto::wire::{
-    Join, Refusal, Resume, SplitterMessage, ViewerMessage, encode_message,
+    Join, JoinProbe, Refusal, Resume, SplitterMessage, ViewerMessage, encode_message,
 };
 use proofcast_proto::{ConnectionId, PROTOCOL_VERSION, Time};
 use rand::rngs::StdRng;
@@ -107,7 +107,22 @@ impl SplitterSession {
 
     /// Opens the connections that are due, and closes the attempts that have timed out.
     pub fn advance_search(&mut self, now: Time, random: &mut StdRng) {
-        self.connector.handle_timeout(now, random);
+        if let Some((probe, address)) = self.connector.handle_timeout(now, random) {
+            self.push_event(super::SessionEvent::Datagram(probe.encode(), address));
+        }
+    }
+
+    /// Returns whether `bytes` are the reply to a probe.
+    pub fn handle_probe_reply(&mut self, now: Time, bytes: &[u8], random: &mut StdRng) -> bool {
+        let Some(JoinProbe::Reply { nonce, retry_after }) = JoinProbe::parse(bytes) else {
+            return false;
+        };
+        let refused = (self.connector).handle_probe_reply(now, nonce, retry_after.is_some());
+        if let Some((address, retry_after)) = refused.zip(retry_after) {
+            (self.connector).handle_refusal(now, address, retry_after, random);
+            self.notify_driver(ViewerEvent::Refused(Refusal::Overloaded));
+        }
+        true
     }
 
     pub(super) fn handle_join_reply(

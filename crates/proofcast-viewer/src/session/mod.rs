@@ -98,7 +98,9 @@ impl SplitterSession {
             ticket_renewal: TicketRenewal::default(),
             welcome_verifier: None,
             connection_keys: Vec::new(),
-            connector: Connector::new(now, config.splitters.clone()),
+            connector: Connector::new(now, config.splitters.clone()).with_probes(
+                config.probes_before_join && config.peer_transport == PeerTransport::Udp,
+            ),
             max_peer_count: config
                 .max_peer_count
                 .and_then(|count| count.try_into().ok()),

@@ -178,3 +178,35 @@ fn brief_queue_gives_short_retry_times_unless_the_group_is_full() {
         assert!(expected_ms.contains(&max_wait_ms), "{max_wait_ms}");
     }
 }
+
+#[test]
+fn probes_of_a_wave_are_refused_and_spoofed_ones_lock_nobody_out() {
+    let load = JoinLoad {
+        member_count: 100,
+        spare_load: SpareLoad {
+            packets_per_second: Cost::JOIN.packet_count * 50.0,
+            state: LoadState::Congested,
+            ..SpareLoad::UNLIMITED
+        },
+        ..IDLE_LOAD
+    };
+    for is_spoofed in [false, true] {
+        let mut gate = HandshakeGate::new(Time::ZERO, 10_000_000);
+        let (mut invited_count, mut granted_count) = (0, 0);
+        for (tick, now) in (0..).zip(list_ticks(0..10)) {
+            gate.handle_tick(now, load);
+            for index in 0..10 {
+                let request = create_request(tick * 10 + index, None);
+                let is_invited = gate.answer_probe(now, request.address.unwrap()).is_none();
+                // Among spoofed probes, one in a hundred is an honest viewer's.
+                if is_invited && (!is_spoofed || (tick % 10, index) == (0, 9)) {
+                    invited_count += 1;
+                    granted_count += u32::from(request_handshake(&mut gate, now, request).is_ok());
+                }
+            }
+        }
+        let expected = if is_spoofed { 90..=100 } else { 100..=600 };
+        assert!(expected.contains(&granted_count), "{granted_count}");
+        assert!(invited_count <= granted_count * 11 / 10, "{invited_count}");
+    }
+}

@@ -1,0 +1,146 @@
+use super::*;
+use crate::test_support::create_random;
+
+#[test]
+fn blocked_udp_causes_one_join_over_the_other_address_family() {
+    let addresses = ["[2001:db8::1]:1", "192.0.2.1:1"].map(|text| text.parse().unwrap());
+    let mut connector = Connector::new(Time::ZERO, addresses.to_vec());
+    for (id, expected) in (1..).map(ConnectionId).zip(addresses) {
+        connector.handle_timeout(Time::ZERO, &mut create_random(1));
+        assert!(connector.handle_opened(Time::ZERO, id));
+        assert_eq!(connector.complete_join(id), Some(expected));
+        connector.handle_udp_blocked(Time::ZERO);
+    }
+    assert!(!connector.is_searching());
+}
+
+#[test]
+fn join_that_timed_out_or_lost_its_connection_may_still_replace_the_session() {
+    type Action = fn(&mut Connector);
+    let cases: [(Action, bool); 3] = [
+        (|_| {}, true),
+        (
+            |connector| connector.handle_closed(Time::ZERO, ConnectionId(1)),
+            true,
+        ),
+        (
+            |connector| connector.abandon_join(Time::ZERO, ConnectionId(1), &[]),
+            false,
+        ),
+    ];
+    for (end_first_join, expected) in cases {
+        let mut connector = Connector::new(Time::ZERO, vec![([192, 0, 2, 1], 1).into()]);
+        connector.handle_timeout(Time::ZERO, &mut create_random(1));
+        assert!(connector.handle_opened(Time::ZERO, ConnectionId(1)));
+        end_first_join(&mut connector);
+        let now = Time::ZERO + JOIN_TIMEOUT + MIN_RETRY_DELAY;
+        for time in [now - MIN_RETRY_DELAY, now] {
+            connector.handle_timeout(time, &mut create_random(1));
+        }
+        assert!(connector.handle_opened(now, ConnectionId(2)));
+        assert!(connector.complete_join(ConnectionId(2)).is_some());
+        assert_eq!(connector.may_replace_itself(now + JOIN_TIMEOUT), expected);
+        assert!(!connector.may_replace_itself(now + MAX_JOIN_LIFETIME));
+    }
+}
+
+/// Returns the time and the address index of each attempt of 60 s, while address 0 refuses every
+/// handshake and address 1 redirects to it.
+fn list_refused_attempts(retry_after: Duration) -> Vec<(Duration, usize)> {
+    let addresses = [1, 2].map(|port| SocketAddr::from(([192, 0, 2, 1], port)));
+    let mut connector = Connector::new(Time::ZERO, addresses.to_vec());
+    let (mut random, mut attempts) = (create_random(1), Vec::new());
+    for now in (0..6_000).map(|tick| Time::ZERO + millis(tick * 10)) {
+        connector.handle_timeout(now, &mut random);
+        while let Some(event) = connector.poll_event() {
+            let ViewerEvent::Connect {
+                connection,
+                address,
+            } = event
+            else {
+                continue;
+            };
+            attempts.push((now - Time::ZERO, usize::from(address == addresses[1])));
+            if address == addresses[0] {
+                connector.handle_closed(now, connection);
+                connector.handle_refusal(now, address, retry_after, &mut random);
+            } else {
+                connector.handle_opened(now, connection);
+                connector.abandon_join(now, connection, &addresses[..1]);
+            }
+        }
+    }
+    attempts
+}
+
+#[test]
+fn refusal_is_honoured_with_jitter_within_a_bound_and_hides_no_other_address() {
+    for (retry_after, expected_delay) in [
+        (millis(3_000), millis(3_000)),
+        (Duration::MAX, MAX_REFUSAL_DELAY),
+    ] {
+        let attempts = list_refused_attempts(retry_after);
+        let list_times = |index| {
+            let attempts = attempts.iter().filter(move |attempt| attempt.1 == index);
+            Vec::from_iter(attempts.map(|attempt| attempt.0))
+        };
+        let (refused_times, other_times) = (list_times(0), list_times(1));
+        let delays = BTreeSet::from_iter(refused_times.windows(2).map(|pair| pair[1] - pair[0]));
+        assert!(delays.len() > 1, "{attempts:?}");
+        let range = expected_delay..=expected_delay * 3 / 2 + millis(300);
+        assert!(
+            delays.iter().all(|delay| range.contains(delay)),
+            "{attempts:?}"
+        );
+        assert!(other_times[0] <= MAX_RETRY_DELAY, "{attempts:?}");
+        assert!(other_times.len() <= refused_times.len(), "{attempts:?}");
+    }
+}
+
+#[test]
+fn urgent_search_keeps_its_retry_delay_when_connections_fail_at_once() {
+    let mut connector = Connector::new(Time::ZERO, Vec::new());
+    connector.close_all();
+    connector.start_search(Time::ZERO, vec![([192, 0, 2, 1], 1).into()], false);
+    connector.mark_search_urgent();
+    for now in [Time::ZERO, Time::ZERO + MIN_RETRY_DELAY] {
+        connector.handle_timeout(now, &mut create_random(1));
+        let Some(ViewerEvent::Connect { connection, .. }) = connector.poll_event() else {
+            panic!("no connection attempt at {now:?}");
+        };
+        connector.handle_closed(now, connection);
+        connector.handle_timeout(now, &mut create_random(1));
+        assert_eq!(connector.poll_event(), None);
+    }
+}
+
+#[test]
+fn probe_precedes_the_first_connection_until_its_reply_or_its_timeout() {
+    let address = ([192, 0, 2, 1], 1).into();
+    for (reply, expected_connect_ms) in [
+        (Some(false), Some(40)),
+        (None, Some(150)),
+        (Some(true), None),
+    ] {
+        let mut connector = Connector::new(Time::ZERO, vec![address]).with_probes(true);
+        let random = &mut create_random(1);
+        let Some((JoinProbe::Request { nonce }, _)) = connector.handle_timeout(Time::ZERO, random)
+        else {
+            panic!("the first attempt has no probe");
+        };
+        let connect_ms = (10..=500).step_by(10).find(|time_ms| {
+            let now = Time::ZERO + millis(*time_ms);
+            assert_eq!(connector.handle_probe_reply(now, !nonce, true), None);
+            if let Some(is_refusal) = reply.filter(|_| *time_ms == 40)
+                && connector
+                    .handle_probe_reply(now, nonce, is_refusal)
+                    .is_some()
+            {
+                connector.handle_refusal(now, address, millis(1_000), random);
+            }
+            connector.handle_timeout(now, random);
+            matches!(connector.poll_event(), Some(ViewerEvent::Connect { .. }))
+        });
+        assert_eq!(connect_ms, expected_connect_ms);
+    }
+}
