@@ -42,7 +42,9 @@ pub use start_policy::FeedFault;
 pub use startup_header::StartupHeader;
 pub use tables::{ElementaryStream, ProgramTables, SectionAssembler};
 pub use timestamp::Timestamp;
-pub use video::{FrameType, ParameterSetKind, Unit, VideoCodec, skip_hevc_profiles};
+pub use video::{
+    FrameType, ParameterSetKind, Unit, VideoCodec, list_parameter_sets, skip_hevc_profiles,
+};
 
 /// An 8 s test pattern (H.264 and AAC, 2 s GOP) that can be repeated end to end.
 ///

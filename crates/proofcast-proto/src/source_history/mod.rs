@@ -5,6 +5,7 @@
 
 mod clock_samples;
 mod payload_samples;
+mod settings;
 #[cfg(test)]
 mod tests;
 
@@ -15,10 +16,14 @@ use serde::{Deserialize, Serialize};
 
 use self::clock_samples::{ClockSamples, convert_to_ticks};
 use self::payload_samples::PayloadSamples;
+use self::settings::Settings;
 
 /// Timestamps wrap, so those of an unrelated encoder are as often behind as ahead. A stream that is
 /// further behind than this, and precedes everything that the history covers, is another source.
 pub const MAX_UNPROVEN_LAG: Duration = Duration::from_secs(15 * 60);
+
+/// An encoder whose start has arrived up to this long before a stream's last packet counts as started after it.
+const RESTART_TOLERANCE: Duration = Duration::from_millis(500);
 
 /// A recorded history has samples at intervals of at most 1/32 of their distance to the nearer end.
 const RECORDED_DENSITY: i64 = 64;
@@ -76,6 +81,7 @@ struct Run {
     has_encoder_start: bool,
     /// Whether one feed had the previous run and then this one. A change of feed proves no restart.
     is_restart: bool,
+    settings: Settings,
     clocks: Vec<ClockSamples>,
 }
 
@@ -142,6 +148,7 @@ impl SourceHistory {
         self.recorder.untimed_packet_count = self.recorder.untimed_packet_count.saturating_add(1);
         if let Some(timestamp) = timestamp {
             self.record_timestamp(index, packet, timestamp);
+            self.get_current_run().settings.record_packet(packet);
         } else if !self.has_timestamps() {
             self.payloads.record_packet(index, packet);
         }
@@ -232,9 +239,19 @@ impl SourceHistory {
                 (_, None) => {}
                 (relation, Some(clock)) => {
                     let advance = clock.measure_advance(timestamp);
+                    // A copy would have to lag by the encoder's whole age, and start to deliver just now.
+                    let is_restarted = offered_run.has_encoder_start
+                        && !run.has_encoder_start
+                        && (offered_run.find_clock(timestamp)).is_some_and(|offered| {
+                            offered.measure_offset(timestamp)
+                                <= elapsed + convert_to_ticks(RESTART_TOLERANCE)
+                        });
                     let is_plausible = relation.is_some()
                         || clock.covers(timestamp)
-                        || -advance <= convert_to_ticks(MAX_UNPROVEN_LAG);
+                        || advance > 0
+                        || !(is_restarted
+                            || run.settings.differs_from(offered_run.settings)
+                            || -advance > convert_to_ticks(MAX_UNPROVEN_LAG));
                     // An encoder that was replaced has kept running, and one that restarted has not.
                     let order = match age {
                         _ if advance <= restarted_ticks / 2 => SourceOrder::Earlier,

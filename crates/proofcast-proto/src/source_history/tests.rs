@@ -117,7 +117,7 @@ fn copy_that_precedes_the_whole_history_is_earlier_up_to_the_limit() {
     }
 }
 
-/// Both encoders ran before their splitters, whose histories of 20 s share no timestamp.
+/// Both encoders have the same settings and ran before the core nodes, whose histories of 20 s share no timestamp.
 #[test]
 #[should_panic(expected = "known issue: viewers wait for the backup encoder")]
 fn backup_encoder_that_is_200_s_behind_is_a_new_source_for_a_young_splitter() {

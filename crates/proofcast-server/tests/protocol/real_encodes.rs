@@ -231,6 +231,46 @@ fn late_standby_with_a_separate_encoder_far_behind_is_ready_and_resumes_at_once(
     broadcast.assert_one_discontinuity(MAX_TAKEOVER_STALL_MS);
 }
 
+#[test]
+fn takeover_to_a_separate_encoder_is_as_fast_whenever_that_has_started() {
+    let other_clip = encode_clip(MOTION, "-crf 30", CLIP_DURATION_S);
+    for (lag_ms, delay_ms) in [3_000, 6_000, 12_000]
+        .into_iter()
+        .flat_map(|lag_ms| [(lag_ms, 0), (lag_ms, 8_000)])
+    {
+        println!("lag {lag_ms}, delay {delay_ms}");
+        let mut broadcast = Broadcast::start([&CLIPS[0].1, &other_clip], [0, lag_ms], 0);
+        broadcast.run_for(delay_ms);
+        broadcast.network.active_index = 1;
+        broadcast.run_for(3_000);
+        broadcast.assert_one_discontinuity(MAX_TAKEOVER_STALL_MS);
+    }
+}
+
+/// Both encoders have run before the splitters, so the two histories share no timestamp.
+#[test]
+fn backup_encoder_with_other_settings_plays_at_once_although_it_precedes_the_history() {
+    let [clip, other_clip] = ["-output_ts_offset 300", "-crf 30 -output_ts_offset 100"]
+        .map(|options| encode_clip(MOTION, options, CLIP_DURATION_S).slice(CHUNK_SIZE * 9..));
+    let mut broadcast = Broadcast::start([&clip, &other_clip], [0, 0], 0);
+    broadcast.run_for(10_000);
+    assert_eq!(broadcast.get_standby_readiness(), Readiness::Ready);
+    broadcast.network.active_index = 1;
+    broadcast.run_for(4_000);
+    broadcast.assert_one_discontinuity(MAX_TAKEOVER_STALL_MS);
+}
+
+#[test]
+fn encoder_that_starts_again_plays_at_once_although_its_first_start_was_not_seen() {
+    let clip =
+        encode_clip(MOTION, "-output_ts_offset 300", CLIP_DURATION_S).slice(CHUNK_SIZE * 9..);
+    let mut broadcast = Broadcast::new([&clip, &CLIPS[0].1], [0, 10_500], 0);
+    broadcast.run_for(10_000);
+    broadcast.network.active_index = 1;
+    broadcast.run_for(5_000);
+    broadcast.assert_one_discontinuity(500 + MAX_TAKEOVER_STALL_MS);
+}
+
 /// TEST-12: viewers get no time to catch up.
 #[test]
 fn pauses_right_after_each_takeover_repeat_nothing_and_count_every_gap() {
