@@ -139,7 +139,7 @@ mod tests {
     }
 
     #[test]
-    fn last_stripe_ends_with_the_block() {
+    fn manifest_precedes_the_last_chunks_of_a_block() {
         let indices =
             Vec::from_iter((ContentSet::from_range(60..64) | ContentSet::MANIFEST).iter());
         assert_eq!(indices, [None, Some(60), Some(61), Some(62), Some(63)]);

@@ -10,7 +10,7 @@ use proofcast_viewer::get_channel_address;
 
 use crate::host::Host;
 
-/// A stripe with its manifest. A browser's cost is mostly per message, but a lost packet delays all of it.
+/// Six chunks and a manifest. A browser's cost is mostly per message, but a lost packet delays all of it.
 const MAX_BATCH_COUNT: usize = 8;
 
 /// Twice the chunks of the fastest stream. The burst covers a pause of the tab.

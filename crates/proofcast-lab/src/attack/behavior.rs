@@ -93,6 +93,7 @@ pub enum Mode {
     SplitterFailed,
     SplitterAlive,
     FalseAnnouncement,
+    FalseRoute,
     Chunks,
     Proofs,
     PeerControl,
@@ -108,6 +109,7 @@ pub enum Mode {
     ManifestCopy,
     UnknownPeerProof,
     PacedRequest,
+    FalseStripe,
     Crash,
     PowerLoss,
 }
@@ -115,7 +117,10 @@ pub enum Mode {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Channel {
+    /// Bursts and pushes.
     Relay,
+    /// Only the pushes of other relays' stripes, which no receipt blames on the attacker.
+    Push,
     /// Replies to requests, and relayed parity.
     Repair,
     Unsolicited,
@@ -252,6 +257,7 @@ impl BehaviorKind {
                 SplitterFailed,
                 SplitterAlive,
                 FalseAnnouncement,
+                FalseRoute,
             ],
             Self::Replay => &[
                 Chunks,
@@ -270,6 +276,7 @@ impl BehaviorKind {
                 ManifestCopy,
                 UnknownPeerProof,
                 PacedRequest,
+                FalseStripe,
             ],
             Self::Reconnect => &[Crash, PowerLoss],
             _ => &[],

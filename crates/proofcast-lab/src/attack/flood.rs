@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 
 use proofcast_proto::wire::{
-    BlockSignal, Join, MAX_DATAGRAM_SIZE, Message, Purpose, Signal, ViewerMessage, encode_message,
+    BlockSignal, Join, MAX_DATAGRAM_SIZE, Message, Purpose, RouteSignal, Signal, ViewerMessage,
+    encode_message,
 };
 use proofcast_proto::{
     CHUNK_SIZE, ConnectionId, Content, ContentKind, ContentSet, MAX_BLOCK_CHUNKS, RelayStatement,
+    Slot,
 };
 use proofcast_viewer::lab::{Recipient, ViewerHooks};
 use proofcast_viewer::{ControlEvent, ViewerEvent};
@@ -21,6 +23,9 @@ const FIRST_CONNECTION_ID: u64 = 1 << 32;
 
 /// Stays below the usual limit of 1,024 descriptors per process.
 const MAX_CONNECTION_COUNT: usize = 900;
+
+/// The largest `team_capacity`.
+pub(super) const MAX_SLOT_COUNT: u16 = 1_000;
 
 #[derive(Default)]
 pub(super) struct Flooder {
@@ -47,6 +52,7 @@ impl Flooder {
             Mode::RepairRequest | Mode::Subscription => request_whole_block,
             // It follows the blocks, and not `rate_per_s`.
             Mode::PacedRequest => return None,
+            Mode::FalseStripe => return burst_foreign_chunk(context, behavior),
             Mode::ManifestCopy => send_manifest_copy,
             Mode::UnknownPeerProof => {
                 let proof = accuse::create_unknown_peer_proof(context)?;
@@ -135,6 +141,28 @@ pub(super) fn request_quotas(context: &mut Context, behavior: &Behavior) -> Opti
             ContentSet::from_block(count) - ContentSet::MANIFEST,
         );
         context.send_signal(Recipient::Peer(slot), Signal::Block(request));
+    }
+    Some(())
+}
+
+pub(super) fn subscribe_to_all_stripes(routes: &RouteSignal) -> Message {
+    Message::Signal(Signal::Routes(RouteSignal {
+        offer: routes.offer.clone(),
+        subscriptions: (0..MAX_SLOT_COUNT).map(Slot).collect(),
+    }))
+}
+
+/// Bursts the newest chunk as the attacker's own turn, so that its neighbors forward it along a second tree.
+fn burst_foreign_chunk(context: &mut Context, behavior: &Behavior) -> Option<()> {
+    let (content, _) = context.captures.newest_chunk.clone()?;
+    let epoch = context.viewer.epoch()?;
+    let message = Message::Relay {
+        signature: RelayStatement::new(&content).sign(epoch, &context.config.identity),
+        content,
+        purpose: Purpose::Stripe(context.viewer.own_slot()?),
+    };
+    for (slot, _) in context.list_target_neighbors(behavior) {
+        context.send_message(Recipient::Peer(slot), message.clone());
     }
     Some(())
 }

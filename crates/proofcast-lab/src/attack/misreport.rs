@@ -1,6 +1,6 @@
 //! `misreport`: false claims in pings, greetings and receipts.
 
-use proofcast_proto::wire::{Acceptance, BlockSignal, Ping, Receipt, Signal};
+use proofcast_proto::wire::{Acceptance, BlockSignal, Ping, Receipt, Signal, StripeOffer};
 use proofcast_proto::{BlockId, ContentKind, ContentSet, DeliveryParameters};
 use proofcast_viewer::lab::Recipient;
 
@@ -33,6 +33,12 @@ pub(super) fn falsify_signal(
             ping.uplink_kbps = Some(INFLATED_UPLINK_KBPS)
         }
 
+        (Mode::FalseRoute, Signal::Routes(routes)) => {
+            routes.offer = Some(StripeOffer {
+                percent: u8::MAX,
+                distances: (0..flood::MAX_SLOT_COUNT).map(|_| Some(1)).collect(),
+            })
+        }
         (Mode::AlternatingMtu, Signal::Ping(ping)) => {
             ping.needs_small_datagrams = ping.id.is_multiple_of(2)
         }

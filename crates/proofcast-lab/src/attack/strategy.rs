@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use proofcast_proto::wire::{Message, Purpose, Signal};
 use proofcast_proto::{BlockId, Content, ContentKind, PACKET_SIZE};
-use proofcast_viewer::lab::Recipient;
+use proofcast_viewer::lab::{Recipient, ViewerHooks};
 
 use super::activity::Activity;
 use super::context::{Context, Transmit};
@@ -69,11 +69,22 @@ impl Strategy {
             return Some(transmit);
         }
         if let (BehaviorKind::Misreport, Message::Signal(signal)) = (self.kind(), message)
+            && (!matches!(signal, Signal::Routes(_))
+                || context.is_target_recipient(&self.activity.behavior, *recipient))
             && let Some((index, signal)) = self.select_misreport(context, signal)
             && self.activity.draw_message(&mut context.random)
         {
             self.misreport_modes[index..].rotate_left(1);
             return Some(Transmit::Message(*recipient, Message::Signal(signal)));
+        }
+        if let Message::Signal(Signal::Routes(routes)) = message
+            && self.activity.behavior.modes.contains(&Mode::Subscription)
+            && context.is_target_recipient(&self.activity.behavior, *recipient)
+        {
+            return Some(Transmit::Message(
+                *recipient,
+                flood::subscribe_to_all_stripes(routes),
+            ));
         }
         let is_affected = self.is_affected(context, *recipient, message)
             && self.activity.take_rate_token(time_s, f64::INFINITY)
@@ -206,6 +217,9 @@ impl Strategy {
                 let is_in_channel = match behavior.channel {
                     None if behavior.kind != Forge => true,
                     None | Some(Channel::Relay) => *purpose != Purpose::Reply,
+                    Some(Channel::Push) => {
+                        matches!(purpose, Purpose::Stripe(stripe) if Some(*stripe) != context.viewer.own_slot())
+                    }
                     Some(Channel::Repair) => {
                         *purpose == Purpose::Reply
                             || (behavior.kind == Forge
@@ -229,7 +243,8 @@ impl Strategy {
             }
             // Silence costs the requester a timeout, where a refusal would cost one round trip.
             (Withhold | Delay, Message::Signal(Signal::Block(signal))) => {
-                !signal.refused.is_empty() && behavior.channel != Some(Channel::Relay)
+                !signal.refused.is_empty()
+                    && !matches!(behavior.channel, Some(Channel::Relay | Channel::Push))
             }
             _ => false,
         };

@@ -133,7 +133,7 @@ impl ContentVerifier {
         Err(self.record_forgery(now, sender, statement, kind).into())
     }
 
-    /// Keeps a chunk until its manifest arrives. A neighbor sends whole stripes, so its quota is higher.
+    /// Keeps a chunk until its manifest arrives. A neighbor pushes many stripes, so its quota is higher.
     pub fn hold_chunk(&mut self, view: StreamView, mut arrival: Arrival) -> Result<(), Rejection> {
         let quota = match arrival.sender {
             Some(sender) if view.peers.get_quotas(sender.slot).is_some() => {

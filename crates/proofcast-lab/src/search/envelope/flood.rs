@@ -2,6 +2,8 @@
 
 use proofcast_proto::Time;
 
+use proofcast_proto::wire::MAX_NEIGHBOR_COUNT;
+
 use crate::attack::{Behavior, BehaviorKind, Channel, Mode};
 use crate::plan::Plan;
 use crate::scenario::{AfterExpulsion, AttackerGroup};
@@ -63,6 +65,10 @@ fn estimate_send_rate(group: &AttackerGroup, behavior: &Behavior) -> f64 {
         BehaviorKind::Forge if group.after_expulsion == AfterExpulsion::Continue => {
             (EXPELLED_FORGER_RATE_PER_S, FULL_DATAGRAM_KILOBITS)
         }
+        BehaviorKind::Flood if behavior.modes.contains(&Mode::FalseStripe) => (
+            DEFAULT_RATE_PER_S,
+            FULL_DATAGRAM_KILOBITS * MAX_NEIGHBOR_COUNT as f64,
+        ),
         BehaviorKind::Flood if !has_large_messages => (DEFAULT_RATE_PER_S, SIGNAL_KILOBITS),
         BehaviorKind::Flood | BehaviorKind::Replay => (DEFAULT_RATE_PER_S, FULL_DATAGRAM_KILOBITS),
         _ => return 0.0,

@@ -171,7 +171,8 @@ fn draw_parameter(
             ));
         }
         Parameter::DataChannel => {
-            behavior.channel = choose_optional_item(random, &[Channel::Relay, Channel::Repair])
+            behavior.channel =
+                choose_optional_item(random, &[Channel::Relay, Channel::Push, Channel::Repair])
         }
         Parameter::Chunks => {
             behavior.chunks = choose_item(
