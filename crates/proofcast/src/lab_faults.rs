@@ -4,9 +4,9 @@ use std::num::{NonZeroU32, NonZeroUsize};
 
 use anyhow::ensure;
 use proofcast_lab::campaign::{
-    create_feed_partition_scenario, create_kickoff_scenario, create_mixed_outage_scenario,
-    create_overload_control_scenario, create_overload_scenario, create_partition_scenario,
-    create_scenario, run_campaign,
+    create_edge_outage_scenario, create_feed_partition_scenario, create_kickoff_scenario,
+    create_mixed_outage_scenario, create_overload_control_scenario, create_overload_scenario,
+    create_partition_scenario, create_scenario, run_campaign,
 };
 use proofcast_lab::plan::Plan;
 use proofcast_lab::report::TimelineTable;
@@ -45,6 +45,8 @@ enum ScheduleKind {
     Takeover,
     /// Keys are revoked and matches end, and then hosts restart during an outage of the store
     Outage,
+    /// The outage schedules with an edge group, whose hosts also restart
+    EdgeOutage,
     /// Partitions, pauses, restarts and drains of up to a minute, also before the first viewer joins
     Partition,
     /// Splitters that are cut off from each other lose their feeds, or lag
@@ -61,6 +63,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let create_scenario = match arguments.kind {
         ScheduleKind::Takeover => create_scenario,
         ScheduleKind::Outage => create_mixed_outage_scenario,
+        ScheduleKind::EdgeOutage => create_edge_outage_scenario,
         ScheduleKind::Partition => create_partition_scenario,
         ScheduleKind::FeedPartition => create_feed_partition_scenario,
         ScheduleKind::Kickoff => create_kickoff_scenario,

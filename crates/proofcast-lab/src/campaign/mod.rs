@@ -1,5 +1,6 @@
 //! A fault-injection campaign: many seeded random schedules of server faults, in the simulator.
 
+mod edge_outage;
 mod long_outage;
 mod outage;
 mod overload;
@@ -12,6 +13,7 @@ use std::fmt;
 use std::num::NonZeroUsize;
 use std::ops::Range;
 
+pub use edge_outage::create_edge_outage_scenario;
 pub use long_outage::create_mixed_outage_scenario;
 pub use outage::create_outage_scenario;
 pub use overload::{create_overload_control_scenario, create_overload_scenario};
