@@ -59,9 +59,8 @@ fn every_viewer_is_served_or_refused_6_s_after_a_takeover() {
     run_schedule(&create_schedule(47, false)).unwrap();
 }
 
-/// At 200 kb/s, the connections of a dozen refused viewers take the uplink for longer than replies last.
+/// At 200 kb/s, the connections of a dozen refused viewers compete with the replies for the uplink.
 #[test]
-#[should_panic(expected = "a served viewer lost")]
 fn joins_and_takeovers_at_the_lowest_bitrate_cost_served_viewers_nothing() {
     for seed in [70, 78, 82] {
         run_schedule(&create_schedule(seed, false)).unwrap();

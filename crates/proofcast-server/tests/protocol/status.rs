@@ -14,12 +14,13 @@ use proofcast_viewer::{ViewerEvent, ViewerProtocol, ViewerState};
 use crate::network::*;
 
 const CHUNKS_PER_SECOND: usize = (1_000 / CHUNK_INTERVAL_MS) as usize;
+const BLOCK_INTERVAL_MS: u64 = 170;
 
 /// Viewers start at 100 ms, and count from 3 s later.
 const FIRST_COUNTED_CHUNK_INDEX: usize = (3_100 / CHUNK_INTERVAL_MS) as usize;
 
-/// Returns the viewer-seconds, and those with a source chunk that the viewer did not play.
-fn count_true_seconds(network: &Network) -> (u64, u64) {
+/// Returns the viewer-seconds, and those within `margin_size` bytes of a packet that the viewer did not play.
+fn count_true_seconds(network: &Network, margin_size: usize) -> (u64, u64) {
     // The last 250 ms may not be sealed yet.
     let end = network.source.len() - CHUNKS_PER_SECOND / 4 * CHUNK_SIZE;
     let source = &network.source[FIRST_COUNTED_CHUNK_INDEX * CHUNK_SIZE..end];
@@ -32,13 +33,12 @@ fn count_true_seconds(network: &Network) -> (u64, u64) {
             })
             .flatten()
             .collect();
-        for second in source.chunks_exact(CHUNKS_PER_SECOND * CHUNK_SIZE) {
+        let second_size = CHUNKS_PER_SECOND * CHUNK_SIZE;
+        for start in (0..source.len() / second_size).map(|index| index * second_size) {
+            let end = (start + second_size + margin_size).min(source.len());
+            let mut packets = source[start.saturating_sub(margin_size)..end].chunks(PACKET_SIZE);
             counts.0 += 1;
-            counts.1 += u64::from(
-                second
-                    .chunks(PACKET_SIZE)
-                    .any(|packet| !played.contains(packet)),
-            );
+            counts.1 += u64::from(packets.any(|packet| !played.contains(packet)));
         }
     }
     counts
@@ -61,14 +61,20 @@ fn compare_with_truth(network: &mut Network) -> u64 {
         "the reported seconds differ from the viewers' own"
     );
 
-    let (true_second_count, true_errored_count) = count_true_seconds(network);
+    let (true_second_count, true_errored_count) = count_true_seconds(network, 0);
+    let block_size = BLOCK_INTERVAL_MS.div_ceil(CHUNK_INTERVAL_MS) as usize * CHUNK_SIZE;
+    let (_, max_errored_count) = count_true_seconds(network, block_size);
     println!(
         "errored: {errored_count} of {second_count} s reported, {true_errored_count} of {true_second_count} s true"
     );
     let viewer_count = network.viewers.len() as u64;
     // A viewer's last 2 s are not reported yet, and it knows the edges of a gap only to a block.
     assert!((second_count..=second_count + 2 * viewer_count).contains(&true_second_count));
-    assert!(errored_count.abs_diff(true_errored_count) <= viewer_count);
+    assert!(
+        (true_errored_count.saturating_sub(viewer_count)
+            ..=max_errored_count.max(true_errored_count + viewer_count))
+            .contains(&errored_count)
+    );
     true_errored_count / viewer_count
 }
 
