@@ -84,7 +84,8 @@ fn viewer_returns_from_the_highest_epoch_of_a_revoked_key_and_never_follows_it_a
         network.send_as_splitter(0, &takeover),
         DatagramOutcome::Accepted
     );
-    network.run_for(300);
+    network.run_for(20);
+    assert_ne!(get_epoch(&network, 0).number(), honest_epoch);
 
     revoke_stolen_key(&mut network);
     network.run_for(4_000);

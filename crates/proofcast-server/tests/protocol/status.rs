@@ -129,7 +129,9 @@ fn heavy_loss_is_reported_once_across_a_failover_that_follows_an_acknowledgement
 #[test]
 #[should_panic(expected = "the reported seconds differ")]
 fn heavy_loss_of_media_and_pongs_is_reported_once_across_a_failover() {
-    check_reports_across_a_failover(is_lost);
+    check_reports_across_a_failover(|datagram| {
+        is_lost(datagram) || matches!(datagram.message, Message::Signal(Signal::Pong(_)))
+    });
 }
 
 /// The last second exceeds the longest delay between two pings that go unanswered.
