@@ -7,7 +7,7 @@ can be cut, replaced or too slow, and from nodes whose key may be stolen. [docs/
 ## Decisions
 | Question | Options | Choice |
 |---|---|---|
-| Who has a link? | All pairs, as before; two fixed upstream nodes; each edge to every core node | The third. All pairs of 200 edges are 39,800 links, and this is 600 with two core nodes. With two fixed ones an edge misses a third core node that survives, and the election misses its report. |
+| Who has a link? | All pairs, as before; two fixed upstream nodes; each edge to every core node | The third. All pairs of 200 edges are 39,800 links, and this is 600 with two core nodes and groups of two. With two fixed ones an edge misses a third core node that survives, and the election misses its report. |
 | Who dials? | Both ends; only the edge | Only the edge, and the core answers on that link. Adding an edge then needs no change at the core. |
 | A node's number | One table for all; local to each process | Local, with the own group first. Configs differ while an edge is added, and the group's code keeps its indices. |
 | Which upstream nodes? | The sealer and its likely successor, named by the election; a distance vector | Hop counts in the answers to polls. It needs no knowledge of the election, and finds a path around any set of cuts. A count of 4 ends a loop. |
@@ -22,7 +22,22 @@ can be cut, replaced or too slow, and from nodes whose key may be stolen. [docs/
 | Block keys | Derived from the placement key on each node; a secret for each epoch; the period keys in each block | The third, about 120 bytes a block. With either of the others a revoked edge decrypts the cache until the key or the epoch changes. |
 
 ## Wrong guesses
-- The standby's copy of the stream was first charged to the uplink like any message. Two tests with a few streams of uplink then failed: the burst of a block delayed
-  the turns of that same block. A group shares a site, so only the copies that leave it are charged.
+The figures are from `scenarios/small/edges.toml` in the simulator, with `deployment.splitter_delay_ms` as given. Two hosts are twice that apart.
+
+- One connection seemed enough for a link. At 150 ms, the replay for a sealer that had just stopped held up its rival's heartbeats in slow start. It took over again, and the two
+  alternated every 2.4 s without any fault. Adding the round trip to the election's timeout did not end that, and in `distant_splitters` it raised the 99th percentile of the failover from 1,314 to 1,606 ms.
+  The stream now has a connection of its own.
+- That connection starts cold, and at first made `distant_splitters` (540 ms between the hosts, 25 Mb/s of uplink) much worse: 45 to 60% of the seconds were error-free. It had three causes.
+
+  | Cause | Fix | Error-free, seeds 1 and 2 | Missed chunks |
+  |---|---|---|---|
+  | The link timed out after 1 s, while one block took three round trips | The timeout is twice the dial's time | 72%, 91% | 3,020, 5,754 |
+  | A silent upstream node was dropped and subscribed at again, which queued the same blocks twice | Its subscription stays until it is replaced | 100%, 99.7% | 1,951, 5,745 |
+  | The window stopped and then sent everything, so the uplink's budget was charged in bursts while TCP sent evenly. The link dropped 521 packets, and TCP stayed below the stream's rate. | The window is 1 s of the stream, and each acknowledgement moves it | 100%, 100%, no drop | 636, 927 |
+
+  With one connection the same scenario missed 56 to 209 chunks, on a build that also lacked other changes.
+- A better upstream node replaced the old one at once. After a heal at 75 ms, its new connection was in slow start, and 1 to 4% of the seconds had errors. The old one now stays for 3 s.
+- The standby's copy of the stream was left out of the uplink's budget for a while, because two tests with a few streams of uplink failed with it. On a host with one link it then overran that link,
+  and standbys lagged by seconds. Every copy is charged.
 - `narrow_transit_link_starves_only_the_region_behind_it` failed because nobody starved: the standby behind the narrow link has a feed, and now seals for the viewers there.
   The test is about the link model, so it now has both hosts in the other region.

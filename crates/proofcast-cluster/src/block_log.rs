@@ -212,10 +212,6 @@ impl BlockLog {
         }
     }
 
-    pub fn next_index(&self) -> u64 {
-        self.next_index
-    }
-
     /// Yields the entries whose index is at least `first_index`.
     pub fn list_entries(&self, first_index: u64) -> impl Iterator<Item = &StoredEntry> {
         let position = (self.entries).partition_point(|stored| stored.index < first_index);

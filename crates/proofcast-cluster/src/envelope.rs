@@ -21,6 +21,15 @@ pub enum Channel {
     Directory,
 }
 
+/// Each link between two nodes is one TCP connection for each lane, so that neither a replay of blocks nor
+/// a lost segment of one holds up the heartbeats, and no snapshot of the members holds up a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Lane {
+    /// Only this one reports that its link has opened or was refused.
+    Control,
+    Stream,
+}
+
 /// Follows a message whose order matters. A connection that was replaced can still deliver, after its successor.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct MessageId {
@@ -50,6 +59,17 @@ impl Channel {
     pub fn split_envelope(envelope: &[u8]) -> Option<(Self, &[u8])> {
         let (byte, message) = envelope.split_first()?;
         Some((*Self::ALL.get(usize::from(*byte))?, message))
+    }
+}
+
+impl Lane {
+    pub const ALL: [Self; 2] = [Self::Control, Self::Stream];
+
+    pub fn from_envelope(envelope: &[u8]) -> Self {
+        match Channel::split_envelope(envelope) {
+            Some((Channel::Subscription, _)) => Self::Stream,
+            _ => Self::Control,
+        }
     }
 }
 

@@ -31,7 +31,7 @@ pub use crate::control::{
     ARRIVAL_JITTER, CandidateStatus, ControlInput, ControlOutput, FEED_TIMEOUT, FeedState,
     FeedStatus, MAX_REPAIR_LAG, ProcessState, RETENTION, SealerInput, SealerOutput,
 };
-pub use crate::envelope::{Channel, MessageFilter, MessageId};
+pub use crate::envelope::{Channel, Lane, MessageFilter, MessageId};
 pub use crate::match_state::MatchState;
 pub use crate::node::{Node, NodeConfig, SubscriptionStatus};
 pub use crate::node_table::{NodeEntry, NodeTable};

@@ -357,7 +357,8 @@ fn late_edge_gets_the_blocks_that_viewers_can_use_and_a_late_core_node_more() {
     site.cut_link(1, 2);
     site.run_for(30_000);
     site.cut_links.retain(|link| link.0 * link.1 != 0);
-    site.run_for(100);
+    site.run_for(900);
+    (1..3).for_each(|index| assert!(site.list_blocks(index).last().unwrap().1 <= TICK_INTERVAL));
     let get_max_age = |index| site.list_blocks(index)[0].1.as_secs_f64();
     let retention = proofcast_proto::DeliveryParameters::default().get_block_retention();
     assert!((get_max_age(1) - 12.0).abs() < 0.2);

@@ -10,8 +10,8 @@ use crate::block_log::{BlockLog, StoredEntry};
 use crate::link_message::{Cursor, LinkMessage, Subscription};
 use crate::{SealerMessage, outbox::Outbox};
 
-/// Nothing more is sent while an entry is unacknowledged for this long, so a slow link queues about this
-/// much of the stream. It exceeds any round trip. A subscription that is not renewed for as long ends.
+/// The most of the stream that is unacknowledged, and so what a slow link queues. It exceeds any round trip.
+/// A replay lasts this long at most, and a subscription that is not renewed for as long ends.
 pub const WINDOW: Duration = millis(1_000);
 
 pub struct SubscriberTable {
@@ -22,12 +22,13 @@ pub struct SubscriberTable {
 
 struct Subscriber {
     cursor: Cursor,
+    started_at: Time,
     renewed_at: Time,
     /// In the log.
     next_index: u64,
     /// As of its last poll. It has everything before them.
     next_blocks: PerRendition<Option<BlockId>>,
-    /// The sequence and the send time of each unacknowledged entry.
+    /// The sequence and the seal time of each unacknowledged block.
     in_flight: VecDeque<(u64, Time)>,
     /// Blocks that were sealed earlier are left out.
     min_sealed_at: Time,
@@ -61,6 +62,7 @@ impl SubscriberTable {
             .filter(|known| known.cursor.subscription_id == cursor.subscription_id)
             .unwrap_or(Subscriber {
                 cursor,
+                started_at: now,
                 renewed_at: now,
                 next_index: 0,
                 next_blocks: PerRendition::default(),
@@ -86,26 +88,38 @@ impl SubscriberTable {
 
     pub fn send_entries(&mut self, now: Time, log: &BlockLog, outbox: &mut Outbox) {
         for (node_index, subscriber) in &mut self.subscribers {
-            if (subscriber.in_flight.front()).is_some_and(|(_, sent_at)| now - *sent_at >= WINDOW) {
+            if now - subscriber.started_at >= WINDOW {
                 subscriber.min_sealed_at = now - self.play_deadline;
-                continue;
             }
-            for stored in log.list_entries(subscriber.next_index) {
-                if subscriber.needs_entry(stored, log) {
-                    let sealer_time = stored.clock.to_sealer_time(now);
-                    let entry = Box::new(stored.entry.clone());
-                    let message = LinkMessage::Entry(subscriber.cursor, sealer_time, entry);
-                    outbox.send_message(*node_index, &message);
-                    (subscriber.in_flight).push_back((subscriber.cursor.sequence, now));
-                    subscriber.cursor.sequence = subscriber.cursor.sequence.wrapping_add(1);
-                }
-            }
-            subscriber.next_index = log.next_index();
+            subscriber.send_entries(now, *node_index, log, outbox);
         }
     }
 }
 
 impl Subscriber {
+    fn send_entries(&mut self, now: Time, node_index: usize, log: &BlockLog, outbox: &mut Outbox) {
+        for stored in log.list_entries(self.next_index) {
+            if self.needs_entry(stored, log) {
+                if stored.entry.is_block() {
+                    if (self.in_flight.front())
+                        .is_some_and(|(_, time)| stored.time - *time >= WINDOW)
+                    {
+                        return;
+                    }
+                    self.in_flight
+                        .push_back((self.cursor.sequence, stored.time));
+                }
+                let (sealer_time, entry) = (stored.clock.to_sealer_time(now), stored.entry.clone());
+                outbox.send_message(
+                    node_index,
+                    &LinkMessage::Entry(self.cursor, sealer_time, entry.into()),
+                );
+                self.cursor.sequence = self.cursor.sequence.wrapping_add(1);
+            }
+            self.next_index = stored.index + 1;
+        }
+    }
+
     fn needs_entry(&self, stored: &StoredEntry, log: &BlockLog) -> bool {
         let entry = &stored.entry;
         let next_block = self.next_blocks.get(entry.rendition).copied().flatten();

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use proofcast_proto::{Epoch, Time};
+use proofcast_proto::{Epoch, Time, millis};
 
 use crate::block_log::BlockLog;
 use crate::link_message::{Cursor, Route, Status};
+use crate::subscriber_table::WINDOW;
 use crate::{HEARTBEAT_INTERVAL, HEARTBEAT_TIMEOUT, NodeTable};
 
 /// The loss of one then delays nothing.
@@ -14,6 +15,10 @@ const UPSTREAM_COUNT: usize = 2;
 
 /// A longer route is taken for a loop that has lost its sealer.
 pub const MAX_HOP_COUNT: u8 = 4;
+
+/// A replaced upstream node that still has the stream stays for this long, because the link to its
+/// replacement may be in TCP's slow start.
+const OVERLAP: Duration = millis(3_000);
 
 pub struct UpstreamTable {
     nodes: BTreeMap<usize, Upstream>,
@@ -30,9 +35,13 @@ pub struct UpstreamTable {
 struct Upstream {
     is_core: bool,
     polled_at: Time,
+    /// When it was last among the best.
+    selected_at: Time,
     /// The time of the first poll since the node was last heard.
     awaited_since: Option<Time>,
-    /// `None` before its first answer, and after a refused connection.
+    /// Whether it has been heard since the start, or since a refused connection.
+    is_running: bool,
+    /// `None` before its first answer to a poll.
     round_trip: Option<Duration>,
     /// With its arrival time.
     route: Option<(Route, Time)>,
@@ -48,6 +57,9 @@ enum Offer {
     Current(u8),
     /// No path to a sealer. It may have the last blocks, or soon the next epoch.
     Nothing,
+    /// It has not answered in time. Its subscription stays until it is replaced, because a new one would
+    /// queue the same blocks again on a link that is merely slow.
+    Silence,
 }
 
 impl UpstreamTable {
@@ -58,6 +70,7 @@ impl UpstreamTable {
             selected: Vec::new(),
             needs_edges: true,
             hop_count: None,
+
             last_subscription_id: seed,
             rotation: seed as usize,
         };
@@ -70,7 +83,9 @@ impl UpstreamTable {
         self.nodes.entry(node_index).or_insert(Upstream {
             is_core: table.is_core(node_index),
             polled_at: Time::MIN,
+            selected_at: Time::MIN,
             awaited_since: None,
+            is_running: false,
             round_trip: None,
             route: None,
             cursor: None,
@@ -88,7 +103,7 @@ impl UpstreamTable {
 
     pub fn handle_refusal(&mut self, node_index: usize) {
         if let Some(upstream) = self.nodes.get_mut(&node_index) {
-            (upstream.round_trip, upstream.route) = (None, None);
+            (upstream.is_running, upstream.route) = (false, None);
         }
     }
 
@@ -98,8 +113,8 @@ impl UpstreamTable {
         };
         let sample = status.poll_sent_at.map(|sent_at| now - sent_at);
         upstream.round_trip = (upstream.round_trip.into_iter().chain(sample))
-            .reduce(|old, new| new.min(old + HEARTBEAT_INTERVAL))
-            .or(Some(HEARTBEAT_TIMEOUT));
+            .reduce(|old, new| new.min(old + HEARTBEAT_INTERVAL));
+        upstream.is_running = true;
         (upstream.awaited_since, upstream.route) = (None, status.route.map(|route| (route, now)));
         if let Some(cursor) = status.cursor {
             self.check_cursor(node_index, cursor);
@@ -132,6 +147,13 @@ impl UpstreamTable {
         let mut offers = Vec::from_iter(self.nodes.iter().filter_map(|(index, upstream)| {
             Some((upstream.get_offer(now, log?, epoch)?, *index, upstream))
         }));
+        let overlapping_indices =
+            Vec::from_iter(offers.iter().filter_map(|(offer, index, upstream)| {
+                (offer.get_hop_count().is_some()
+                    && upstream.cursor.is_some()
+                    && now - upstream.selected_at < OVERLAP)
+                    .then_some(*index)
+            }));
         // An edge's key may be stolen, so an edge must offer a shorter route than every core node. It
         // can claim none that is shorter than a core node's with a link to the sealer.
         let core_hop_counts = (offers.iter().filter(|(.., upstream)| upstream.is_core))
@@ -140,16 +162,17 @@ impl UpstreamTable {
         self.needs_edges = core_hop_counts.filter(|count| *count <= 1).count() < UPSTREAM_COUNT;
         offers.retain(|(offer, _, upstream)| {
             upstream.is_core
+                || (*offer == Offer::Silence && core_hop_count > 1)
                 || (offer.get_hop_count()).is_some_and(|count| count.max(1) < core_hop_count)
         });
         let node_count = self
             .nodes
             .last_key_value()
             .map_or(1, |(index, _)| index + 1);
-        offers.sort_by_key(|(offer, index, upstream)| {
+        offers.sort_by_key(|(offer, index, _)| {
             (
                 *offer,
-                upstream.cursor.is_none(),
+                !self.selected.contains(index),
                 (index + self.rotation) % node_count,
             )
         });
@@ -159,7 +182,11 @@ impl UpstreamTable {
         });
         self.selected = Vec::from_iter(offers.iter().take(UPSTREAM_COUNT).map(|offer| offer.1));
         for (index, upstream) in &mut self.nodes {
-            if self.selected.contains(index) != upstream.cursor.is_some() {
+            let is_selected = self.selected.contains(index);
+            if is_selected {
+                upstream.selected_at = now;
+            }
+            if (is_selected || overlapping_indices.contains(index)) != upstream.cursor.is_some() {
                 self.last_subscription_id = self.last_subscription_id.wrapping_add(1);
                 upstream.cursor = upstream.cursor.is_none().then_some(Cursor {
                     subscription_id: self.last_subscription_id,
@@ -205,11 +232,14 @@ impl UpstreamTable {
 }
 
 impl Upstream {
-    /// Returns `None` for a node that is silent, or that follows a rival of the log's `epoch`.
+    /// Returns `None` for a node that is down, or that follows a rival of the log's `epoch`.
     fn get_offer(&self, now: Time, log: &BlockLog, epoch: Option<Epoch>) -> Option<Offer> {
-        let timeout = self.round_trip? + HEARTBEAT_TIMEOUT;
-        if self.awaited_since.is_some_and(|time| now - time >= timeout) {
+        let timeout = self.round_trip.unwrap_or(WINDOW) + HEARTBEAT_TIMEOUT;
+        if !self.is_running {
             return None;
+        }
+        if self.awaited_since.is_some_and(|time| now - time >= timeout) {
+            return self.cursor.map(|_| Offer::Silence);
         }
         let Some((route, received_at)) = self.route else {
             return Some(Offer::Nothing);
@@ -230,7 +260,7 @@ impl Offer {
     fn get_hop_count(self) -> Option<u8> {
         match self {
             Self::Successor(count) | Self::Current(count) => Some(count),
-            Self::Nothing => None,
+            Self::Nothing | Self::Silence => None,
         }
     }
 }

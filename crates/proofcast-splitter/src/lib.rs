@@ -59,4 +59,4 @@ pub use proofcast_cluster::records::{
     Ban, BanHolder, BanKey, BanSet, CommandEffect, CommandLog, DatedCommand, DurableRecord,
     HolderState, TicketUse, TicketVerifier, hash_name,
 };
-pub use proofcast_cluster::{MAX_STREAM_KBPS, NodeEntry, NodeTable};
+pub use proofcast_cluster::{Lane, MAX_STREAM_KBPS, NodeEntry, NodeTable};

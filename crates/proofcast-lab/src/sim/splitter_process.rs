@@ -68,7 +68,7 @@ impl<'a> SplitterProcess<'a> {
             authority: context.authority.as_ref(),
             cache: &context.cache,
             host_index,
-            server_links: ServerLinks::new(plan, host_index, create_config().key.public_key()),
+            server_links: ServerLinks::new(plan, host_index),
             splitter: Metered::new(context.heap_probe, || {
                 let mut splitter = Splitter::new(Time::ZERO, create_config(), seed)
                     .expect("a valid scenario gives a valid configuration");
@@ -107,13 +107,10 @@ impl<'a> SplitterProcess<'a> {
         let local_now = self.clock.to_local(now);
         while let Some((key, event)) = endpoint.tcp.poll_event(now) {
             match key.client {
-                Node::Host(_) => self.server_links.handle_event(
-                    now,
-                    local_now,
-                    (key, event),
-                    &mut self.splitter,
-                    &mut endpoint.tcp,
-                ),
+                Node::Host(_) => {
+                    self.server_links
+                        .handle_event(now, local_now, (key, event), &mut self.splitter)
+                }
                 Node::Peer(_) => self.handle_control(now, key, event, endpoint),
             }
         }

@@ -248,6 +248,11 @@ fn flushed_stall_leaves_every_viewer_99_percent() {
 }
 
 #[test]
+fn no_viewer_notices_cuts_between_servers_or_the_loss_of_the_sealer() {
+    run_passing_scenario("small/edges");
+}
+
+#[test]
 fn team_without_spare_uplink_recovers_from_a_defection() {
     run_passing_scenario("independent/weak_uplinks");
 }

@@ -13,7 +13,7 @@ use futures_util::FutureExt;
 use proofcast_proto::{ConnectionId, Time};
 use proofcast_server::Server;
 use proofcast_splitter::{
-    Command, ConfigError, ConnectionEvent, ServerEvent, SplitterConfig, SplitterEvent,
+    Command, ConfigError, ConnectionEvent, Lane, ServerEvent, SplitterConfig, SplitterEvent,
     SplitterStatus, StoreEvent,
 };
 use proofcast_store::{Spool, Store, create_epoch_lead};
@@ -67,13 +67,11 @@ pub struct SplitterDriver {
     store: StoreWorker,
     viewers: HashMap<ConnectionId, MessageSender>,
     viewer_updates: ViewerQueue,
-    servers: HashMap<usize, MessageSender>,
+    servers: HashMap<(usize, Lane), MessageSender>,
     /// A queue of their own, so that heartbeats do not wait behind joins.
     server_updates: mpsc::UnboundedReceiver<Update>,
     status: watch::Sender<SplitterStatus>,
     next_status_at: Time,
-    /// Of this group.
-    server_count: usize,
     next_keepalive_at: Time,
     /// As the config lists them.
     other_group_names: Vec<String>,
@@ -201,7 +199,13 @@ impl SplitterDriver {
             table: table.clone().into(),
         });
         for node_index in table.list_dialed_nodes() {
-            tasks.spawn(server_links.clone().maintain_outbound_link(node_index));
+            for lane in Lane::ALL {
+                tasks.spawn(
+                    server_links
+                        .clone()
+                        .maintain_outbound_link(node_index, lane),
+                );
+            }
         }
         let (updates, viewer_updates) = ViewerQueue::new();
         let acceptor = Arc::new(Acceptor {
@@ -244,7 +248,7 @@ impl SplitterDriver {
             servers: HashMap::new(),
             server_updates,
             next_status_at: clock.now(),
-            server_count: config.servers.len(),
+
             next_keepalive_at: clock.now(),
             other_group_names,
             next_catch_up_warning_at: clock.now() + CATCH_UP_WARNING_DELAY,
@@ -380,10 +384,7 @@ impl SplitterDriver {
         }
         if now >= self.next_keepalive_at {
             self.next_keepalive_at = now + KEEPALIVE_INTERVAL;
-            // The links to other groups carry no heartbeats.
-            (self.servers).retain(|index, sender| {
-                *index < self.server_count || sender.try_send(bytes::Bytes::new())
-            });
+            (self.servers).retain(|_, sender| sender.try_send(bytes::Bytes::new()));
         }
         if now >= self.next_status_at {
             let delay = now - self.next_status_at;
@@ -445,9 +446,10 @@ impl SplitterDriver {
                 server_index,
                 message,
             } => {
-                let sender = self.servers.get(&server_index);
+                let link = (server_index, Lane::from_envelope(&message));
+                let sender = self.servers.get(&link);
                 if sender.is_some_and(|sender| !sender.try_send(message)) {
-                    self.servers.remove(&server_index);
+                    self.servers.remove(&link);
                 }
             }
             SplitterEvent::ReserveEpochs { minimum, count } => {
@@ -536,9 +538,11 @@ impl SplitterDriver {
             Update::ServerAdded(node_index, entry) => {
                 server.handle_server(now, node_index, ServerEvent::Added(entry))
             }
-            Update::ServerOpened(server_index, sender) => {
-                self.servers.insert(server_index, sender);
-                server.handle_server(now, server_index, ServerEvent::Opened);
+            Update::ServerOpened(server_index, lane, sender) => {
+                self.servers.insert((server_index, lane), sender);
+                if lane == Lane::Control {
+                    server.handle_server(now, server_index, ServerEvent::Opened);
+                }
             }
             Update::ServerMessage(server_index, key, message) => server.handle_server(
                 now,

@@ -23,7 +23,7 @@ use std::net::SocketAddr;
 use std::time::Instant;
 
 use proofcast_proto::{ConnectionId, PeerId, PublicKey};
-use proofcast_splitter::{HandshakeRequest, NodeEntry};
+use proofcast_splitter::{HandshakeRequest, Lane, NodeEntry};
 use tokio::sync::{mpsc, oneshot};
 
 pub use self::driver::{SplitterDriver, SplitterError, SplitterOptions};
@@ -51,7 +51,7 @@ enum Update {
     ViewerMessage(ConnectionId, InboundMessage),
     ViewerClosed(ConnectionId),
     ServerAdded(usize, NodeEntry),
-    ServerOpened(usize, MessageSender),
+    ServerOpened(usize, Lane, MessageSender),
     ServerMessage(usize, PublicKey, InboundMessage),
     ServerRefused(usize),
     ServerResolved(usize, Vec<SocketAddr>),

@@ -2,7 +2,8 @@
 //!
 //! A process dials the nodes that [`NodeTable::is_dialed`] names, and sends to them on those links. To any
 //! other node it sends on the link which that one has dialed. The first frame is the dialer's
-//! [`NodeEntry`]. Both ends send empty frames, so each detects a dead link long before TCP would.
+//! [`NodeEntry`], the [`Lane`] and the link's timeout. Both ends send empty frames, so each detects a dead
+//! link long before TCP would.
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
@@ -11,7 +12,7 @@ use std::time::Duration;
 
 use proofcast_proto::PublicKey;
 use proofcast_proto::wire::{decode_message, encode_message};
-use proofcast_splitter::{MAX_SERVER_MESSAGE_SIZE, NodeEntry, NodeTable};
+use proofcast_splitter::{Lane, MAX_SERVER_MESSAGE_SIZE, NodeEntry, NodeTable};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
@@ -26,7 +27,8 @@ use crate::tls::{TlsClient, has_core_key};
 const REDIAL_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Bounds the silence on a link. It outlasts two TCP retransmissions.
+/// Bounds the silence on a link. It outlasts two TCP retransmissions. A long link gets twice the time of
+/// its dial, because in slow start one block takes three round trips.
 const LINK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A dial takes two round trips. TCP repeats its SYN after 1 s, so a redial still sends one every second.
@@ -109,7 +111,7 @@ pub(super) fn watch_names(
 
 impl<N: Network> ServerLinks<N> {
     /// Keeps a link open to the process at `node_index`.
-    pub async fn maintain_outbound_link(self: Arc<Self>, node_index: usize) {
+    pub async fn maintain_outbound_link(self: Arc<Self>, node_index: usize, lane: Lane) {
         let mut names = self.names[node_index].clone();
         let mut logged_error_kind = None;
         loop {
@@ -121,13 +123,15 @@ impl<N: Network> ServerLinks<N> {
                     let wait_for_removal =
                         async { while changes.wait_for_change().await.contains(&address) {} };
                     tokio::select! {
-                        result = self.run_outbound_link(node_index, address) => errors.extend(result.err()),
+                        result = self.run_outbound_link(node_index, lane, address) => errors.extend(result.err()),
                         // Viewers follow the name, so a process that has lost it is no standby.
                         () = wait_for_removal => {}
                     }
                 }
             }
-            let error = errors.first().filter(|_| errors.len() == attempt_count);
+            let error = errors
+                .first()
+                .filter(|_| errors.len() == attempt_count && lane == Lane::Control);
             if let Some(error) = error {
                 if errors
                     .iter()
@@ -156,7 +160,10 @@ impl<N: Network> ServerLinks<N> {
         has_core_key: bool,
         hello: Vec<u8>,
     ) {
-        let node_index = match self.identify_node(&hello, has_core_key) {
+        let Ok((entry, lane, idle_timeout)) = decode_message::<(_, _, Duration)>(&hello) else {
+            return;
+        };
+        let node_index = match self.identify_node(entry, has_core_key) {
             Ok(node_index) => node_index,
             Err(cause) => {
                 tracing::warn!("the splitter on {} {cause}", address.ip());
@@ -171,7 +178,7 @@ impl<N: Network> ServerLinks<N> {
         let send_keepalives = async {
             if !is_dialed {
                 self.updates
-                    .send_update(Update::ServerOpened(node_index, sender));
+                    .send_update(Update::ServerOpened(node_index, lane, sender));
                 return std::future::pending().await;
             }
             while sender.try_send(bytes::Bytes::new()) {
@@ -181,7 +188,7 @@ impl<N: Network> ServerLinks<N> {
         tokio::select! {
             biased;
             () = send_keepalives => {}
-            () = self.run_link(node_index, key, connection, stream) => {}
+            () = self.run_link(node_index, key, connection, stream, idle_timeout.min(2 * DIAL_TIMEOUT)) => {}
         }
     }
 
@@ -189,10 +196,8 @@ impl<N: Network> ServerLinks<N> {
         self.table.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Returns the index of the node that `hello` names, and adds one that the config lacks.
-    fn identify_node(&self, hello: &[u8], has_core_key: bool) -> Result<usize, String> {
-        let entry: NodeEntry =
-            decode_message(hello).map_err(|_| "sent a malformed first message".to_owned())?;
+    /// Returns the index of the node that `entry` names, and adds one that the config lacks.
+    fn identify_node(&self, entry: NodeEntry, has_core_key: bool) -> Result<usize, String> {
         let mut table = self.lock_table();
         let known_index = table.find_node(&entry);
         if !has_core_key && known_index.map_or(entry.is_core, |index| table.is_core(index)) {
@@ -218,20 +223,30 @@ impl<N: Network> ServerLinks<N> {
     }
 
     /// Returns `Ok` when a link that was open has ended.
-    async fn run_outbound_link(&self, node_index: usize, address: SocketAddr) -> io::Result<()> {
+    async fn run_outbound_link(
+        &self,
+        node_index: usize,
+        lane: Lane,
+        address: SocketAddr,
+    ) -> io::Result<()> {
+        let dialed_at = tokio::time::Instant::now();
         let (mut stream, key) =
             timeout(DIAL_TIMEOUT, self.tls.connect(&self.network, address)).await??;
         if self.lock_table().is_core(node_index) && !has_core_key(stream.get_ref().1) {
             let cause = "it has an edge's key, but its group is in core_groups";
             return Err(io::Error::new(ErrorKind::PermissionDenied, cause));
         }
-        let hello = encode_message(self.lock_table().own_entry());
+        let idle_timeout = LINK_TIMEOUT.max(2 * dialed_at.elapsed());
+        let hello = encode_message(&(self.lock_table().own_entry(), lane, idle_timeout));
         write_frame(&mut stream, &hello).await?;
         let (sender, connection) = Connection::new(MAX_QUEUE_SIZE);
         self.updates
-            .send_update(Update::ServerOpened(node_index, sender));
-        tracing::info!("connected to splitter {address}");
-        self.run_link(node_index, key, connection, stream).await;
+            .send_update(Update::ServerOpened(node_index, lane, sender));
+        if lane == Lane::Control {
+            tracing::info!("connected to splitter {address}");
+        }
+        self.run_link(node_index, key, connection, stream, idle_timeout)
+            .await;
         Ok(())
     }
 
@@ -241,6 +256,7 @@ impl<N: Network> ServerLinks<N> {
         key: PublicKey,
         connection: Connection,
         stream: impl AsyncRead + AsyncWrite,
+        idle_timeout: Duration,
     ) {
         let handle_message = |message: InboundMessage| {
             if !message.bytes.is_empty() {
@@ -250,16 +266,17 @@ impl<N: Network> ServerLinks<N> {
         };
         tokio::select! {
             biased;
-            () = exchange_until_idle(connection, stream, handle_message) => {}
+            () = exchange_until_idle(connection, stream, idle_timeout, handle_message) => {}
             () = self.tls.trust().wait_for_revocation(key) => {}
         }
     }
 }
 
-/// Runs `connection` until it ends or has received nothing for [`LINK_TIMEOUT`].
+/// Runs `connection` until it ends or has received nothing for `idle_timeout`.
 async fn exchange_until_idle(
     connection: Connection,
     stream: impl AsyncRead + AsyncWrite,
+    idle_timeout: Duration,
     mut handle_message: impl FnMut(InboundMessage),
 ) {
     let activity = Notify::new();
@@ -270,6 +287,6 @@ async fn exchange_until_idle(
     tokio::select! {
         biased;
         () = connection.exchange_messages(stream, MAX_SERVER_MESSAGE_SIZE, handle_message) => {}
-        () = async { while timeout(LINK_TIMEOUT, activity.notified()).await.is_ok() {} } => {}
+        () = async { while timeout(idle_timeout, activity.notified()).await.is_ok() {} } => {}
     }
 }
