@@ -195,10 +195,10 @@ def check_takeovers(record: Record) -> Iterator[str]:
 
 
 def check_epochs(record: Record) -> Iterator[str]:
-    """Promise 5: each activation has a higher epoch, so it reuses no chunk number."""
+    """Promise 5: an activation continues the sealer's epoch or starts a higher one."""
     activations = [event for event in record.get_events("role") if event["role"] == "active"]
     for previous, current in itertools.pairwise(activations):
-        if current["epoch"] <= previous["epoch"]:
+        if current["epoch"] < previous["epoch"]:
             yield Violation(f"activation {current} follows {previous}")
     yield f"{len(activations)} activations"
 

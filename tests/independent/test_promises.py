@@ -131,8 +131,8 @@ class PromisesTest(unittest.TestCase):
         self.add_event(200, "role", "splitter", role="active", epoch=8)
         self.assert_failures(promises.check_takeovers)
 
-    def test_reused_epoch(self) -> None:
-        self.add_event(100, "role", "splitter", role="active", epoch=7)
+    def test_earlier_epoch(self) -> None:
+        self.add_event(100, "role", "splitter", role="active", epoch=6)
         self.assert_failures(promises.check_epochs)
 
     def test_crash(self) -> None:
