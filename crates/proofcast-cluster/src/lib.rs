@@ -1,5 +1,5 @@
-//! What a sealer and its splitters share, so that neither depends on the other: the subscription,
-//! the control messages within one process, and the measure of a stream's progress.
+//! What every node has, whatever its roles: the node table, the block log, subscriptions and the durable
+//! records. A sealer and a splitter share these types, so that neither depends on the other.
 
 mod block_config;
 mod block_log;
