@@ -101,7 +101,6 @@ impl PeerTable {
         }
     }
 
-    #[cfg(feature = "lab")]
     pub fn own_entry(&self) -> Option<(Slot, u32)> {
         self.own_entry
     }
