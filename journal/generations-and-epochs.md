@@ -34,13 +34,5 @@ announced epoch each play every byte, with no new join. The last found a bug: a 
 
 ## Renditions
 
-The catalog is part of the epoch's description, because it lists epoch keys and so changes with them. It costs no further signature or message. It has no bitrates yet, since nothing selects by them.
-
-The switch is not built. The intended design:
-
-1. The session, its keys and its control stream belong to the link's stream. Digests, relay signatures, peer links and the epoch table belong to the rendition's stream. Today both are `ViewerConfig::stream`.
-2. The viewer asks with a member message that names a rendition. The splitter budgets that like a move between teams, and answers with `Route`, a roster and that rendition's `EpochStart`, with the number of its next keyframe block.
-3. The viewer runs a second pipeline and peer table until the old rendition has played up to that keyframe, and then leaves the old team. A datagram's MAC covers the digest, so the sender's link selects the stream; turns need a rendition index, for which the slice bytes have room.
-4. Positions differ between renditions, so the join point is the keyframe's timestamp. All renditions start a block there.
-5. The renditions' descriptions carry the same catalog, and the viewer accepts the new epoch only if the catalog that it already holds lists its key.
-6. Bans are by identity, and a proof names its stream and verifies under the root key, so one ban can cover all renditions without a new format.
+The catalog is part of the epoch's description, because it lists epoch keys and so changes with them. One sealer seals all renditions, so they share epoch numbers.
+[ladder-ingest.md](ladder-ingest.md) and [rendition-switch.md](rendition-switch.md) have the design.

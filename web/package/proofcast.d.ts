@@ -7,6 +7,8 @@ export interface ViewerOptions {
   ticket?: string;
   /** Caps the upload, in kilobits per second. With 0 the viewer only receives from its neighbors. */
   maxUploadKbps?: number;
+  /** The name of the highest rendition to play. The default is the highest of all. */
+  maxRendition?: string;
   /** With `false` the viewer uploads nothing and shows its address to no other viewer. The default is `true`, except on a metered connection. */
   usePeers?: boolean;
 }
@@ -47,6 +49,10 @@ export interface ViewerStatus {
   problem: string | null;
   path: "neighbors" | "cache" | "direct" | "tls";
   epoch: number | null;
+  rendition: string | null;
+  /** Why `rendition` is not the last of `renditions`. */
+  rendition_reason: "limit" | "unknown_limit" | "feed_stopped" | "switch_pending" | null;
+  renditions: { name: string; bitrate_kbps: number }[];
   reachable_peer_count: number;
   error_free_second_count: number;
   errored_second_count: number;

@@ -24,7 +24,7 @@ export class ViewerHost {
 
   constructor(options: ViewerOptions, postMessage: (message: WorkerMessage, transfer?: Transferable[]) => void) {
     const seed = crypto.getRandomValues(new Uint8Array(64));
-    this.client = new Client(this, options.link, seed, options.usePeers ?? true, options.maxUploadKbps, options.ticket);
+    this.client = new Client(this, options.link, seed, options.usePeers ?? true, options.maxUploadKbps, options.ticket, options.maxRendition);
     this.#postMessage = postMessage;
     this.#stunServers = this.client.listStunServers();
     this.#gateway = new GatewaySocket(this.client, () => this.#advanceProtocol());

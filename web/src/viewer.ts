@@ -21,16 +21,17 @@ export interface StartedWorker {
 
 /** Rejects invalid `options`. */
 export async function startViewer(options: ViewerOptions): Promise<StartedWorker> {
-  const { link, ticket, maxUploadKbps, usePeers = !isMetered() } = options;
+  const { link, ticket, maxUploadKbps, maxRendition, usePeers = !isMetered() } = options;
   if (typeof link !== "string") throw new TypeError("link must be a string");
   checkTicket(ticket ?? "");
   if (typeof usePeers !== "boolean") throw new TypeError("usePeers must be true or false");
   if (maxUploadKbps !== undefined && !(typeof maxUploadKbps === "number" && maxUploadKbps >= 0 && maxUploadKbps <= MAX_UPLOAD_KBPS)) {
     throw new RangeError(`maxUploadKbps is ${maxUploadKbps}, expected 0 to ${MAX_UPLOAD_KBPS}`);
   }
+  if (typeof (maxRendition ?? "") !== "string") throw new TypeError("maxRendition must be a string");
   const usesPeers = usePeers && supportsPeers();
   preconnectToCache(link);
-  const [worker, status] = await startWorker({ link, ticket: ticket?.trim(), maxUploadKbps, usePeers: usesPeers });
+  const [worker, status] = await startWorker({ link, ticket: ticket?.trim(), maxUploadKbps, maxRendition, usePeers: usesPeers });
   return { worker, status, usesPeers };
 }
 

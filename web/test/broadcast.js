@@ -47,12 +47,15 @@ export class Broadcast extends EventEmitter {
   directory = mkdtempSync(join(tmpdir(), "proofcast-web-"));
   /** The directories that the site serves, by the first segment of the path. */
   siteDirectories = { web: join(TARGET_DIRECTORY, "web"), hostile: join(TARGET_DIRECTORY, "web-hostile") };
+  /** The name of the rendition whose feed is dropped. */
+  stoppedRendition = null;
   #processes = [];
   #socket = createSocket("udp4");
   #site = createServer((request, response) => this.#serveFile(request, response));
 
-  /** `clipPath` is looped. With `hasCache`, the first splitter's origin is the stream's HTTP cache. With `isNative`, the stream is for `proofcast watch`. */
-  async start(clipPath, { hasCache = false, isNative = false, extraConfig = "" } = {}) {
+  /** `clipPath` is looped. With `hasCache`, the first splitter's origin is the stream's HTTP cache. With `isNative`, the stream is for `proofcast watch`.
+   * With `renditionNames`, each video track of the clip is one rendition. */
+  async start(clipPath, { hasCache = false, isNative = false, extraConfig = "", renditionNames = [] } = {}) {
     const [origin, ...addresses] = await allocateAddresses(9);
     this.splitters = [0, 1].map(() => ({ listen: addresses.pop(), admin: addresses.pop(), input: addresses.pop() }));
     this.gateways = addresses.map((address) => ({ address }));
@@ -64,10 +67,13 @@ export class Broadcast extends EventEmitter {
     this.link = this.runCommand("link", "--config", "splitter.toml").trim();
     writeFileSync(join(this.directory, "stream.link"), this.link);
 
-    this.#startFeed(clipPath);
+    for (const splitter of this.splitters) splitter.renditionInputs = await allocateAddresses(renditionNames.length);
+    if (renditionNames.length > 0) this.#startLadder(clipPath, renditionNames);
+    else this.#startFeed(clipPath);
     for (const [index, splitter] of this.splitters.entries()) {
-      const { listen, admin, input } = splitter;
-      const options = ["--listen", listen, "--admin", admin, "--input", `udp://${input}`];
+      const { listen, admin, input, renditionInputs } = splitter;
+      const renditions = renditionNames.flatMap((name, rendition) => ["--rendition", `${name}=udp://${renditionInputs[rendition]}`]);
+      const options = ["--listen", listen, "--admin", admin, ...(renditions.length > 0 ? renditions : ["--input", `udp://${input}`])];
       if (index === 0) options.push("--origin", origin);
       splitter.process = this.spawnCommand(`splitter${index}`, "splitter", "--config", "splitter.toml", ...options);
       await waitUntilHealthy(admin);
@@ -125,12 +131,23 @@ export class Broadcast extends EventEmitter {
     const parameters = ["-v", "error", "-re", "-stream_loop", "-1", "-i", clipPath, "-map", "0", "-c", "copy", "-f", "mpegts", "-"];
     const encoder = this.spawnProgram("ffmpeg", parameters, ["ignore", "pipe", "inherit"]);
     encoder.stdout.on("data", (bytes) => this.emit("packets", bytes));
-    this.on("packets", (bytes) => {
-      for (let offset = 0; offset < bytes.length; offset += DATAGRAM_SIZE) {
-        const datagram = bytes.subarray(offset, offset + DATAGRAM_SIZE);
-        for (const { input } of this.splitters) this.#socket.send(datagram, Number(input.split(":")[1]), "127.0.0.1");
-      }
-    });
+    this.on("packets", (bytes) => this.#sendPackets(bytes, ({ input }) => input));
+  }
+
+  #startLadder(clipPath, names) {
+    const outputs = names.flatMap((_, index) => `-map 0:v:${index} -map 0:a -c copy -flush_packets 1 -f mpegts pipe:${3 + index}`.split(" "));
+    const encoder = this.spawnProgram("ffmpeg", ["-v", "error", "-re", "-i", clipPath, ...outputs], ["ignore", "ignore", "inherit", ...names.map(() => "pipe")]);
+    for (const [index, name] of names.entries()) {
+      encoder.stdio[3 + index].on("data", (bytes) => this.emit(`packets ${name}`, bytes));
+      this.on(`packets ${name}`, (bytes) => name === this.stoppedRendition || this.#sendPackets(bytes, ({ renditionInputs }) => renditionInputs[index]));
+    }
+  }
+
+  #sendPackets(bytes, getAddress) {
+    for (let offset = 0; offset < bytes.length; offset += DATAGRAM_SIZE) {
+      const datagram = bytes.subarray(offset, offset + DATAGRAM_SIZE);
+      for (const splitter of this.splitters) this.#socket.send(datagram, Number(getAddress(splitter).split(":")[1]), "127.0.0.1");
+    }
   }
 
   async #serveFile(request, response) {

@@ -75,19 +75,22 @@ impl Catalog {
             .is_some_and(|entry| entry.fault == Some(RenditionFault::FeedStopped))
     }
 
-    /// Yields the renditions that a viewer with the limit `max_name` should play, best first: those that
-    /// have not stopped, or without any, all. It yields none for a `max_name` that is not listed.
-    pub fn list_choices(
-        &self,
-        max_name: Option<StreamName>,
-    ) -> impl Iterator<Item = RenditionIndex> {
-        let count = max_name.map_or(self.renditions.rendition_count(), |name| {
-            self.find_index(name)
-                .map_or(0, |index| index.as_usize() + 1)
-        });
-        let indices = RenditionIndex::list_all(count).rev();
-        let have_all_stopped = indices.clone().all(|index| self.is_stopped(index));
-        indices.filter(move |index| have_all_stopped || !self.is_stopped(*index))
+    /// Returns the highest rendition within the limit `max_name`. A name that is not listed allows the lowest.
+    pub fn find_limit(&self, max_name: Option<StreamName>) -> RenditionIndex {
+        let highest = self.renditions.iter().next_back().map(|(index, _)| index);
+        max_name
+            .map_or(highest, |name| self.find_index(name))
+            .unwrap_or(RenditionIndex::LOWEST)
+    }
+
+    /// Returns the rendition that a viewer with the limit `max_name` should play: the highest that has not
+    /// stopped, or without any, the highest.
+    pub fn select_rendition(&self, max_name: Option<StreamName>) -> RenditionIndex {
+        let limit = self.find_limit(max_name);
+        RenditionIndex::list_all(limit.as_usize() + 1)
+            .rev()
+            .find(|index| !self.is_stopped(*index))
+            .unwrap_or(limit)
     }
 
     /// Two renditions with one epoch key would share the keys and nonces that encrypt their blocks.
@@ -116,7 +119,7 @@ mod tests {
     }
 
     #[test]
-    fn choices_are_the_running_renditions_up_to_the_limit() {
+    fn selected_rendition_is_the_highest_running_one_within_the_limit() {
         let mut catalog = Catalog {
             broadcast: StreamName::DEFAULT,
             renditions: (0..4).map(create_rendition).collect(),
@@ -125,13 +128,13 @@ mod tests {
             catalog.renditions[RenditionIndex(index)].fault = Some(RenditionFault::FeedStopped);
         }
         for (max_name, expected) in [
-            (None, &[3, 1][..]),
-            (Some("level2"), &[1]),
-            (Some("level0"), &[0]),
-            (Some("level4"), &[]),
+            (None, 3),
+            (Some("level2"), 1),
+            (Some("level0"), 0),
+            (Some("level4"), 0),
         ] {
-            let choices = catalog.list_choices(max_name.map(|name| name.parse().unwrap()));
-            assert_eq!(Vec::from_iter(choices.map(|index| index.0)), expected);
+            let index = catalog.select_rendition(max_name.map(|name| name.parse().unwrap()));
+            assert_eq!(index, RenditionIndex(expected));
         }
     }
 

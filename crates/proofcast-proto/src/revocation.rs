@@ -88,11 +88,11 @@ impl RevocationList {
         self.revocations.values().copied()
     }
 
-    /// Like [`EpochCertificate::verify`], but fails for the epoch of a revoked key.
+    /// Like [`EpochCertificate::verify_any_rendition`], but fails for the epoch of a revoked key.
     pub fn verify_epoch(&self, certificate: &EpochCertificate) -> Result<VerifiedEpoch, KeyError> {
         if self.contains_key(certificate.splitter.subject) {
             return Err(KeyError::Revoked);
         }
-        certificate.verify(self.stream)
+        certificate.verify_any_rendition(self.stream)
     }
 }

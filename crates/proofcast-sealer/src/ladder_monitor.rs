@@ -100,7 +100,16 @@ impl LadderMonitor {
         // A reference that is about to count as stopped lags for that reason.
         let reference_idle = reference.run.map_or(Duration::ZERO, |(_, end)| now - end);
         let unmatched_count = log.count_unmatched(reference) + reference.count_unmatched(log);
-        let fault = if last.measure_distance(reference_last) > self.max_lag + reference_idle {
+        // At a low frame rate, reordering alone can separate the last frames by that much.
+        let has_common_keyframe = log.keyframes.iter().rev().take(2).any(|(time, sealed_at)| {
+            (reference.keyframes.iter()).any(|(other, other_at)| {
+                other == time
+                    && (*sealed_at - *other_at).max(*other_at - *sealed_at) <= self.max_lag
+            })
+        });
+        let fault = if last.measure_distance(reference_last) > self.max_lag + reference_idle
+            && !has_common_keyframe
+        {
             // After a jump of all timestamps, the keyframes before it no longer match either.
             (log.keyframes.len() > 1 && reference.keyframes.len() > 1)
                 .then_some(RenditionFault::TimestampsMisaligned)

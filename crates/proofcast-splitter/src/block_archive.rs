@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofcast_cluster::MAX_START_POINT_AGE;
+use proofcast_media::{ResumePoint, VideoStart};
 use proofcast_proto::{BlockId, DeliveryParameters, Epoch, SealedBlock, Time, millis};
 
 /// The oldest block at which a viewer that is already playing continues.
@@ -31,6 +32,8 @@ pub enum StartRule {
     /// For a viewer whose positions are unrelated, and whose last block was sealed at this time. It gets
     /// the blocks from [`DELIVERY_TIME`] earlier, in which it can find its last packets.
     After(Time),
+    /// At the first keyframe that repeats no frame of another rendition.
+    Keyframe(ResumePoint),
 }
 
 impl BlockArchive {
@@ -74,6 +77,7 @@ impl BlockArchive {
                 StartRule::Continuation(position) => {
                     positions.end > position && age <= MAX_CONTINUATION_AGE
                 }
+                StartRule::Keyframe(point) => age <= MAX_CONTINUATION_AGE && matches!(VideoStart::classify([&block.media[..]]), VideoStart::Keyframe(time) if point.allows_keyframe(time)),
                 StartRule::After(time) => {
                     block.header.sealed_at >= time - DELIVERY_TIME && age <= MAX_CONTINUATION_AGE
                 }

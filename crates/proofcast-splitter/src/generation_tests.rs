@@ -278,7 +278,14 @@ impl Group {
             );
             let stream_kbps = (BLOCK_SIZE * 8) as f64 / BLOCK_INTERVAL_MS as f64;
 
-            shard.handle_input(self.now, ShardInput::DispatchBlock { block, stream_kbps });
+            shard.handle_input(
+                self.now,
+                ShardInput::DispatchBlock {
+                    rendition: Default::default(),
+                    block,
+                    stream_kbps,
+                },
+            );
             (1..BLOCK_INTERVAL_MS / STEP_MS).for_each(|_| self.run_step());
         }
     }

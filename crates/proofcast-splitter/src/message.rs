@@ -10,11 +10,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use proofcast_proto::wire::{
-    Acceptance, AccountSeal, DatagramCounts, EpochStart, Notice, Refusal, Resume, Takeover,
+    Acceptance, AccountSeal, DatagramCounts, EpochStart, Notice, Refusal, RenditionRequest, Resume,
+    Takeover,
 };
 use proofcast_proto::{
-    Accusation, BlockId, ConnectionId, EpochCertificate, Generation, PeerId, Revocation,
-    SealedBlock, SessionId, Time,
+    Accusation, BlockId, ConnectionId, EpochCertificate, Generation, PeerId, RenditionIndex,
+    Revocation, SealedBlock, SessionId, Time,
 };
 
 use crate::load_budget::SpareLoad;
@@ -27,7 +28,7 @@ use crate::team::TeamSummary;
 pub enum ShardInput {
     /// Begins a generation, or extends the current one to the members that do not follow it.
     BecomeActive(Arc<Activation>),
-    /// The next blocks are of this epoch. It is sent in every role.
+    /// The next blocks of its rendition are of this epoch. It is sent in every role.
     BeginEpoch(Box<EpochStart>),
     BecomeStandby(BeaconReceiver),
     /// Sends every member [`proofcast_proto::wire::Signal::Offer`].
@@ -41,8 +42,7 @@ pub enum ShardInput {
     Member(SessionId, MemberInput),
     /// Adds a member that another shard has given up.
     AcceptTransfer {
-        location: Location,
-        nonce: u32,
+        entry: TeamEntry,
         transfer: Box<MemberTransfer>,
     },
     /// The sizes of messages that the coordinator has sent by TCP.
@@ -66,11 +66,12 @@ pub enum ShardInput {
     },
     /// It is sent in every role. A standby keeps the block for a takeover.
     DispatchBlock {
+        rendition: RenditionIndex,
         block: Arc<SealedBlock>,
         stream_kbps: f64,
     },
     /// The keys of a ticketed stream have changed.
-    BlockKeys(Vec<proofcast_proto::BlockKey>),
+    BlockKeys(RenditionIndex, Vec<proofcast_proto::BlockKey>),
 }
 
 /// What the coordinator has decided or received for one member.
@@ -85,10 +86,7 @@ pub enum MemberInput {
     Disconnected,
     /// For its control stream.
     Notify(Box<Notice>),
-    Moved {
-        location: Location,
-        nonce: u32,
-    },
+    Moved(TeamEntry),
     /// It moves to another shard. The answer is [`ShardOutput::Transfer`].
     Transfer,
     /// The answer is [`ShardOutput::MemberRemoved`].
@@ -107,6 +105,14 @@ pub enum MemberInput {
     Hosted(MoveArrival),
     /// As [`Self::TakeOver`], for such a member. The answer is [`ShardOutput::MemberResumed`].
     AnnounceHost(Arc<Activation>),
+}
+
+/// Where a member enters another team.
+#[derive(Clone, Copy)]
+pub struct TeamEntry {
+    pub location: Location,
+    pub nonce: u32,
+    pub rendition: RenditionIndex,
 }
 
 pub struct MoveArrival {
@@ -135,6 +141,7 @@ pub enum ShardOutput {
     Beacon(Generation),
     Event(SplitterEvent),
     Report(SessionId, Report),
+    RenditionRequest(SessionId, RenditionRequest),
     /// Of a member that follows another splitter. `generation` is the shard's, if it is active.
     Acceptance {
         session: SessionId,
@@ -156,7 +163,7 @@ pub struct Activation {
     /// The announcement. Each member gets it with one of `own_addresses`.
     pub takeover: Takeover,
     pub own_addresses: Vec<SocketAddr>,
-    /// The recent ones, oldest first. It is empty until a sealer has been heard.
+    /// The recent ones of each rendition, oldest first. It is empty until a sealer has been heard.
     pub epochs: Vec<EpochStart>,
     /// Set if every member is to be told. A team whose members have not said what they lack is sent the
     /// blocks from this time on again.

@@ -12,7 +12,7 @@ pub use proofcast_proto::wire::MediaPath;
 use proofcast_proto::wire::{DatagramCounts, Refusal, WelcomeError};
 use proofcast_proto::{
     Certificate, ChunkNumber, ConnectionId, DatagramOutcome, Epoch, PeerId, SecretKey, SessionId,
-    StreamId, Time,
+    StreamId, StreamName, Time,
 };
 
 /// The interface through which drivers run a viewer. The crate documentation gives the call order.
@@ -92,6 +92,9 @@ pub struct ViewerConfig {
     /// Caps the teammates that the viewer talks to and that learn its address, as for a router with a
     /// small NAT table. The viewer then holds only its neighbors, at most 32, and relays to them.
     pub max_peer_count: Option<usize>,
+    /// The name of the highest rendition to play. With `None` the viewer plays the highest of all, and with a
+    /// name that the stream lacks, the lowest.
+    pub max_rendition: Option<StreamName>,
     /// How the viewer reaches its teammates.
     pub peer_transport: PeerTransport,
     /// Whether the driver answers [`ViewerEvent::Fetch`] from an HTTP cache.
@@ -205,6 +208,8 @@ pub enum ViewerEvent {
         /// The new epoch.
         epoch: Epoch,
     },
+    /// The packets that follow are of another rendition, and begin with a keyframe. It has its own chunk numbers.
+    RenditionChanged,
     /// Close the control connections to the holder of this key, and open no new ones.
     KeyRevoked(proofcast_proto::PublicKey),
     /// The viewer retries by itself unless the refusal is permanent.
@@ -260,6 +265,12 @@ pub struct ViewerStatus {
     /// The name of the rendition that the viewer receives, or `None` before the first admission.
     #[serde(default)]
     pub rendition: Option<String>,
+    /// Why that is not the highest of `renditions`.
+    #[serde(default)]
+    pub rendition_reason: Option<RenditionReason>,
+    /// The stream's renditions, lowest first.
+    #[serde(default)]
+    pub renditions: Vec<RenditionStatus>,
     /// The number of members in the team, the viewer included.
     pub team_size: usize,
     /// The number of teammates from which datagrams arrive.
@@ -277,6 +288,31 @@ pub struct ViewerStatus {
     pub counters: ViewerCounters,
     #[serde(skip)]
     pub(crate) service: ServiceState,
+}
+
+/// One rendition of the stream, as the sealer has described it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[non_exhaustive]
+pub struct RenditionStatus {
+    /// A value for [`ViewerConfig::max_rendition`].
+    pub name: String,
+    /// 0 in the first seconds of a stream, and on a stream with one rendition.
+    pub bitrate_kbps: u32,
+}
+
+/// Why a viewer does not play the highest rendition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[non_exhaustive]
+pub enum RenditionReason {
+    /// It plays the one that [`ViewerConfig::max_rendition`] names.
+    Limit,
+    /// [`ViewerConfig::max_rendition`] names none of the stream's renditions, so it plays the lowest.
+    UnknownLimit,
+    /// The feeds of the higher ones within its limit have stopped.
+    FeedStopped,
+    /// It waits for a keyframe, or for room in a team of another rendition.
+    SwitchPending,
 }
 
 /// What the last pong of the active splitter has said.
@@ -400,6 +436,7 @@ impl ViewerConfig {
             ticket: None,
             max_upload_kbps: None,
             max_peer_count: None,
+            max_rendition: None,
             peer_transport: PeerTransport::Udp,
             has_cache: false,
             probes_before_join: false,

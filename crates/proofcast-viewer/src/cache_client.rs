@@ -85,6 +85,14 @@ impl CacheClient {
         }
     }
 
+    /// Continues with the rendition `stream`, and ignores the responses to earlier requests.
+    pub fn enter_rendition(&mut self, stream: StreamId) {
+        *self = Self {
+            request_count: self.request_count,
+            ..Self::new(stream)
+        };
+    }
+
     pub fn set_has_session(&mut self, has_session: bool) {
         self.has_session = has_session;
     }

@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 
 use proofcast_proto::wire::EpochStart;
 use proofcast_proto::{
-    BlockId, ClockOffset, Epoch, EpochCertificate, Revocation, RevocationList, StreamId,
-    StreamName, Time, VerifiedEpoch,
+    BlockId, Catalog, ClockOffset, Epoch, EpochCertificate, Revocation, RevocationList, StreamId,
+    Time, VerifiedEpoch,
 };
 
 /// Exceeds the number of takeovers that fit in the 4.5 s for which a block is retained.
@@ -16,7 +16,7 @@ const MAX_EPOCH_COUNT: usize = 8;
 const MAX_ANNOUNCED_COUNT: usize = 4;
 
 pub(crate) struct EpochTable {
-    /// Newest first, all of one lineage.
+    /// Newest first, all of one lineage and one rendition.
     epochs: VecDeque<KnownEpoch>,
     /// Later epochs that have not started, by time of announcement.
     announced: VecDeque<VerifiedEpoch>,
@@ -36,7 +36,7 @@ pub(crate) struct EpochBoundary {
 pub(crate) struct VerifiedStart {
     pub epoch: VerifiedEpoch,
     pub boundary: EpochBoundary,
-    pub rendition: StreamName,
+    pub catalog: Catalog,
 }
 
 struct KnownEpoch {
@@ -85,12 +85,12 @@ impl EpochTable {
         self.announced.clear();
     }
 
-    /// Ignores `certificate` unless it is genuine, and of a later epoch.
+    /// Ignores `certificate` unless it is genuine, and of a later epoch of the current rendition.
     pub fn announce_epoch(&mut self, certificate: &EpochCertificate) {
-        if self
-            .current()
-            .is_some_and(|current| certificate.epoch > current.number())
-            && let Some(epoch) = self.verify_certificate(certificate)
+        if self.current().is_some_and(|current| {
+            certificate.epoch > current.number()
+                && certificate.rendition() == current.certificate().rendition()
+        }) && let Some(epoch) = self.verify_certificate(certificate)
         {
             self.announced
                 .retain(|other| other.number() != epoch.number());
@@ -132,8 +132,9 @@ impl EpochTable {
         let epoch = self.verify_certificate(&start.certificate)?;
         let description = start.description.verify(&epoch)?;
         let broadcast = self.revocations.stream().name();
+        description.catalog.find_rendition(broadcast, &epoch)?;
         Some(VerifiedStart {
-            rendition: description.catalog.find_rendition(broadcast, &epoch)?.name,
+            catalog: description.catalog.clone(),
             boundary: EpochBoundary {
                 first_block: description.first_block,
                 first_position: description.first_position,

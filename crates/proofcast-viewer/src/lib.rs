@@ -59,7 +59,8 @@ mod verifier;
 mod viewer;
 
 pub use api::{
-    ControlEvent, FetchId, MediaPath, PeerTransport, ViewerConfig, ViewerCounters, ViewerEvent,
-    ViewerProtocol, ViewerState, ViewerStatus, get_channel_address,
+    ControlEvent, FetchId, MediaPath, PeerTransport, RenditionReason, RenditionStatus,
+    ViewerConfig, ViewerCounters, ViewerEvent, ViewerProtocol, ViewerState, ViewerStatus,
+    get_channel_address,
 };
 pub use viewer::Viewer;

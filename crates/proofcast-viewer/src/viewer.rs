@@ -1,5 +1,7 @@
 //! Routes the driver's inputs to the viewer's parts, and each part's outputs to the others.
 
+mod media_path;
+mod renditions;
 mod roster;
 
 use std::net::SocketAddr;
@@ -84,7 +86,7 @@ impl Viewer {
             session: SplitterSession::new(now, &config),
             roster: Roster::new(config.stream),
             peers: PeerTable::new(&config, random.random()),
-            media: MediaPipeline::new(now, &config),
+            media: MediaPipeline::new(now, &config, config.stream),
             reporter: ForgeryReporter::default(),
             cache: config.has_cache.then(|| CacheClient::new(config.stream)),
             egress: EgressScheduler::new(now, config.get_upload_limit_kbps(), random.random()),
@@ -246,10 +248,13 @@ impl Viewer {
         bytes: &[u8],
     ) -> Result<(Origin, Message), DatagramOutcome> {
         self.counters.downloaded_byte_count += bytes.len() as u64;
-        let parsed = Datagram::parse(self.config.stream, bytes).or(Err(DatagramOutcome::Malformed));
+        let stream = self.session.stream();
+        let parsed = Datagram::parse(stream, bytes).or(Err(DatagramOutcome::Malformed));
         let origin = parsed.as_ref().ok().map(|datagram| datagram.origin);
         let opened = parsed.and_then(|datagram| match datagram.origin {
-            origin @ Origin::Peer(slot) => Ok((origin, self.peers.open_datagram(slot, datagram)?)),
+            origin @ Origin::Peer(slot) => {
+                Ok((origin, self.peers.open_datagram(stream, slot, datagram)?))
+            }
             origin @ Origin::Splitter => Ok((origin, self.session.open_datagram(datagram)?)),
             Origin::Viewer(..) => Err(DatagramOutcome::Unauthenticated),
         });
@@ -388,6 +393,7 @@ impl Viewer {
     /// `poll_idle_timeout` must include each deadline here that cannot wait for the next block.
     fn run_tick(&mut self, now: Time) {
         self.run_pipeline(now, |media, view, _| media.begin_tick(view));
+        self.advance_switch(now);
         if let Some(report) = self.create_ping_report(now) {
             self.session.handle_tick(now, report);
         }
@@ -453,38 +459,6 @@ impl Viewer {
             (self.roster).create_state(|slot| self.peers.get_peer(slot).is_some())
         });
         self.submit_reports(now);
-    }
-
-    fn count_media_connections(&self, now: Time) -> usize {
-        let requests = self.media.requests();
-        match self.session.paths() {
-            Some(paths) if paths.is_tunneled() => requests.count_media_connections(now),
-            Some(paths) => requests.count_backup_connections(now, paths.is_udp_silent(now)),
-            None => 0,
-        }
-    }
-
-    fn get_media_path(&self) -> MediaPath {
-        let (path, requests) = (
-            self.session
-                .paths()
-                .map(SplitterPaths::get_status)
-                .unwrap_or_default(),
-            self.media.requests(),
-        );
-        match path.mode.filter(|_| !path.is_tunneled) {
-            // A viewer with UDP has several connections only while they deliver.
-            Some(_) if self.session.media_connections().len() > 1 => MediaPath::Tls,
-            Some(DeliveryMode::Direct) if self.is_searching() && requests.has_reliable_cache() => {
-                MediaPath::Cache
-            }
-            Some(DeliveryMode::Direct) => MediaPath::Direct,
-            Some(DeliveryMode::Mesh) if self.peers.gets_bursts() => MediaPath::Mesh,
-            Some(_) if requests.has_reliable_neighbor(&self.peers) => MediaPath::Neighbors,
-            _ if requests.has_reliable_cache() => MediaPath::Cache,
-            _ if path.is_tunneled => MediaPath::Tls,
-            _ => MediaPath::Direct,
-        }
     }
 
     fn create_ping_report(&mut self, now: Time) -> Option<PingReport> {
@@ -602,12 +576,8 @@ impl Viewer {
                 self.timers.set_deadline(Timer::Tick, now);
             }
             SessionEvent::CacheCheckFinished => self.events.release_media(),
-            SessionEvent::CachedStreamRejected => {
-                self.events.discard_held_media();
-                self.timers.stop_timer(Timer::Leave);
-                self.media = MediaPipeline::new(now, &self.config);
-                self.cache.iter_mut().for_each(CacheClient::discard_blocks);
-            }
+            SessionEvent::CachedStreamRejected => self.discard_cached_stream(now),
+            SessionEvent::RenditionEntered => self.enter_rendition(now),
             // A pong waits in the gateway's connection, which neither the neighbors nor the cache share.
             SessionEvent::DownlinkSample(_)
                 if self.config.peer_transport == PeerTransport::DataChannels =>
@@ -784,7 +754,9 @@ impl ViewerProtocol for Viewer {
             service: self.session.service(),
             path: self.get_media_path(),
             epoch: self.session.epochs().current().map(|epoch| epoch.number()),
-            rendition: self.session.rendition().map(|name| name.to_string()),
+            rendition: self.session.get_rendition_name(),
+            rendition_reason: self.session.get_rendition_reason(),
+            renditions: self.session.list_renditions(),
             team_size: self.peers.peer_count() + usize::from(paths.is_some()),
             reachable_peer_count: self.peers.reachable_slots().len(),
             uplink_kbps: self.egress.uplink().capacity_kbps(),

@@ -25,7 +25,12 @@ pub fn poll_transmit(
                 continue;
             }
             let payload = content.payload().iter().map(|byte| !byte).collect();
-            *content = Content::new(config.stream, content.kind(), content.number(), payload);
+            *content = Content::new(
+                viewer.epoch()?.stream(),
+                content.kind(),
+                content.number(),
+                payload,
+            );
             *signature = RelayStatement::new(content).sign(viewer.epoch()?, &config.identity);
         }
         if let Some(address) = viewer.seal_message(recipient, &message, datagram) {

@@ -64,6 +64,7 @@ impl Client {
         uses_peers: bool,
         max_upload_kbps: Option<u32>,
         ticket: Option<String>,
+        max_rendition: Option<String>,
     ) -> Result<Self, JsError> {
         let link: StreamLink = link.parse()?;
         if link.gateway_urls.is_empty() {
@@ -87,6 +88,7 @@ impl Client {
         config.max_upload_kbps = max_upload_kbps;
         config.has_cache = link.cdn_url.is_some();
         config.ticket = ticket;
+        config.max_rendition = parse_rendition(max_rendition)?;
         let mut viewer = Viewer::new(Time::ZERO, config.clone(), *seed);
         viewer.enable_ticket_renewal();
         viewer.require_signed_welcomes();
@@ -419,11 +421,17 @@ impl Client {
                 }
                 self.media.push(bytes, Instant::now());
             }
+            ViewerEvent::RenditionChanged => self.media.mark_boundary(Boundary::Switch),
             ViewerEvent::StartupHeader(header) => self.media.apply_startup_header(&header),
             ViewerEvent::KeyRevoked(key) => self.gateway.revoke_key(key),
             _ => {}
         }
     }
+}
+
+fn parse_rendition(name: Option<String>) -> Result<Option<proofcast_proto::StreamName>, JsError> {
+    (name.map(|name| name.parse()).transpose())
+        .map_err(|_| JsError::new("maxRendition is not a valid name of a rendition"))
 }
 
 fn convert_to_unix_s(time: SystemTime) -> u64 {

@@ -17,7 +17,7 @@ pub struct Arguments {
     /// sqlite://PATH (relative to DIR) or etcd://HOST:PORT,... [default: SQLite in DIR]
     #[arg(long, value_name = "URL")]
     store: Option<String>,
-    /// The name of the first match or rendition [default: the unnamed default stream]
+    /// The name of the first match [default: the unnamed default stream]
     #[arg(long, value_name = "NAME")]
     stream: Option<StreamName>,
     /// The base URL of an HTTP cache in front of the splitters' --origin addresses

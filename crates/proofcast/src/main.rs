@@ -2,6 +2,7 @@
 
 mod arguments;
 mod logging;
+mod rendition_arguments;
 mod runtime;
 mod ticket_file;
 mod verify_proof;

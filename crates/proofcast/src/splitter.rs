@@ -6,7 +6,7 @@ use tokio::runtime::Runtime;
 
 use anyhow::Context;
 use proofcast_node::admin::{AdminContext, AdminServer};
-use proofcast_node::input::{InputUrl, open_input};
+use proofcast_node::input::open_input;
 use proofcast_node::network::{SystemNetwork, raise_descriptor_limit};
 use proofcast_node::origin::Origin;
 use proofcast_node::report::{FigureDestination, RecorderThread};
@@ -16,6 +16,7 @@ use tokio::runtime::Handle;
 use tracing::{info, warn};
 
 use crate::arguments::parse_listen_address;
+use crate::rendition_arguments::FeedArguments;
 use crate::runtime::{block_on, listen_for_shutdown};
 use crate::stream_arguments::StreamArguments;
 
@@ -38,9 +39,8 @@ pub struct Arguments {
     /// This splitter's address in the config, where --listen fits several
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
-    /// The MPEG-TS feed: udp://, rtp://, srt://, http(s)://, a file, or - for stdin. An edge has none
-    #[arg(long, value_name = "URL")]
-    input: Option<InputUrl>,
+    #[command(flatten)]
+    feeds: FeedArguments,
     /// The address of the dashboard, metrics and API; off loopback it needs PROOFCAST_ADMIN_TOKEN
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_listen_address, default_value = "127.0.0.1:0")]
     admin: SocketAddr,
@@ -107,6 +107,7 @@ async fn run_splitter(
         options = config.create_options(&SystemNetwork, arguments.listen, advertised_address) => options?,
         () = &mut shutdown => return Ok(()),
     };
+    options.config.ladder = arguments.feeds.create_ladder()?;
     options.connection_runtime = connection_runtime.clone();
     options.shard_runtimes = shard_runtimes.to_vec();
     let admin = connection_runtime
@@ -118,20 +119,20 @@ async fn run_splitter(
     let (is_core, group_name) = (options.config.is_core, &options.config.group_name);
     let open_store = || is_core.then(|| config.open_store()).transpose();
     let admin_store = open_store()?;
-    let input = match (&arguments.input, is_core) {
-        (Some(url), true) => Some(open_input(url)?),
-        (None, true) => clap::Error::raw(
+    let inputs = match (&arguments.feeds.list_urls()[..], is_core) {
+        ([], true) => clap::Error::raw(
             clap::error::ErrorKind::MissingRequiredArgument,
             format!(
-                "--input is required, because group {group_name:?} is a core group; an edge's group is one that core_groups does not list\n"
+                "--input or --rendition is required, because group {group_name:?} is a core group; an edge's group is one that core_groups does not list\n"
             ),
         )
         .exit(),
-        (Some(_), false) => {
-            warn!("ignoring --input, because group {group_name:?} is not in core_groups");
-            None
+        (urls, true) => urls.iter().map(|url| open_input(url)).collect::<Result<_, _>>()?,
+        ([], false) => Vec::new(),
+        (_, false) => {
+            warn!("ignoring --input and --rendition, because group {group_name:?} is not in core_groups");
+            Vec::new()
         }
-        (None, false) => None,
     };
     let origin = (arguments.origin.or(config.origin_address))
         .map(|address| {
@@ -184,7 +185,7 @@ async fn run_splitter(
         } => recorder.push_edge_message(group_name.clone(), figures.clone()),
         event => log_event(event),
     };
-    let result = driver.run(input, shutdown, observe_event).await;
+    let result = driver.run(inputs, shutdown, observe_event).await;
     recorder.stop_recording().await;
     Ok(result?)
 }

@@ -11,7 +11,7 @@ pub struct StreamArguments {
     /// The splitter.toml that `proofcast init` wrote
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// The name of the match or rendition [default: stream_name in the config]
+    /// The name of the match [default: stream_name in the config]
     #[arg(long, value_name = "NAME", env = "PROOFCAST_STREAM")]
     stream: Option<StreamName>,
 }

@@ -56,6 +56,9 @@ pub struct Arguments {
     /// Exchange datagrams with at most this many viewers, for a router with a small NAT table
     #[arg(long = "max-peers", value_name = "COUNT", value_parser = clap::value_parser!(u16).range(8..))]
     max_peer_count: Option<u16>,
+    /// Play at most this rendition of a ladder [default: the highest]
+    #[arg(long, value_name = "NAME", value_parser = crate::rendition_arguments::parse_rendition_name)]
+    max_rendition: Option<proofcast_proto::StreamName>,
     /// Upload nothing and show this computer's address to no viewer; play from the cache or the splitter
     #[arg(long, conflicts_with_all = ["max_upload_kbps", "max_peer_count", "monitor_credential"])]
     no_peers: bool,
@@ -177,6 +180,7 @@ async fn create_config(arguments: &Arguments) -> anyhow::Result<ViewerConfig> {
         .unwrap_or_else(|| proofcast_node::viewer::create_config(&link, identity));
     config.max_upload_kbps = arguments.max_upload_kbps;
     config.max_peer_count = arguments.max_peer_count.map(usize::from);
+    config.max_rendition = arguments.max_rendition;
     if arguments.no_peers {
         config.peer_transport = PeerTransport::None;
     }

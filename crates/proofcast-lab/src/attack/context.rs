@@ -86,6 +86,11 @@ impl Context {
         }
     }
 
+    /// Returns the stream of the rendition that the attacker receives.
+    pub fn get_stream(&self) -> proofcast_proto::StreamId {
+        (self.viewer.epoch()).map_or(self.config.stream, VerifiedEpoch::stream)
+    }
+
     /// Returns the seconds from the start of the stream to `time`.
     pub fn convert_time(&self, time: Time) -> f64 {
         (time - self.stream_started_at).as_secs_f64()

@@ -179,7 +179,7 @@ fn send_manifest_copy(context: &mut Context, recipient: Recipient) -> Option<()>
         .block
         .get_chunk_number(context.random.random_range(2..MAX_BLOCK_CHUNKS));
     let content = Content::new(
-        context.config.stream,
+        context.get_stream(),
         ContentKind::Manifest,
         number,
         manifest.as_bytes().clone(),

@@ -91,7 +91,7 @@ impl Forger {
             ),
             _ => (ContentKind::Chunk, chunk.payload()),
         };
-        let template = Content::new(context.config.stream, kind, number, payload.clone());
+        let template = Content::new(context.get_stream(), kind, number, payload.clone());
         let recipient = context.select_recipient(behavior)?;
         let transmit = self.forge_content(
             context,
@@ -131,7 +131,7 @@ fn alter_content(context: &mut Context, mode: Mode, genuine: &Content) -> Conten
         _ => 0,
     };
     Content::new(
-        context.config.stream,
+        context.get_stream(),
         genuine.kind(),
         advance_number(genuine.number(), block_count),
         payload,

@@ -137,7 +137,7 @@ impl Archive {
                 context.send_datagram(recipient, entry.bytes, Some(source))
             }
             _ => {
-                let message = Datagram::parse(context.config.stream, &entry.bytes)
+                let message = Datagram::parse(context.get_stream(), &entry.bytes)
                     .ok()?
                     .message;
                 context.send_message(recipient, message);

@@ -71,9 +71,6 @@ pub fn check_history(plan: &Plan, source: &Source, mut records: Vec<Record>, mod
         diagnostics: checker.create_diagnostics(),
         timeline: checker.create_timeline(),
     };
-    for field in scenario.list_unsupported_fields() {
-        report.mark_unsupported(field);
-    }
     let unmeasured: Vec<_> = (report.criteria.iter())
         .filter(|result| result.required && result.outcome == Outcome::NotMeasured)
         .map(|result| result.criterion.metric.get_name())

@@ -95,6 +95,10 @@ impl<'a> ViewerRecorder<'a> {
                     is_member: false,
                 }
             }
+            ViewerEvent::RenditionChanged => {
+                self.first_block = None;
+                return self.blocks.clear();
+            }
             ViewerEvent::BanConfirmed { peer_id } => Event::BanConfirmed { peer_id },
             _ => return,
         };

@@ -180,6 +180,8 @@ impl Plan {
         let peer = &self.peers[peer_index];
         let class = &self.scenario.link_classes[peer.link_class];
         config.max_peer_count = class.max_peer_count.map(usize::from);
+        config.max_rendition = (class.max_rendition_index)
+            .and_then(|index| self.create_ladder().names().get(index).copied());
         // A monitor uploads nothing unless it is given a limit.
         config.max_upload_kbps = (class.max_upload_kbps).filter(|_| peer.role != PeerRole::Monitor);
         proofcast_viewer::lab::set_pull_repair(config, self.scenario.protocol.pull_repair);

@@ -3,21 +3,6 @@
 use super::{FaultKind, Scenario};
 
 impl Scenario {
-    /// Returns the fields that are set and that no runner applies.
-    pub fn list_unsupported_fields(&self) -> Vec<String> {
-        if self.stream.rendition_ratios.len() == 1 {
-            return Vec::new();
-        }
-        let class_fields = (self.link_classes.iter().enumerate())
-            .filter(|(_, class)| class.max_rendition_index.is_some())
-            .map(|(index, _)| format!("link_classes[{index}].max_rendition_index"));
-        Vec::from_iter(
-            ["stream.rendition_ratios".into()]
-                .into_iter()
-                .chain(class_fields),
-        )
-    }
-
     /// Returns the fields that are set and that only the simulator applies.
     pub fn list_simulator_fields(&self) -> Vec<String> {
         let deployment = &self.deployment;

@@ -148,20 +148,15 @@ fn each_region_has_its_own_address_prefix() {
 }
 
 #[test]
-fn ladder_is_reported_as_unsupported() {
+fn each_link_class_plays_its_rendition_through_a_failover() {
     let report = run_plan(&[
         "stream.rendition_ratios=[0.5, 1.0]",
         "link_classes.2.max_rendition_index=0",
-        "criteria.required=[{ metric = 'played_bitrate_ratio', min = 0.75 }, { metric = 'offload_ratio', min = 1 }]",
+        "faults=[{ at_s = 6, kind = 'splitter_power_loss', region = 'west' }]",
+        "criteria.required=[{ metric = 'played_bitrate_ratio', min = 1 }, { metric = 'on_time_ratio', min = 0.99 }, \
+         { metric = 'invalid_played_chunk_count', max = 0 }, { metric = 'reused_chunk_number_count', max = 0 }]",
     ]);
-    assert_eq!(report.verdict, Verdict::Partial);
-    assert_eq!(
-        report.unsupported,
-        [
-            "stream.rendition_ratios",
-            "link_classes[2].max_rendition_index"
-        ]
-    );
+    assert_eq!(report.verdict, Verdict::Pass, "{report}");
 }
 
 fn create_plan(overrides: &[&str]) -> Plan {

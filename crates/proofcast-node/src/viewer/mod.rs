@@ -18,11 +18,11 @@ use std::time::Duration;
 
 pub use proofcast_proto::wire::{DatagramCounts, Refusal, TicketError};
 pub use proofcast_proto::{
-    Certificate, Epoch, PeerId, SecretKey, StreamId, StreamLink, StreamLinkError,
+    Certificate, Epoch, PeerId, SecretKey, StreamId, StreamLink, StreamLinkError, StreamName,
 };
 pub use proofcast_viewer::{
-    ControlEvent, MediaPath, PeerTransport, Viewer, ViewerConfig, ViewerCounters, ViewerEvent,
-    ViewerProtocol, ViewerState, ViewerStatus,
+    ControlEvent, MediaPath, PeerTransport, RenditionReason, RenditionStatus, Viewer, ViewerConfig,
+    ViewerCounters, ViewerEvent, ViewerProtocol, ViewerState, ViewerStatus,
 };
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
@@ -166,7 +166,7 @@ impl Playback {
         self.ticket_renewer.clone()
     }
 
-    /// Returns the handle that changes the upload cap and reports a change of network during [`Self::run`].
+    /// Returns the handle that changes the limits and reports a change of network during [`Self::run`].
     pub fn create_controller(&self) -> PlaybackController {
         self.controller.clone()
     }
@@ -215,6 +215,10 @@ impl Playback {
                         }
                         chunks.push(bytes);
                     }
+                    ViewerEvent::RenditionChanged => {
+                        self.media.push(chunks.drain(..));
+                        self.media.mark_switch();
+                    }
                     ViewerEvent::StartupHeader(header) => self.media.apply_startup_header(&header),
                     ViewerEvent::Refused(refusal)
                         if refusal.is_permanent() && self.driver.protocol().is_stopped() =>
@@ -243,6 +247,7 @@ impl Playback {
         };
         (self.problems).update_status(self.driver.clock.now(), &mut status, failures);
         log_state_change(self.status.borrow().state, &status);
+        log_rendition_change(&self.status.borrow(), &status);
         self.status.send_replace(status);
     }
 
@@ -251,6 +256,7 @@ impl Playback {
         let viewer = self.driver.protocol_mut();
         match command {
             Command::SetMaxUpload(max_upload_kbps) => viewer.set_max_upload(now, max_upload_kbps),
+            Command::SetMaxRendition(max_rendition) => viewer.set_max_rendition(max_rendition),
             Command::HandleNetworkChange => {
                 viewer.reset_uplink(now);
                 self.driver.close_connections();
@@ -290,6 +296,27 @@ fn log_event(event: &ViewerEvent) {
             tracing::info!("peer {peer_id} was expelled for a forgery")
         }
         _ => {}
+    }
+}
+
+fn log_rendition_change(previous: &ViewerStatus, status: &ViewerStatus) {
+    let Some(name) = &status.rendition else {
+        return;
+    };
+    let reason = status.rendition_reason;
+    if reason == Some(RenditionReason::UnknownLimit) && previous.rendition_reason != reason {
+        let names = Vec::from_iter(status.renditions.iter().map(|entry| entry.name.as_str()));
+        tracing::warn!(
+            "the rendition limit is none of the stream's renditions ({}), so the lowest plays",
+            names.join(", ")
+        );
+    } else if previous.rendition != status.rendition && status.renditions.len() > 1 {
+        match reason {
+            Some(RenditionReason::FeedStopped) => tracing::warn!(
+                "playing rendition {name}, because the feed of a higher one has stopped"
+            ),
+            _ => tracing::info!("playing rendition {name}"),
+        }
     }
 }
 

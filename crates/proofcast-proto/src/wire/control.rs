@@ -4,14 +4,15 @@ use crate::Route;
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use proofcast_media::StartupHeader;
+use proofcast_media::{ResumePoint, StartupHeader};
 use serde::{Deserialize, Serialize};
 
 use super::{AccountSeal, JoinNonce, PlaybackReport, Refusal, WaitingPass, WelcomeSignature};
 use crate::{
     BlockId, BlockKey, Catalog, Certificate, CertifiedMatchEnd, ControlStreamId,
     DeliveryParameters, Epoch, EpochCertificate, EpochDescription, GenerationCertificate, MatchEnd,
-    MatchNumber, PeerId, Revocation, SecretKey, SessionId, Signed, Slot, Time, VerifiedEpoch,
+    MatchNumber, PeerId, RenditionIndex, Revocation, SecretKey, SessionId, Signed, Slot,
+    StreamName, Time, VerifiedEpoch,
 };
 
 /// Fits a join with a ticket and the playback reports of an outage.
@@ -78,7 +79,8 @@ pub enum SplitterMessage {
 pub enum Notice {
     /// A new generation. As the first message of a stream, it also opens that stream.
     Takeover(Box<Takeover>),
-    /// The sender's blocks are of this epoch from now on. It also follows each [`Self::Takeover`].
+    /// The sender's blocks are of this epoch from now on. It also follows each [`Self::Takeover`], and each
+    /// change of the catalog.
     EpochStart(Box<EpochStart>),
     /// An epoch that may start later. The viewer relays its turns without waiting for its start.
     NextEpoch(Box<EpochCertificate>),
@@ -118,6 +120,10 @@ pub enum Notice {
     StreamHistory(super::SignedStreamHistory),
     /// What the neighbor in this slot sent as [`MemberMessage::Signalling`].
     Signalling(Slot, Bytes),
+    /// Answers a [`RenditionRequest`]. It precedes the route and the roster of the member's new team.
+    RenditionStart(Box<RenditionStart>),
+    /// Answers a [`RenditionRequest`] that changes nothing, as for lack of room.
+    RenditionKept,
 }
 
 /// Corrects the match number that a viewer got from a splitter which was cut off from the store.
@@ -138,6 +144,28 @@ pub enum MemberMessage {
     RosterState(RosterState),
     /// Sets up a data channel with the neighbor in this slot. Only a stream for browsers forwards it.
     Signalling(Slot, Bytes),
+    SelectRendition(RenditionRequest),
+}
+
+/// Asks for a move to a team of another rendition.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RenditionRequest {
+    /// The member gets a lower one if this has no room.
+    pub target: RenditionIndex,
+    /// What the viewer receives. After a takeover, the splitter's record may have another.
+    pub current: RenditionIndex,
+    /// `None` if the viewer has played no video.
+    pub resume_point: Option<ResumePoint>,
+}
+
+/// Where a member continues in another rendition. The fields are those of a [`Welcome`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RenditionStart {
+    pub epoch: EpochStart,
+    pub start_block: BlockId,
+    pub start_block_sealed_at: Time,
+    pub seal_time: Option<Signed<crate::SealTime>>,
+    pub next_block: BlockId,
 }
 
 /// The roster that a viewer holds. The splitter answers with the differences.
@@ -171,6 +199,8 @@ pub struct Join {
     pub move_request: Option<Box<super::MoveRequest>>,
     /// Whether the viewer still waits for its own group, and so accepts no new session.
     pub is_move_only: bool,
+    /// The name of the highest rendition that the viewer accepts. `None` accepts all.
+    pub max_rendition: Option<Box<StreamName>>,
 }
 
 /// What a viewer that is already watching holds. One without a session sets only `match_number`.
@@ -190,6 +220,8 @@ pub struct Resume {
 pub struct PlayedPosition {
     /// The epochs of one lineage count positions from the same origin.
     pub lineage: Epoch,
+    /// Each has its own positions.
+    pub rendition: RenditionIndex,
     /// The latest epoch that the viewer knows.
     pub epoch: Epoch,
     pub position: u64,
@@ -336,6 +368,7 @@ impl Default for Join {
             nonce: None,
             move_request: None,
             is_move_only: false,
+            max_rendition: None,
         }
     }
 }

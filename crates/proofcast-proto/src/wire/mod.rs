@@ -22,8 +22,8 @@ pub use account_seal::{AccountEvidence, AccountSeal, AccountSealKey};
 pub use control::{
     EdgeQuotas, EpochStart, Join, MAX_FAILED_ADDRESS_COUNT, MAX_MEDIA_CONNECTION_COUNT,
     MAX_NEIGHBOR_COUNT, MAX_SPLITTER_MESSAGE_SIZE, MAX_TICKET_SIZE, MAX_VIEWER_MESSAGE_SIZE,
-    MatchTimes, MemberMessage, Notice, PlayedPosition, Resume, RosterEntry, RosterState,
-    RosterUpdate, SplitterMessage, Takeover, ViewerMessage, Welcome,
+    MatchTimes, MemberMessage, Notice, PlayedPosition, RenditionRequest, RenditionStart, Resume,
+    RosterEntry, RosterState, RosterUpdate, SplitterMessage, Takeover, ViewerMessage, Welcome,
 };
 pub use datagram::CHUNK_WIRE_SIZE;
 pub use datagram::{

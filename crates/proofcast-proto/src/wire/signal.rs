@@ -201,6 +201,8 @@ pub struct Pong {
     pub generation: Option<Generation>,
     /// The next block to be sealed. A standby sends `None`.
     pub next_block: Option<BlockId>,
+    /// That of the member's team, and so of `next_block`.
+    pub rendition: crate::RenditionIndex,
     /// How long after a block is sealed its bursts are late.
     pub max_burst_delay_ms: u16,
     /// Every slot of the team is below this count.

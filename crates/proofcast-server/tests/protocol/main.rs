@@ -11,6 +11,7 @@ mod forgery;
 mod group_selection;
 mod hostile_gateway;
 mod known_faults;
+mod ladder;
 mod leadership;
 mod manipulation;
 mod match_schedules;

@@ -1,4 +1,4 @@
-//! Two renditions with the same viewers and chunk numbers.
+//! Two streams of one root key with the same viewers and chunk numbers, as two renditions have.
 
 use proofcast_proto::wire::Message;
 use proofcast_proto::*;

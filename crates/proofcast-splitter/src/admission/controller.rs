@@ -63,7 +63,7 @@ pub struct Applicant {
     pub is_monitor: bool,
     pub is_receive_only: bool,
     pub max_peer_count: Option<u16>,
-    /// It gets a lower one if this has no room.
+    /// The teams' layout selects it after the checks. The viewer gets a lower one if this has no room.
     pub rendition: RenditionIndex,
     /// When the viewer last played, by its own account.
     pub played_at: Option<Time>,

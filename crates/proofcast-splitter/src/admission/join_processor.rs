@@ -210,7 +210,11 @@ impl JoinProcessor {
             .decide_join(&request, conditions, membership.members())
         {
             Ok(Decision::Resume(session)) => Ok(session),
-            Ok(Decision::Admit(applicant)) => {
+            Ok(Decision::Admit(mut applicant)) => {
+                applicant.rendition = membership
+                    .placement()
+                    .layout
+                    .select_rendition(&request.join);
                 request.applicant = Some(applicant);
                 // A crashed member's slot is used before a live member is evicted.
                 let may_evict = !may_defer || list_checked_teams(applicant, membership).is_empty();

@@ -1,8 +1,10 @@
 //! Carries out every change of who is in which team, and tells the shard of it.
 
 mod hosting;
+mod renditions;
 
 pub use self::hosting::MovePath;
+pub use self::renditions::RenditionSwitch;
 use super::notice_table::{MoveContext, NoticeTable};
 use crate::move_claim::GroupId;
 use proofcast_proto::millis;
@@ -16,8 +18,8 @@ use proofcast_proto::wire::{
     AccountSealKey, MatchTimes, MoveTokenKey, Refusal, Resume, SplitterMessage, Welcome,
 };
 use proofcast_proto::{
-    AccountId, Catalog, ConnectionId, MAX_RENDITION_COUNT, MatchNumber, PeerId, RenditionIndex,
-    SessionId, Time,
+    AccountId, ConnectionId, MAX_RENDITION_COUNT, MatchNumber, PeerId, RenditionIndex, SessionId,
+    Time,
 };
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
@@ -33,12 +35,11 @@ use super::placement::{Assignment, Placement};
 use super::redirect_limiter::RedirectLimiter;
 use super::remote_sessions::{AccountMessage, AccountQuery, RemoteSessions};
 use super::shard_lags::ShardLags;
-use super::team_layout::OpenTeams;
 use crate::config::{MAX_TEAM_COUNT, SplitterConfig};
 use crate::event::SplitterEvent;
 use crate::group_addresses::{AddressVersion, GroupAddresses};
 use crate::match_tracker::{EndPhase, MatchState};
-use crate::message::{MemberInput, ShardInput};
+use crate::message::{MemberInput, ShardInput, TeamEntry};
 use crate::outbox::Outbox;
 use crate::record::{AccountLink, Location, MemberRecord, MemberState, PrefixOrdinal};
 use crate::server_message::TeamUpdate;
@@ -424,23 +425,6 @@ impl Membership {
         self.placement.set_shard_lags(shard_lags);
     }
 
-    /// Opens or closes a team of each rendition to suit its members.
-    pub fn resize_teams(&mut self, outbox: &mut Outbox) {
-        for rendition in RenditionIndex::list_all(MAX_RENDITION_COUNT) {
-            (self.placement.layout).resize_rendition(&self.members, rendition, 0);
-        }
-        self.allocate_teams(0, outbox);
-    }
-
-    pub fn set_open_teams(&mut self, open_teams: &OpenTeams, outbox: &mut Outbox) {
-        self.placement.layout.replace_open_teams(open_teams);
-        self.allocate_teams(0, outbox);
-    }
-
-    pub fn set_catalog(&mut self, catalog: Catalog) {
-        self.placement.layout.set_catalog(catalog);
-    }
-
     /// Returns the records that have changed since the last call.
     pub fn take_updates(&mut self) -> Vec<TeamUpdate> {
         self.members.take_updates()
@@ -609,13 +593,6 @@ impl Membership {
             >= MAX_SESSIONS_PER_ACCOUNT
     }
 
-    /// Returns a team of the rendition of `record` that has room for it, which may have just opened.
-    fn find_vacancy(&mut self, record: &MemberRecord, outbox: &mut Outbox) -> Option<usize> {
-        (self.placement.layout).resize_rendition(&self.members, record.rendition, 1);
-        self.allocate_teams(0, outbox);
-        self.placement.select_team(&self.members, record)
-    }
-
     /// Removes a member of one of `renditions` for a viewer from `prefix`, and returns the index of the team that it was in.
     fn evict_member(
         &mut self,
@@ -765,7 +742,12 @@ impl Membership {
         outbox: &mut Outbox,
     ) {
         let (location, nonce) = (self.find_free_location(team_index), self.random.random());
-        outbox.update_member(record.session, MemberInput::Moved { location, nonce });
+        let entry = TeamEntry {
+            location,
+            nonce,
+            rendition: record.rendition,
+        };
+        outbox.update_member(record.session, MemberInput::Moved(entry));
         outbox.push_event(SplitterEvent::Moved {
             peer_id: record.peer_id,
             team_index,

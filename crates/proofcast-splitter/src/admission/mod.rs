@@ -37,7 +37,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use proofcast_proto::wire::{
-    MatchTimes, Refusal, SplitterMessage, ViewerMessage, Welcome, decode_message,
+    MatchTimes, Refusal, RenditionRequest, SplitterMessage, ViewerMessage, Welcome, decode_message,
 };
 use proofcast_proto::{
     BlockId, Catalog, CertifiedMatchEnd, ConnectionId, PerRendition, Revocation, SessionId, Time,
@@ -59,7 +59,7 @@ pub use self::handshake_gate::{HandshakeDecision, HandshakeRequest};
 use self::join_processor::JoinProcessor;
 pub use self::join_processor::{AcceptedJoin, JoinOutcome};
 pub use self::member_table::MemberTable;
-use self::membership::{MaintenanceInput, Membership};
+use self::membership::{MaintenanceInput, Membership, RenditionSwitch};
 pub use self::placement::compute_team_index;
 pub use self::prefix_budget::PrefixBudget;
 pub use self::shard_lags::ShardLags;
@@ -577,6 +577,21 @@ impl Admission {
             addresses: &self.addresses,
         };
         process(&mut self.joins, conditions, &mut self.membership)
+    }
+
+    /// See [`Membership::plan_switch`].
+    pub fn plan_switch(
+        &mut self,
+        now: Time,
+        session: SessionId,
+        request: RenditionRequest,
+        outbox: &mut Outbox,
+    ) -> Option<RenditionSwitch> {
+        self.membership.plan_switch(now, session, request, outbox)
+    }
+
+    pub fn apply_switch(&mut self, now: Time, switch: RenditionSwitch, outbox: &mut Outbox) {
+        self.membership.apply_switch(now, switch, outbox);
     }
 
     fn update_records(&mut self, now: Time, input: RecordInput, outbox: &mut Outbox) {

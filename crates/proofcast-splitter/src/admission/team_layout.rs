@@ -1,6 +1,7 @@
 //! Which teams are open, and for which rendition. A team's members all play one rendition, and its index
 //! passes to another rendition only while it is empty.
 
+use proofcast_proto::wire::Join;
 use proofcast_proto::{Catalog, MAX_RENDITION_COUNT, PerRendition, RenditionIndex};
 
 use super::member_table::{MemberTable, TeamRecords};
@@ -50,6 +51,19 @@ impl TeamLayout {
 
     pub fn set_catalog(&mut self, catalog: Catalog) {
         self.catalog = Some(catalog);
+    }
+
+    /// Returns the rendition in which the viewer of `join` should start.
+    pub fn select_rendition(&self, join: &Join) -> RenditionIndex {
+        let Some(catalog) = &self.catalog else {
+            return RenditionIndex::LOWEST;
+        };
+        let best = catalog.select_rendition(join.max_rendition.as_deref().copied());
+        // One that is watching continues without a gap, and switches later. Any other has at most prefetched.
+        (join.played.as_ref().filter(|_| join.resume.is_some()))
+            .map(|played| played.rendition)
+            .filter(|played| *played < best && !catalog.is_stopped(*played))
+            .unwrap_or(best)
     }
 
     /// Yields the renditions up to `preferred` that a viewer could enter instead, best first.

@@ -2,6 +2,7 @@
 
 mod audience;
 mod groups;
+mod renditions;
 mod roles;
 mod seal_statistics;
 mod served_stream;
@@ -255,6 +256,9 @@ impl Coordinator {
             }
             ShardOutput::Report(session, report) => {
                 self.update_admission(now, AdmissionInput::Report(session, report))
+            }
+            ShardOutput::RenditionRequest(session, request) => {
+                self.handle_rendition_request(now, session, request)
             }
             // One that the shard took in an earlier role has been answered since.
             ShardOutput::Acceptance { generation, .. }

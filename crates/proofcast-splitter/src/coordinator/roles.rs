@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use proofcast_cluster::records::RecordInput;
 use proofcast_proto::wire::Takeover;
-use proofcast_proto::{Generation, Time};
+use proofcast_proto::{Generation, MAX_RENDITION_COUNT, RenditionIndex, Time};
 
 use super::view::create_local_state;
 use super::{Coordinator, Timer};
@@ -158,12 +158,13 @@ impl Coordinator {
                 resume_window_ms: resume_window_ms as u16,
             },
             own_addresses: addresses.own_addresses().to_vec(),
-            epochs: (self.served.list_recent_epochs(
-                proofcast_proto::RenditionIndex::LOWEST,
-                self.admission.trust().revocations(),
-            ))
-            .map(|served| served.create_start(now))
-            .collect(),
+            epochs: RenditionIndex::list_all(MAX_RENDITION_COUNT)
+                .flat_map(|rendition| {
+                    self.served
+                        .list_recent_epochs(rendition, self.admission.trust().revocations())
+                })
+                .map(|served| served.create_start(now))
+                .collect(),
             resend_since,
         }))
     }

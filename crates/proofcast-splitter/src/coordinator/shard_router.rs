@@ -9,7 +9,7 @@ use std::collections::{HashMap, VecDeque};
 use proofcast_proto::{SessionId, Time};
 
 use crate::expiring_map::ExpiringMap;
-use crate::message::{MemberInput, ShardInput};
+use crate::message::{MemberInput, ShardInput, TeamEntry};
 use crate::record::Location;
 use crate::shard::MemberTransfer;
 use crate::team::RelayScore;
@@ -30,8 +30,7 @@ pub struct ShardRouter {
 }
 
 struct PendingTransfer {
-    location: Location,
-    nonce: u32,
+    entry: TeamEntry,
     deferred_inputs: Vec<MemberInput>,
 }
 
@@ -83,7 +82,11 @@ impl ShardRouter {
                 }
             }
             ShardInput::AcceptTransfer {
-                location: Location { team_index, .. },
+                entry:
+                    TeamEntry {
+                        location: Location { team_index, .. },
+                        ..
+                    },
                 ..
             }
             | ShardInput::AnnounceExpulsions { team_index, .. }
@@ -123,15 +126,19 @@ impl ShardRouter {
                 self.broadcast_input(self.shard_count, || ShardInput::MatchStarted)
             }
             // A shard without teams needs the blocks too, for the start points of its first members.
-            ShardInput::DispatchBlock { block, stream_kbps } => {
-                self.broadcast_input(self.shard_count, || ShardInput::DispatchBlock {
-                    block: block.clone(),
-                    stream_kbps,
-                })
-            }
-            ShardInput::BlockKeys(keys) => {
-                self.broadcast_input(self.shard_count, || ShardInput::BlockKeys(keys.clone()))
-            }
+            ShardInput::DispatchBlock {
+                rendition,
+                block,
+                stream_kbps,
+            } => self.broadcast_input(self.shard_count, || ShardInput::DispatchBlock {
+                rendition,
+                block: block.clone(),
+                stream_kbps,
+            }),
+            ShardInput::BlockKeys(rendition, keys) => self
+                .broadcast_input(self.shard_count, || {
+                    ShardInput::BlockKeys(rendition, keys.clone())
+                }),
         }
     }
 
@@ -139,21 +146,16 @@ impl ShardRouter {
     pub fn handle_transfer(&mut self, transfer: Box<MemberTransfer>) {
         let session = transfer.session_id();
         let Some(PendingTransfer {
-            location,
-            nonce,
+            entry,
             deferred_inputs,
         }) = self.transfers.remove(&session)
         else {
             return;
         };
         if let Some((index, _)) = self.members.get_mut(&session) {
-            *index = location.team_index % self.shard_count;
+            *index = entry.location.team_index % self.shard_count;
         }
-        self.route_input(ShardInput::AcceptTransfer {
-            location,
-            nonce,
-            transfer,
-        });
+        self.route_input(ShardInput::AcceptTransfer { entry, transfer });
         for input in deferred_inputs {
             self.route_member_input(session, input);
         }
@@ -200,18 +202,24 @@ impl ShardRouter {
                 self.pending_removals.insert(placement_hash, None);
                 input
             }
-            (MemberInput::Moved { location, nonce }, Some(transfer)) => {
-                return (transfer.location, transfer.nonce) = (location, nonce);
+            // A switch of renditions must not overtake the notice that announces it.
+            (MemberInput::Moved(entry), Some(transfer))
+                if transfer
+                    .deferred_inputs
+                    .iter()
+                    .all(|input| !matches!(input, MemberInput::Moved(_)))
+                    && entry.rendition == transfer.entry.rendition =>
+            {
+                return transfer.entry = entry;
             }
             (input, Some(transfer)) => return transfer.deferred_inputs.push(input),
-            (MemberInput::Moved { location, nonce }, None)
-                if location.team_index % self.shard_count != index =>
+            (MemberInput::Moved(entry), None)
+                if entry.location.team_index % self.shard_count != index =>
             {
                 self.transfers.insert(
                     session,
                     PendingTransfer {
-                        location,
-                        nonce,
+                        entry,
                         deferred_inputs: Vec::new(),
                     },
                 );
@@ -271,8 +279,14 @@ mod tests {
                 team_index,
                 slot: Slot(0),
             };
-            self.0
-                .route_member_input(SESSION, MemberInput::Moved { location, nonce: 0 });
+            self.0.route_member_input(
+                SESSION,
+                MemberInput::Moved(TeamEntry {
+                    location,
+                    nonce: 0,
+                    rendition: Default::default(),
+                }),
+            );
         }
 
         /// Returns the member count of each shard.

@@ -91,7 +91,6 @@ impl Coordinator {
     ) {
         self.detect_pause(now);
         match event {
-            _ if rendition != RenditionIndex::LOWEST => {}
             StreamEvent::EpochStarted {
                 epoch,
                 start,
@@ -100,16 +99,21 @@ impl Coordinator {
                 let served = ServedEpoch::new(*epoch, *start, clock);
                 let start = served.create_start(now);
                 self.update_admission(now, AdmissionInput::Catalog(served.catalog().clone()));
+                let is_last_rendition = rendition == served.catalog().find_limit(None);
                 self.served.insert_epoch(served);
                 self.outbox
                     .send_to_shard(ShardInput::BeginEpoch(Box::new(start)));
-                self.report_role();
+                if is_last_rendition {
+                    self.report_role();
+                }
             }
             StreamEvent::Description(description) => {
                 let catalog = description.unverified_value().catalog.clone();
                 self.update_admission(now, AdmissionInput::Catalog(catalog));
                 if let Some(served) = self.served.get_epoch_mut(rendition) {
                     served.set_description(*description);
+                    let notice = Notice::EpochStart(Box::new(served.create_start(now)));
+                    self.notify_members(rendition, &notice);
                 }
             }
             StreamEvent::StartupHeader(header) => {
@@ -168,7 +172,7 @@ impl Coordinator {
         served.record_seal_time(&message.seal_time);
         if served.update_block_keys(&message.block_keys) {
             self.outbox
-                .send_to_shard(ShardInput::BlockKeys(message.block_keys));
+                .send_to_shard(ShardInput::BlockKeys(rendition, message.block_keys));
         }
         if !block.media.is_empty() {
             self.cluster.record_media(now);
@@ -211,8 +215,11 @@ impl Coordinator {
             });
         }
         let stream_kbps = message.stream_kbps;
-        self.outbox
-            .send_to_shard(ShardInput::DispatchBlock { block, stream_kbps });
+        self.outbox.send_to_shard(ShardInput::DispatchBlock {
+            rendition,
+            block,
+            stream_kbps,
+        });
     }
 
     fn notify_members(&mut self, rendition: RenditionIndex, notice: &Notice) {

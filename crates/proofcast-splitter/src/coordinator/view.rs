@@ -112,17 +112,16 @@ impl CoordinatorView<'_> {
         let record = members.get_record(join.session)?;
         let current = self.served.get_epoch(record.rendition)?;
         let revocations = self.admission.trust().revocations();
-        let active = (join
-            .played
-            .as_deref()
-            .filter(|played| played.lineage == current.lineage()))
-        .and_then(|played| {
-            (self
-                .served
-                .list_recent_epochs(record.rendition, revocations))
-            .find(|served| served.epoch().number() > played.epoch)
-        })
-        .unwrap_or(current);
+        // A viewer that has played another rendition continues at a keyframe, like a new one.
+        let played = (join.played.as_deref()).filter(|played| played.rendition == record.rendition);
+        let active = (played.filter(|played| played.lineage == current.lineage()))
+            .and_then(|played| {
+                (self
+                    .served
+                    .list_recent_epochs(record.rendition, revocations))
+                .find(|served| served.epoch().number() > played.epoch)
+            })
+            .unwrap_or(current);
         let team_index = members.get_location(join.session)?.team_index;
         let team = &members.teams()[team_index];
         // A newcomer fetches its start point from teammates that have finished fetching theirs.
@@ -130,7 +129,7 @@ impl CoordinatorView<'_> {
             team.count_entered_after(now - STARTUP_DURATION)
                 <= (team.member_count() / 2).max(MIN_CONCURRENT_STARTS)
         };
-        let start_rule = match join.played.as_deref() {
+        let start_rule = match played {
             Some(played) if played.lineage == active.lineage() => {
                 StartRule::Continuation(played.position)
             }

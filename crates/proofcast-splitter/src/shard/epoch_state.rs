@@ -3,19 +3,27 @@
 use crate::beacon::{Beacon, BeaconReceiver};
 use proofcast_cluster::SealerClock;
 use proofcast_proto::wire::EpochStart;
-use proofcast_proto::{BlockId, BlockKey, Epoch, Generation, Revocation, SealedBlock, Time};
+use proofcast_proto::{
+    BlockId, BlockKey, Epoch, Generation, MAX_RENDITION_COUNT, RenditionIndex, Revocation,
+    SealedBlock, Time,
+};
 
 #[derive(Default)]
 pub struct EpochState {
     role: ShardRole,
+    renditions: [RenditionState; MAX_RENDITION_COUNT],
+    latest_revocation: Option<Revocation>,
+    /// Whether this process has sealed media since the match started.
+    has_stream_started: bool,
+}
+
+#[derive(Default)]
+struct RenditionState {
     /// Of the current epoch.
     next_block: Option<BlockId>,
     /// Empty on a stream without tickets.
     block_keys: Vec<BlockKey>,
     clock: SealerClock,
-    latest_revocation: Option<Revocation>,
-    /// Whether this process has sealed media since the match started.
-    has_stream_started: bool,
 }
 
 #[derive(Default)]
@@ -31,8 +39,9 @@ impl EpochState {
         self.generation().is_some()
     }
 
+    /// All renditions have this one.
     pub fn epoch(&self) -> Option<Epoch> {
-        self.next_block.map(BlockId::epoch)
+        self.renditions[0].next_block.map(BlockId::epoch)
     }
 
     pub fn generation(&self) -> Option<Generation> {
@@ -43,24 +52,30 @@ impl EpochState {
     }
 
     /// Returns `None` unless this process is active and has an epoch.
-    pub fn next_block(&self) -> Option<BlockId> {
-        self.next_block.filter(|_| self.is_active())
+    pub fn get_next_block(&self, rendition: RenditionIndex) -> Option<BlockId> {
+        self.renditions[rendition.as_usize()]
+            .next_block
+            .filter(|_| self.is_active())
     }
 
-    pub fn clock(&self) -> SealerClock {
-        self.clock
+    pub fn get_clock(&self, rendition: RenditionIndex) -> SealerClock {
+        self.renditions[rendition.as_usize()].clock
     }
 
     /// Yields the keys of the current period and the next, if this process is active.
-    pub fn list_block_keys(&self) -> impl Iterator<Item = BlockKey> {
-        let next_block = self.next_block();
-        (self.block_keys.iter().copied()).filter(move |key| {
+    pub fn list_block_keys(&self, rendition: RenditionIndex) -> impl Iterator<Item = BlockKey> {
+        let next_block = self.get_next_block(rendition);
+        (self.renditions[rendition.as_usize()]
+            .block_keys
+            .iter()
+            .copied())
+        .filter(move |key| {
             next_block.is_some_and(|next| key.covers_block(next) || key.first_block() > next)
         })
     }
 
-    pub fn set_block_keys(&mut self, keys: Vec<BlockKey>) {
-        self.block_keys = keys;
+    pub fn set_block_keys(&mut self, rendition: RenditionIndex, keys: Vec<BlockKey>) {
+        self.renditions[rendition.as_usize()].block_keys = keys;
     }
 
     pub fn has_stream_started(&self) -> bool {
@@ -87,9 +102,11 @@ impl EpochState {
     }
 
     pub fn begin_epoch(&mut self, now: Time, start: &EpochStart) {
-        self.next_block = Some(start.description.unverified_value().first_block);
-        self.block_keys.clone_from(&start.block_keys);
-        self.clock = SealerClock::new(now, start.sent_at);
+        self.renditions[start.certificate.rendition().as_usize()] = RenditionState {
+            next_block: Some(start.description.unverified_value().first_block),
+            block_keys: start.block_keys.clone(),
+            clock: SealerClock::new(now, start.sent_at),
+        };
     }
 
     pub fn record_revocation(&mut self, revocation: Revocation) {
@@ -100,9 +117,10 @@ impl EpochState {
         self.has_stream_started = false;
     }
 
-    pub fn record_block(&mut self, block: &SealedBlock) {
+    pub fn record_block(&mut self, rendition: RenditionIndex, block: &SealedBlock) {
         self.has_stream_started |= !block.media.is_empty();
-        self.next_block = Some(block.header.block.get_next());
-        self.clock = SealerClock::from_block(block);
+        let state = &mut self.renditions[rendition.as_usize()];
+        state.next_block = Some(block.header.block.get_next());
+        state.clock = SealerClock::from_block(block);
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use proofcast_proto::wire::{BlockSignal, Message};
-use proofcast_proto::{ContentSet, SealedBlock, SessionId, StreamId, Time, millis};
+use proofcast_proto::{ContentSet, RenditionIndex, SealedBlock, SessionId, StreamId, Time, millis};
 
 use super::egress::{Class, EgressScheduler, Path};
 use crate::block_archive::BlockArchive;
@@ -29,6 +29,8 @@ pub struct FallbackServer {
 
 /// The parts of a shard that one request reads or charges.
 pub struct RequestContext<'a> {
+    /// That of the requester's team, and of `blocks`.
+    pub rendition: RenditionIndex,
     pub blocks: &'a BlockArchive,
     pub egress: &'a mut EgressScheduler,
     pub load_budget: &'a mut LoadBudget,
@@ -111,6 +113,7 @@ impl FallbackServer {
         request: &BlockSignal,
     ) {
         let RequestContext {
+            rendition,
             blocks,
             egress,
             load_budget,
@@ -156,7 +159,7 @@ impl FallbackServer {
                 load_budget.grant_packets(now, served.len() * usize::from(is_optional));
             }
             for index in served.iter() {
-                let content = block.create_content(self.stream, index);
+                let content = block.create_content(self.stream.with_rendition(rendition), index);
                 push_message(media_class, Message::Direct { content }, reply_lifetime);
             }
         }
@@ -219,6 +222,7 @@ mod tests {
                     entered_team_at: Time::ZERO,
                 };
                 let context = RequestContext {
+                    rendition: RenditionIndex::LOWEST,
                     blocks: &blocks,
                     egress: &mut egress,
                     load_budget: &mut LoadBudget::default(),

@@ -14,13 +14,18 @@ use crate::team::Member;
 const UPLINK_STREAMS_PER_TEAM: f64 = 8.0;
 
 impl Shard {
-    /// `pushed_count` contents of `block` went to members of direct teams.
-    pub(super) fn allocate_fallback(&mut self, now: Time, block: &SealedBlock, pushed_count: u64) {
+    /// `block` is of a rendition of `stream_kbps`. In its interval, `pushed_count` contents went to members of direct teams.
+    pub(super) fn allocate_fallback(
+        &mut self,
+        now: Time,
+        block: &SealedBlock,
+        stream_kbps: f64,
+        pushed_count: u64,
+    ) {
         let assured_kbps =
             self.load.compute_assured_kbps() * self.members.teams.team_count() as f64;
         // The egress scheduler takes seconds to measure them, as after a takeover.
-        let pushed_kbps =
-            self.load.stream_kbps * pushed_count as f64 / block.data_count().max(1) as f64;
+        let pushed_kbps = stream_kbps * pushed_count as f64 / block.data_count().max(1) as f64;
         self.fallback.set_load_budget(&self.budget);
         let team_count = self.members.teams.team_count().max(1) as f64;
         let min_rate_kbps =
@@ -31,7 +36,7 @@ impl Shard {
             block,
             &mut self.transmitter.egress,
             self.members.teams.get_share(),
-            self.load.stream_kbps,
+            stream_kbps,
             assured_kbps.max(pushed_kbps) as u32,
         );
     }

@@ -13,7 +13,7 @@ use super::session_table::SessionTable;
 use super::team_table::TeamTable;
 use crate::config::{SplitterConfig, TeamConfig};
 use crate::group_addresses::select_address;
-use crate::message::Activation;
+use crate::message::{Activation, TeamEntry};
 use crate::record::{Location, MemberRecord, MemberState};
 use crate::team::{Member, Presence, Team};
 use crate::tick::VISITS_PER_TEAM_AND_TICK;
@@ -66,6 +66,7 @@ impl MemberTable {
             });
         member.apply_record(now, record);
 
+        self.teams[location.team_index].set_rendition(record.rendition);
         self.teams[location.team_index].insert_member(
             now,
             location.slot,
@@ -89,18 +90,22 @@ impl MemberTable {
         Some((session, member))
     }
 
-    /// Inserts a member of another team at `location`, and returns its new state.
+    /// Inserts a member of another team, and returns its new state.
     pub fn enter_team(
         &mut self,
         now: Time,
         (mut session, mut member): (Session, Member),
-        location: Location,
-        nonce: u32,
+        TeamEntry {
+            location,
+            nonce,
+            rendition,
+        }: TeamEntry,
         is_active: bool,
     ) -> MemberState {
         member.enter_team(now, nonce, &mut self.random);
         let id = member.session();
         let team = &mut self.teams[location.team_index];
+        team.set_rendition(rendition);
         team.insert_member(now, location.slot, member, false);
         let state =
             (team.get_member_state(location.slot)).expect("the member has just been inserted");
@@ -139,10 +144,24 @@ impl MemberTable {
         session.reset_stream(Some(stream_id));
         session.push_notice(now, &Notice::Takeover(takeover.into()), urgency);
         let known_epoch = session.last_ping.map(|ping| ping.epoch);
-        let known_count = (activation.epochs.iter())
+        let starts = Vec::from_iter(
+            (activation.epochs.iter())
+                .filter(|start| start.certificate.rendition() == team.rendition()),
+        );
+        // The member of a ladder may have missed a change of the catalog.
+        let is_ladder = |start: &EpochStart| {
+            start
+                .description
+                .unverified_value()
+                .catalog
+                .renditions
+                .rendition_count()
+                > 1
+        };
+        let known_count = (starts.iter())
             .position(|start| Some(start.certificate.epoch) == known_epoch)
-            .map_or(0, |index| index + 1);
-        for start in &activation.epochs[known_count..] {
+            .map_or(0, |index| index + usize::from(!is_ladder(starts[index])));
+        for &start in &starts[known_count..] {
             session.push_notice(now, &Notice::EpochStart(start.clone().into()), urgency);
         }
         // The member's move may not have reached it, or this process.
@@ -155,7 +174,9 @@ impl MemberTable {
             Notice::EpochStart(start.clone().into()),
             self.get_announcement_urgency(),
         );
-        for member in self.teams.iter().flat_map(|team| team.members().values()) {
+        let teams =
+            (self.teams.iter()).filter(|team| team.rendition() == start.certificate.rendition());
+        for member in teams.flat_map(|team| team.members().values()) {
             self.sessions
                 .push_notice(now, member.session(), &notice, urgency);
         }

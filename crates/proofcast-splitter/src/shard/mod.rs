@@ -15,6 +15,7 @@ mod path_sampler;
 mod ping_responder;
 mod playback_ledger;
 mod queue_detector;
+mod renditions;
 mod session;
 mod session_table;
 mod takeover;
@@ -31,8 +32,8 @@ use proofcast_proto::wire::{
     Refusal, Signal, SplitterMessage, encode_message,
 };
 use proofcast_proto::{
-    ConnectionId, ControlStreamId, DatagramOutcome, PeerId, Revocation, SealedBlock, SessionId,
-    StreamId, Time, TimerTable, millis,
+    ConnectionId, ControlStreamId, DatagramOutcome, MAX_RENDITION_COUNT, PeerId, PerRendition,
+    Revocation, SessionId, StreamId, Time, TimerTable, millis,
 };
 use rand::Rng;
 
@@ -46,15 +47,17 @@ use self::member_table::MemberTable;
 use self::ping_responder::{PingContext, PingResponder};
 use self::playback_ledger::LedgerEntry;
 pub use self::playback_ledger::SourceTotals;
+use self::renditions::RenditionMedia;
 use self::session::Session;
 use self::transmitter::Transmitter;
 use crate::beacon::Beacon;
-use crate::block_archive::BlockArchive;
 use crate::config::SplitterConfig;
 use crate::event::SplitterEvent;
 use crate::fallback_budget::Requester;
 use crate::load_budget::{Cost, LoadBudget};
-use crate::message::{MemberInput, Report, ShardCounters, ShardInput, ShardOutput, ShardStatus};
+use crate::message::{
+    MemberInput, Report, ShardCounters, ShardInput, ShardOutput, ShardStatus, TeamEntry,
+};
 use crate::record::Location;
 use crate::team::{Member, Presence, Team, TeamLoad, TeamOutput};
 use crate::tick::{TICK_INTERVAL, was_paused};
@@ -82,17 +85,19 @@ pub struct Shard {
     members: MemberTable,
     certificate_budget: FairBudget,
     probe_budget: TokenBucket,
-    blocks: BlockArchive,
+    media: PerRendition<RenditionMedia>,
     fallback: FallbackServer,
     hosting: Hosting,
     link: LinkEstimator,
     budget: LoadBudget,
-    /// As of the last plan.
+    /// The mean of the teams, as of the last plan.
     load: TeamLoad,
     /// Media that has waited for the uplink for this long would arrive late, and only delay later media.
     max_queue_time: Duration,
     /// The contents that were sent without a request.
     direct_chunk_count: u64,
+    /// Those of them that blocks have caused since the fallback was last allocated.
+    pushed_chunk_count: u64,
     transmitter: Transmitter,
     timers: TimerTable<Timer>,
     /// When this process last became active or resumed from a pause.
@@ -152,7 +157,7 @@ impl Shard {
                 CERTIFICATES_PER_SECOND / count as f64,
                 CERTIFICATE_BURST,
             ),
-            blocks: BlockArchive::new(config.delivery.parameters()),
+            media: PerRendition::from_fn(MAX_RENDITION_COUNT, |_| RenditionMedia::new(config)),
             fallback: FallbackServer::new(now, config),
             probe_budget: TokenBucket::new(
                 PROBES_PER_SECOND / count as f64,
@@ -164,6 +169,7 @@ impl Shard {
             load: TeamLoad::default(),
             max_queue_time: config.delivery.parameters().play_deadline() / 2,
             direct_chunk_count: 0,
+            pushed_chunk_count: 0,
             transmitter: Transmitter::new(limits.uplink_kbps),
             timers,
             resumed_at: now,
@@ -202,11 +208,9 @@ impl Shard {
                 self.members.insert_member(now, location, &record)
             }
             ShardInput::Member(id, input) => self.handle_member_input(now, id, input),
-            ShardInput::AcceptTransfer {
-                location,
-                nonce,
-                transfer,
-            } => self.accept_transfer(now, location, nonce, *transfer),
+            ShardInput::AcceptTransfer { entry, transfer } => {
+                self.accept_transfer(now, entry, *transfer)
+            }
             ShardInput::ChargeUplink(sizes) => sizes
                 .into_iter()
                 .for_each(|size| self.transmitter.egress.record_other_traffic(size)),
@@ -228,18 +232,12 @@ impl Shard {
                 self.pings.count_late_reports(now, peer_id, &resume);
                 self.report_status();
             }
-            ShardInput::DispatchBlock { block, stream_kbps } => {
-                self.load.stream_kbps = stream_kbps;
-                self.epoch.record_block(&block);
-                self.blocks
-                    .insert_block(block.clone(), block.header.sealed_at);
-                if self.epoch.is_active()
-                    && block.header.sealed_at >= self.get_oldest_dispatch_time(now)
-                {
-                    self.dispatch_block(now, &block, self.members.teams.list_indices());
-                }
-            }
-            ShardInput::BlockKeys(keys) => self.epoch.set_block_keys(keys),
+            ShardInput::DispatchBlock {
+                rendition,
+                block,
+                stream_kbps,
+            } => self.handle_block(now, rendition, block, stream_kbps),
+            ShardInput::BlockKeys(rendition, keys) => self.epoch.set_block_keys(rendition, keys),
         }
     }
 
@@ -302,48 +300,14 @@ impl Shard {
                 self.outputs.extend(sessions.map(ShardOutput::MemberLost));
             }
             for team_index in self.members.teams.list_indices() {
-                self.members.teams[team_index].handle_tick(now, &self.blocks, &mut self.budget);
+                let team = &mut self.members.teams[team_index];
+                team.handle_tick(now, &self.media[team.rendition()].blocks, &mut self.budget);
                 self.drain_team(now, team_index);
             }
             self.send_segments(now);
         }
         self.update_link(now);
         self.report_status();
-    }
-
-    fn dispatch_block(
-        &mut self,
-        now: Time,
-        block: &SealedBlock,
-        team_indices: impl Iterator<Item = usize>,
-    ) {
-        self.plan_block(now, self.load.stream_kbps);
-        let direct_chunk_count = self.direct_chunk_count;
-        self.probe_paths(now, block.data_count());
-        for team_index in
-            Vec::from_iter(team_indices.filter(|index| !self.hosting.is_assembling(*index)))
-        {
-            self.members.teams[team_index].dispatch_block(now, block);
-            self.drain_team(now, team_index);
-        }
-        self.allocate_fallback(now, block, self.direct_chunk_count - direct_chunk_count);
-    }
-
-    fn plan_block(&mut self, now: Time, stream_kbps: f64) {
-        let team_count = self.members.teams.team_count().max(1) as f64;
-        let egress = &self.transmitter.egress;
-        self.load = TeamLoad {
-            stream_kbps,
-            uplink_kbps: f64::from(egress.rate_kbps()) / team_count,
-            reserved_kbps: self.fallback.get_reserved_kbps(now, egress) / team_count,
-            turn_backlog: egress.get_backlog(Class::Turn),
-            control_backlog: egress.get_backlog(Class::Reply),
-            backlog: egress.get_backlog(Class::Fallback),
-            spare_load: self.get_spare_load().scale_rates(1.0 / team_count),
-        };
-        for team in self.members.teams.iter_mut() {
-            team.plan_block(now, self.load);
-        }
     }
 
     /// A shard without teams needs no tick.
@@ -451,9 +415,9 @@ impl Shard {
                 }
                 self.members.sessions.forward_notice(now, id, &notice);
             }
-            MemberInput::Moved { location, nonce } => {
+            MemberInput::Moved(entry) => {
                 if let Some(transfer) = self.start_transfer(now, id) {
-                    self.accept_transfer(now, location, nonce, transfer);
+                    self.accept_transfer(now, entry, transfer);
                 }
             }
             MemberInput::Transfer => {
@@ -497,13 +461,7 @@ impl Shard {
         })
     }
 
-    fn accept_transfer(
-        &mut self,
-        now: Time,
-        location: Location,
-        nonce: u32,
-        transfer: MemberTransfer,
-    ) {
+    fn accept_transfer(&mut self, now: Time, entry: TeamEntry, transfer: MemberTransfer) {
         let id = transfer.session_id();
         let MemberTransfer {
             session,
@@ -512,7 +470,7 @@ impl Shard {
         } = transfer;
         (self.pings.playback_ledger_mut()).restore_entry(now, session.peer_id(), ledger_entry);
         let is_active = self.epoch.is_active();
-        let state = (self.members).enter_team(now, (session, member), location, nonce, is_active);
+        let state = (self.members).enter_team(now, (session, member), entry, is_active);
         self.outputs.push_back(ShardOutput::StateChanged(id, state));
     }
 
@@ -655,6 +613,9 @@ impl Shard {
                 self.outputs.push_back(ShardOutput::MemberResumed(id));
             }
             MemberMessage::RosterState(_) => {}
+            MemberMessage::SelectRendition(request) => {
+                self.forward_rendition_request(now, id, request)
+            }
             MemberMessage::Signalling(neighbor, payload) => {
                 self.members.forward_signalling(now, id, neighbor, payload)
             }
@@ -687,8 +648,10 @@ impl Shard {
             Path::Tunnel(connection) if session.connection() != Some(connection) => Some(path),
             _ => return,
         };
+        let rendition = self.members.teams[requester.team_index].rendition();
         let context = RequestContext {
-            blocks: &self.blocks,
+            rendition,
+            blocks: &self.media[rendition].blocks,
             egress: &mut self.transmitter.egress,
             load_budget: &mut self.budget,
         };
@@ -696,10 +659,13 @@ impl Shard {
     }
 
     fn drain_team(&mut self, now: Time, team_index: usize) {
+        let rendition = self.members.teams[team_index].rendition();
         while let Some(output) = self.members.teams[team_index].poll_output() {
             match output {
                 TeamOutput::Turn(id, content, slice) => {
-                    if let Some(block) = self.blocks.get_block(content.number().block())
+                    if let Some(block) = self.media[rendition]
+                        .blocks
+                        .get_block(content.number().block())
                         && let Some(message) = block.create_turn(content, slice)
                     {
                         (self.transmitter.egress).push_expiring(

@@ -5,7 +5,7 @@ use std::time::Duration;
 use proofcast_proto::BlockKey;
 use proofcast_proto::wire::Notice;
 use proofcast_proto::wire::{Message, Ping, Pong, Resume, Signal, compute_cookie};
-use proofcast_proto::{ControlStream, Urgency};
+use proofcast_proto::{ControlStream, RenditionIndex, Urgency};
 use proofcast_proto::{PeerId, SessionId, Time, millis};
 
 use super::egress::{Class, EgressScheduler, Path};
@@ -51,15 +51,21 @@ impl PingResponder {
     }
 
     /// On a ticketed stream, sends the member the next period's block key once a period has begun.
-    fn send_block_keys(&self, now: Time, epoch: &EpochState, session: &mut Session) {
-        if let Some(next_block) = epoch.next_block()
-            && epoch.list_block_keys().next().is_some()
+    fn send_block_keys(
+        &self,
+        now: Time,
+        epoch: &EpochState,
+        rendition: RenditionIndex,
+        session: &mut Session,
+    ) {
+        if let Some(next_block) = epoch.get_next_block(rendition)
+            && epoch.list_block_keys(rendition).next().is_some()
             && session.update_block_key_period(next_block.sequence() / BlockKey::PERIOD_BLOCK_COUNT)
         {
             let urgency = Urgency::Urgent(ControlStream::DEFAULT_TIMEOUT);
             session.push_notice(
                 now,
-                &Notice::BlockKeys(epoch.list_block_keys().collect()),
+                &Notice::BlockKeys(epoch.list_block_keys(rendition).collect()),
                 urgency,
             );
         }
@@ -69,11 +75,17 @@ impl PingResponder {
         &self.playback_ledger
     }
 
-    /// Counts the reports of a viewer that has missed the end of the match.
+    /// Counts the reports of a viewer that has missed the end of the match. It has no team, so they
+    /// count as the lowest rendition's.
     pub fn count_late_reports(&mut self, now: Time, peer_id: PeerId, resume: &Resume) {
         for report in &resume.playback_reports {
-            self.playback_ledger
-                .handle_report(now, peer_id, resume.session, *report);
+            self.playback_ledger.handle_report(
+                now,
+                peer_id,
+                resume.session,
+                RenditionIndex::LOWEST,
+                *report,
+            );
         }
     }
 
@@ -98,7 +110,7 @@ impl PingResponder {
             is_fallback_refused,
             queue_delay,
         } = context;
-        let location = session.location();
+        let (location, rendition) = (session.location(), team.rendition());
 
         let cookie = address.map(|address| compute_cookie(&self.cookie_secret, id.0, address));
         let is_path_proven = cookie.is_none_or(|cookie| cookie == ping.cookie);
@@ -122,13 +134,17 @@ impl PingResponder {
             if epoch.generation() == Some(ping.generation) {
                 team.handle_ping(now, location.slot, address, ping);
                 acknowledged_report = ping.playback_report.filter(|report| {
-                    let outcome =
-                        self.playback_ledger
-                            .handle_report(now, session.peer_id(), id, *report);
+                    let outcome = self.playback_ledger.handle_report(
+                        now,
+                        session.peer_id(),
+                        id,
+                        rendition,
+                        *report,
+                    );
                     outcome != ReportOutcome::RateLimited
                 });
                 session.handle_acknowledgement(now, ping.acknowledgement);
-                self.send_block_keys(now, epoch, session);
+                self.send_block_keys(now, epoch, rendition, session);
             }
         }
         let Some(reply) = team.create_ping_reply(location.slot) else {
@@ -138,9 +154,10 @@ impl PingResponder {
             ping_id: ping.id,
             cookie: cookie.unwrap_or_default(),
             received_at: now,
-            sealer_time: epoch.clock().to_sealer_time(now),
+            sealer_time: epoch.get_clock(rendition).to_sealer_time(now),
             generation: epoch.generation(),
-            next_block: epoch.next_block(),
+            next_block: epoch.get_next_block(rendition),
+            rendition,
             max_burst_delay_ms: reply.max_burst_delay.as_millis() as u16,
             slot_count: reply.slot_count,
             relay_count: reply.relay_count,

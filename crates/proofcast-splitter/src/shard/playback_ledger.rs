@@ -2,7 +2,7 @@
 
 use proofcast_proto::rate_limit::TokenBucket;
 use proofcast_proto::wire::{MediaPath, PlaybackReport};
-use proofcast_proto::{MAX_RENDITION_COUNT, PeerId, SessionId, Time};
+use proofcast_proto::{MAX_RENDITION_COUNT, PeerId, RenditionIndex, SessionId, Time};
 
 use crate::expiring_map::ExpiringMap;
 
@@ -102,6 +102,7 @@ impl PlaybackLedger {
         now: Time,
         peer_id: PeerId,
         session: SessionId,
+        rendition: RenditionIndex,
         report: PlaybackReport,
     ) -> ReportOutcome {
         let mut entry = self.entries.remove(&peer_id).unwrap_or(LedgerEntry {
@@ -123,7 +124,7 @@ impl PlaybackLedger {
             self.sources.cache_byte_count +=
                 report.limit_byte_count(report.cache_byte_count.into());
             self.sources.second_counts[report.path as usize] += report.count_seconds();
-            self.sources.renditions[0].add_totals(RenditionTotals {
+            self.sources.renditions[rendition.as_usize()].add_totals(RenditionTotals {
                 second_count: report.count_seconds(),
                 errored_second_count: report.errored_second_count.into(),
                 peer_byte_count: report.limit_byte_count(report.peer_byte_count.into()),
@@ -156,7 +157,13 @@ mod tests {
             ..PlaybackReport::default()
         };
         let now = Time::ZERO + millis(time_ms);
-        ledger.handle_report(now, PublicKey([1; 32]), SessionId(session), report)
+        ledger.handle_report(
+            now,
+            PublicKey([1; 32]),
+            SessionId(session),
+            RenditionIndex::LOWEST,
+            report,
+        )
     }
 
     #[test]
@@ -172,7 +179,13 @@ mod tests {
                 path: MediaPath::Cache,
                 ..PlaybackReport::default()
             };
-            ledger.handle_report(Time::ZERO, PublicKey([1; 32]), SessionId(1), report);
+            ledger.handle_report(
+                Time::ZERO,
+                PublicKey([1; 32]),
+                SessionId(1),
+                RenditionIndex::LOWEST,
+                report,
+            );
         }
         assert_eq!(ledger.sources().cache_byte_count, 700);
         assert_eq!(ledger.sources().second_counts[MediaPath::Cache as usize], 2);

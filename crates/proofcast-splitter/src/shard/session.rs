@@ -35,6 +35,10 @@ const SIGNALLING_BURST_SIZE: f64 = 30_000.0;
 /// What a forwarded message costs beside its payload.
 const SIGNALLING_OVERHEAD: usize = 80;
 
+/// The requests for another rendition. An honest viewer sends about one for each keyframe.
+const SWITCHES_PER_SECOND: f64 = 1.0;
+const SWITCH_BURST: f64 = 4.0;
+
 /// A dozen pongs a second, and two padded ones at once. An honest viewer that is tunneled draws eight.
 const PONG_BYTES_PER_SECOND: f64 = 1_000.0;
 const PONG_BURST_SIZE: f64 = 3_500.0;
@@ -56,6 +60,7 @@ pub struct Session {
     request_budget: TokenBucket,
     signalling_budget: TokenBucket,
     pong_budget: TokenBucket,
+    switch_budget: TokenBucket,
     /// Until then, the member's segments are dropped.
     stream_blocked_until: Time,
     certificate_usage: Usage,
@@ -95,6 +100,7 @@ impl Session {
             request_budget: TokenBucket::new(REQUESTS_PER_SECOND, REQUEST_BURST),
             signalling_budget: TokenBucket::new(SIGNALLING_BYTES_PER_SECOND, SIGNALLING_BURST_SIZE),
             pong_budget: TokenBucket::new(PONG_BYTES_PER_SECOND, PONG_BURST_SIZE),
+            switch_budget: TokenBucket::new(SWITCHES_PER_SECOND, SWITCH_BURST),
             stream_blocked_until: Time::MIN,
             certificate_usage: Usage::default(),
             own_path: None,
@@ -193,6 +199,10 @@ impl Session {
             && self
                 .signalling_budget
                 .try_take(now, (size + SIGNALLING_OVERHEAD) as f64)
+    }
+
+    pub fn take_switch_token(&mut self, now: Time) -> bool {
+        self.switch_budget.try_take(now, 1.0)
     }
 
     /// Returns whether a ping may draw `reply` although the uplink is busy.

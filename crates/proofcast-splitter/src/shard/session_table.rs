@@ -105,7 +105,10 @@ impl SessionTable {
     pub fn forward_notice(&mut self, now: Time, id: SessionId, notice: &Notice) {
         let urgency = match notice {
             // A member can cause these at will, and recovers if one is dropped.
-            Notice::BanConfirmed(_) | Notice::PendingBan { .. } | Notice::Signalling(..)
+            Notice::BanConfirmed(_)
+            | Notice::PendingBan { .. }
+            | Notice::Signalling(..)
+            | Notice::RenditionKept
                 if !self.get_stream(id).is_some_and(ControlStream::has_capacity) =>
             {
                 return;

@@ -124,9 +124,10 @@ impl Shard {
             }
         }
         (self.transmitter).push_segments(now, &mut self.members.sessions);
-        let default_block =
-            (self.blocks.list_blocks_since(resend_since).next()).map(|block| block.header.block);
         let starts = Vec::from_iter(self.members.teams.list_indices().filter_map(|team_index| {
+            let blocks = &self.media[self.members.teams[team_index].rendition()].blocks;
+            let default_block =
+                (blocks.list_blocks_since(resend_since).next()).map(|block| block.header.block);
             Some((
                 team_index,
                 self.find_first_missing_block(now, team_index)
@@ -138,15 +139,21 @@ impl Shard {
 
     /// Dispatches the archived blocks again to each team index of `starts`, from its block on.
     pub(super) fn resend_blocks(&mut self, now: Time, starts: &[(usize, BlockId)]) {
-        let blocks = self
-            .blocks
-            .list_blocks_since(self.get_oldest_dispatch_time(now));
-        for block in Vec::from_iter(blocks.cloned()) {
-            let mut team_indices = (starts.iter())
-                .filter_map(|(index, first)| (*first <= block.header.block).then_some(*index))
-                .peekable();
-            if team_indices.peek().is_some() {
-                self.dispatch_block(now, &block, team_indices);
+        let since = self.get_oldest_dispatch_time(now);
+        let mut blocks = Vec::from_iter(self.media.iter().flat_map(|(rendition, media)| {
+            (media.blocks.list_blocks_since(since).enumerate())
+                .map(move |(index, block)| (index, rendition, block.clone()))
+        }));
+        // The oldest block of every rendition has the earliest deadline.
+        blocks.sort_by_key(|(index, ..)| *index);
+        for (_, rendition, block) in blocks {
+            let team_indices = Vec::from_iter(starts.iter().filter_map(|(index, first)| {
+                (self.members.teams[*index].rendition() == rendition
+                    && *first <= block.header.block)
+                    .then_some(*index)
+            }));
+            if !team_indices.is_empty() {
+                self.dispatch_block(now, rendition, &block, team_indices.into_iter());
             }
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use proofcast_proto::wire::{
     Bulletin, CHUNK_WIRE_SIZE, DeliveryMode, MAX_NEIGHBOR_COUNT, MeshNotice, Notice, Scope, Slice,
 };
-use proofcast_proto::{ControlStream, PeerId, Slot, Time, Urgency, millis};
+use proofcast_proto::{ControlStream, PeerId, RenditionIndex, Slot, Time, Urgency, millis};
 use rand::seq::IndexedRandom;
 
 use super::{Team, TeamOutput, Timer};
@@ -58,11 +58,13 @@ impl Team {
             true => (max_size as usize / Bulletin::MAX_BODY_SIZE).max(1),
             false => 0,
         };
-        let bulletins = Vec::from_iter(
-            mesh.publish_round(max_count)
-                .iter()
-                .map(|changes| Bulletin::sign(changes, self.config.stream, &self.bulletin_key)),
-        );
+        let bulletins = Vec::from_iter(mesh.publish_round(max_count).iter().map(|changes| {
+            Bulletin::sign(
+                changes,
+                self.config.stream.with_rendition(RenditionIndex::LOWEST),
+                &self.bulletin_key,
+            )
+        }));
         if bulletins.is_empty() {
             return;
         }

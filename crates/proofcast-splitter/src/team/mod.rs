@@ -29,7 +29,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use proofcast_proto::wire::{DeliveryMode, MeshRole, Notice, Ping, Receipt, RosterState, Signal};
-use proofcast_proto::{SealedBlock, SecretKey, SessionId, Slot, Time, TimerTable, millis};
+use proofcast_proto::{
+    RenditionIndex, SealedBlock, SecretKey, SessionId, Slot, Time, TimerTable, millis,
+};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -76,7 +78,9 @@ const VERDICT_DELAY: Duration = millis(500);
 const SILENCE_DISCOUNT_RATIO: f64 = 0.75;
 
 pub struct Team {
+    /// Its stream is that of `rendition`.
     config: TeamConfig,
+    rendition: RenditionIndex,
     random: StdRng,
     members: SlotMap<Member>,
     roster: RosterLog,
@@ -126,6 +130,7 @@ impl Team {
             SecretKey::from_bytes(&blake3::derive_key("proofcast 4 bulletin key", &seed));
         Self {
             config,
+            rendition: RenditionIndex::LOWEST,
             random: StdRng::from_seed(seed),
             members: SlotMap::default(),
             roster: RosterLog::new(bulletin_key.public_key()),
@@ -150,6 +155,18 @@ impl Team {
 
     pub fn members(&self) -> &SlotMap<Member> {
         &self.members
+    }
+
+    pub fn rendition(&self) -> RenditionIndex {
+        self.rendition
+    }
+
+    /// A team plays the rendition of its latest member. Only an empty team, or a standby's, changes it.
+    pub fn set_rendition(&mut self, rendition: RenditionIndex) {
+        if std::mem::replace(&mut self.rendition, rendition) != rendition {
+            self.config.stream = self.config.stream.with_rendition(rendition);
+            self.turns = TurnScheduler::default();
+        }
     }
 
     pub fn roster(&self) -> &RosterLog {

@@ -300,12 +300,13 @@ impl PeerTable {
         }
     }
 
+    /// `stream` is that of the current rendition.
     pub fn open_datagram(
         &mut self,
+        stream: StreamId,
         slot: Slot,
         datagram: Datagram,
     ) -> Result<Message, DatagramOutcome> {
-        let stream = self.stream;
         let peer = (self.get_linked_peer(slot)).ok_or(DatagramOutcome::Unauthenticated)?;
         peer.open_datagram(stream, datagram)
     }

@@ -12,7 +12,7 @@ use proofcast_proto::cache::BlockFetch;
 use proofcast_proto::wire::{BlockSignal, DeliveryMode, Message, PlaybackReport, Purpose, Signal};
 use proofcast_proto::{
     BlockId, ConnectionId, Content, ContentKind, ContentSet, DatagramOutcome, RelayStatement, Slot,
-    Time, VerifiedManifest, create_mask, iterate_mask,
+    StreamId, Time, VerifiedManifest, create_mask, iterate_mask,
 };
 
 use self::receipts::{BurstRecorder, create_receipts};
@@ -60,21 +60,34 @@ pub(crate) enum PipelineEvent {
 }
 
 impl MediaPipeline {
-    pub fn new(now: Time, config: &ViewerConfig) -> Self {
+    /// `stream` is that of one rendition.
+    pub fn new(now: Time, config: &ViewerConfig, stream: StreamId) -> Self {
         Self {
             verifier: ContentVerifier::new(),
-            blocks: BlockBuffer::new(config.stream),
+            blocks: BlockBuffer::new(stream),
             availability: AvailabilityTable::default(),
             requests: RequestScheduler::new(now, config.is_repair_enabled, config.has_cache),
             pushes: PushRouter::new(),
             stripe_received_at: None,
-            relay: RelayService::new(config.stream, config.identity.clone()),
+            relay: RelayService::new(stream, config.identity.clone()),
             playout: Playout::default(),
             meter: PlaybackMeter::new(now),
             bursts: BurstRecorder::new(config.monitor_credential.is_some()),
             counters: ViewerCounters::default(),
             events: VecDeque::new(),
         }
+    }
+
+    /// Continues with the rendition `stream`. Only the totals and the last played frame are kept.
+    pub fn enter_rendition(&mut self, now: Time, config: &ViewerConfig, stream: StreamId) {
+        let previous = std::mem::replace(self, Self::new(now, config, stream));
+        self.counters = previous.get_counters();
+        (self.meter, self.playout) = (previous.meter, previous.playout.into_next_rendition(now));
+    }
+
+    /// See [`Playout::set_closing`].
+    pub fn set_closing(&mut self, is_closing: bool) {
+        self.playout.set_closing(is_closing);
     }
 
     pub fn blocks(&self) -> &BlockBuffer {
@@ -100,9 +113,11 @@ impl MediaPipeline {
     /// Returns the counters of chunks, requests and turns. The others are 0.
     pub fn get_counters(&self) -> ViewerCounters {
         ViewerCounters {
-            repair_request_count: self.requests.request_count(),
-            failed_repair_request_count: self.requests.failed_request_count(),
-            relay_turn_count: self.relay.turn_count(),
+            repair_request_count: self.counters.repair_request_count
+                + self.requests.request_count(),
+            failed_repair_request_count: self.counters.failed_repair_request_count
+                + self.requests.failed_request_count(),
+            relay_turn_count: self.counters.relay_turn_count + self.relay.turn_count(),
             ..self.counters.clone()
         }
     }

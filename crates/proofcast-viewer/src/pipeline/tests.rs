@@ -5,7 +5,7 @@ use crate::test_support::*;
 fn forged_chunk_before_the_manifest_is_reported_and_replaced_from_parity() {
     let (fixture, block) = (Fixture::new(1), create_block(0, 0));
     let (view, start_block) = (fixture.create_view(0), block.header.block);
-    let mut pipeline = MediaPipeline::new(view.now, &create_config());
+    let mut pipeline = MediaPipeline::new(view.now, &create_config(), create_config().stream);
     pipeline.handle_update(
         view,
         StreamUpdate::LineageStarted {
@@ -53,7 +53,7 @@ fn new_teammate_inherits_neither_the_mute_nor_the_offer_nor_the_quota_usage_of_i
         block.header.block,
         [Slot(0), Slot(1)],
     );
-    let mut pipeline = MediaPipeline::new(view.now, &create_config());
+    let mut pipeline = MediaPipeline::new(view.now, &create_config(), create_config().stream);
     pipeline.relay.set_uplink(1_000_000);
     let request = BlockSignal::create_request(id, ContentSet::from_chunks(DATA_MASK));
     let is_served = |pipeline: &mut MediaPipeline, slot| {
@@ -83,7 +83,7 @@ fn viewer_that_began_to_play_during_its_second_join_continues_at_the_first_block
     for has_played in [false, true] {
         let (fixture, block) = (Fixture::new(0), create_block(0, 0));
         let view = fixture.create_view(1_000);
-        let mut pipeline = MediaPipeline::new(view.now, &create_config());
+        let mut pipeline = MediaPipeline::new(view.now, &create_config(), create_config().stream);
         pipeline
             .playout
             .start_at(Time::ZERO, get_block_id(0), false);

@@ -3,16 +3,18 @@
 mod landmarks;
 mod media_order;
 mod source_tracker;
+mod switch_gate;
 
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 
+use proofcast_media::ResumePoint;
 use proofcast_proto::wire::PlayedPosition;
 use proofcast_proto::{
-    BlockHeader, BlockId, CHUNK_SIZE, ChunkNumber, Epoch, Fingerprint, SourceHistory, SourceOrder,
-    Time, millis,
+    BlockHeader, BlockId, CHUNK_SIZE, ChunkNumber, Epoch, EpochCertificate, Fingerprint,
+    SourceHistory, SourceOrder, Time, millis,
 };
 
 use crate::block_buffer::{Block, BlockBuffer};
@@ -22,6 +24,7 @@ use media_order::{
     MAX_BLOCK_SPAN, Order, TimedPacket, find_order, list_timed_packets, measure_lag,
 };
 use source_tracker::SourceTracker;
+use switch_gate::{GateDecision, SwitchGate};
 
 /// No block is skipped within this time of a join, although its own deadline may have passed.
 const STARTUP_GRACE: Duration = millis(3_000);
@@ -64,6 +67,9 @@ pub(crate) struct Playout {
     played_epoch: Epoch,
     landmarks: Landmarks,
     sources: SourceTracker,
+    gate: SwitchGate,
+    /// Whether frames are missing between the previous rendition and the next chunk that plays.
+    has_switch_gap: bool,
     /// The position after the last played packet, in the epoch that had it.
     played_end_position: u64,
     gap_search: Option<GapSearch>,
@@ -142,6 +148,25 @@ impl Playout {
         self.end_position = None;
     }
 
+    /// Returns the playout for another rendition, which begins at a keyframe that repeats no played frame.
+    pub fn into_next_rendition(mut self, now: Time) -> Self {
+        self.gate.start_opening(now);
+        Self {
+            gate: self.gate,
+            ..Self::default()
+        }
+    }
+
+    /// Returns `None` if no video frame has been played.
+    pub fn get_resume_point(&self) -> Option<ResumePoint> {
+        self.gate.get_resume_point()
+    }
+
+    /// While `is_closing`, output stops before the next keyframe, until its block is overdue.
+    pub fn set_closing(&mut self, is_closing: bool) {
+        self.gate.set_closing(is_closing);
+    }
+
     /// Keeps the first `position`, because a successor of the splitter may announce a later one.
     pub fn set_end_position(&mut self, position: u64) {
         self.end_position.get_or_insert(position);
@@ -167,18 +192,20 @@ impl Playout {
 
     /// Returns whether playout waits for a chunk of `block` that is in `chunk_mask`.
     pub fn is_waiting_for(&self, block: BlockId, chunk_mask: u64) -> bool {
-        let needs_any_chunk = self.needs_whole_block() || self.is_position_unverified();
+        let needs_any_chunk =
+            self.needs_whole_block() || self.is_position_unverified() || !self.gate.is_open();
         block == self.block && (needs_any_chunk || chunk_mask >> self.index & 1 == 1)
     }
 
     pub fn get_played_position(
         &self,
         now: Time,
-        epoch: &proofcast_proto::EpochCertificate,
+        epoch: &EpochCertificate,
     ) -> Option<PlayedPosition> {
         Some(PlayedPosition {
             // No splitter has the default lineage, so none takes an unrelated position for its own.
             lineage: self.position.map_or(Epoch::default(), |_| epoch.lineage),
+            rendition: epoch.rendition(),
             epoch: epoch.epoch,
             position: self.landmarks.end_position(),
             age_ms: u32::try_from((now - self.played_sealed_at?).as_millis()).unwrap_or(u32::MAX),
@@ -534,6 +561,14 @@ impl Playout {
         if self.needs_whole_block() && !block.is_complete() {
             return is_overdue;
         }
+        if self.index == 0 && manifest.length() > 0 && Some(header.position) >= self.position {
+            match self.gate.check_block(block, is_overdue) {
+                GateDecision::Play => {}
+                GateDecision::PlayAfterGap => self.has_switch_gap = true,
+                GateDecision::Wait => return false,
+                GateDecision::Skip => return true,
+            }
+        }
         while self.index < manifest.data_count() {
             let start = (header.position).saturating_add((self.index * CHUNK_SIZE) as u64);
             let positions = start..start.saturating_add(manifest.get_data_size(self.index) as u64);
@@ -563,7 +598,9 @@ impl Playout {
         let skipped_size = start.saturating_sub(self.position.unwrap_or(start));
         output.skipped_chunk_count += skipped_size.div_ceil(CHUNK_SIZE as u64);
         let has_uncounted_gap = std::mem::take(&mut self.has_uncounted_gap);
+        let has_switch_gap = std::mem::take(&mut self.has_switch_gap);
         let is_discontinuous = header.has_discontinuity
+            || has_switch_gap
             || (self.played_sealed_at.is_some() && (self.position.is_none() || has_uncounted_gap));
         if is_discontinuous || skipped_size > 0 {
             self.landmarks.record_gap();
@@ -571,7 +608,8 @@ impl Playout {
         let is_new_discontinuity = is_discontinuous
             && self.discontinuous_block.replace(header.block) != Some(header.block);
         output.discontinuity_count += u64::from(is_new_discontinuity);
-        self.played_sealed_at.is_some() && (is_new_discontinuity || skipped_size > 0)
+        has_switch_gap
+            || (self.played_sealed_at.is_some() && (is_new_discontinuity || skipped_size > 0))
     }
 
     fn play_chunk(
@@ -585,6 +623,7 @@ impl Playout {
         let start = positions.start.max(self.position.unwrap_or(0));
         let bytes = media.slice((start - positions.start) as usize..);
         self.landmarks.record_packets(block, start, &bytes);
+        self.gate.record_media(&bytes);
         let epoch = number.epoch();
         if std::mem::replace(&mut self.played_epoch, epoch) != epoch {
             let has_new_source = self.epoch_entry.epoch == epoch && self.epoch_entry.has_new_source;

@@ -62,6 +62,11 @@ enum ReportBody {
 }
 
 impl ForgeryReporter {
+    /// An accusation names no rendition, so it is void in another. A proof is not.
+    pub fn discard_accusations(&mut self) {
+        (self.reports).retain(|report| matches!(report.body, ReportBody::Proof(_)));
+    }
+
     pub fn has_reports(&self) -> bool {
         !self.reports.is_empty()
     }

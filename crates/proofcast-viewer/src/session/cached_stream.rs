@@ -57,6 +57,7 @@ impl SplitterSession {
     ) -> bool {
         // A splitter's answer rules out a replay, where a clock that is behind cannot.
         if !self.needs_live_document(now)
+            || live.epoch().stream() != self.stream()
             || (live.is_postdated(unix_time_s) && !self.has_join_answer)
         {
             return false;

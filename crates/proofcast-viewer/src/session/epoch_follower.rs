@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use proofcast_media::StartupHeader;
 use proofcast_proto::cache::VerifiedLiveDocument;
-use proofcast_proto::wire::{EpochStart, Signal, SignedStreamHistory, Welcome};
+use proofcast_proto::wire::{EpochStart, RenditionStart, Signal, SignedStreamHistory, Welcome};
 use proofcast_proto::{
-    BlockId, DeliveryParameters, Epoch, EpochCertificate, MatchNumber, PublicKey, Revocation,
-    StreamName, Time, VerifiedEpoch, millis,
+    BlockId, Catalog, DeliveryParameters, Epoch, EpochCertificate, MatchNumber, PublicKey,
+    RenditionIndex, Revocation, StreamId, Time, VerifiedEpoch, millis,
 };
 
 use super::events::SessionEvent;
@@ -22,8 +22,10 @@ const MAX_DOCUMENT_AGE: Duration = millis(3_500);
 pub(super) struct EpochFollower {
     epochs: EpochTable,
     delivery: DeliveryParameters,
-    /// As the last catalog names it. `None` before the first welcome.
-    rendition: Option<StreamName>,
+    /// That of the current rendition. It is the link's until a splitter selects another.
+    stream: StreamId,
+    /// `None` before the first welcome.
+    catalog: Option<Catalog>,
     /// Set from the first live document until the first welcome.
     cached: Option<CachedState>,
     /// As a splitter has reported it. A live document of this or an earlier match is a replay.
@@ -45,7 +47,7 @@ struct CachedState {
 /// The epoch of a welcome that may be followed.
 pub(super) struct AcceptedEpoch {
     start: VerifiedStart,
-    /// The current epoch, if the welcome continues its lineage.
+    /// The current epoch, if the welcome continues its lineage and its rendition.
     predecessor: Option<Epoch>,
 }
 
@@ -53,7 +55,8 @@ impl EpochFollower {
     pub fn new(config: &ViewerConfig) -> Self {
         Self {
             cached: None,
-            rendition: None,
+            stream: config.stream,
+            catalog: None,
             last_ended_match: None,
             late_document_time: None,
             epochs: EpochTable::new(config.stream),
@@ -65,8 +68,16 @@ impl EpochFollower {
         &self.epochs
     }
 
-    pub fn rendition(&self) -> Option<StreamName> {
-        self.rendition
+    pub fn stream(&self) -> StreamId {
+        self.stream
+    }
+
+    pub fn get_rendition(&self) -> RenditionIndex {
+        self.stream.name().get_rendition()
+    }
+
+    pub fn catalog(&self) -> Option<&Catalog> {
+        self.catalog.as_ref()
     }
 
     pub fn delivery(&self) -> DeliveryParameters {
@@ -100,8 +111,12 @@ impl EpochFollower {
             .map(VerifiedEpoch::number);
         let start = self.epochs.verify_start(&welcome.epoch)?;
         welcome.startup_header.verify(&start.epoch)?;
-        (predecessor <= Some(offered.epoch) && welcome.delivery.validate().is_ok())
-            .then_some(AcceptedEpoch { start, predecessor })
+        (predecessor <= Some(offered.epoch) && welcome.delivery.validate().is_ok()).then_some(
+            AcceptedEpoch {
+                start,
+                predecessor: predecessor.filter(|_| offered.rendition() == self.get_rendition()),
+            },
+        )
     }
 
     pub fn follow_welcome(
@@ -115,19 +130,20 @@ impl EpochFollower {
                 VerifiedStart {
                     epoch: verified,
                     boundary,
-                    rendition,
+                    catalog,
                 },
             predecessor,
         } = accepted;
         let first_block = boundary.first_block;
         let (start, mut events) = (
             &welcome.epoch,
-            // `check_welcome` has verified the header.
-            Vec::from_iter(create_header_event(
-                welcome.startup_header.unverified_value(),
-            )),
+            Vec::from_iter(self.enter_rendition(&verified)),
         );
-        (self.delivery, self.rendition) = (welcome.delivery, Some(rendition));
+        // `check_welcome` has verified the header.
+        events.extend(create_header_event(
+            welcome.startup_header.unverified_value(),
+        ));
+        (self.delivery, self.catalog) = (welcome.delivery, Some(catalog));
         let keeps_position = match self.cached.take() {
             Some(cached) if !cached.has_key_of(welcome) => false,
             // The viewer may have played its first bytes since it sent the join.
@@ -157,6 +173,31 @@ impl EpochFollower {
         events
     }
 
+    /// Returns nothing unless `start` is genuine, and of the current lineage. Its epoch can be an earlier one,
+    /// if that has the keyframe.
+    pub fn follow_rendition(&mut self, now: Time, start: &RenditionStart) -> Vec<SessionEvent> {
+        let (offered, sent_at) = (&start.epoch.certificate, start.epoch.sent_at);
+        let Some(verified) = (self.get_epoch_of_lineage(offered))
+            .filter(|_| self.cached.is_none())
+            .and_then(|_| self.epochs.verify_start(&start.epoch))
+        else {
+            return Vec::new();
+        };
+        self.catalog = Some(verified.catalog);
+        let mut events = Vec::from_iter(self.enter_rendition(&verified.epoch));
+        events.extend([
+            self.begin_lineage(start.start_block, false),
+            self.begin_epoch(now, verified.epoch, verified.boundary, sent_at),
+            expect_block(
+                start.start_block,
+                now - (sent_at - start.start_block_sealed_at),
+            ),
+            expect_block(start.next_block, now + self.delivery.block_interval() / 2),
+        ]);
+        events.extend(create_key_event(&start.epoch));
+        events
+    }
+
     /// Returns `None` unless the current epoch has signed `history`.
     pub fn verify_history(&self, history: &SignedStreamHistory) -> Option<SessionEvent> {
         let epoch = self.epochs.current()?;
@@ -167,8 +208,13 @@ impl EpochFollower {
     }
 
     /// Returns nothing unless `start` is genuine, and of a later epoch. One of another lineage counts only
-    /// if a splitter has confirmed the current one.
+    /// if a splitter has confirmed the current one. One of the current epoch replaces the catalog.
     pub fn follow_epoch(&mut self, now: Time, start: &EpochStart) -> Vec<SessionEvent> {
+        if self.epochs.current().map(VerifiedEpoch::certificate) == Some(&start.certificate)
+            && let Some(verified) = self.epochs.verify_start(start)
+        {
+            self.catalog = Some(verified.catalog);
+        }
         let is_same_lineage = self.is_current_lineage(&start.certificate);
         let Some(verified) = (self.epochs.current())
             .filter(|current| current.number() < start.certificate.epoch)
@@ -178,7 +224,7 @@ impl EpochFollower {
             return Vec::new();
         };
         let first_block = verified.boundary.first_block;
-        self.rendition = Some(verified.rendition);
+        self.catalog = Some(verified.catalog);
         let mut events =
             Vec::from_iter((!is_same_lineage).then(|| self.begin_lineage(first_block, false)));
         events.push(self.begin_epoch(now, verified.epoch, verified.boundary, start.sent_at));
@@ -344,6 +390,12 @@ impl EpochFollower {
 
     fn get_epoch_of_lineage(&self, offered: &EpochCertificate) -> Option<&VerifiedEpoch> {
         (self.epochs.current()).filter(|current| current.certificate().lineage == offered.lineage)
+    }
+
+    /// Returns `None` if `epoch` is of the current rendition.
+    fn enter_rendition(&mut self, epoch: &VerifiedEpoch) -> Option<SessionEvent> {
+        (std::mem::replace(&mut self.stream, epoch.stream()) != epoch.stream())
+            .then_some(SessionEvent::RenditionEntered)
     }
 
     fn begin_lineage(&mut self, start_block: BlockId, keeps_position: bool) -> SessionEvent {

@@ -33,6 +33,8 @@ pub(crate) enum SessionEvent {
     /// What the viewer has taken from its cache before its admission must not be played.
     CachedStreamRejected,
 
+    /// The updates that follow are of another rendition.
+    RenditionEntered,
     /// Another splitter of the group has become active.
     SplitterChanged,
     /// The NAT has given the viewer another public address.

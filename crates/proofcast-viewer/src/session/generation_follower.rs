@@ -34,6 +34,10 @@ impl GenerationFollower {
         self.current = Some(certificate.clone());
     }
 
+    pub fn current(&self) -> Option<&GenerationCertificate> {
+        self.current.as_ref()
+    }
+
     /// Returns the key of the splitter that serves the viewer.
     pub fn get_splitter_key(&self) -> Option<PublicKey> {
         Some(self.current.as_ref()?.splitter.subject)

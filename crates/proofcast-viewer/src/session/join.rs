@@ -66,6 +66,7 @@ impl SplitterSession {
             move_request: (self.connector.find_attempt_address(connection))
                 .filter(|address| self.team_move.is_other_group(*address))
                 .and_then(|_| self.team_move.create_request()),
+            max_rendition: self.switch.max_name.map(Box::new),
             is_move_only: self.connector.is_move_only(connection),
         };
         if let Some(verifier) = &mut self.welcome_verifier {

@@ -117,6 +117,7 @@ impl SplitterSession {
         if let Some(block) = pong
             .next_block
             .filter(|_| result.is_from_active && !self.is_ahead_of_session())
+            && self.check_rendition(pong.rendition, result.ping_sent_at)
         {
             let epoch = self.epochs().current().map(|epoch| epoch.number());
             if epoch == Some(block.epoch()) {

@@ -15,6 +15,7 @@ mod notices;
 mod path_delay;
 mod paths;
 mod played_match;
+mod rendition_switch;
 mod team_move;
 mod termination;
 mod ticket_renewal;
@@ -29,7 +30,7 @@ use rand::rngs::StdRng;
 
 use proofcast_proto::wire::{Datagram, Message, Signal, SplitterMessage, decode_message};
 use proofcast_proto::{
-    Certificate, ConnectionId, DatagramOutcome, DeliveryParameters, StreamId, StreamName, Time,
+    Certificate, ConnectionId, DatagramOutcome, DeliveryParameters, StreamId, Time,
 };
 
 use crate::api::{PeerTransport, ServiceState, ViewerConfig, ViewerEvent, ViewerState};
@@ -45,13 +46,13 @@ use generation_follower::GenerationFollower;
 use media_connections::MediaConnections;
 pub(crate) use paths::{PingReport, SplitterPaths};
 use played_match::PlayedMatch;
+use rendition_switch::RenditionSwitch;
 use team_move::TeamMove;
 use ticket_renewal::TicketRenewal;
 use welcome_verifier::WelcomeVerifier;
 
 /// The viewer's relation to its splitters. Call [`Self::poll_event`] after each input.
 pub(crate) struct SplitterSession {
-    stream: StreamId,
     monitor_credential: Option<Certificate>,
     ticket: Option<String>,
     ticket_renewal: TicketRenewal,
@@ -69,6 +70,7 @@ pub(crate) struct SplitterSession {
     prober: paths::AddressProber,
     generations: GenerationFollower,
     team_move: TeamMove,
+    switch: RenditionSwitch,
     follower: EpochFollower,
     played_match: PlayedMatch,
     channel: ControlChannel,
@@ -92,7 +94,6 @@ enum StopReason {
 impl SplitterSession {
     pub fn new(now: Time, config: &ViewerConfig) -> Self {
         Self {
-            stream: config.stream,
             monitor_credential: config.monitor_credential.clone(),
             ticket: config.ticket.clone(),
             ticket_renewal: TicketRenewal::default(),
@@ -111,6 +112,7 @@ impl SplitterSession {
             prober: paths::AddressProber::default(),
             generations: GenerationFollower::default(),
             team_move: TeamMove::default(),
+            switch: RenditionSwitch::new(config.max_rendition),
             follower: EpochFollower::new(config),
             played_match: PlayedMatch::default(),
             channel: ControlChannel::default(),
@@ -130,8 +132,9 @@ impl SplitterSession {
         self.follower.epochs()
     }
 
-    pub fn rendition(&self) -> Option<StreamName> {
-        self.follower.rendition()
+    /// The stream of the current rendition.
+    pub fn stream(&self) -> StreamId {
+        self.follower.stream()
     }
 
     pub fn delivery(&self) -> DeliveryParameters {
@@ -180,7 +183,8 @@ impl SplitterSession {
         let is_busy = self.is_searching()
             || paths.is_tunneled()
             || self.channel.has_pending_work()
-            || self.team_move.is_busy();
+            || self.team_move.is_busy()
+            || self.needs_switch();
         (!is_busy).then(|| paths.get_next_deadline())
     }
 
@@ -251,7 +255,7 @@ impl SplitterSession {
 
     pub fn open_datagram(&mut self, datagram: Datagram) -> Result<Message, DatagramOutcome> {
         let paths = (self.paths.as_mut()).ok_or(DatagramOutcome::Unauthenticated)?;
-        paths.open_datagram(self.stream, datagram)
+        paths.open_datagram(self.follower.stream(), datagram)
     }
 
     fn update_stream(&mut self, update: StreamUpdate) {

@@ -56,6 +56,8 @@ impl SplitterSession {
         match notice {
             Notice::Takeover(takeover) => self.handle_takeover(now, source, &takeover, random),
             Notice::EpochStart(start) => self.handle_epoch_start(now, &start),
+            Notice::RenditionStart(start) => self.handle_rendition_start(now, &start),
+            Notice::RenditionKept => self.switch.record_answer(now),
             Notice::NextEpoch(certificate) => self.follower.announce_epoch(&certificate),
             Notice::Route(route) => paths.set_route(route),
             Notice::Expel(peer_ids) => self.push_event(SessionEvent::Expelled(peer_ids)),
@@ -140,7 +142,10 @@ impl SplitterSession {
     }
 
     /// Follows the stream into a later epoch. The session and its splitter are not affected.
-    fn handle_epoch_start(&mut self, now: Time, start: &EpochStart) {
+    pub(super) fn handle_epoch_start(&mut self, now: Time, start: &EpochStart) {
+        if !self.check_rendition(start.certificate.rendition(), now) {
+            return;
+        }
         // A stream that a welcome has resumed can still hold the start of an epoch before the welcome's.
         if !self.is_ahead_of_session()
             && self.follower.is_current_lineage(&start.certificate)

@@ -112,6 +112,7 @@ fn poll_pings(session: &mut SplitterSession, time_ms: u64) -> Vec<(Recipient, Pi
 
 fn create_pong(ping: Ping, cookie_byte: u8) -> Signal {
     Signal::Pong(Pong {
+        rendition: Default::default(),
         ping_id: ping.id,
         cookie: [cookie_byte; 8],
         received_at: Time::ZERO,

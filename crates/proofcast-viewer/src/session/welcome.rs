@@ -10,7 +10,10 @@ use crate::api::ViewerEvent;
 use crate::messages::Recipient;
 use proofcast_proto::wire::WelcomeError;
 use proofcast_proto::wire::{Message, Signal, Welcome};
-use proofcast_proto::{ConnectionId, PublicKey, Role, Time};
+use proofcast_proto::{
+    BlockId, ConnectionId, EpochCertificate, GenerationCertificate, PublicKey, Role, SealTime,
+    Signed, Time,
+};
 
 enum WelcomeVerdict {
     Follow(Box<AcceptedEpoch>),
@@ -84,7 +87,13 @@ impl SplitterSession {
             .is_valid(&welcome.generation, self.epochs())
         {
             false => WelcomeVerdict::Invalid,
-            _ if !self.is_stream_live(welcome) => {
+            _ if !self.is_stream_live(
+                &welcome.generation,
+                &welcome.epoch.certificate,
+                welcome.seal_time.as_ref(),
+                welcome.start_block,
+            ) =>
+            {
                 WelcomeVerdict::Unauthentic(WelcomeError::OutdatedStream)
             }
             _ if follows_end || self.played_match.precedes(welcome.match_number) => {
@@ -95,17 +104,20 @@ impl SplitterSession {
     }
 
     /// A splitter's key could sign any stream, so only an edge has to show it.
-    fn is_stream_live(&self, welcome: &Welcome) -> bool {
+    pub(super) fn is_stream_live(
+        &self,
+        generation: &GenerationCertificate,
+        certificate: &EpochCertificate,
+        seal_time: Option<&Signed<SealTime>>,
+        start_block: BlockId,
+    ) -> bool {
         let epochs = self.epochs();
         let verify_time = || {
-            let epoch = epochs
-                .revocations()
-                .verify_epoch(&welcome.epoch.certificate);
-            welcome.seal_time.as_ref()?.verify(&epoch.ok()?).copied()
+            let epoch = epochs.revocations().verify_epoch(certificate);
+            seal_time?.verify(&epoch.ok()?).copied()
         };
-        welcome.generation.splitter.role != Role::Edge
-            || verify_time()
-                .is_some_and(|time| time.is_recent(welcome.start_block, epochs.unix_time_s()))
+        generation.splitter.role != Role::Edge
+            || verify_time().is_some_and(|time| time.is_recent(start_block, epochs.unix_time_s()))
     }
 
     fn follow_welcome(
@@ -138,6 +150,7 @@ impl SplitterSession {
         paths.handle_welcome(now, address, welcome);
         self.prober = AddressProber::new(welcome.standbys.len());
         self.generations.follow_generation(&welcome.generation);
+        self.switch.record_answer(now);
         self.ticket_renewal.handle_admission();
         if !self.is_cache_check_finished && !accepted.continues_stream() {
             self.reject_cached_stream(now);

@@ -19,6 +19,7 @@ mod forgery;
 mod groups;
 mod harness;
 mod https_input;
+mod ladder;
 mod matches;
 mod nginx;
 mod partitions;

@@ -1,0 +1,93 @@
+//! Keeps teams open for each rendition, and moves members between renditions.
+
+use proofcast_proto::wire::RenditionRequest;
+use proofcast_proto::{Catalog, MAX_RENDITION_COUNT, RenditionIndex, SessionId, Time};
+
+use super::Membership;
+use crate::admission::placement::Assignment;
+use crate::admission::team_layout::OpenTeams;
+use crate::outbox::Outbox;
+use crate::record::MemberRecord;
+
+/// A move to another rendition that has a team. No other change of the members may precede its application.
+pub struct RenditionSwitch {
+    /// It has the new rendition.
+    record: MemberRecord,
+    assignment: Assignment,
+}
+
+impl RenditionSwitch {
+    pub fn rendition(&self) -> RenditionIndex {
+        self.record.rendition
+    }
+}
+
+impl Membership {
+    /// Opens or closes a team of each rendition to suit its members.
+    pub fn resize_teams(&mut self, outbox: &mut Outbox) {
+        for rendition in RenditionIndex::list_all(MAX_RENDITION_COUNT) {
+            (self.placement.layout).resize_rendition(&self.members, rendition, 0);
+        }
+        self.allocate_teams(0, outbox);
+    }
+
+    pub fn set_open_teams(&mut self, open_teams: &OpenTeams, outbox: &mut Outbox) {
+        self.placement.layout.replace_open_teams(open_teams);
+        self.allocate_teams(0, outbox);
+    }
+
+    pub fn set_catalog(&mut self, catalog: Catalog) {
+        self.placement.layout.set_catalog(catalog);
+    }
+
+    /// Returns `None` if the member is to stay in its team.
+    pub fn plan_switch(
+        &mut self,
+        now: Time,
+        session: SessionId,
+        request: RenditionRequest,
+        outbox: &mut Outbox,
+    ) -> Option<RenditionSwitch> {
+        let mut record = self.members.get_record(session)?.clone();
+        let previous = record.rendition;
+        let renditions = self.placement.layout.list_renditions(request.target);
+        let renditions = Vec::from_iter(renditions.take_while(|rendition| {
+            *rendition != previous && (*rendition > previous) == (request.target > previous)
+        }));
+        let vacant_index = renditions.into_iter().find_map(|rendition| {
+            record.rendition = rendition;
+            self.find_vacancy(&record, outbox)
+        })?;
+        let assignment = (self.placement).assign_team(
+            &self.members,
+            &record,
+            vacant_index,
+            &self.notices,
+            &mut self.random,
+        );
+        // A member that needs a lower rendition cannot wait. No member can move up and down faster than this.
+        let can_move = record.rendition < previous
+            || (!self
+                .placement
+                .shard_lags()
+                .is_overloaded(assignment.team_index)
+                && (self.placement).take_move_token(now, &self.members, assignment.team_index));
+        can_move.then_some(RenditionSwitch { record, assignment })
+    }
+
+    pub fn apply_switch(&mut self, now: Time, switch: RenditionSwitch, outbox: &mut Outbox) {
+        let team_index = self.vacate_slot(now, switch.assignment, outbox);
+        self.move_member(now, switch.record, team_index, outbox);
+    }
+
+    /// Returns a team of the rendition of `record` that has room for it, which may have just opened.
+    pub(super) fn find_vacancy(
+        &mut self,
+        record: &MemberRecord,
+        outbox: &mut Outbox,
+    ) -> Option<usize> {
+        (self.placement.layout).resize_rendition(&self.members, record.rendition, 1);
+        self.allocate_teams(0, outbox);
+        self.placement.select_team(&self.members, record)
+    }
+}

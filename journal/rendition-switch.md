@@ -1,0 +1,37 @@
+# The switch between renditions
+
+## Problem
+A viewer must change renditions within its session, and skip or repeat no frame. Positions and block numbers differ between renditions.
+
+## Design
+The viewer stops its output before a keyframe (`playout/switch_gate.rs`), and sends that keyframe's presentation time. The splitter finds the block with that keyframe in
+the other rendition's archive, and moves the member. The viewer replaces its whole `MediaPipeline`, and keeps only the totals and the gate. The gate checks the keyframe's time
+again, so a wrong answer costs a gap and never a repeat. Output pauses for a round trip and one fetch, as at a join, which the player's buffer covers.
+
+| Rejected | Why |
+|---|---|
+| A second pipeline and team until the keyframe | A down-switch happens when the downlink is short, and this would add a second stream to it. A member in two teams also breaks the records, the takeover and the move token. |
+| The splitter names the keyframe in advance | It does not know when the next one comes, or how far the viewer has played. |
+| A keyframe flag in the manifest | It would change the format of proofs. The first packets of a block show the same. |
+| The startup header in the answer | It can exceed a message of the control stream, and a running player needs parameter sets in the stream anyway. |
+
+Datagrams of the old rendition fail their MAC, because that covers the digest and so the stream. No datagram with media names its rendition.
+A pong does: its block number would otherwise make the viewer accuse honest relays. That also repairs a takeover during a switch, where the standby's record can have either rendition.
+
+Down-switches have no budget, since their viewers cannot wait. Up-switches share the team's budget for moves, which therefore bounds a member that alternates.
+
+## What remains
+| Work | Where |
+|---|---|
+| **The viewer's own decision.** | `select_rendition` in the viewer's `session/rendition_switch.rs` is the only policy: take the minimum of it and an estimate's index. The inputs exist: the catalog's bitrates, `DownlinkSample`, and the playout's skips. It needs a `RenditionReason`, a first estimate in `Join`, and a probe before an up-switch. |
+| A down-switch that does not wait for a keyframe | A starved viewer may never receive the next keyframe, so its gate never closes. It must ask with `AfterFrame`, as for a stopped feed, and accept the gap. |
+| The pipeline forgets its link at a switch | `RequestScheduler` has the downlink's samples. The estimate must live outside `MediaPipeline`, or `enter_rendition` must keep it. |
+| Room | A group at `max_team_count` cannot open a team for another rendition, so a down-switch can be refused. Reserve teams, or redirect. |
+| Hostile members can use up a team's budget for up-switches | A budget for each prefix, as for joins. |
+| Shares are by team count | Between shards the uplink is not weighted by bitrate. The fallback reserves the highest rendition's rate for every member, so it refuses low viewers too early. A group's capacity counts viewers, not bits. |
+| Monitors watch the highest rendition | The others are checked only by their viewers. The monitor balance does not know renditions. |
+| A low rendition's team has weak uplinks | Nobody else relays it, so the splitter and the cache carry what its members cannot. |
+| A viewer with only a cache plays the lowest | The live document has no catalog. |
+| A stopped lowest rendition | Its viewers with that limit wait. They could exceed their limit instead. |
+| A member whose rendition leaves the ladder in mid-match gets no media | Core nodes with different `--rendition` lists are not detected. |
+| Interfaces | The C library, `lab swarm`, `lab load` and the demo know one rendition. A tab cannot change `maxRendition` while it plays, and the page has no menu. |
