@@ -73,3 +73,4 @@ An [independent check](independent-check-protocol-4.md) reached the first row wi
 A limit of 60 s would bound those stalls, and was rejected: `timeline_waits_for_a_copy_that_precedes_its_first_packet` and
 `move_to_a_feed_that_lags_by_minutes_repeats_nothing_across_the_wraparound` then rewind. A repeat is a wrong answer, and a stall costs only time and has a remedy.
 `backup_encoder_that_is_200_s_behind_is_a_new_source_for_a_young_splitter` is the expected failure.
+[Electing the sealer](electing-the-sealer.md#the-wait-of-15-minutes) has since removed the last of these stalls, and those of a backup with other settings.

@@ -157,7 +157,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | LOSS-10 | Reports lose figures | **Fixed** for a store outage and a restore. **Open** for the last second before a crash, which would need a write before each acknowledgement and datagram. No attempt. | `figures_outlast_a_stop_in_a_store_outage_and_a_restore`, XF: `figures_since_the_last_sample_outlast_a_crash` | [report-figures](report-figures.md) |
 | LOSS-11 | A takeover lost packets after a loss on each feed | **Fixed** | `takeover_keeps_every_packet_that_the_active_splitter_held_back` | [held-packets-at-takeover](held-packets-at-takeover.md) |
 | LOSS-12 | Feed losses pass although a standby has the bytes | **Open**. No attempt. A loss on both feeds in one run of filler has no expected failure. | XF: `single_loss_is_repaired_from_a_standby_that_lags_by_three_seconds`, XF: `first_loss_without_a_sign_is_repaired_or_marked` | [feed-losses-that-pass](feed-losses-that-pass.md) |
-| LOSS-13 | A cut at a loop's first seam | **Open**: viewers skip to the next iteration. They used to stall for a whole one. | XF: `cut_at_the_first_seam_of_a_loop_loses_nothing` | [feed-losses-that-pass](feed-losses-that-pass.md) |
+| LOSS-13 | A cut at a loop's first seam | **Fixed**: a cut-off candidate keeps its lock. | `cut_at_the_first_seam_of_a_loop_loses_nothing` | [feed-losses-that-pass](feed-losses-that-pass.md) |
 | LOSS-14 | A group restart clears ban debts | **Open**. No attempt. | XF: `blocked_address_stays_blocked_after_a_restart_of_the_whole_group` | [records-after-total-loss](records-after-total-loss.md) |
 | **Wrong answers** | | | | |
 | WRONG-1 | Epochs recur after a total loss | **Open**: two attempts narrowed it to 1 in 2,000,000. A certain fix needs wider numbers. | XF: `new_site_that_is_rebuilt_at_any_later_second_repeats_no_epoch` | [epoch-recurs-after-total-loss](epoch-recurs-after-total-loss.md) |

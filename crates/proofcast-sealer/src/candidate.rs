@@ -267,7 +267,7 @@ impl Candidate {
             State::HandingOver { since } => Some(since),
             _ => None,
         };
-        term.select_successor(now, &self.table, handover_since);
+        term.select_successor(now, &self.table, handover_since, self.is_single_group);
         term.select_reporters(now, &self.table)
     }
 

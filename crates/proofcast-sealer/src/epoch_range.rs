@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 const MAX_TAKEOVER_COUNT: u32 = 512;
 
 /// Bounds that cost where many candidates share a range. It is replaced when half of it is used.
-const TARGET_EPOCH_COUNT: u32 = 8_192;
+const TARGET_EPOCH_COUNT: u32 = 2_048;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct EpochRange {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use proofcast_cluster::BLOCK_TIMEOUT;
 use proofcast_proto::{Epoch, Time, millis};
 
 use crate::candidate_table::CandidateTable;
@@ -102,16 +103,23 @@ impl Term {
         now: Time,
         candidates: &CandidateTable,
         handover_since: Option<Time>,
+        prefers_active: bool,
     ) {
         let assignment = &mut self.assignment;
+        // A single group's next active splitter should seal too, unless its feed stays unusable.
+        let is_early =
+            |timeout| prefers_active && handover_since.is_some_and(|since| now - since < timeout);
+        let awaited = (candidates.list_successors(now))
+            .find(|rank| !rank.is_standby && is_early(ALIGNMENT_TIMEOUT));
+        let is_active_awaited = awaited.is_none() && is_early(BLOCK_TIMEOUT);
         let named = (candidates.list_successors(now))
             .find(|rank| assignment.is_handover_due && Some(rank.id) == assignment.successor);
-        let successor = named.or(candidates.list_successors(now).min());
+        let successor = named.or(awaited).or(candidates.list_successors(now).min());
         assignment.successor = successor.map(|rank| rank.id);
         assignment.is_handover_due =
             (successor.zip(handover_since)).is_some_and(|(rank, since)| {
                 named.is_some()
-                    || rank.feed <= FeedRank::SeparateEncoder
+                    || (rank.feed <= FeedRank::SeparateEncoder && !is_active_awaited)
                     || now - since >= ALIGNMENT_TIMEOUT
             });
     }

@@ -363,22 +363,31 @@ impl Ingest {
             self.update_locks();
             let packets = self.timeline.packets();
             let end_time = packets.end_time().unwrap_or(now - INITIAL_BACKLOG);
-            let selection = match (self.selector).select_packet(now, &self.feeds, packets, end_time)
-            {
-                Decision::Append(selection) => selection,
-                Decision::Await(source) => {
-                    let silent_since = self.feeds[&source].get_known_until(now).max(end_time);
-                    if now - silent_since < REPORTER_TIMEOUT {
-                        break Progress::Repairing;
+            let mut selection =
+                match (self.selector).select_packet(now, &self.feeds, packets, end_time) {
+                    Decision::Append(selection) => selection,
+                    Decision::Await(source) => {
+                        let silent_since = self.feeds[&source].get_known_until(now).max(end_time);
+                        if now - silent_since < REPORTER_TIMEOUT {
+                            break Progress::Repairing;
+                        }
+                        self.feeds.remove(&source);
+                        continue;
                     }
-                    self.feeds.remove(&source);
-                    continue;
-                }
-                Decision::Idle if self.count_own_pending() == Some(0) => break Progress::CaughtUp,
-                Decision::Idle => break Progress::Waiting,
-            };
+                    Decision::Idle if self.count_own_pending() == Some(0) => {
+                        break Progress::CaughtUp;
+                    }
+                    Decision::Idle => break Progress::Waiting,
+                };
             if self.skip_stale_selection(&selection) {
                 continue;
+            }
+            // As another source it would let a lagging copy pass for a return to the earlier encoder.
+            if selection.continuity == Continuity::NewSource
+                && (self.timeline.history().source())
+                    .is_copy_of(self.feeds[&selection.source].history())
+            {
+                selection.continuity = Continuity::AfterOutage;
             }
             if selection.continuity >= Continuity::AfterOutage && self.skip_to_sealed_end() {
                 continue;

@@ -17,7 +17,7 @@ fn viewers_miss_nothing_when_the_sealer_fails_or_shuts_down() {
         let epoch = get_epoch(&network, 0);
         if is_shutdown {
             network.splitters[0].handle_command(network.now, Command::Shutdown);
-            network.run_for(50);
+            network.run_for(100);
             assert!(network.splitters[0].is_shutdown_complete(network.now));
         }
         network.stopped_indices.insert(0);

@@ -196,6 +196,16 @@ fn list_rewinding_seeds(has_timestamps: bool) -> Vec<u64> {
         .collect()
 }
 
+#[test]
+fn lagging_copy_does_not_pass_for_an_earlier_encoder_after_a_change_of_feed() {
+    for seed in [81, 224, 228, 299] {
+        assert!(
+            run_random_takeovers(seed, true).is_sorted_by(|a, b| a < b),
+            "seed {seed}"
+        );
+    }
+}
+
 /// See journal/own-lineage-offset-unchecked.md.
 #[test]
 fn takeover_right_after_a_gap_repeats_nothing() {
