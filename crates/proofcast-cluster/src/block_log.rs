@@ -25,6 +25,7 @@ const MAX_STATEMENTS_PER_BLOCK: usize = 32;
 pub struct BlockLog {
     stream: StreamId,
     has_tickets: bool,
+    has_ticket_mismatch: bool,
     epochs: PerRendition<Option<FollowedEpoch>>,
     /// The blocks within [`RETENTION`], and the statements that a subscriber needs with them.
     entries: VecDeque<StoredEntry>,
@@ -67,6 +68,7 @@ impl BlockLog {
         Self {
             stream,
             has_tickets,
+            has_ticket_mismatch: false,
             epochs: PerRendition::from_fn(1, |_| None),
             entries: VecDeque::new(),
             next_index: 0,
@@ -89,6 +91,11 @@ impl BlockLog {
     /// Returns the time since the newest block's seal, or without one since the log's creation.
     pub fn get_block_idle(&self, now: Time) -> Duration {
         now - self.block_sealed_at
+    }
+
+    /// Whether the last epoch was refused because only one of this node and its sealer has tickets.
+    pub fn has_ticket_mismatch(&self) -> bool {
+        self.has_ticket_mismatch
     }
 
     pub fn list_next_blocks(&self) -> PerRendition<Option<BlockId>> {
@@ -265,15 +272,18 @@ impl BlockLog {
         let current = (self.get_followed(entry.rendition)).map(|followed| followed.epoch.number());
         let is_successor =
             Some(number) > current && self.accepts_epoch(now, number, sent_at - start.sent_at);
-        // A node whose config lacks the tickets would give the keys to anyone.
         if (source != Source::OwnSealer && !is_successor)
-            || start.block_keys.is_empty() == self.has_tickets
             || start.certificate.rendition() != entry.rendition
         {
             return None;
         }
         let epoch = start.certificate.verify_any_rendition(self.stream).ok()?;
         let first_block = start.description.verify(&epoch)?.first_block;
+        // A node whose config lacks the tickets would give the keys to anyone.
+        self.has_ticket_mismatch = start.block_keys.is_empty() == self.has_tickets;
+        if self.has_ticket_mismatch {
+            return None;
+        }
         let followed = FollowedEpoch {
             epoch: epoch.clone(),
             started_at: start.sent_at,

@@ -53,6 +53,8 @@ pub struct SubscriptionStatus {
     /// The names of the nodes at which it subscribes, best first.
     pub upstream_names: Vec<String>,
     pub subscriber_count: usize,
+    /// Whether it refuses the stream, because only one of it and the sealer has `[tickets]`.
+    pub has_ticket_mismatch: bool,
     /// The sealer, if it is this node or has a link to it.
     pub sealer: Option<NodeEntry>,
     /// Any other group is one of edges.
@@ -109,6 +111,7 @@ impl Node {
                 .map(|entry| entry.name.clone())
                 .collect(),
             subscriber_count: self.subscribers.subscriber_count(),
+            has_ticket_mismatch: self.log.has_ticket_mismatch(),
             sealer: sealer_index.and_then(get_entry).cloned(),
             core_group_names: (self.table.list_cores().iter())
                 .filter_map(|index| Some(get_entry(*index)?.group_name.clone()))

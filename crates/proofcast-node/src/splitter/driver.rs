@@ -414,6 +414,13 @@ impl SplitterDriver {
                 self.next_catch_up_warning_at = now + CATCH_UP_WARNING_INTERVAL;
                 tracing::warn!("{warning}");
             }
+            if status.subscription.has_ticket_mismatch
+                && !self.status.borrow().subscription.has_ticket_mismatch
+            {
+                tracing::error!(
+                    "this node serves nothing, because only one of it and the sealer has [tickets]; give every node the same table"
+                );
+            }
             if let Some(warning) = self
                 .expiry_warnings
                 .poll_warning(status.get_own_state().certificate_remaining_s)

@@ -112,6 +112,8 @@ fn edge_whose_config_lacks_the_tickets_serves_nothing() {
     network.add_viewers(1);
     network.run_for(3_000);
     assert_eq!(network.viewers[0].viewer.get_status().epoch, None);
+    let status = network.splitters[2].get_status(network.now);
+    assert!(status.subscription.has_ticket_mismatch && !status.is_ready);
 }
 
 #[test]
