@@ -41,3 +41,19 @@ The figures are from `scenarios/small/edges.toml` in the simulator, with `deploy
   and standbys lagged by seconds. Every copy is charged.
 - `narrow_transit_link_starves_only_the_region_behind_it` failed because nobody starved: the standby behind the narrow link has a feed, and now seals for the viewers there.
   The test is about the link model, so it now has both hosts in the other region.
+
+## Measured
+Real processes of a development build on loopback, single runs on a busy machine.
+
+| Edges | Links | Traffic, Mb/s | Sealer, % of a core | An edge |
+|---|---|---|---|---|
+| 0 | 2 | 10 | 7 | |
+| 10 | 32 | 81 | 14 | 4 |
+| 40 | 122 | 296 | 32 | 4 |
+| 80 | 242 | 715 | 31 | 4 |
+
+The stream had 3 Mb/s, and a link was still one connection. With 80 edges the machine was overloaded, and the sealer began three more epochs.
+
+With nftables, seven sets of cuts of 5 s among two core nodes and two edges, up to a path of three links, cost 24 viewers no errored second of 1,752 and began no epoch.
+
+A site of 0.2.0 with two groups and three bans started under this build with its own files: from SQLite and etcd, after SIGTERM and SIGKILL, and with the second group as a core group and as edges.
