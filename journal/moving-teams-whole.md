@@ -44,6 +44,8 @@ All runs were on one busy machine, once each.
 | Three groups, 60 real viewers and 12 attackers, both processes of one group stopped | 3 errored seconds for each moved viewer | None. The last resumed after 0.62 s, and after 0.48 s with edge groups. |
 | `match_night` in `sim`, two groups, 415 members moved under attack | Not run | p99 0.88 s, no chunk missed |
 | `match_night_bounded`, the same | Not run | p99 1.07 s, 6 chunks missed in all |
+| 5,090 bounded viewers at 0.6 Mb/s in `sim`, of whom 2,300 move to one host | Not run | p99 0.87 s, 19 chunks missed in all. The last took 4.5 s; that was not traced, and fits a newcomer without a token. |
+| Eight Chromium tabs | Not run | No errored second, and every data channel stays open |
 | The overload campaign's first 30 seeds of a lost group | 5 of the first 20 failed, all on hosts with a CPU limit | All pass |
 
 ## A fork does not wait for a keyframe

@@ -72,7 +72,6 @@ fn members_play_through_a_wave_of_joins() {
 }
 
 #[test]
-#[should_panic(expected = "the schedule fails")]
 fn viewers_recover_from_the_loss_of_a_group() {
     assert_passes(create_overload_scenario(15));
 }
