@@ -23,7 +23,7 @@ describe("a ladder in tabs", () => {
 
   before(async () => {
     const [sourcePath, clipPath] = [createIndexedClip(broadcast.directory, { durationSeconds: 120, gopSeconds: 2 }), join(broadcast.directory, "ladder.ts")];
-    const tracks = `-filter_complex [0:v]split[low][copy];[copy]scale=${WIDTHS.high}:ih,setsar=1[high] -map [low] -map [high] -map 0:a`;
+    const tracks = `-filter_complex [0:v]setsar=1,split[low][copy];[copy]scale=${WIDTHS.high}:ih,setsar=1[high] -map [low] -map [high] -map 0:a`;
     const codecs = `-c:v libx264 -preset veryfast -g ${2 * FRAME_RATE} -sc_threshold 0 -b:v:0 300k -b:v:1 600k -c:a copy`;
     execFileSync("ffmpeg", ["-v", "error", "-i", sourcePath, ...`${tracks} ${codecs}`.split(" "), clipPath]);
     await broadcast.start(clipPath, { hasCache: true, renditionNames: Object.keys(WIDTHS) });
