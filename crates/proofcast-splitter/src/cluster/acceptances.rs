@@ -77,6 +77,10 @@ impl AcceptanceTable {
         self.newcomers.retain(|_, entry| now < entry.expires_at);
     }
 
+    pub fn remove_members_before(&mut self, time: Time) {
+        self.members.retain(|_, entry| entry.renewed_at >= time);
+    }
+
     pub fn clear_members(&mut self) {
         self.members.clear();
     }

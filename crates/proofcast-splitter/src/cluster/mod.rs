@@ -257,6 +257,8 @@ impl Cluster {
                 self.follow_splitter(now, server_index, outbox)
             }
             (Role::Following(standby), Transition::Offer) => {
+                // Older ones may concern the leader's predecessor.
+                self.acceptances.remove_members_before(standby.heard_at);
                 outbox.send_to_shard(ShardInput::SendOffers);
                 Role::Offering(standby, now)
             }
