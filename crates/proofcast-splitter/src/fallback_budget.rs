@@ -188,12 +188,16 @@ impl FallbackBudget {
             .map(|demand| demand.requester.team_index)
     }
 
-    /// Returns the rate in which the reservations would start, if there are any.
+    /// Returns the rate in which the reservations would start, if there are any. A refused member without UDP
+    /// counts as the first, or a direct feed could leave no room for one.
     pub fn get_reserved_kbps(&self) -> Option<f64> {
-        let content_rate =
-            self.reservation_count as f64 * self.stream_demand / DEMAND_DECAY_SECONDS;
-        (self.reservation_count > 0)
-            .then(|| content_rate / HEAVY_DEMAND_SHARE * CHUNK_WIRE_SIZE as f64 / 125.0)
+        let is_excluded = |demand: &Demand| demand.is_refused && !demand.requester.has_udp;
+        let count = match self.reservation_count {
+            0 => usize::from(self.demands.values().any(is_excluded)),
+            count => count,
+        };
+        let content_rate = count as f64 * self.stream_demand / DEMAND_DECAY_SECONDS;
+        (count > 0).then(|| content_rate / HEAVY_DEMAND_SHARE * CHUNK_WIRE_SIZE as f64 / 125.0)
     }
 
     pub fn has_refused_members(&self) -> bool {
