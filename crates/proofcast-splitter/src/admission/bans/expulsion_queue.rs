@@ -9,6 +9,9 @@ use proofcast_proto::{PeerId, Time, millis};
 /// A standby takes over within this time of its leader's failure.
 const RETENTION: Duration = millis(3_000);
 
+/// What a standby has retained is announced this long after its takeover, whose media goes first.
+const RETAINED_DELAY: Duration = millis(600);
+
 /// A fifth of a full team fits. More would delay the media at the busiest moment of a takeover.
 const MAX_RETAINED_COUNT: usize = 128;
 
@@ -19,6 +22,8 @@ pub struct ExpulsionQueue {
     /// Those that were expelled for their account. Viewers reject an announced identity permanently,
     /// and a pardon readmits these, so each is announced only if a proof against it follows.
     unproven: Vec<Expulsion>,
+    /// The last poll as a standby.
+    standby_until: Option<Time>,
 }
 
 #[derive(Default)]
@@ -52,6 +57,7 @@ impl ExpulsionQueue {
             expulsions.retain(|expulsion| now - expulsion.expelled_at < RETENTION);
         }
         if !is_active {
+            self.standby_until = Some(now);
             self.unreported
                 .drain(..self.unreported.len().saturating_sub(MAX_RETAINED_COUNT));
             return batch;
@@ -60,10 +66,13 @@ impl ExpulsionQueue {
             .expelled_peers
             .extend(self.unreported.iter().map(|expulsion| expulsion.peer_id));
         self.unproven.append(&mut self.unreported);
-        for expulsion in self
-            .unproven
-            .extract_if(.., |expulsion| bans.contains_peer(&expulsion.peer_id))
-        {
+        let held_until = self
+            .standby_until
+            .filter(|time| now - *time < RETAINED_DELAY);
+        let is_due = |expulsion: &mut Expulsion| {
+            Some(expulsion.expelled_at) > held_until && bans.contains_peer(&expulsion.peer_id)
+        };
+        for expulsion in self.unproven.extract_if(.., is_due) {
             batch
                 .forgers_by_team
                 .entry(expulsion.team_index)
@@ -104,6 +113,9 @@ mod tests {
         }
         let batch = queue.poll_batch(now, true, &bans);
         assert_eq!(batch.expelled_peers, [forger, same_account]);
+        assert!(batch.forgers_by_team.is_empty());
+        let now = now + RETAINED_DELAY;
+        let batch = queue.poll_batch(now, true, &bans);
         assert_eq!(batch.forgers_by_team, [(4, vec![forger])].into());
 
         bans.insert_key(BanKey {
