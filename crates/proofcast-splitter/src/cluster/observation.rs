@@ -97,12 +97,11 @@ impl Cluster {
         // A third of the members exceeds the hostile share.
         let has_quorum = counts.member_count * 3 > local.member_count;
         if leader == LeaderState::Heard {
-            let is_deaf = self.get_leader_state(now).is_some() && !self.is_in_contact(now);
             // A splitter that viewers cannot reach still counts those whose leases have not expired.
             let others_count = (local.member_count).saturating_sub(counts.stranded_member_count);
             let is_outnumbered = (self.get_leader_state(now))
                 .is_some_and(|state| stranded_count > state.audience_count.min(others_count));
-            return match is_outnumbered || (is_deaf && has_quorum) {
+            return match is_outnumbered || (has_quorum && !self.is_in_contact(now)) {
                 true => Demand::Quorum,
                 false => Demand::None,
             };

@@ -9,8 +9,9 @@ use proofcast_proto::{PeerId, Time, millis};
 /// A standby takes over within this time of its leader's failure.
 const RETENTION: Duration = millis(3_000);
 
-/// What a standby has retained is announced this long after its takeover, whose media goes first.
-const RETAINED_DELAY: Duration = millis(600);
+/// What a standby has retained is announced after the media of its takeover, which takes this long per member.
+const DELAY_PER_MEMBER: Duration = millis(1);
+const MAX_DELAY: Duration = millis(600);
 
 /// A fifth of a full team fits. More would delay the media at the busiest moment of a takeover.
 const MAX_RETAINED_COUNT: usize = 128;
@@ -51,7 +52,13 @@ impl ExpulsionQueue {
 
     /// A standby's batch is empty until it takes over. Its leader may have failed between a ban and
     /// the expulsion, and roster deltas resume only as the members reconnect.
-    pub fn poll_batch(&mut self, now: Time, is_active: bool, bans: &BanSet) -> ExpulsionBatch {
+    pub fn poll_batch(
+        &mut self,
+        now: Time,
+        is_active: bool,
+        bans: &BanSet,
+        member_count: usize,
+    ) -> ExpulsionBatch {
         let mut batch = ExpulsionBatch::default();
         for expulsions in [&mut self.unreported, &mut self.unproven] {
             expulsions.retain(|expulsion| now - expulsion.expelled_at < RETENTION);
@@ -66,9 +73,8 @@ impl ExpulsionQueue {
             .expelled_peers
             .extend(self.unreported.iter().map(|expulsion| expulsion.peer_id));
         self.unproven.append(&mut self.unreported);
-        let held_until = self
-            .standby_until
-            .filter(|time| now - *time < RETAINED_DELAY);
+        let delay = (DELAY_PER_MEMBER * member_count as u32).min(MAX_DELAY);
+        let held_until = self.standby_until.filter(|time| now - *time < delay);
         let is_due = |expulsion: &mut Expulsion| {
             Some(expulsion.expelled_at) > held_until && bans.contains_peer(&expulsion.peer_id)
         };
@@ -106,16 +112,16 @@ mod tests {
             queue.record_expulsion(time, 4, peer_id);
             assert!(
                 queue
-                    .poll_batch(time, false, &bans)
+                    .poll_batch(time, false, &bans, 1_000)
                     .forgers_by_team
                     .is_empty()
             );
         }
-        let batch = queue.poll_batch(now, true, &bans);
+        let batch = queue.poll_batch(now, true, &bans, 1_000);
         assert_eq!(batch.expelled_peers, [forger, same_account]);
         assert!(batch.forgers_by_team.is_empty());
-        let now = now + RETAINED_DELAY;
-        let batch = queue.poll_batch(now, true, &bans);
+        let now = now + MAX_DELAY;
+        let batch = queue.poll_batch(now, true, &bans, 1_000);
         assert_eq!(batch.forgers_by_team, [(4, vec![forger])].into());
 
         bans.insert_key(BanKey {
@@ -123,7 +129,7 @@ mod tests {
             account: None,
             is_pardon: false,
         });
-        let batch = queue.poll_batch(now, true, &bans);
+        let batch = queue.poll_batch(now, true, &bans, 1_000);
         assert_eq!(
             (batch.expelled_peers, batch.forgers_by_team),
             (vec![], [(4, vec![same_account])].into())

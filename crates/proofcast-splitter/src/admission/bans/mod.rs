@@ -279,7 +279,9 @@ impl BanEnforcer {
         members: &MemberTable,
         outbox: &mut Outbox,
     ) {
-        let batch = self.expulsions.poll_batch(now, is_active, records.bans());
+        let batch =
+            self.expulsions
+                .poll_batch(now, is_active, records.bans(), members.member_count());
         for peer_id in batch.expelled_peers {
             outbox.push_event(SplitterEvent::Expelled { peer_id });
         }
