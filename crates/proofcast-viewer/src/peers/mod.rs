@@ -127,6 +127,7 @@ impl PeerTable {
         Some(self.get_peer(slot)?.entry().peer_id)
     }
 
+    #[cfg(feature = "lab")]
     pub fn neighbor_slots(&self) -> &[Slot] {
         &self.neighbor_slots
     }
