@@ -285,7 +285,7 @@ impl Node {
         self.upstreams.insert_node(node_index, &self.table);
         (self.subscribers).handle_poll(now, node_index, poll.subscription, backlog);
         self.send_status(now, node_index, Some(poll.sent_at));
-        (self.subscribers).send_entries(now, &self.log, &mut self.outbox);
+        (self.subscribers).send_entries(now, node_index..=node_index, &self.log, &mut self.outbox);
         poll.report
     }
 
@@ -333,7 +333,7 @@ impl Node {
 
     fn forward_entries(&mut self, now: Time) {
         self.log.expire_entries(now);
-        (self.subscribers).send_entries(now, &self.log, &mut self.outbox);
+        (self.subscribers).send_entries(now, .., &self.log, &mut self.outbox);
     }
 
     fn route_request(

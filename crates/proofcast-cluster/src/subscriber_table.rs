@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::discriminant;
+use std::ops::RangeBounds;
 use std::time::Duration;
 
 use proofcast_proto::{BlockId, PerRendition, Time, millis};
@@ -86,8 +87,15 @@ impl SubscriberTable {
         (self.subscribers).retain(|_, subscriber| now - subscriber.renewed_at < WINDOW);
     }
 
-    pub fn send_entries(&mut self, now: Time, log: &BlockLog, outbox: &mut Outbox) {
-        for (node_index, subscriber) in &mut self.subscribers {
+    /// Sends what is due to the subscribers among `node_indices`.
+    pub fn send_entries(
+        &mut self,
+        now: Time,
+        node_indices: impl RangeBounds<usize>,
+        log: &BlockLog,
+        outbox: &mut Outbox,
+    ) {
+        for (node_index, subscriber) in self.subscribers.range_mut(node_indices) {
             if now - subscriber.started_at >= WINDOW {
                 subscriber.min_sealed_at = now - self.play_deadline;
             }
