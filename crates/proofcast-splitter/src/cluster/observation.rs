@@ -166,7 +166,9 @@ impl Cluster {
             Role::Following(standby) | Role::Offering(standby, _) => {
                 // The snapshot of a process that has just started would erase the sessions.
                 let has_members = state.member_count * 2 >= local.member_count;
-                leader != LeaderState::Heard
+                let has_better_contact = !self.is_in_contact(now)
+                    && state.heard_indices.contains(&self.config.server_index);
+                (leader != LeaderState::Heard || has_better_contact)
                     && state.certificate != standby.leader
                     && (has_members || now - standby.heard_at >= TAKEOVER_TIMEOUT)
             }
