@@ -97,7 +97,7 @@ pub struct FeedStatus {
     /// By how much the feed lags the timeline, if it is a copy of its stream.
     pub lag_ms: Option<i64>,
     pub is_live: bool,
-    /// Whether it has had no outage in about the last 2 s, the age of a group's record.
+    /// Whether it has had no outage in about the last 2 s, and keeps up with real time.
     pub is_steady: bool,
     /// When it last began to deliver.
     pub started_at: Time,

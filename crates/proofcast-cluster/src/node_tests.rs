@@ -280,6 +280,7 @@ fn wrap_block(block: SealedBlock) -> SealerMessage {
         packet_notes: Bytes::new(),
         start_position: None,
         dropped_byte_count: 0,
+        is_slow: false,
         is_published: false,
         live_document: None,
     }))

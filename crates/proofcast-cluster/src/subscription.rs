@@ -62,6 +62,8 @@ pub struct BlockMessage {
     pub start_position: Option<u64>,
     /// The bytes before this block that passed their play deadline unsealed.
     pub dropped_byte_count: u64,
+    /// Whether the timeline falls behind real time. A sealer that is cut off may then have a better feed.
+    pub is_slow: bool,
     /// Whether HTTP origins serve the block. Those between two matches they do not.
     pub is_published: bool,
     pub live_document: Option<LiveDocumentMessage>,

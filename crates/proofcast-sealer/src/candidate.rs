@@ -54,6 +54,8 @@ pub struct Candidate {
     edge_epoch: Option<(Epoch, Time)>,
     /// Whether the sealer that was last heard had viewers with sessions.
     has_audience: bool,
+    /// See [`Heartbeat::last_report`]. It expires at the given time.
+    last_report: Option<(SealerReport, Time)>,
     /// When this sealer last had no viewer.
     deserted_at: Time,
     /// The time and the content of the last heartbeat. `None` if the next is due at once.
@@ -105,6 +107,7 @@ impl Candidate {
             rival_epoch: Epoch::default(),
             edge_epoch: None,
             has_audience: false,
+            last_report: None,
             deserted_at: Time::MIN,
             last_heartbeat: None,
             outputs: VecDeque::new(),
@@ -230,6 +233,13 @@ impl Candidate {
         let is_unserved = is_recent(self.table.find_last_sign_of_sealer(self.newest_block))
             && !is_recent(self.block_at.max(self.resumed_at));
         self.unserved_since = is_unserved.then(|| self.unserved_since.unwrap_or(now));
+        if let Some(rival) = self.find_rival(now)
+            && let Some(term) = &mut self.term
+            && rival.epoch < term.epoch()
+            && now - term.renewed_at() < RECOUNT_DURATION
+        {
+            term.record_merge(rival.epoch);
+        }
         let action;
         (self.state, action) = self.state.decide(now, &self.collect_evidence(now, local));
         match action? {
@@ -252,7 +262,11 @@ impl Candidate {
                 (self.term.iter_mut())
                     .for_each(|term| term.record_renewal(now, epoch, rival_epoch));
             }
-            Action::Stop => self.term = None,
+            Action::Stop => {
+                let report = self.create_own_report(now, local);
+                self.last_report = report.map(|report| (report, now + DISCOVERY_TIMEOUT));
+                self.term = None;
+            }
         }
         self.block_at = Some(now);
         action
@@ -387,6 +401,7 @@ impl Candidate {
         }
         let stuck_epoch = self.find_stuck_epoch(now);
         let is_stuck = stuck_epoch > own.epoch
+            && own.has_media
             && self.epochs.get_next_epoch() > Some(stuck_epoch)
             && !self.is_recounting(now);
         (is_stuck || local.is_epoch_exhausted).then_some(Challenge::UnusableEpoch)
@@ -394,7 +409,16 @@ impl Candidate {
 
     fn find_rival(&self, now: Time) -> Option<SealerReport> {
         let term = self.term.as_ref()?;
-        (self.table).find_rival(now, |epoch| epoch > term.epoch() || term.is_unmerged(epoch))
+        // One that has stopped competes no more.
+        let stopped = (self.table.list_stopped_sealers(now))
+            .find(|report| report.epoch < term.epoch() && term.is_unmerged(report.epoch))
+            .map(|report| SealerReport {
+                has_media: false,
+                viewer_count: report.viewer_count.min(1),
+                ..report
+            });
+        ((self.table).find_rival(now, |epoch| epoch > term.epoch() || term.is_unmerged(epoch)))
+            .or(stopped)
     }
 
     fn find_stuck_epoch(&self, now: Time) -> Epoch {
@@ -429,6 +453,8 @@ impl Candidate {
             candidacy: self.create_candidacy(local),
             sealer: (self.create_own_report(now, local))
                 .or_else(|| self.table.find_sealer(now).map(|(_, report, _)| report)),
+            last_report: (self.last_report)
+                .and_then(|(report, expires_at)| (now < expires_at).then_some(report)),
             assignment: self.term.as_ref().map(|term| term.assignment().clone()),
         }
     }

@@ -100,6 +100,11 @@ impl CandidateTable {
             .map(|(report, _)| report)
     }
 
+    /// Yields the last reports of the sealers that have just stopped.
+    pub fn list_stopped_sealers(&self, now: Time) -> impl Iterator<Item = SealerReport> {
+        (self.list_heartbeats(now)).filter_map(|(_, heartbeat)| heartbeat.last_report)
+    }
+
     /// Returns when a sealer was last heard that a log at `own_block` can follow, or when another
     /// candidate last got a block beyond that. Edges are no witnesses, because a stolen edge key could
     /// then prevent every election.

@@ -114,6 +114,7 @@ impl Leader {
             packet_notes: encode_message(&notes),
             start_position,
             dropped_byte_count: new.dropped_byte_count,
+            is_slow: source.ingest().timeline().as_stream().is_slow(now),
             is_published: publication.is_some_and(|publication| publication.has_media),
             live_document: publication
                 .map(|publication| self.sign_live_document(now, publication, source, process)),

@@ -53,6 +53,8 @@ pub struct Heartbeat {
     pub candidacy: Candidacy,
     /// The sender if it seals, or else the sealer with the highest epoch that it hears.
     pub sealer: Option<SealerReport>,
+    /// The sender's last report as a sealer, if it has just stopped for a rival that may not have heard it.
+    pub last_report: Option<SealerReport>,
     /// Set if the sender seals.
     pub assignment: Option<Assignment>,
 }

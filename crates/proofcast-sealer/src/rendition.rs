@@ -297,17 +297,22 @@ impl Rendition {
         backlog: Backlog,
     ) {
         let timeline = self.source.ingest().timeline();
+        let max_backlog = self.play_deadline * 7 / 8;
         let position = self.lineage.map(|_| {
             let position =
                 timeline.find_overlap(self.get_next_position(), now - self.play_deadline / 2);
             let Backlog::Repeated(duration) = backlog else {
                 return position;
             };
-            let since = now - duration.min(self.play_deadline * 7 / 8);
+            let since = now - duration.min(max_backlog);
             position.min(convert_to_position(timeline.packets().find_index(since)))
         });
         self.lineage = Some(epoch.certificate().lineage);
-        let mut active = ActiveEpoch::new(now, config, epoch, key, position);
+        // Viewers that are further behind must not wait for their old epoch to reach the new one.
+        let is_distant = matches!(backlog, Backlog::Repeated(duration) if duration >= max_backlog);
+        let first_position = position.map(|position| if is_distant { 0 } else { position });
+        let mut active = ActiveEpoch::new(now, config, epoch, key, first_position);
+        active.skip_to_position(position.unwrap_or(0));
         if let Role::Follower(follower) = &self.role {
             active.skip_to_position(follower.bridged_position());
         }
@@ -352,10 +357,10 @@ impl Rendition {
         self.outbox.poll_output()
     }
 
-    /// Returns how long ago the packet at `position` was due, or zero if the timeline lacks it.
+    /// Returns how long ago the packet at `position` was due, or zero if the timeline has not reached it.
     pub fn find_age(&self, now: Time, position: u64) -> Duration {
         let packets = self.source.ingest().timeline().packets();
-        (packets.get_packet(convert_to_index(position)))
+        (packets.get_packet(convert_to_index(position).max(packets.start_index())))
             .map_or(Duration::ZERO, |packet| now - packet.time)
     }
 

@@ -66,6 +66,11 @@ impl Term {
         self.renewed_at
     }
 
+    /// Notes that the block logs follow the current epoch from its start, also the nodes of the rival with `epoch`.
+    pub fn record_merge(&mut self, epoch: Epoch) {
+        self.merged_epoch = self.merged_epoch.max(Some(epoch));
+    }
+
     /// Returns whether the viewers of the rival with `epoch` have yet to get an epoch that begins at their position.
     pub fn is_unmerged(&self, epoch: Epoch) -> bool {
         !self.has_used_epoch(epoch) && Some(epoch) > self.merged_epoch.max(self.replaced_epoch)

@@ -72,6 +72,8 @@ pub enum ShardInput {
     },
     /// The keys of a ticketed stream have changed.
     BlockKeys(RenditionIndex, Vec<proofcast_proto::BlockKey>),
+    /// See [`proofcast_proto::wire::Pong::is_stream_slow`].
+    SlowStream(bool),
 }
 
 /// What the coordinator has decided or received for one member.

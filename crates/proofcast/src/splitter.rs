@@ -195,7 +195,12 @@ fn log_event(event: &SplitterEvent) {
         SplitterEvent::RoleChanged {
             is_active: true,
             epoch,
-        } => info!("active in epoch {epoch}"),
+        } => info!("serves its group, in epoch {epoch}"),
+        SplitterEvent::BlockSealed {
+            rendition, block, ..
+        } if (rendition.0, block.sequence()) == (0, 0) => {
+            info!("the sealer is active in epoch {}", block.epoch())
+        }
         SplitterEvent::RoleChanged { epoch, .. } => info!("standby of epoch {epoch}"),
         SplitterEvent::MatchChanged(state) if state.has_ended => warn!(
             "match {} has ended; no viewer is admitted until `proofcast match start`",

@@ -199,6 +199,8 @@ pub struct Join {
     pub move_request: Option<Box<super::MoveRequest>>,
     /// Whether the viewer still waits for its own group, and so accepts no new session.
     pub is_move_only: bool,
+    /// Whether its own splitter answers but lacks media, so that it gains only from one that has some.
+    pub is_trial: bool,
     /// The name of the highest rendition that the viewer accepts. `None` accepts all.
     pub max_rendition: Option<Box<StreamName>>,
 }
@@ -368,6 +370,7 @@ impl Default for Join {
             nonce: None,
             move_request: None,
             is_move_only: false,
+            is_trial: false,
             max_rendition: None,
         }
     }

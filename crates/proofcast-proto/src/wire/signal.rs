@@ -218,6 +218,8 @@ pub struct Pong {
     pub mode: DeliveryMode,
     /// Set while the splitter has no uplink for the viewer's requests.
     pub is_fallback_refused: bool,
+    /// Set while the stream falls behind real time, which counts like a lack of media.
+    pub is_stream_slow: bool,
     /// How long the pong waited for the splitter's uplink.
     pub hold_time_ms: u16,
     /// The queueing delay at the splitter that all members have in common; 0 unless it is overloaded.

@@ -10,6 +10,7 @@ use proofcast_media::{MediaClock, Packet};
 use proofcast_proto::{SourceHistory, Time};
 
 use super::packet_log::PacketLog;
+use super::{FEED_TIMEOUT, MAX_LAG, MAX_SKEW};
 
 /// The clocks of two encoders may differ by one part in this many.
 const CLOCK_DRIFT_DIVISOR: u32 = 1_000;
@@ -71,6 +72,19 @@ impl StepClock {
 }
 
 impl Stream<'_> {
+    /// Returns whether the stream still delivers, but has lost [`MAX_LAG`] against the wall clock within [`MAX_SKEW`].
+    pub fn is_slow(self, now: Time) -> bool {
+        let packets = self.packets;
+        let Some(end_time) = packets.end_time().filter(|time| now - *time < FEED_TIMEOUT) else {
+            return false;
+        };
+        // The arrival times of two packets bound the window, so that the encoder's write interval causes no lag.
+        let Some(first) = packets.get_packet(packets.find_index(end_time - MAX_SKEW)) else {
+            return false;
+        };
+        end_time - first.time > packets.media_time() - packets.get_media_time(first.time) + MAX_LAG
+    }
+
     /// Returns how much media this stream had at `time` beyond the end of `other`, if that is a copy
     /// which does not lead it.
     fn find_lead(self, time: Time, other: Self) -> Option<Duration> {

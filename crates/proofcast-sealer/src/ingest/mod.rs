@@ -501,7 +501,7 @@ impl Ingest {
             skew: self.skew(),
             lag_ms: self.get_lag_ms(now),
             is_live: self.own_feed().is_live_at(now),
-            is_steady: self.has_steady_feed(now),
+            is_steady: self.has_steady_feed(now) && !self.own_stream().is_slow(now),
             started_at: self.feed_started_at,
             arrived_at: self.own_feed().packets().end_time(),
             ..FeedStatus::default()
@@ -535,7 +535,7 @@ impl Ingest {
         }
     }
 
-    /// Returns whether the own feed has had no outage in about the last 2 s, the age of a group's record.
+    /// Returns whether the own feed has had no outage in about the last 2 s.
     pub fn has_steady_feed(&self, now: Time) -> bool {
         [now, now - FEED_TIMEOUT * 2]
             .into_iter()

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use proofcast_proto::wire::Notice;
 use proofcast_proto::{DatagramOutcome, PACKET_SIZE, millis};
-use proofcast_splitter::{SplitterEvent, StoreEvent};
+use proofcast_splitter::Limits;
 use proofcast_viewer::ViewerEvent;
 use proofcast_viewer::lab::ViewerHooks;
 use rand::rngs::StdRng;
@@ -32,6 +32,10 @@ fn bytes_that_the_active_feed_lost_come_from_the_standby() {
 
 #[test]
 fn slow_feed_is_replaced_by_another_copy_or_after_a_cut_by_a_takeover() {
+    let limits = Limits {
+        prefix_join_burst: Some(100),
+        ..Limits::default()
+    };
     for (rates, is_cut, expected_takeover_count) in [
         ([10, 100], false, 0),
         ([70, 100], false, 0),
@@ -42,18 +46,14 @@ fn slow_feed_is_replaced_by_another_copy_or_after_a_cut_by_a_takeover() {
         ([30, 100], true, 1),
         ([80, 100], true, 1),
     ] {
-        let mut network = Network::start();
+        let mut network = Network::create_without_feed(1, 1, 0, &limits);
+        // Across a cut, only timestamps show that a feed is slow.
+        (network.feed_lags, network.has_timestamps) = ([Some(0); 2], is_cut);
+        network.run_for(100);
+        network.add_viewers(TEAM_SIZE);
+        network.run_for(3_000);
         (network.feed_rates, network.drops_server_messages) = (rates, is_cut);
-        for _ in 0..140 {
-            network.run_for(250);
-            let records = (network.splitter_events.drain(..)).filter_map(|event| match event {
-                SplitterEvent::PublishGroup { record, .. } => Some(record),
-                _ => None,
-            });
-            for record in records {
-                network.splitters[1].handle_store(network.now, StoreEvent::GroupRecord(record));
-            }
-        }
+        network.run_for(35_000);
         let counters = network.splitters[1].get_status(network.now).group.counters;
         assert_eq!(
             counters.takeover_count, expected_takeover_count,

@@ -82,6 +82,7 @@ pub struct JoinConditions<'a> {
     pub has_vacancy: bool,
     /// Whether this process would host a team of a lost group, given an unused index.
     pub can_host: bool,
+    pub offers_media: bool,
     pub shard_lags: &'a ShardLags,
     pub bans: &'a BanSet,
     pub ban_debts: &'a BanDebts,

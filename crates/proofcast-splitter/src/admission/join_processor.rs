@@ -137,8 +137,9 @@ impl JoinProcessor {
             Ok(ViewerMessage::Join(mut join))
                 if !self.deferred_joins.contains_connection(connection.id) =>
             {
-                if !host_member(connection, &join, conditions, membership, outbox)
-                    && join.is_move_only
+                if (join.is_trial && !conditions.offers_media)
+                    || (!host_member(connection, &join, conditions, membership, outbox)
+                        && join.is_move_only)
                 {
                     outbox.send_control(connection.id, Refusal::NotActive.into());
                     membership.close_connection(connection.id, outbox);

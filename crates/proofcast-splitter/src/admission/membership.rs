@@ -533,7 +533,6 @@ impl Membership {
         outbox: &mut Outbox,
     ) {
         let sessions = (self.members.list_records())
-            .filter(|record| record.state.address.is_none())
             .map(|record| record.session)
             .choose_multiple(&mut self.random, MAX_TRIAL_REDIRECT_COUNT);
         for session in sessions {

@@ -96,6 +96,7 @@ pub struct Admission {
     edge_records: BTreeMap<String, bytes::Bytes>,
     timers: TimerTable<Timer>,
     is_active: bool,
+    offers_media: bool,
     /// Whether this process is active, and stops without a successor.
     is_leaving: bool,
     move_ordered_at: Option<Time>,
@@ -115,6 +116,8 @@ pub enum AdmissionInput {
     },
     /// Sends members without UDP to the processes with these server indices.
     Redirect(Vec<usize>),
+    /// Whether this process has media, or a feed from which it could seal some.
+    OffersMedia(bool),
     Record(RecordInput),
     Debts(Vec<DebtRecord>),
     /// From the sealer.
@@ -179,6 +182,7 @@ impl Admission {
             edge_records: BTreeMap::new(),
             group_hash: hash_name(&config.group_name),
             is_active: false,
+            offers_media: false,
             is_leaving: false,
             move_ordered_at: None,
             could_host: false,
@@ -266,6 +270,7 @@ impl Admission {
                     false => membership.disconnect_members(outbox),
                 }
             }
+            AdmissionInput::OffersMedia(offers_media) => self.offers_media = offers_media,
             AdmissionInput::Redirect(server_indices) => {
                 membership.redirect_members(&server_indices, &self.addresses, outbox)
             }
@@ -569,6 +574,7 @@ impl Admission {
             late_report_match: self.matches.get_late_report_match(now),
             has_vacancy: self.has_vacancy(now),
             can_host: self.can_host(now),
+            offers_media: self.offers_media,
             shard_lags: &self.shard_lags,
             bans: self.records.bans(),
             ban_debts: self.enforcer.debts(),

@@ -11,18 +11,36 @@ const MAX_REDIRECT_INTERVAL: Duration = millis(8_000);
 pub struct MediaMonitor {
     /// The first and the last arrival of the latest run without an outage.
     run: Option<(Time, Time)>,
+    /// A slow stream counts as no media.
+    is_slow: bool,
     redirected_at: Time,
+    /// Whether a viewer has joined since then.
+    has_newcomer: bool,
 }
 
 impl MediaMonitor {
     pub fn new(now: Time) -> Self {
         Self {
             run: None,
+            is_slow: false,
             redirected_at: now,
+            has_newcomer: false,
         }
     }
 
+    /// Returns whether that is a change.
+    pub fn set_slow_stream(&mut self, is_slow: bool) -> bool {
+        std::mem::replace(&mut self.is_slow, is_slow) != is_slow
+    }
+
+    pub fn record_newcomer(&mut self) {
+        self.has_newcomer = true;
+    }
+
     pub fn record_media(&mut self, now: Time) {
+        if self.is_slow {
+            return;
+        }
         let run = (self.run).filter(|_| self.has_media(now));
         self.run = Some((run.map_or(now, |(first_at, _)| first_at), now));
     }
@@ -41,9 +59,14 @@ impl MediaMonitor {
         let interval = (self.run).map_or(MAX_REDIRECT_INTERVAL, |(_, last_at)| {
             (self.redirected_at - last_at).min(MAX_REDIRECT_INTERVAL)
         });
+        let interval = if self.has_newcomer {
+            interval.min(Acceptance::MEDIA_TIMEOUT)
+        } else {
+            interval
+        };
         let is_due = !self.has_media(now) && now - self.redirected_at >= interval;
         if is_due {
-            self.redirected_at = now;
+            (self.redirected_at, self.has_newcomer) = (now, false);
         }
         is_due
     }

@@ -160,6 +160,19 @@ impl Cluster {
     }
 
     /// Notes that a block with media has reached this process.
+    /// See [`MediaMonitor::set_slow_stream`].
+    pub fn set_slow_stream(&mut self, is_slow: bool) -> bool {
+        self.media.set_slow_stream(is_slow)
+    }
+
+    pub fn record_newcomer(&mut self) {
+        self.media.record_newcomer();
+    }
+
+    pub fn has_steady_media(&self, now: Time) -> bool {
+        self.media.is_steady(now)
+    }
+
     pub fn record_media(&mut self, now: Time) {
         self.media.record_media(now);
     }
@@ -286,8 +299,8 @@ impl Cluster {
         }
     }
 
-    /// Returns the processes that this active splitter's members without UDP should try now. It has no
-    /// media, and those processes may have some, but can tell neither it nor these members.
+    /// Returns the processes that this active splitter's members should try now. It has no
+    /// media, and those processes may have some, but cannot tell it, nor members without UDP or unknown to them.
     pub fn poll_redirect(&mut self, now: Time) -> Option<Vec<usize>> {
         let is_silent = |index: &usize| {
             self.servers.get_heartbeat(now, *index).is_none() && !self.servers.has_refused(*index)

@@ -42,6 +42,8 @@ impl Coordinator {
             AdmissionInput::ShardLoad(lags, self.shards.status().spare_load),
         );
         self.update_directory(now);
+        let offers_media = self.has_feed() || self.cluster.has_steady_media(now);
+        self.update_admission(now, AdmissionInput::OffersMedia(offers_media));
         let (service, is_active) = (
             self.create_view(now).get_service(),
             self.cluster.role().is_active(),
@@ -101,7 +103,10 @@ impl Coordinator {
                     .handle_join_attempt(now, joiner, self.has_feed())
             }
             JoinOutcome::NotActive(None) => {}
-            JoinOutcome::Accepted(join) => self.send_welcome(now, join),
+            JoinOutcome::Accepted(join) => {
+                self.cluster.record_newcomer();
+                self.send_welcome(now, join)
+            }
         }
     }
 }

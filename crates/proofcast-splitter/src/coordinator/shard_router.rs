@@ -135,6 +135,9 @@ impl ShardRouter {
                 block: block.clone(),
                 stream_kbps,
             }),
+            ShardInput::SlowStream(is_slow) => {
+                self.broadcast_input(self.shard_count, || ShardInput::SlowStream(is_slow))
+            }
             ShardInput::BlockKeys(rendition, keys) => self
                 .broadcast_input(self.shard_count, || {
                     ShardInput::BlockKeys(rendition, keys.clone())

@@ -174,6 +174,9 @@ impl Coordinator {
             self.outbox
                 .send_to_shard(ShardInput::BlockKeys(rendition, message.block_keys));
         }
+        if rendition == RenditionIndex::LOWEST && self.cluster.set_slow_stream(message.is_slow) {
+            (self.outbox).send_to_shard(ShardInput::SlowStream(message.is_slow));
+        }
         if !block.media.is_empty() {
             self.cluster.record_media(now);
         }

@@ -15,6 +15,7 @@ pub struct EpochState {
     latest_revocation: Option<Revocation>,
     /// Whether this process has sealed media since the match started.
     has_stream_started: bool,
+    is_stream_slow: bool,
 }
 
 #[derive(Default)]
@@ -72,6 +73,14 @@ impl EpochState {
         .filter(move |key| {
             next_block.is_some_and(|next| key.covers_block(next) || key.first_block() > next)
         })
+    }
+
+    pub fn is_stream_slow(&self) -> bool {
+        self.is_stream_slow
+    }
+
+    pub fn set_slow_stream(&mut self, is_slow: bool) {
+        self.is_stream_slow = is_slow;
     }
 
     pub fn set_block_keys(&mut self, rendition: RenditionIndex, keys: Vec<BlockKey>) {

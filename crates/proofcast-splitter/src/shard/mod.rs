@@ -237,6 +237,7 @@ impl Shard {
                 block,
                 stream_kbps,
             } => self.handle_block(now, rendition, block, stream_kbps),
+            ShardInput::SlowStream(is_slow) => self.epoch.set_slow_stream(is_slow),
             ShardInput::BlockKeys(rendition, keys) => self.epoch.set_block_keys(rendition, keys),
         }
     }

@@ -155,6 +155,7 @@ impl PingResponder {
             cookie: cookie.unwrap_or_default(),
             received_at: now,
             sealer_time: epoch.get_clock(rendition).to_sealer_time(now),
+            is_stream_slow: epoch.is_stream_slow(),
             generation: epoch.generation(),
             next_block: epoch.get_next_block(rendition),
             rendition,

@@ -277,6 +277,11 @@ impl Connector {
         )
     }
 
+    /// Returns whether the join on `id` follows from [`Self::start_trial_search`].
+    pub fn is_trial(&self, id: ConnectionId) -> bool {
+        self.search.as_ref().is_some_and(|search| search.is_trial) && !self.is_move_only(id)
+    }
+
     /// Leaves the join on `id` open, and lets it time out after [`RENEWAL_TIMEOUT`].
     pub fn await_renewal(&mut self, now: Time, id: ConnectionId) {
         let mut attempts = (self.search.iter_mut()).flat_map(|search| &mut search.attempts);

@@ -68,6 +68,7 @@ impl SplitterSession {
                 .and_then(|_| self.team_move.create_request()),
             max_rendition: self.switch.max_name.map(Box::new),
             is_move_only: self.connector.is_move_only(connection),
+            is_trial: self.connector.is_trial(connection),
         };
         if let Some(verifier) = &mut self.welcome_verifier {
             verifier.retain_joins(|connection| self.connector.is_joining(connection));

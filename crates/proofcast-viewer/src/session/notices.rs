@@ -14,6 +14,9 @@ use std::net::SocketAddr;
 /// redirects the viewer sooner. The longest leaves 0.8 s of the play deadline for the join and the backlog.
 const REVOCATION_RECONNECT_DELAY_MS: std::ops::Range<u64> = 500..1_200;
 
+/// A standby that knows a viewer with UDP takes it over within this time, and a join would race with that.
+const TRIAL_DELAY: std::time::Duration = millis(400);
+
 impl SplitterSession {
     pub(super) fn handle_segment(
         &mut self,
@@ -82,7 +85,10 @@ impl SplitterSession {
             Notice::Move => self.team_move.handle_order(now),
             Notice::Redirect(addresses) => {
                 match (addresses.iter()).any(|address| paths.contains_address(*address)) {
-                    true => self.connector.start_trial_search(now, addresses),
+                    true if paths.is_tunneled() => {
+                        self.connector.start_trial_search(now, addresses)
+                    }
+                    true => (self.connector).start_trial_search(now + TRIAL_DELAY, addresses),
                     false => self.connector.start_search(now, addresses, false),
                 }
             }

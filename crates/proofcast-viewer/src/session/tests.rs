@@ -127,6 +127,7 @@ fn create_pong(ping: Ping, cookie_byte: u8) -> Signal {
         is_stream_unknown: false,
         mode: Default::default(),
         is_fallback_refused: false,
+        is_stream_slow: false,
         hold_time_ms: 0,
         queue_delay_ms: 0,
         acknowledged_report: None,

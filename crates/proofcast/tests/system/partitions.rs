@@ -52,7 +52,6 @@ fn viewers_leave_a_splitter_whose_feed_has_never_run() {
 }
 
 #[test]
-#[should_panic(expected = "activation_count")]
 fn cut_between_splitters_causes_no_takeover_with_a_lossy_feed() {
     run_schedule(136);
 }
@@ -94,7 +93,6 @@ fn every_viewer_plays_7_s_after_the_isolation_of_most_viewers() {
 }
 
 #[test]
-#[should_panic(expected = "playback_stall_max_ms")]
 fn every_viewer_leaves_a_successor_without_a_feed_within_3_s() {
     run_scenario(create_feed_partition_scenario, 49);
 }

@@ -74,6 +74,7 @@ fn run_in_group<T>(service: Service, action: impl FnOnce(JoinConditions, &Member
         now: Time::ZERO,
         addresses: &GroupAddresses::new(config.servers.clone(), 0),
         can_host: false,
+        offers_media: true,
         directory: &Directory::new(&config),
     };
     action(conditions, &members)

@@ -128,6 +128,7 @@ pub(crate) struct SplitterPaths {
     queue_report: Option<(Duration, Time)>,
     is_stream_unknown: bool,
     is_refused: bool,
+    is_stream_slow: bool,
     selected_at: Time,
     block_interval: Duration,
     pauses: PauseDetector,
@@ -213,6 +214,7 @@ impl SplitterPaths {
             queue_report: None,
             is_stream_unknown: false,
             is_refused: false,
+            is_stream_slow: false,
             selected_at: now,
             block_interval: welcome.delivery.block_interval(),
             pauses: PauseDetector::new(now),
@@ -422,7 +424,7 @@ impl SplitterPaths {
 
     pub fn record_manifest(&mut self, now: Time, block_size: usize) {
         self.manifest_received_at = now;
-        if block_size > 0 {
+        if block_size > 0 && !self.is_stream_slow {
             self.media_received_at = now;
         }
         self.mtu.record_block(now, block_size);

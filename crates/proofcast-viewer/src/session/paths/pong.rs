@@ -166,6 +166,10 @@ impl SplitterPaths {
             (pong.is_stream_unknown, pong.is_fallback_refused);
         self.ping_interval =
             millis(pong.ping_interval_ms.into()).clamp(MIN_PING_INTERVAL, STANDBY_PING_INTERVAL);
+        self.is_stream_slow = pong.is_stream_slow;
+        if pong.is_stream_slow {
+            self.media_received_at = Time::MIN;
+        }
         self.last_received_at = now;
         self.mode = Some(pong.mode);
         self.is_sampled = pong.is_sampled;
