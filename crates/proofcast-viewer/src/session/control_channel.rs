@@ -5,6 +5,8 @@ use proofcast_proto::{
     Acknowledgement, ControlKey, ControlStream, ControlStreamId, Segment, Time, Urgency,
 };
 
+const MAX_EARLY_SEGMENT_COUNT: usize = 4;
+
 /// More than a viewer leaves while a takeover's segments can still be on their way.
 const MAX_LEFT_STREAM_COUNT: usize = 16;
 
@@ -14,6 +16,8 @@ pub(super) struct ControlChannel {
     key: Option<ControlKey>,
     /// `None` until a splitter has opened one.
     stream: Option<ControlStream>,
+    /// Segments that have overtaken the first of their stream. A gap would hold back the next epoch's start.
+    early_segments: Vec<Segment>,
     /// Oldest first. A late or replayed takeover must not open one again, which would reuse its nonces.
     left_stream_ids: Vec<ControlStreamId>,
     /// When to send the roster state, for which the splitter of `stream` waits.
@@ -105,14 +109,23 @@ impl ControlChannel {
             id,
             self.key.filter(|_| !self.left_stream_ids.contains(&id))?,
         );
-        let notices = receive_notices(now, &mut stream, segment);
-        matches!(notices.first()?, Notice::Takeover(takeover) if accepts_takeover(takeover)).then(
-            || {
-                self.close_stream();
-                (self.stream, self.roster_state_due_at) = (Some(stream), Some(now));
-                notices
-            },
-        )
+        if segment.offset > 0 {
+            if self.early_segments.len() == MAX_EARLY_SEGMENT_COUNT {
+                self.early_segments.remove(0);
+            }
+            self.early_segments.push(segment);
+            return None;
+        }
+        let mut notices = receive_notices(now, &mut stream, segment);
+        if !matches!(notices.first()?, Notice::Takeover(takeover) if accepts_takeover(takeover)) {
+            return None;
+        }
+        for segment in std::mem::take(&mut self.early_segments) {
+            notices.extend(receive_notices(now, &mut stream, segment));
+        }
+        self.close_stream();
+        (self.stream, self.roster_state_due_at) = (Some(stream), Some(now));
+        Some(notices)
     }
 
     pub fn poll_segment(&mut self, now: Time, queue_delay: std::time::Duration) -> Option<Segment> {
