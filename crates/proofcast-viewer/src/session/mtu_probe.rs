@@ -13,12 +13,16 @@ const MTU_REPROBE_INTERVAL: Duration = millis(15_000);
 /// After this many manifests without a full chunk, the MTU may have fallen.
 const MISSED_BLOCK_COUNT: u32 = 3;
 
+/// The manifests of a backlog arrive together and ahead of their chunks, so those within this time count once.
+const MIN_BLOCK_INTERVAL: Duration = millis(100);
+
 /// The manifests between two probes while that lasts, as it does for a viewer that a cache feeds.
 const BLOCKS_PER_PROBE: u32 = 32;
 
 pub(super) struct MtuProbe {
     /// Since the last full chunk of any sender.
     block_count: u32,
+    block_counted_at: Time,
     is_small: Option<bool>,
     unanswered_count: u32,
     /// `None` once a full-size pong has arrived.
@@ -29,6 +33,7 @@ impl MtuProbe {
     pub fn new(now: Time) -> Self {
         Self {
             block_count: 0,
+            block_counted_at: Time::MIN,
             is_small: None,
             unanswered_count: 0,
             next_probe_at: Some(now),
@@ -73,7 +78,8 @@ impl MtuProbe {
 
     /// Manifests and pongs pass a path that has begun to drop chunks, so nothing else would notice.
     pub fn record_block(&mut self, now: Time, size: usize) {
-        if size >= CHUNK_SIZE {
+        if size >= CHUNK_SIZE && now - self.block_counted_at >= MIN_BLOCK_INTERVAL {
+            self.block_counted_at = now;
             self.block_count = (self.block_count + 1) % BLOCKS_PER_PROBE;
             if self.block_count == MISSED_BLOCK_COUNT {
                 self.next_probe_at.get_or_insert(now);
