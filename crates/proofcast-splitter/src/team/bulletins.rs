@@ -23,8 +23,12 @@ impl Team {
     /// Tells the members that may hold one of the proven forgers `peer_ids`.
     pub fn announce_expulsions(&mut self, now: Time, peer_ids: &[PeerId]) {
         let neighbors = std::mem::take(&mut self.forger_neighbors);
+        let delay = self
+            .roster
+            .defer_expulsions(now, peer_ids, self.members.len());
         let slots = self.members.iter().map(|(slot, _)| slot).filter(|slot| {
             !self.roster.mesh().gets_bulletins(*slot)
+                && (delay.is_zero() || self.roster.has_snapshot(*slot))
                 && (neighbors.contains(slot) || !self.roster.sees_only_neighbors(*slot))
         });
         self.send_expulsions(peer_ids, &Vec::from_iter(slots));
@@ -38,6 +42,11 @@ impl Team {
 
     pub(super) fn publish_bulletins(&mut self, now: Time) {
         while let Some((peer_ids, slots)) = self.roster.mesh_mut().poll_retry(now) {
+            self.send_expulsions(&peer_ids, &slots);
+        }
+        while let Some(peer_ids) = self.roster.poll_deferred_expulsions(now) {
+            let slots = self.members.iter().map(|(slot, _)| slot);
+            let slots = Vec::from_iter(slots.filter(|slot| !self.roster.has_snapshot(*slot)));
             self.send_expulsions(&peer_ids, &slots);
         }
         if (self.timers.get_deadline(Timer::Bulletin)).is_some_and(|deadline| now < deadline) {

@@ -7,10 +7,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use proofcast_proto::rate_limit::compute_send_duration;
 use proofcast_proto::wire::{
     AccountSeal, MAX_NEIGHBOR_COUNT, MeshNotice, Notice, RosterEntry, RosterState, RosterUpdate,
 };
-use proofcast_proto::{ControlStream, PublicKey, Slot, Time, Urgency, millis};
+use proofcast_proto::{ControlStream, PeerId, PublicKey, Slot, Time, Urgency, millis};
 
 use super::block_plan::{MIN_MESH_RATIO, TeamLoad};
 use super::mesh_budget::MeshBudget;
@@ -38,6 +39,15 @@ const URGENT_DELTA_INTERVAL: Duration = millis(100);
 /// The member whose visit is next lacks twice as much.
 const MAX_TYPICAL_LAG_RATIO: f64 = 0.4;
 
+/// What a takeover costs for each member: the announcements, the pongs, and its part of the backlog's turns.
+const TAKEOVER_SIZE: usize = 1_500;
+
+/// Assumed until the first plan: eight streams of 0.6 Mb/s.
+const LOWEST_UPLINK_KBPS: u32 = 5_000;
+
+/// After a takeover of 3 s, this still leaves an expulsion time within promise 2.
+const MAX_EXPULSION_DELAY: Duration = millis(1_200);
+
 /// Notices that share their segments, and how soon their loss must be detected.
 pub type RosterDelta = (Vec<Notice>, Urgency);
 
@@ -55,6 +65,10 @@ pub struct RosterLog {
     cursors: SlotMap<Cursor>,
     /// The members whose next delta must not wait for their visit.
     urgent_slots: BTreeSet<Slot>,
+    /// The team's share, as of the last plan.
+    uplink_kbps: u32,
+    /// Proven forgers, and when the members without a snapshot are told of them.
+    deferred_expulsions: Vec<(Time, Vec<PeerId>)>,
 }
 
 struct Cursor {
@@ -82,6 +96,8 @@ impl RosterLog {
             })),
             cursors: SlotMap::default(),
             urgent_slots: BTreeSet::new(),
+            uplink_kbps: LOWEST_UPLINK_KBPS,
+            deferred_expulsions: Vec::new(),
         }
     }
 
@@ -95,6 +111,7 @@ impl RosterLog {
 
     /// Sets the budget for the entries of the mesh, and decides whether the team has one.
     pub fn set_load(&mut self, now: Time, load: TeamLoad) {
+        self.uplink_kbps = load.uplink_kbps as u32;
         let has_seals = self
             .entries
             .values()
@@ -171,6 +188,29 @@ impl RosterLog {
     /// Returns whether the member in `slot` is known to see only its current neighbors.
     pub fn sees_only_neighbors(&self, slot: Slot) -> bool {
         self.has_snapshot(slot) && !self.mesh.is_subscribed(slot)
+    }
+
+    /// A member without a snapshot has just been taken over, and the answer to its roster state removes the forgers
+    /// anyway. Returns for how long their announcement to such members waits behind the takeover's traffic.
+    pub fn defer_expulsions(
+        &mut self,
+        now: Time,
+        peer_ids: &[PeerId],
+        member_count: usize,
+    ) -> Duration {
+        let waiting_count = member_count.saturating_sub(self.cursors.len());
+        let duration = compute_send_duration(waiting_count * TAKEOVER_SIZE, self.uplink_kbps);
+        if duration <= ControlStream::DEFAULT_TIMEOUT {
+            return Duration::ZERO;
+        }
+        let delay = duration.min(MAX_EXPULSION_DELAY);
+        (self.deferred_expulsions).push((now + delay, peer_ids.to_vec()));
+        delay
+    }
+
+    pub fn poll_deferred_expulsions(&mut self, now: Time) -> Option<Vec<PeerId>> {
+        let mut due = (self.deferred_expulsions).extract_if(.., |(due_at, _)| now >= *due_at);
+        Some(due.next()?.1)
     }
 
     pub fn set_entry(&mut self, slot: Slot, entry: Option<RosterEntry>, graph: &NeighborGraph) {
