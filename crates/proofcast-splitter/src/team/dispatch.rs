@@ -41,6 +41,8 @@ struct SliceState {
     in_flight: Vec<(ContentSet, Time)>,
     /// The evaluation rounds in which the slice has lacked data.
     incomplete_round_count: u32,
+    /// The reporters on one side of a partition.
+    far_side: Option<Vec<Slot>>,
 }
 
 /// One turn: a manifest, or a chunk with or without it, that a relay is to send to a slice.
@@ -66,11 +68,11 @@ pub struct SliceOutcome {
     pub turns: Vec<(Assignment, TurnOutcome)>,
     /// The contents that the slice needs again.
     pub missing_contents: ContentSet,
-    /// Whether stripes have been lacking in an earlier round too. A mesh counts only the members that a relay reaches.
+    /// Whether stripes have been lacking in an earlier round too, for another reason than a partition.
     pub is_repeated: bool,
     /// The reporters that cannot decode a block that a quorum of the others can, with what each holds.
     pub cut_off_reporters: Vec<(Slot, ContentSet)>,
-    /// The contents that have reached only one side of a partition of the mesh, each with the reporters that lack it.
+    /// What each side of a partition lacks, with its reporters.
     pub split_contents: Vec<(ContentSet, Vec<Slot>)>,
 }
 
@@ -104,6 +106,7 @@ impl Dispatch {
             manifest_mask: 0,
             in_flight: Vec::new(),
             incomplete_round_count: 0,
+            far_side: None,
         };
         Self {
             block,
@@ -197,22 +200,24 @@ impl Dispatch {
             state
                 .in_flight
                 .retain(|(_, due_at)| *due_at > covered_until);
-            let (missing_contents, split_contents) = match (is_incomplete, state.slice.scope) {
-                (false, _) => (ContentSet::EMPTY, Vec::new()),
-                (true, Scope::Mesh) => state.find_missing_bursts(&reporters, self.parity_count),
-                (true, _) => (
-                    state.find_missing_contents(&holdings, self.parity_count),
-                    Vec::new(),
-                ),
+            let split_contents = (is_incomplete)
+                .then(|| state.find_split_contents(&reporters, self.parity_count))
+                .flatten();
+            let missing_contents = match &split_contents {
+                Some(sides) => sides.iter().map(|(contents, _)| *contents).collect(),
+                None if is_incomplete => state.find_missing_contents(&holdings, self.parity_count),
+                None => ContentSet::EMPTY,
             };
             self.is_incomplete |= !missing_contents.is_empty();
             SliceOutcome {
                 slice: state.slice,
                 turns: state.evaluate_turns(&mut reporters, covered_until, graph),
                 missing_contents,
-                is_repeated: state.slice.scope != Scope::Mesh && state.incomplete_round_count > 1,
+                is_repeated: state.slice.scope != Scope::Mesh
+                    && split_contents.is_none()
+                    && state.incomplete_round_count > 1,
                 cut_off_reporters,
-                split_contents,
+                split_contents: split_contents.unwrap_or_default(),
             }
         });
         let outcomes = outcomes.collect();
@@ -231,68 +236,59 @@ impl Dispatch {
 }
 
 impl SliceState {
-    /// Returns the contents that a slice of the mesh needs again, and [`SliceOutcome::split_contents`] of them.
-    fn find_missing_bursts(
-        &self,
+    /// Returns what each side of a partition lacks, with its reporters, or `None` without a partition.
+    fn find_split_contents(
+        &mut self,
         reporters: &[Reporter],
         parity_count: usize,
-    ) -> (ContentSet, Vec<(ContentSet, Vec<Slot>)>) {
-        // No relay reaches the others, so what they lack must not hide what these lack.
-        let is_reached = |Reporter { receipt, .. }: &&Reporter| {
-            receipt.chunk_mask != 0 || receipt.manifest_mask != 0
-        };
-        let reached = Vec::from_iter(reporters.iter().filter(is_reached));
-        let incomplete = reached
-            .iter()
-            .filter(|reporter| reporter.receipt.is_incomplete);
-        let holdings = Vec::from_iter(incomplete.map(|reporter| reporter.receipt.held));
+    ) -> Option<Vec<(ContentSet, Vec<Slot>)>> {
+        let is_new = self.far_side.is_none() && self.incomplete_round_count > SPREADING_ROUND_COUNT;
+        if is_new {
+            self.far_side = find_far_side(reporters);
+        }
+        let far_side = self.far_side.as_ref()?;
         let in_flight: ContentSet = self
             .in_flight
             .iter()
             .map(|(contents, _)| *contents)
             .collect();
-        if reached.len() * QUORUM_DIVISOR < reporters.len() && holdings.len() < MIN_REPORTER_COUNT {
-            let holdings = Vec::from_iter(
-                (reporters
+        let sides = [false, true].into_iter().filter_map(|is_far| {
+            let side = reporters
+                .iter()
+                .filter(|reporter| far_side.contains(&reporter.slot) == is_far);
+            let incomplete = Vec::from_iter(
+                side.clone()
+                    .filter(|reporter| reporter.receipt.is_incomplete),
+            );
+            // A side that its own relays do not reach consists of isolated members.
+            let is_reached = (incomplete.iter()).any(|Reporter { receipt, .. }| {
+                receipt.chunk_mask != 0 || receipt.manifest_mask != 0
+            });
+            if incomplete.len() < MIN_REPORTER_COUNT
+                || incomplete.len() * QUORUM_DIVISOR <= side.count()
+                || !(is_reached || is_new)
+            {
+                return None;
+            }
+            let is_lacking = |index: &Option<usize>| {
+                let content = ContentSet::from_index(*index);
+                let holders = incomplete
                     .iter()
-                    .filter(|reporter| reporter.receipt.is_incomplete))
-                .map(|reporter| reporter.receipt.held),
-            );
-            return (
-                self.find_missing_contents(&holdings, parity_count),
-                Vec::new(),
-            );
-        }
-        let mut missing = match holdings.len() >= MIN_REPORTER_COUNT {
-            true => self.find_missing_contents(&holdings, parity_count),
-            false => ContentSet::EMPTY,
-        };
-        let assigned = ContentSet::from_chunks(self.chunk_mask) | ContentSet::MANIFEST;
-        // Across a partition a member misses a large part of the bursts. One that is merely behind gets them all.
-        let due_mask = self.chunk_mask & !in_flight.chunk_mask();
-        let is_cut_off = |Reporter { receipt, .. }: &Reporter| {
-            (due_mask & !receipt.chunk_mask).count_ones() as usize * QUORUM_DIVISOR
-                > due_mask.count_ones() as usize
-        };
-        let split_contents =
-            Vec::from_iter((assigned - in_flight - missing).iter().filter_map(|index| {
-                let content = ContentSet::from_index(index);
-                let lacking = reporters.iter().filter(|reporter| {
-                    reporter.receipt.is_incomplete
-                        && !reporter.receipt.held.intersects(content)
-                        && (index.is_none() || (is_reached(reporter) && is_cut_off(reporter)))
-                });
-                let slots = Vec::from_iter(lacking.map(|reporter| reporter.slot));
-                // A chunk that some hold is one request away, unless it has had the time to spread.
-                let is_split = slots.len() >= MIN_REPORTER_COUNT
-                    && slots.len() * QUORUM_DIVISOR > reached.len()
-                    && (index.is_none() || self.incomplete_round_count > SPREADING_ROUND_COUNT);
-                is_split.then_some((content, slots))
-            }));
-        missing = split_contents
-            .iter()
-            .fold(missing, |all, (content, _)| all | *content);
-        (missing, split_contents)
+                    .filter(|reporter| reporter.receipt.held.intersects(content));
+                holders.count() * 2 < incomplete.len()
+            };
+            // Earlier turns may be on the other side, but those of a redispatch are not.
+            let expected = if is_new { ContentSet::EMPTY } else { in_flight };
+            let chunks = (ContentSet::from_chunks(self.chunk_mask) - expected)
+                .iter()
+                .filter(is_lacking);
+            let spare_count = parity_count.saturating_sub(1) / 2;
+            let manifest = (ContentSet::MANIFEST - expected).iter().filter(is_lacking);
+            let contents: ContentSet = manifest.chain(chunks.skip(spare_count)).collect();
+            let slots = incomplete.iter().map(|reporter| reporter.slot).collect();
+            Some((contents, slots))
+        });
+        Some(sides.collect())
     }
 
     /// Returns the rarest contents, as far as the members with the incomplete `holdings` need them
@@ -371,6 +367,24 @@ impl SliceState {
         }
         median
     }
+}
+
+/// Returns the reporters that hold none of the chunks of a typical one, if they are more than liars can be.
+/// Each chunk has had one relay, and so has reached only one side of a partition.
+fn find_far_side(reporters: &[Reporter]) -> Option<Vec<Slot>> {
+    let incomplete = reporters
+        .iter()
+        .filter(|reporter| reporter.receipt.is_incomplete);
+    let masks = incomplete
+        .clone()
+        .map(|reporter| reporter.receipt.held.chunk_mask());
+    let mut masks = Vec::from_iter(masks.filter(|mask| *mask != 0));
+    masks.sort_unstable_by_key(|mask| mask.count_ones());
+    let typical_mask = *masks.get(masks.len() * 3 / 4)?;
+    let far_side =
+        incomplete.filter(|reporter| reporter.receipt.held.chunk_mask() & typical_mask == 0);
+    let slots = Vec::from_iter(far_side.map(|reporter| reporter.slot));
+    (slots.len() >= MIN_REPORTER_COUNT && slots.len() * 4 > reporters.len()).then_some(slots)
 }
 
 impl Assignment {

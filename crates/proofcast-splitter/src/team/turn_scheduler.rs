@@ -241,7 +241,10 @@ impl TurnScheduler {
         } else if slice.scope == Scope::Stripe {
             // Pushes would also go to the members that have these chunks, and so deepen a shortage of uplink.
             let scope = Scope::Neighbors;
-            self.assign_stripes(context, block, missing_contents, scope, &cut_off_reporters);
+            let slice = Slice { scope, ..slice };
+            let contents = missing_contents
+                - self.assign_split_contents(context, block, &split_contents, slice);
+            self.assign_stripes(context, block, contents, scope, &cut_off_reporters);
         } else {
             // The relays that have delivered since the seal are not part of whatever failed.
             self.planner.prefer_relays(chunk_count / 2, |slot| {
@@ -264,7 +267,7 @@ impl TurnScheduler {
         self.load.turn_backlog > config.delivery.parameters().block_interval()
     }
 
-    /// Gives each content to a relay that lacks it, and so is on the side that needs it. Returns those that had one.
+    /// Gives what each side of a partition lacks to the relays on that side. Returns the contents that had one.
     fn assign_split_contents(
         &mut self,
         context: &mut TurnContext,
@@ -273,13 +276,15 @@ impl TurnScheduler {
         slice: Slice,
     ) -> ContentSet {
         let relays = Vec::from_iter(self.planner.plan().relays.iter().map(|(slot, _)| *slot));
-        let contents = split_contents.iter().filter_map(|(content, slots)| {
+        let turns = (split_contents.iter())
+            .flat_map(|(contents, slots)| contents.iter().map(move |index| (index, slots)));
+        let contents = turns.filter_map(|(index, slots)| {
             let candidates = slots.iter().filter(|slot| relays.contains(slot));
             let slot = *candidates
                 .min_by_key(|slot| context.members.get(**slot).map(Member::busy_until))?;
-            let turn = block.create_content(context.config.stream, content.iter().next()?);
+            let turn = block.create_content(context.config.stream, index);
             self.send_turn(context, slot, &[turn], slice);
-            Some(*content)
+            Some(index)
         });
         contents.collect()
     }
