@@ -306,7 +306,6 @@ impl EgressScheduler {
         let queue = &mut self.queues[class as usize];
         if queue.entries.len() < self.max_queue_length {
             queue.byte_count += transmit.1.estimate_wire_size();
-            let is_padded = |message: &Message| matches!(message, Message::Signal(signal) if signal.is_padded());
             // Twenty small pongs take as long as one that probes the MTU, so they precede those.
             let index = match matches!(class, Class::Signal) && !is_padded(&transmit.1) {
                 true => (queue.entries).partition_point(|((_, message, _), _)| !is_padded(message)),
@@ -374,7 +373,11 @@ impl EgressScheduler {
             self.unpaced_meter.record_bytes(now, byte_count);
             self.record_wire_bytes(now, byte_count);
             let spare_share = f64::from(self.get_spare_kbps(now)) / f64::from(self.rate_kbps);
-            self.notice_share = (spare_share / 2.0).clamp(MIN_NOTICE_SHARE, CONTROL_SHARE);
+            // A standby's copy of the stream and the handshakes can take half of a narrow uplink.
+            let unpaced_share =
+                f64::from(self.unpaced_meter.get_rate_kbps(now)) / f64::from(self.rate_kbps);
+            self.notice_share = (spare_share / 2.0).clamp(MIN_NOTICE_SHARE, CONTROL_SHARE)
+                * (1.0 - unpaced_share).max(CONTROL_SHARE);
         }
         for queue in &mut self.queues {
             while (queue.entries.front()).is_some_and(|(_, expires_at)| now >= *expires_at) {
@@ -516,9 +519,11 @@ impl ClassQueue {
     }
 
     /// Returns the next entry unless the class has used up `share_kbps`.
+    /// A padded pong only probes the MTU, and any member can draw one, so it waits for the turns.
     fn pop_within_share(&mut self, now: Time, share_kbps: u32) -> Option<Transmit> {
         let ((_, message, _), _) = self.entries.front()?;
-        match self.take_share(now, message.estimate_wire_size(), share_kbps) {
+        match !is_padded(message) && self.take_share(now, message.estimate_wire_size(), share_kbps)
+        {
             true => self.pop_entry(),
             false => None,
         }
@@ -539,6 +544,10 @@ impl ClassQueue {
 /// The rest of `uplink_kbps` is for TLS handshakes, acknowledgements and retransmissions.
 fn compute_paced_kbps(uplink_kbps: u32) -> u32 {
     uplink_kbps / 20 * 19
+}
+
+fn is_padded(message: &Message) -> bool {
+    matches!(message, Message::Signal(signal) if signal.is_padded())
 }
 
 fn compute_tcp_size(byte_count: usize) -> usize {
