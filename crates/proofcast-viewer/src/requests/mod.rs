@@ -444,7 +444,9 @@ impl RequestScheduler {
                 ..BlockSignal::create_announcement(demand.id, view.blocks.get_held(demand.id))
             };
             for (source, contents, is_probe) in selection.requests {
-                if source == Source::Splitter || (source.is_splitter() && view.is_refused()) {
+                if source == Source::Splitter
+                    || (source.is_splitter() && (view.is_refused() || self.has_cache))
+                {
                     self.splitter_budget.spend_credit(now, random);
                 }
                 outgoing.push(self.start_request(

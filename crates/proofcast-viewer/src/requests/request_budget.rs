@@ -2,7 +2,8 @@
 //!
 //! A request costs a credit, and an answer with media returns more than that. So a viewer sends as many
 //! as the splitter chooses to serve. Without credit it sends one at a time, with backoff. On a connection
-//! TCP does the same, so a request there costs credit only while the splitter refuses the viewer.
+//! TCP does the same, so a request there costs credit only while the splitter refuses the viewer, or if
+//! the viewer has a cache: all who depend on that turn to the splitter at the same instant.
 
 use std::time::Duration;
 

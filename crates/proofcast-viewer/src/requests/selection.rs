@@ -292,7 +292,7 @@ impl Selector<'_> {
                 if path.is_address_proven && self.has_credit {
                     add_candidate(Source::Splitter, data, MAX_BLOCK_CHUNKS, tier, 1.0);
                 }
-            } else if self.has_credit || !path.is_refused {
+            } else if self.has_credit || !(path.is_refused || self.has_cache) {
                 let sent_after = now - view.stream.delivery.play_deadline();
                 let is_repetition = block.is_some_and(BlockRequests::has_expired_tcp_request);
                 for source in view.connections.iter().copied().map(Source::Connection) {
