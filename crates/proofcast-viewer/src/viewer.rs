@@ -370,6 +370,9 @@ impl Viewer {
                 });
                 DatagramOutcome::Accepted
             }
+            Signal::PathProbe { .. } if !self.session.take_probe_answer(now) => {
+                DatagramOutcome::RateLimited
+            }
             Signal::PathProbe { sent_at } => {
                 let report = Signal::PathReport(proofcast_proto::wire::PathReport {
                     probe_sent_at: sent_at,

@@ -32,6 +32,11 @@ impl SplitterSession {
         }
     }
 
+    /// Returns whether to answer a probe of the splitter's link.
+    pub fn take_probe_answer(&mut self, now: Time) -> bool {
+        (self.paths.as_mut()).is_some_and(|paths| paths.take_probe_answer(now))
+    }
+
     pub fn can_submit_report(&self) -> bool {
         self.channel.has_capacity()
     }

@@ -88,7 +88,10 @@ impl SplitterPaths {
             false if self.has_offer => pong_delay + PONG_JITTER,
             false => pong_delay + PING_RETRY_INTERVAL * 2,
         };
-        if self.is_tunneled() || !self.is_address_proven {
+        // The pongs of a viewer that lacks CPU wait in its own socket, so earlier ones count for longer.
+        let is_behind = self.pauses.lacks_cpu()
+            && now - self.manifest_received_at.max(self.last_received_at) < super::PONG_TIMEOUT;
+        if self.is_tunneled() || !self.is_address_proven || is_behind {
             ActiveState::Serving
         } else if (self.plain_pong_awaited_since)
             .is_some_and(|since| now - since >= timeout + self.get_queue_delay() * 2)

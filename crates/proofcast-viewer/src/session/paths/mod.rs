@@ -435,6 +435,10 @@ impl SplitterPaths {
         self.mtu.record_content(content_size);
     }
 
+    pub fn take_probe_answer(&mut self, now: Time) -> bool {
+        self.pauses.take_probe_answer(now)
+    }
+
     pub fn record_tunneled_datagram(&mut self, now: Time) {
         self.last_received_at = now;
     }

@@ -21,6 +21,7 @@ pub(super) struct PauseDetector {
     resumed_at: Time,
     /// As of `resumed_at`.
     paused_seconds: f64,
+    probe_answered_at: Time,
 }
 
 impl PauseDetector {
@@ -29,6 +30,7 @@ impl PauseDetector {
             active_at: now,
             resumed_at: Time::MIN,
             paused_seconds: 0.0,
+            probe_answered_at: Time::MIN,
         }
     }
 
@@ -44,6 +46,16 @@ impl PauseDetector {
 
     pub fn has_paused_since(&self, time: Time) -> bool {
         self.resumed_at > time
+    }
+
+    /// Returns whether to answer a probe. After a lack of CPU those of several seconds are read at once, and the
+    /// answers of a whole audience would fill the splitter's link.
+    pub fn take_probe_answer(&mut self, now: Time) -> bool {
+        let is_allowed = !self.lacks_cpu() || now - self.probe_answered_at >= MAX_TICK_GAP;
+        if is_allowed {
+            self.probe_answered_at = now;
+        }
+        is_allowed
     }
 
     pub fn lacks_cpu(&self) -> bool {

@@ -88,7 +88,7 @@ impl SplitterPaths {
         result.is_path_complete =
             is_from_active && ping.cookie == path.cookie && !pong.is_stream_unknown;
         // Behind a queue several pings are in flight, and each pong would release another.
-        let pinged_at = if is_queued {
+        let pinged_at = if is_queued || self.pauses.lacks_cpu() {
             path.pinged_at
         } else {
             ping.sent_at
