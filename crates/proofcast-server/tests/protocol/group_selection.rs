@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use proofcast_proto::wire::{Refusal, TicketError};
-use proofcast_proto::{AccountId, MatchNumber};
+use proofcast_proto::{AccountId, CHUNK_SIZE, MatchNumber};
 use proofcast_splitter::{
     Command, DurableRecord, Limits, MatchState, Readiness, SplitterConfig, SplitterEvent,
     SplitterStatus, StoreEvent, decode_group_status,
@@ -187,20 +187,43 @@ fn every_viewer_plays_under_random_faults_of_one_group() {
 
 #[test]
 fn viewers_of_a_group_whose_feed_stops_or_lags_stay_there_and_play_at_the_live_edge() {
-    for index in 0..2 {
-        for rate in [0, 10, 80] {
+    // The percentages of the stream's rate that the two feeds deliver, after the first has lagged by `lag_ms`.
+    for (rates, lag_ms) in [
+        ([0, 100], 0),
+        ([10, 100], 0),
+        ([80, 100], 0),
+        ([30, 60], 0),
+        ([30, 30], 0),
+        ([100, 100], 2_000),
+        ([100, 100], 5_000),
+        ([100, 100], 20_000),
+    ] {
+        for index in 0..2 {
             let mut groups = Groups::start(1, |_, _| {});
             groups.network.add_viewers(8);
             groups.run_for(3_000);
             let expected_counts = groups.count_members();
-            groups.network.feed_rates[index] = rate;
-            groups.run_for(2_000);
-            for _ in 0..20 {
-                assert_eq!(groups.list_idle_viewers(), [0; 0], "{index}, {rate}%");
+            groups.network.feed_rates[index] = 0;
+            groups.run_for(lag_ms);
+            groups.network.feed_rates = [rates[index], rates[1 - index]];
+            groups.run_for(15_000);
+            let case = format!("group {index}, rates {rates:?}, lag {lag_ms}");
+            assert_eq!(groups.count_members(), expected_counts, "{case}");
+            let network = &groups.network;
+            let best_lag = network.feed_lags.into_iter().flatten().min().unwrap();
+            for node in &network.viewers {
+                let played = Vec::from_iter(node.events.iter().flat_map(|event| match event {
+                    ViewerEvent::Play { bytes, .. } => bytes.to_vec(),
+                    _ => Vec::new(),
+                }));
+                let mut chunks = network.source.chunks(CHUNK_SIZE);
+                let start = chunks.position(|chunk| played.starts_with(chunk)).unwrap();
+                let expected = &network.source[start * CHUNK_SIZE..];
+                assert!(expected.starts_with(&played), "{case}");
+                let lag = (expected.len() - played.len()) / CHUNK_SIZE - best_lag;
+                // The timeline stays within 1 s of the best feed, and delivery takes under 0.5 s.
+                assert!(lag as u64 * CHUNK_INTERVAL_MS <= 1_500, "{case}: {lag}");
             }
-            assert_eq!(groups.count_members(), expected_counts);
-            let status = groups.get_status(index);
-            assert!(status.group.stream_kbps > 450, "{index}, {rate}%");
         }
     }
 }
