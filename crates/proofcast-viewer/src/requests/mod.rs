@@ -133,6 +133,9 @@ impl RequestScheduler {
     pub fn count_media_connections(&self, now: Time) -> usize {
         if self.has_reliable_cache() && self.cache_failure_deadline < Some(now) {
             0
+        } else if self.has_cache && !self.connection_policy.has_recent_reply(now) {
+            // All who depend on the cache arrive together, and the splitter may serve only some.
+            1
         } else {
             self.connection_policy.count_connections(now)
         }
