@@ -53,3 +53,10 @@ A member without a proven address no longer gets the mesh.
 | The lab's forger | It signs a late turn under that turn's epoch. Under the next one its forgery proved nothing, but counted as the first detection (takeover seed 27). |
 
 `viewer_returns_from_the_highest_epoch_of_a_revoked_key_and_never_follows_it_again` drew 1,475 ms for the reconnection after a revocation, and skipped a block. The range now ends at 1.2 s.
+
+## What stands between 3.4 streams and 2.2
+| Part | Streams | What would cut it |
+|---|---|---|
+| The second slice's turns | 1.2 | A relay that forwards the turn. An earlier model gave 10 to 18 ms more latency. Not built. The first relay can withhold the turn and so get the second demoted, so the second must learn of its turn from the splitter, and ask for the chunk if it does not come. |
+| The mesh for each forger that rejoins | 0.3 | Pacing entries to a tenth of the stream. Not built: honest newcomers would wait with the forgers, by estimate for 30 s. |
+| The standby's link | 0.3, and since it carries the stream 1.1 | It is paid once for a group, not for each team |

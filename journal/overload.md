@@ -88,3 +88,27 @@ On an ample link, 8d62bb2 served a whole team at once when its peers failed. The
 | `heavy_loss_of_media_and_pongs_is_reported_once_across_a_failover` | It loses no pong in the last 300 ms before the failover. A report without any acknowledgement counts twice by design (counting-errored-seconds.md), and the phase of the pings decided whether the test met that. |
 | `every_viewer_is_served_or_refused_6_s_after_a_takeover` | Its seed passes now, and seed 72 takes its place as the expected failure |
 | `udp_return_is_noticed_late` | Replaced by `members_play_again_within_3_s_of_an_outage_of_udp` |
+
+## After the redesign of the servers
+Seeds 1001 to 1120 have 60 schedules with slow viewers, an outage between peers or a cache outage. Nine failed once stripes were pushed, and each has a cause below.
+
+| Trigger | Cause | Change |
+|---|---|---|
+| Slow viewers | When their CPU returned, they answered seconds of probes at once: 640 reports in a second, against 140. Each stale pong also released a ping. | A viewer that lacks CPU answers one probe in 60 ms, and times its pings from the last one sent |
+| Slow viewers | They took their own backlog for a silent splitter, and accepted a standby's offer | Such a viewer needs 1.2 s without a pong or a manifest |
+| Outage between peers | mesh-partitions.md | |
+| Cache outage | Each chunk was written alone, as two TCP segments, and drew an acknowledgement | Up to six replies on a connection leave together |
+| Cache outage | Every viewer without UDP opened two connections and requested without credit | With a cache it starts with one connection, and spends credit |
+
+Seed 16 still exceeds the bound on viewers' packets, at 2.05 times. Its twelve viewers without UDP send 140 requests a second until ten of them are refused.
+
+### One signal for both limits
+`LinkEstimator` limits bytes and `LoadBudget` packets. As a first step toward one mechanism, the estimator was given the budget's delay, the smallest excess of a round trip, as an upper bound on its own.
+
+| Failing seeds of `short_uplink.rs` | A link below the configured uplink, of 24 | Slow downlinks, of 16 |
+|---|---|---|
+| Its own delay | 0 | 1 |
+| The smaller of the two | 3 | 1 |
+| The same without its witness | 3 | 1 |
+
+That was not kept, and the two still run side by side. The probable cause, not traced, is that the budget's delay takes a constant queue for a route after 1 s, while the estimator's test lasts for up to 2 s.

@@ -417,3 +417,67 @@ impl Assignment {
             })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ALL_CHUNKS: u64 = 0x3ff;
+
+    /// Returns the outcomes of the second and third round for a block of ten chunks without parity. Each
+    /// group is a count of reporters and the bursts that they got. Those without any lack the manifest too.
+    fn evaluate_groups(groups: &[(u16, u64)]) -> Vec<SliceOutcome> {
+        let slices = std::iter::once(Slice::WHOLE_MESH);
+        let mut dispatch = Dispatch::new(BlockId(7), Time::MAX, slices, 0);
+        dispatch.slices[0].chunk_mask = ALL_CHUNKS;
+        dispatch.next_round_at = Some(Time::ZERO);
+        let outcomes = (0..3).map(|round| {
+            let now = Time::ZERO + RECEIPT_INTERVAL * round;
+            let masks = (groups.iter()).flat_map(|&(count, mask)| vec![mask; count.into()]);
+            for (chunk_mask, index) in masks.zip(0..) {
+                let receipt = Receipt {
+                    block: BlockId(7),
+                    chunk_mask,
+                    manifest_mask: (chunk_mask != 0).into(),
+                    held: match chunk_mask {
+                        0 => ContentSet::EMPTY,
+                        mask => ContentSet::from_chunks(mask) | ContentSet::MANIFEST,
+                    },
+                    is_incomplete: chunk_mask != ALL_CHUNKS,
+                };
+                dispatch.add_receipt(Slot(index), &[receipt], now);
+            }
+            (dispatch.evaluate_assignments(now, &NeighborGraph::default()))
+                .unwrap()
+                .remove(0)
+        });
+        Vec::from_iter(outcomes).split_off(1)
+    }
+
+    fn list_sides(outcome: &SliceOutcome) -> Vec<(u64, usize)> {
+        let sides = outcome.split_contents.iter();
+        let mut sides =
+            Vec::from_iter(sides.map(|(contents, slots)| (contents.chunk_mask(), slots.len())));
+        sides.sort_unstable();
+        sides
+    }
+
+    #[test]
+    fn each_side_of_a_partition_gets_all_that_it_lacks_through_its_own_reporters() {
+        let outcomes = evaluate_groups(&[(11, 0x00f), (9, 0x0f0), (4, ALL_CHUNKS)]);
+        assert_eq!(list_sides(&outcomes[0]), [(0x30f, 9), (0x3f0, 11)]);
+    }
+
+    #[test]
+    fn isolated_members_get_one_attempt_and_hide_nothing_that_the_others_lack() {
+        let outcomes = evaluate_groups(&[(10, 0x01f), (12, 0)]);
+        assert_eq!(list_sides(&outcomes[0]), [(0x3e0, 10), (ALL_CHUNKS, 12)]);
+        assert_eq!(list_sides(&outcomes[1]), [(0x3e0, 10)]);
+    }
+
+    #[test]
+    fn fifth_of_the_reporters_cannot_claim_a_partition() {
+        let outcomes = evaluate_groups(&[(20, 0x0ff), (5, 0x300)]);
+        assert!(outcomes[0].split_contents.is_empty());
+    }
+}

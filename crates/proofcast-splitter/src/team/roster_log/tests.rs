@@ -248,3 +248,13 @@ fn deltas_wait_for_the_snapshot_and_only_an_expulsion_is_urgent() {
         Some((_, Urgency::Urgent(_)))
     ));
 }
+
+#[test]
+fn expulsions_wait_only_behind_the_takeover_of_a_large_team_on_a_narrow_uplink() {
+    let mut log = RosterLog::new(PublicKey([0; 32]));
+    assert!(log.defer_expulsions(Time::ZERO, &[FORGER], 50).is_zero());
+    let due_at = Time::ZERO + log.defer_expulsions(Time::ZERO, &[FORGER], 1_000);
+    assert_eq!(due_at, Time::ZERO + MAX_EXPULSION_DELAY);
+    assert_eq!(log.poll_deferred_expulsions(due_at - millis(1)), None);
+    assert_eq!(log.poll_deferred_expulsions(due_at), Some(vec![FORGER]));
+}
