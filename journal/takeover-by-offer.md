@@ -28,10 +28,18 @@ Beacons stay, as a second carrier of the heartbeat. Without them a full uplink w
 - **`distant_splitters` measured a failure detector.** Its servers had never been linked: two round trips of 540 ms exceeded the dial's timeout of 1 s. Both were active, and there was no replica.
 - **A replica notices a lost update at the next one.** That held only while manifests were replicated too. With a constant audience it stayed "current" without a member. Heartbeats now carry the sequence.
 - **Joins count towards the quorum.** Refused viewers without UDP wait 1.6 s before they search, so two served ones among twelve waited 800 ms. A join that stays open now counts as a repeated acceptance.
+- **A viewer needs only the current epoch.** One that followed after two sealers in a row skipped the first one's media. Welcomes and takeovers now list the epochs whose blocks are archived.
+- **The segments of an announcement arrive in order.** The second overtook the first at half of the viewers, which dropped it as part of an unknown stream. The next epoch's start then waited 0.2 to 0.9 s behind the gap. A viewer now keeps up to four such segments.
+- **An acceptance names no splitter, so any counts.** After two failures 0.8 s apart, those of the first made the second standby serve before anybody would follow. An offer now discards those from before the leader's last heartbeat.
+- **A leader whose beacons arrive is in contact.** One that receives nothing has no heartbeats, because TCP stalls, and cannot get the standby's feed. A quorum now replaces it.
+- **The standby's copy only reduces the fallback.** With 8 streams of uplink it left no room beside a direct feed to four members, and nothing was reserved until somebody was served. The first refused member without UDP now counts as a reservation.
 
 ## Tests that were replaced
 | Before | Now |
 |---|---|
+| Partition schedules forbade any activation in a cut between servers | Only if the group has members. An empty group's standby serves after 1 s, and merges at the heal. `repro/record/link_failure_before_kickoff.py` fails for this reason alone: nobody joins again or misses a packet. |
+| `repro/record/random_fault_run.py`, rule B5: no two activations log one epoch | The lab's `reused_chunk_number_count`. A takeover keeps the epoch, so the script reports B5. |
+| `status.rs` allowed one errored second per viewer | Or a block at each edge of each gap |
 | `cluster/tests.rs`, and the tests of `failure_detector.rs` and `reachability.rs` | `protocol/offers.rs`, with real viewers |
 | `live_record_delays_no_takeover_from_a_splitter_without_its_process_or_its_feed` | `standby_without_members_takes_over_at_a_closed_port_or_after_an_unanswered_offer`, `viewers_move_to_the_side_of_a_cut_that_has_the_feed` |
 | `starting_process_does_not_wait_for_an_expired_splitter_whose_links_it_refuses` | `starting_process_serves_once_it_has_ruled_out_an_active_one` |
