@@ -88,6 +88,46 @@ fn liars_move_only_themselves_and_cost_no_later_takeover() {
     }
 }
 
+/// The delay grows like a queue, for which a viewer waits twice. The harness can shape only the link of a core.
+#[test]
+fn nearby_liars_move_no_distant_viewer_and_prevent_no_needed_takeover() {
+    for (delay_ms, max_takeover_ms) in [(20, 400), (150, 700), (300, 1_700), (500, 1_700)] {
+        let mut network = Network::start();
+        network.link = Some(ShapedLink::new(1_000_000, proofcast_proto::millis(100)));
+        network.cut_link(0, 1);
+        for step in 1..=40 {
+            network.link.as_mut().unwrap().path_delay =
+                proofcast_proto::millis(delay_ms * step.min(20) / 20);
+            run_with_liars(&mut network, 100);
+        }
+        let count_followers = |network: &Network| {
+            (2..TEAM_SIZE)
+                .filter(|index| has_followed(network, *index, 1))
+                .count()
+        };
+        assert_eq!(count_followers(&network), 0, "delay_ms={delay_ms}");
+        network.active_index = 1;
+        run_with_liars(&mut network, max_takeover_ms);
+        assert_eq!(
+            count_followers(&network),
+            TEAM_SIZE - 2,
+            "delay_ms={delay_ms}"
+        );
+    }
+}
+
+/// Too few accept for a quorum, so they must be stranded first.
+#[test]
+fn silent_majority_only_delays_a_takeover() {
+    let mut network = start_group(2);
+    network.is_dropped = |datagram| {
+        datagram.destination == get_splitter_address(SECOND) && get_node_index(datagram.source) >= 2
+    };
+    network.stopped_indices.insert(FIRST);
+    network.run_for(1_200);
+    assert!((0..2).all(|index| has_followed(&network, index, SECOND)));
+}
+
 #[test]
 fn both_sides_of_a_partition_play_and_merge_without_a_join() {
     type Filter = fn(&SentDatagram) -> bool;
@@ -272,6 +312,7 @@ fn crosses_partition<const SECOND_SIDE_COUNT: usize>(datagram: &SentDatagram) ->
 
 /// Viewers 0 and 1 tell the standby that they have long lost their splitter.
 fn run_with_liars(network: &mut Network, duration_ms: u64) {
+    let standby_index = SECOND.min(network.splitters.len() - 1);
     for _ in 0..duration_ms / 100 {
         for index in [0, 1] {
             let ping = Ping {
@@ -283,10 +324,22 @@ fn run_with_liars(network: &mut Network, duration_ms: u64) {
                 }),
                 ..Ping::default()
             };
-            network.send_to_splitter(index, SECOND, &Message::Signal(Signal::Ping(ping)));
+            network.send_to_splitter(index, standby_index, &Message::Signal(Signal::Ping(ping)));
         }
         network.run_for(100);
     }
+}
+
+/// A viewer sends segments only to the splitter that it follows.
+fn has_followed(network: &Network, viewer_index: usize, splitter_index: usize) -> bool {
+    network.datagrams.iter().any(|datagram| {
+        (datagram.source, datagram.destination)
+            == (
+                get_viewer_address(viewer_index),
+                get_splitter_address(splitter_index),
+            )
+            && matches!(datagram.message, Message::Signal(Signal::Segment(_)))
+    })
 }
 
 fn list_active_indices(network: &Network) -> Vec<usize> {

@@ -46,6 +46,18 @@ fn viewers_leave_an_active_splitter_that_ignores_its_revocation() {
 }
 
 #[test]
+fn standby_replaces_a_live_leader_whose_key_is_revoked() {
+    let mut network = Network::start();
+    let revocation = Revocation::issue(&create_key(ROOT), network.splitter_keys[0]);
+    network.splitters[1].handle_store(network.now, create_store_event(revocation));
+    network.run_for(100);
+    assert_eq!(
+        network.splitters[1].get_status(network.now).role,
+        SplitterRole::Active
+    );
+}
+
+#[test]
 fn viewer_plays_no_later_block_of_a_key_that_the_root_key_revoked() {
     let mut network = Network::start();
     let key = get_epoch(&network, 0).certificate().splitter.subject;

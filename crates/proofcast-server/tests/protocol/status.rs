@@ -47,6 +47,11 @@ fn count_true_seconds(network: &Network, margin_size: usize) -> (u64, u64) {
 /// Lets the reports arrive, compares the splitters' sums with the truth, and returns the true
 /// errored seconds per viewer.
 fn compare_with_truth(network: &mut Network) -> u64 {
+    compare_with_wider_gaps(network, 0)
+}
+
+/// The same, but the viewers may count `margin_ms` at each edge of a gap.
+fn compare_with_wider_gaps(network: &mut Network, margin_ms: u64) -> u64 {
     network.run_for(8_000);
     let (mut second_count, mut errored_count) = (0, 0);
     for index in 0..2 {
@@ -62,8 +67,8 @@ fn compare_with_truth(network: &mut Network) -> u64 {
     );
 
     let (true_second_count, true_errored_count) = count_true_seconds(network, 0);
-    let block_size = BLOCK_INTERVAL_MS.div_ceil(CHUNK_INTERVAL_MS) as usize * CHUNK_SIZE;
-    let (_, max_errored_count) = count_true_seconds(network, block_size);
+    let margin_size = margin_ms.div_ceil(CHUNK_INTERVAL_MS) as usize * CHUNK_SIZE;
+    let (_, max_errored_count) = count_true_seconds(network, margin_size);
     println!(
         "errored: {errored_count} of {second_count} s reported, {true_errored_count} of {true_second_count} s true"
     );
@@ -73,7 +78,8 @@ fn compare_with_truth(network: &mut Network) -> u64 {
     assert!(
         (true_errored_count.saturating_sub(viewer_count)
             ..=max_errored_count.max(true_errored_count + viewer_count))
-            .contains(&errored_count)
+            .contains(&errored_count),
+        "the errored seconds differ from the truth"
     );
     true_errored_count / viewer_count
 }
@@ -120,22 +126,34 @@ fn outage_that_outlasts_the_sessions_is_reported_after_the_rejoin() {
 
 #[test]
 fn heavy_loss_is_reported_once_across_a_failover_that_follows_an_acknowledgement() {
-    check_reports_across_a_failover(|datagram| {
-        datagram.message.content().is_some() && is_lost(datagram)
-    });
+    check_reports_across_a_failover(BLOCK_INTERVAL_MS, is_lost_content);
+}
+
+/// Known bug: a gap of whole seconds counts one more, because a viewer knows its edges only to a block.
+#[test]
+#[should_panic(expected = "the errored seconds differ from the truth")]
+fn four_gaps_are_reported_to_within_one_second() {
+    check_reports_across_a_failover(0, is_lost_content);
+}
+
+fn is_lost_content(datagram: &SentDatagram) -> bool {
+    datagram.message.content().is_some() && is_lost(datagram)
 }
 
 /// Known bug: a report whose every acknowledgement is lost counts at both splitters.
 #[test]
 #[should_panic(expected = "the reported seconds differ")]
 fn heavy_loss_of_media_and_pongs_is_reported_once_across_a_failover() {
-    check_reports_across_a_failover(|datagram| {
+    check_reports_across_a_failover(BLOCK_INTERVAL_MS, |datagram| {
         is_lost(datagram) || matches!(datagram.message, Message::Signal(Signal::Pong(_)))
     });
 }
 
 /// The last second exceeds the longest delay between two pings that go unanswered.
-fn check_reports_across_a_failover(is_lost_in_last_second: fn(&SentDatagram) -> bool) {
+fn check_reports_across_a_failover(
+    margin_ms: u64,
+    is_lost_in_last_second: fn(&SentDatagram) -> bool,
+) {
     let mut network = Network::start();
     network.is_dropped = is_lost;
     // The viewers would escape the loss through their tunnels.
@@ -148,7 +166,7 @@ fn check_reports_across_a_failover(is_lost_in_last_second: fn(&SentDatagram) -> 
     network.run_for(8_000);
     network.drops_connection_attempts = false;
     network.is_dropped = is_for_first_splitter;
-    assert!(compare_with_truth(&mut network) >= 8);
+    assert!(compare_with_wider_gaps(&mut network, margin_ms) >= 8);
 }
 
 #[test]
