@@ -20,6 +20,13 @@ A pong does: its block number would otherwise make the viewer accuse honest rela
 
 Down-switches have no budget, since their viewers cannot wait. Up-switches share the team's budget for moves, which therefore bounds a member that alternates.
 
+## Measured
+`final.toml`, seed 1, in `sim`: 714 viewers, 135 attackers, four renditions, and every viewer at its limit. No invalid chunk was played, no number was reused, and no expulsion was missed or wrongful.
+It fails on delivery, with 48% error-free seconds, for two reasons:
+
+- The two core groups, 120 ms apart, took the sealing from each other about 75 times between the first joins and the loss of one at 80 s. Every class suffered from that. The cause is not isolated.
+- Cellular viewers stay at a rendition above their downlink (0.05% to 14% error-free), because nothing switches them yet.
+
 ## What remains
 | Work | Where |
 |---|---|

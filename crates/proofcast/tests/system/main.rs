@@ -9,6 +9,7 @@ mod cache;
 mod command_line;
 mod delivery;
 mod distant_origin;
+mod edge_bans;
 mod edges;
 #[allow(dead_code, reason = "the store's tests use the rest")]
 #[path = "../../../proofcast-store/tests/store/etcd_cluster.rs"]
