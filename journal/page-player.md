@@ -39,6 +39,8 @@ AV1 is no longer played. It had never been tested, and Debian's FFmpeg cannot pu
 | `opt-level = "z"`, with the cryptography and the erasure code still at 3 | 15 kB | 370 kB | 385 kB |
 | Protocol 4 with encryption, and the glue of the HLS source | 17 kB | 385 kB | 402 kB |
 | Without the precomputed tables of Ed25519 | 17 kB | 346 kB | 363 kB |
+| Pushes, bulletins, team moves and renditions | | | 409 kB |
+| `LiteMap`, a sorted vector, for the small maps in 17 files. The code of `BTreeMap` fell from 170 to 84 kB before compression. | | | 377 kB |
 
 `wasm-opt` made the compressed module 2 kB larger at each of `-O2`, `-Os` and `-Oz`. The instances of `BTreeMap` take 43 kB.
 A tab signs once per turn, so the missing tables matter only in a small team.

@@ -77,7 +77,7 @@ export class GatewayClient {
     if (claimedAddress) sendControl([...encodeAddress(claimedAddress), ...proof]);
     else sendMessage(IDENTIFY, proof);
     // ViewerMessage::Join with only the version and max_peer_count.
-    sendControl([0, PROTOCOL_VERSION, 0, 0, 0, 0, 1, 16, 0, 0, 0]);
+    sendControl([0, PROTOCOL_VERSION, 0, 0, 0, 0, 1, 16, 0, 0, 0, 0, 0, 0, 0]);
     for (;;) {
       const { kind, bytes } = await this.#receiveMessage(id);
       const result = kind === "closed" ? "closed" : ["refusal", "welcome"][bytes[0]];

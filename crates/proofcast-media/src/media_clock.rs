@@ -1,7 +1,8 @@
 //! Derives one monotonic media time from the PCRs and PES timestamps of a feed.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
+
+use litemap::LiteMap;
 
 use crate::packet::Packet;
 use crate::pes::PesHeader;
@@ -44,7 +45,7 @@ const MAX_REORDER_DISTANCE: Duration = Duration::from_millis(700);
 /// counted once, however often the reference changes.
 #[derive(Debug, Default)]
 pub struct MediaClock {
-    clocks: BTreeMap<ClockId, Clock>,
+    clocks: LiteMap<ClockId, Clock>,
     reference: Option<ClockId>,
     media_time: Duration,
     /// The media time of the reference's latest sample.

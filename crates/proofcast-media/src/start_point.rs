@@ -1,6 +1,7 @@
 //! Finds the points of a stream at which a player can start.
 
-use std::collections::{BTreeMap, VecDeque};
+use litemap::LiteMap;
+use std::collections::VecDeque;
 use std::time::Duration;
 use web_time::Instant;
 
@@ -37,7 +38,7 @@ pub(crate) struct StartPointDetector {
     startup_table_packets: Vec<u8>,
     /// The position of the first media packet for which the tables were known.
     first_described_position: Option<u64>,
-    tracks: BTreeMap<u16, VideoTrack>,
+    tracks: LiteMap<u16, VideoTrack>,
     parameter_sets: ParameterSets,
     candidates: VecDeque<Candidate>,
     last_packet_candidate_time: Option<Duration>,

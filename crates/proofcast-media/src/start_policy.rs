@@ -1,6 +1,6 @@
 //! Decides what counts as a start point, from what a stream declares and what it really carries.
 
-use std::collections::BTreeMap;
+use litemap::LiteMap;
 use std::time::Duration;
 use web_time::Instant;
 
@@ -35,12 +35,12 @@ pub(crate) struct StartPolicy {
     last_packet_time: Option<Instant>,
     stream_time: Duration,
     /// The stream time of the latest payload on each PID.
-    payload_times: BTreeMap<u16, Duration>,
+    payload_times: LiteMap<u16, Duration>,
     /// Has an entry for each PID that has carried video.
-    frame_times: BTreeMap<u16, FrameTimes>,
+    frame_times: LiteMap<u16, FrameTimes>,
     expected_kind: Option<StartKind>,
     /// The latest continuity counter of each PID, until [`FIRST_KEYFRAME_TIMEOUT`].
-    counters: BTreeMap<u16, u8>,
+    counters: LiteMap<u16, u8>,
     /// The stream time of the latest loss that they have shown. It may have included the tables.
     loss_time: Duration,
 }

@@ -1,8 +1,7 @@
 //! Tracks the program association table (PAT) and each program's map table (PMT).
 
-use std::collections::BTreeMap;
-
 use crc::{CRC_32_MPEG_2, Crc};
+use litemap::LiteMap;
 
 use crate::packet::{PACKET_SIZE, Packet, decode_pid};
 use crate::video::VideoCodec;
@@ -28,11 +27,11 @@ static SECTION_CRC: Crc<u32> = Crc::<u32>::new(&CRC_32_MPEG_2);
 #[derive(Debug, Default)]
 pub struct ProgramTables {
     pat_assembler: SectionAssembler,
-    pmt_assemblers: BTreeMap<u16, SectionAssembler>,
+    pmt_assemblers: LiteMap<u16, SectionAssembler>,
     pat_packets: Vec<u8>,
     /// In the order of the PAT.
     programs: Vec<Program>,
-    maps: BTreeMap<Program, ProgramMap>,
+    maps: LiteMap<Program, ProgramMap>,
     run_length: usize,
     is_pat_in_run: bool,
 }
@@ -181,7 +180,9 @@ impl ProgramTables {
         if packet.pid() == PAT_PID && packet.is_unit_start() {
             self.run_length = 1;
             self.is_pat_in_run = false;
-            self.maps.values_mut().for_each(|map| map.is_in_run = false);
+            self.maps
+                .iter_mut()
+                .for_each(|(_, map)| map.is_in_run = false);
         } else if (1..MAX_TABLE_PACKET_COUNT).contains(&self.run_length) {
             self.run_length += 1;
         } else {

@@ -2,7 +2,7 @@
 
 use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce};
-use std::collections::BTreeMap;
+use litemap::LiteMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -121,7 +121,7 @@ struct ReceiveBuffer {
     bytes: Vec<u8>,
     offset: u64,
     /// Segments that arrived after a gap, by offset.
-    reordered: BTreeMap<u64, Bytes>,
+    reordered: LiteMap<u64, Bytes>,
     message_count: u64,
 }
 
@@ -401,16 +401,18 @@ impl ReceiveBuffer {
             return Vec::new();
         }
         self.reordered.insert(offset, bytes);
-        while let Some(entry) =
-            (self.reordered.first_entry()).filter(|entry| *entry.key() <= self.offset)
+        while let Some((&start, _)) = self.reordered.first()
+            && start <= self.offset
+            && let Some(bytes) = self.reordered.remove(&start)
         {
-            let (start, bytes) = entry.remove_entry();
             let known_size = (self.offset - start).min(bytes.len() as u64) as usize;
             self.bytes.extend(&bytes[known_size..]);
             self.offset += (bytes.len() - known_size) as u64;
         }
-        if self.reordered.len() > MAX_REORDERED_COUNT {
-            self.reordered.pop_last();
+        if self.reordered.len() > MAX_REORDERED_COUNT
+            && let Some((&last_offset, _)) = self.reordered.last()
+        {
+            self.reordered.remove(&last_offset);
         }
         self.take_messages()
     }

@@ -1,7 +1,6 @@
 //! The root key's permanent withdrawal of every certificate of a key.
 
-use std::collections::BTreeMap;
-
+use litemap::LiteMap;
 use serde::{Deserialize, Serialize};
 
 use crate::keys::Domain;
@@ -19,7 +18,7 @@ pub struct Revocation {
 #[derive(Clone, Debug)]
 pub struct RevocationList {
     stream: StreamId,
-    revocations: BTreeMap<PublicKey, Revocation>,
+    revocations: LiteMap<PublicKey, Revocation>,
 }
 
 impl Revocation {
@@ -57,7 +56,7 @@ impl RevocationList {
     pub fn new(stream: StreamId) -> Self {
         Self {
             stream,
-            revocations: BTreeMap::new(),
+            revocations: LiteMap::new(),
         }
     }
 

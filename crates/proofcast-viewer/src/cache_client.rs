@@ -1,10 +1,10 @@
 //! Turns fetches into HTTP requests and responses into contents: paths, retry aliases and byte ranges.
 //! It also decides when to fetch the live document.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use litemap::LiteMap;
 use proofcast_proto::cache::{BlockFetch, CachePath};
 use proofcast_proto::{Backoff, BlockId, Content, Epoch, StreamId, Time, VerifiedManifest, millis};
 use rand::Rng;
@@ -34,9 +34,9 @@ const LIVE_ALIAS_COUNT: u32 = 4;
 
 pub(crate) struct CacheClient {
     stream: StreamId,
-    requests: BTreeMap<FetchId, Request>,
+    requests: LiteMap<FetchId, Request>,
     request_count: u64,
-    blocks: BTreeMap<BlockId, BlockRecord>,
+    blocks: LiteMap<BlockId, BlockRecord>,
     /// Set after a failed request for the live document of the own lineage, and for that of any.
     live_retry_tokens: [Option<u32>; 2],
     last_live_request: Option<(Time, CachePath)>,
@@ -73,9 +73,9 @@ impl CacheClient {
     pub fn new(stream: StreamId) -> Self {
         Self {
             stream,
-            requests: BTreeMap::new(),
+            requests: LiteMap::new(),
             request_count: 0,
-            blocks: BTreeMap::new(),
+            blocks: LiteMap::new(),
             live_retry_tokens: [None; 2],
             last_live_request: None,
             live_backoff: Backoff::new(STALLED_POLL_INTERVAL, POLL_INTERVAL),
@@ -222,14 +222,16 @@ impl CacheClient {
     /// It depends on the nearest manifest, so nobody can have an error stored for it long in advance.
     fn select_retry_token(&self, block: BlockId) -> Option<u32> {
         let failure_count = self.blocks.get(&block)?.failure_count;
-        let mut records = self.blocks.range(..=block).rev();
+        let mut records = (self.blocks.iter().rev()).filter(|(id, _)| **id <= block);
         let bits = records.find_map(|(_, record)| record.signature_bits);
         (failure_count > 0).then(|| bits.unwrap_or(0).wrapping_add(failure_count))
     }
 
     fn record_mut(&mut self, block: BlockId) -> &mut BlockRecord {
-        if self.blocks.len() > MAX_TRACKED_BLOCK_COUNT {
-            self.blocks.pop_first();
+        if self.blocks.len() > MAX_TRACKED_BLOCK_COUNT
+            && let Some((&oldest, _)) = self.blocks.first()
+        {
+            self.blocks.remove(&oldest);
         }
         self.blocks.entry(block).or_default()
     }

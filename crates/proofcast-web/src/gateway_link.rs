@@ -1,9 +1,10 @@
 //! The viewer's end of its WebSocket: the connections on it, and the messages that wait to be sent.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use bytes::Bytes;
+use litemap::LiteMap;
 use proofcast_proto::wire::{BrowserMessage, encode_message};
 use proofcast_proto::{ConnectionId, PublicKey, SessionId};
 
@@ -11,7 +12,7 @@ use proofcast_proto::{ConnectionId, PublicKey, SessionId};
 pub struct GatewayLink {
     is_open: bool,
     /// With the splitter's key, once the gateway has named it.
-    connections: BTreeMap<ConnectionId, Option<PublicKey>>,
+    connections: LiteMap<ConnectionId, Option<PublicKey>>,
     /// Outlives the WebSocket.
     revoked_keys: BTreeSet<PublicKey>,
     outbox: Vec<BrowserMessage>,
@@ -26,7 +27,7 @@ impl GatewayLink {
     pub fn reset_socket(&mut self, is_open: bool) -> Vec<ConnectionId> {
         let previous = std::mem::take(self);
         (self.is_open, self.revoked_keys) = (is_open, previous.revoked_keys);
-        previous.connections.into_keys().collect()
+        previous.connections.keys().copied().collect()
     }
 
     pub fn open_connection(

@@ -1,7 +1,6 @@
 //! Converts H.264 and HEVC frames from start codes to the length prefixes of MP4.
 
-use std::collections::BTreeMap;
-
+use litemap::LiteMap;
 use proofcast_media::{FrameType, ParameterSetKind, Unit, VideoCodec};
 
 use super::{DecoderState, FrameParser, Timestamps, TrackOutput, hevc};
@@ -31,7 +30,7 @@ type CreateConfig = fn(pid: u16, &ParameterSets) -> Option<TrackConfig>;
 
 /// The latest parameter set of each kind and ID.
 #[derive(Debug, Default)]
-pub(super) struct ParameterSets(BTreeMap<u16, Vec<u8>>);
+pub(super) struct ParameterSets(LiteMap<u16, Vec<u8>>);
 
 impl VideoParser {
     pub(super) fn new(codec: VideoCodec, create_config: CreateConfig) -> Self {

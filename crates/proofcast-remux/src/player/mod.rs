@@ -13,8 +13,7 @@
 
 mod timeline;
 
-use std::collections::BTreeMap;
-
+use litemap::LiteMap;
 use proofcast_media::{Boundary, split_packets};
 
 use self::timeline::Timeline;
@@ -31,7 +30,7 @@ pub struct PlayerRemuxer {
     timeline: Timeline,
     /// The PIDs of the program's audio and video.
     media_pids: Vec<u16>,
-    configs: BTreeMap<u16, TrackConfig>,
+    configs: LiteMap<u16, TrackConfig>,
     sequence_number: u32,
     output: Vec<u8>,
 }

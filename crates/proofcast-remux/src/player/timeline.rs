@@ -3,7 +3,7 @@
 //! A browser stalls at a hole in its buffer. An encoder restart, a looped file and a switch between two feeds make the
 //! timestamps jump, and a skipped chunk removes the video up to the next keyframe.
 
-use std::collections::BTreeMap;
+use litemap::LiteMap;
 
 use crate::track::{Sample, TICKS_PER_SECOND};
 
@@ -27,7 +27,7 @@ pub(super) struct Timeline {
     offset: Option<i64>,
     /// The greatest `end_dts` of any track.
     end_dts: i64,
-    tracks: BTreeMap<u16, Track>,
+    tracks: LiteMap<u16, Track>,
 }
 
 #[derive(Clone, Copy, Debug)]

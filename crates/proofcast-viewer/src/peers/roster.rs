@@ -3,8 +3,9 @@
 //! Neighbors come in order on the control stream. Changes of the mesh also come from teammates, in any
 //! order. Each has its own table, and a neighbor's entry overrides that of the mesh.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
+use litemap::LiteMap;
 use proofcast_proto::wire::{
     Bulletin, Expulsion, MeshChanges, MeshNotice, MeshPosition, RosterEntry, RosterState,
     RosterUpdate, Slice,
@@ -20,7 +21,7 @@ const INVALID_REVISION: u32 = u32::MAX;
 pub(crate) struct Roster {
     stream: StreamId,
     own_entry: Option<(Slot, u32)>,
-    neighbors: BTreeMap<Slot, RosterEntry>,
+    neighbors: LiteMap<Slot, RosterEntry>,
     /// Indexed by slot.
     mesh: Vec<Option<RosterEntry>>,
     subscription: Option<Subscription>,
@@ -33,7 +34,7 @@ struct Subscription {
     is_frozen: bool,
     has_bulletins: bool,
     /// Verified changes that follow a gap, by their ranges of versions.
-    pending: BTreeMap<(u64, u64), MeshChanges>,
+    pending: LiteMap<(u64, u64), MeshChanges>,
     /// The teammates that have sent a bulletin with an invalid signature.
     muted_slots: BTreeSet<Slot>,
 }
@@ -54,7 +55,7 @@ impl Roster {
         Self {
             stream,
             own_entry: None,
-            neighbors: BTreeMap::new(),
+            neighbors: LiteMap::new(),
             mesh: Vec::new(),
             subscription: None,
         }
@@ -142,7 +143,7 @@ impl Roster {
                     },
                     is_frozen: false,
                     has_bulletins: false,
-                    pending: BTreeMap::new(),
+                    pending: LiteMap::new(),
                     muted_slots: BTreeSet::new(),
                 });
                 for slot in removed_slots {
@@ -206,10 +207,10 @@ impl Roster {
         };
         let (pending, position) = (&mut subscription.pending, &mut subscription.position);
         pending.insert((changes.after_version, changes.version), changes);
-        while let Some(first) =
-            (pending.first_entry()).filter(|first| first.key().0 <= position.version)
+        while let Some((&versions, _)) = pending.first()
+            && versions.0 <= position.version
+            && let Some(changes) = pending.remove(&versions)
         {
-            let changes = first.remove();
             if changes.version > position.version {
                 position.version = changes.version;
                 for (slot, entry) in changes.entries {
@@ -219,8 +220,10 @@ impl Roster {
                 }
             }
         }
-        if pending.len() > MAX_PENDING_COUNT {
-            pending.pop_first();
+        if pending.len() > MAX_PENDING_COUNT
+            && let Some((&oldest, _)) = pending.first()
+        {
+            pending.remove(&oldest);
         }
         self.subscription = Some(subscription);
     }

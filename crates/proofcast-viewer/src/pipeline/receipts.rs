@@ -1,8 +1,8 @@
 //! Which bursts the viewer confirms to the splitter, whose relay scores rest on these receipts.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
+use litemap::LiteMap;
 use proofcast_proto::wire::{DeliveryMode, Signal};
 use proofcast_proto::{ContentKind, RelayStatement, Slot, Time};
 
@@ -15,7 +15,7 @@ const MUTE_DURATION: Duration = Duration::from_secs(10);
 
 pub(super) struct BurstRecorder {
     /// When content of each teammate was last rejected.
-    rejected_at: BTreeMap<Slot, Time>,
+    rejected_at: LiteMap<Slot, Time>,
     /// A monitor checks the relay signature of every burst.
     is_monitor: bool,
 }
@@ -23,7 +23,7 @@ pub(super) struct BurstRecorder {
 impl BurstRecorder {
     pub fn new(is_monitor: bool) -> Self {
         Self {
-            rejected_at: BTreeMap::new(),
+            rejected_at: LiteMap::new(),
             is_monitor,
         }
     }

@@ -7,6 +7,7 @@ mod queue;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use litemap::LiteMap;
 use proofcast_proto::rate_limit::{FairBudget, Usage, compute_send_duration};
 use proofcast_proto::wire::{BlockSignal, CHUNK_WIRE_SIZE, Message, Purpose, Scope, Slice};
 use proofcast_proto::{
@@ -57,7 +58,7 @@ pub(crate) struct RelayService {
     /// The digest and slice of the latest turns, newest first.
     turns: VecDeque<([u8; 32], Slice)>,
     turn_count: u64,
-    usage: BTreeMap<Slot, PeerUsage>,
+    usage: LiteMap<Slot, PeerUsage>,
     /// The viewer's relay signatures by block, kind and index, made on first use.
     signatures: BTreeMap<(BlockId, u8, usize), Signature>,
 }
@@ -81,7 +82,7 @@ impl RelayService {
 
             turns: VecDeque::new(),
             turn_count: 0,
-            usage: BTreeMap::new(),
+            usage: LiteMap::new(),
             signatures: BTreeMap::new(),
         }
     }

@@ -1,7 +1,6 @@
 //! Ties each welcome to the join that it answers, for a viewer behind a gateway.
 
-use std::collections::BTreeMap;
-
+use litemap::LiteMap;
 use proofcast_proto::ConnectionId;
 use proofcast_proto::wire::{Join, JoinDigest, JoinNonce, Welcome, WelcomeError, WelcomeSignature};
 use rand::rngs::StdRng;
@@ -11,7 +10,7 @@ use crate::epoch_table::EpochTable;
 
 pub(super) struct WelcomeVerifier {
     random: StdRng,
-    joins: BTreeMap<ConnectionId, PendingJoin>,
+    joins: LiteMap<ConnectionId, PendingJoin>,
 }
 
 struct PendingJoin {
@@ -24,7 +23,7 @@ impl WelcomeVerifier {
     pub fn new(seed: [u8; 32]) -> Self {
         Self {
             random: StdRng::from_seed(seed),
-            joins: BTreeMap::new(),
+            joins: LiteMap::new(),
         }
     }
 

@@ -1,7 +1,8 @@
 //! Chunks that arrived before their manifest.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
+
+use litemap::LiteMap;
 
 use crate::messages::Arrival;
 use proofcast_proto::{PeerId, Time, millis};
@@ -13,7 +14,7 @@ const PENDING_CHUNK_TIMEOUT: Duration = millis(2_000);
 pub(super) struct PendingChunks {
     arrivals: Vec<Arrival>,
     /// The nonzero count of `arrivals` by sender. `None` is the splitter.
-    sender_counts: BTreeMap<Option<PeerId>, usize>,
+    sender_counts: LiteMap<Option<PeerId>, usize>,
 }
 
 impl PendingChunks {

@@ -4,9 +4,10 @@
 //! honest one. The check that a forgery needs is reserved before a suspect's content is read, so an
 //! empty budget leaves content unread and never leaves a rejection unchecked.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use litemap::LiteMap;
 use proofcast_proto::rate_limit::{FairBudget, Usage};
 use proofcast_proto::{ChunkNumber, PeerId, Time, millis};
 
@@ -25,7 +26,7 @@ const REJECTED_NUMBER_COUNT: usize = 16;
 
 pub(super) struct SignatureBudget {
     budget: FairBudget,
-    senders: BTreeMap<PeerId, SenderState>,
+    senders: LiteMap<PeerId, SenderState>,
 }
 
 #[derive(Default)]
@@ -40,7 +41,7 @@ impl SignatureBudget {
     pub fn new() -> Self {
         Self {
             budget: FairBudget::new(CHECKS_PER_SECOND, CHECK_BURST),
-            senders: BTreeMap::new(),
+            senders: LiteMap::new(),
         }
     }
 
@@ -94,7 +95,7 @@ impl SignatureBudget {
 }
 
 fn refresh_sender(
-    senders: &mut BTreeMap<PeerId, SenderState>,
+    senders: &mut LiteMap<PeerId, SenderState>,
     now: Time,
     sender: PeerId,
 ) -> &mut SenderState {
