@@ -2,7 +2,6 @@
 
 mod arguments;
 mod logging;
-mod rendition_arguments;
 mod runtime;
 mod ticket_file;
 mod verify_proof;
@@ -36,6 +35,8 @@ mod lab_search;
 mod link;
 #[cfg(feature = "full")]
 mod matches;
+#[cfg(feature = "full")]
+mod rendition_arguments;
 #[cfg(feature = "full")]
 mod report;
 #[cfg(feature = "full")]
