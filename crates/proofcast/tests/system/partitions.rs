@@ -56,6 +56,7 @@ fn cut_between_splitters_causes_no_takeover_with_a_lossy_feed() {
     run_schedule(136);
 }
 
+/// A standby that restarts during the cut hears no leader, and becomes active without members.
 #[test]
 #[should_panic(expected = "activation_count")]
 fn cut_between_splitters_causes_no_second_takeover_with_a_lossy_feed() {
@@ -78,6 +79,7 @@ fn isolated_standby_stalls_no_viewer_with_a_lagging_active_feed() {
     );
 }
 
+/// The group has no members yet, so its standby becomes active after 1 s.
 #[test]
 #[should_panic(expected = "activation_count")]
 fn cut_between_splitters_causes_no_takeover_with_a_lagging_feed() {
