@@ -1,6 +1,7 @@
 //! This process's part in the election: it gathers the [`Evidence`], and tells the others its own.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use proofcast_cluster::{
@@ -26,6 +27,10 @@ const DISCOVERY_TIMEOUT: Duration = millis(1_500);
 /// After a pause of the process, its counts of viewers are this long out of date.
 const RECOUNT_DURATION: Duration = millis(1_000);
 
+/// A sealer that could not get its rival's blocks tries again after the first of these. Each failure
+/// doubles that, because every attempt stalls its viewers and begins two epochs.
+const DETACHMENT_DURATIONS: Range<Duration> = millis(4_000)..millis(64_000);
+
 pub struct Candidate {
     stream: StreamId,
     id: CandidateId,
@@ -45,6 +50,8 @@ pub struct Candidate {
     block_at: Option<Time>,
     /// Since when the block log has gained nothing although a sealer runs, as behind a one-way cut.
     unserved_since: Option<Time>,
+    /// The latest period of [`SealerReport::is_detached`].
+    detachment: Range<Time>,
     /// These four are from the node's own report.
     is_serving: bool,
     is_active: bool,
@@ -101,6 +108,7 @@ impl Candidate {
             newest_block: None,
             block_at: None,
             unserved_since: None,
+            detachment: Time::MIN..Time::MIN,
             is_serving: false,
             is_active: false,
             viewer_count: 0,
@@ -236,6 +244,7 @@ impl Candidate {
         if let Some(rival) = self.find_rival(now)
             && let Some(term) = &mut self.term
             && rival.epoch < term.epoch()
+            && !self.detachment.contains(&now)
             && now - term.renewed_at() < RECOUNT_DURATION
         {
             term.record_merge(rival.epoch);
@@ -244,6 +253,17 @@ impl Candidate {
         (self.state, action) = self.state.decide(now, &self.collect_evidence(now, local));
         match action? {
             Action::TakeOver { replaces_sealer } => {
+                if self.unserved_since.is_some() && !replaces_sealer {
+                    let Range { start, end } = DETACHMENT_DURATIONS;
+                    let previous = self.detachment.end - self.detachment.start;
+                    let is_repeated = self.detachment.end > now - start;
+                    self.detachment = now..now
+                        + if is_repeated {
+                            end.min(previous * 2)
+                        } else {
+                            start
+                        };
+                }
                 let sealer_epoch = self
                     .table
                     .find_sealer(now)
@@ -381,7 +401,10 @@ impl Candidate {
 
     fn find_challenge(&self, now: Time, local: &LocalState) -> Option<Challenge> {
         let (term, own) = (self.term.as_ref()?, self.create_own_report(now, local)?);
-        if let Some(rival) = self.find_rival(now) {
+        if let Some(rival) = self
+            .find_rival(now)
+            .filter(|rival| !(rival.is_detached || own.is_detached))
+        {
             let [strength, rival_strength] =
                 [own, rival].map(|report| (report.has_media, report.viewer_count));
             let is_replaced = rival
@@ -479,6 +502,7 @@ impl Candidate {
         Some(SealerReport {
             epoch: term.epoch(),
             replaced_epoch: term.replaced_epoch(),
+            is_detached: self.detachment.contains(&now),
             has_media: local.has_media,
             position: local.position,
             viewer_count: if self.is_recounting(now) {

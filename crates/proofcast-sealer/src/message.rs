@@ -95,6 +95,8 @@ pub struct SealerReport {
     pub epoch: Epoch,
     /// The epoch whose sealer it has replaced although that still ran.
     pub replaced_epoch: Option<Epoch>,
+    /// Set while it seals because its rival's blocks did not reach it. Neither then yields to the other.
+    pub is_detached: bool,
     pub has_media: bool,
     /// Where the next block of its lowest rendition starts.
     pub position: u64,

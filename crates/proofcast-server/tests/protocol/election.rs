@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use proofcast_cluster::Channel;
 use proofcast_proto::wire::{Message, Notice, Signal};
 use proofcast_proto::{BlockId, Epoch, EpochCertificate};
 use proofcast_splitter::{Command, SplitterEvent, SplitterRole};
@@ -69,6 +70,30 @@ fn node_that_hears_the_sealer_but_cannot_subscribe_seals_itself() {
     network.cut_links.clear();
     network.run_for(2_000);
     assert_eq!(list_sealers(&network), [0]);
+}
+
+#[test]
+fn sealers_that_hear_each_other_but_get_no_blocks_rarely_change_the_epoch() {
+    let mut network = start_site(&[("a", 1, true), ("b", 1, true)], &[4, 2]);
+    network.is_envelope_dropped = |envelope| {
+        matches!(
+            Channel::split_envelope(envelope),
+            Some((Channel::Subscription, _))
+        )
+    };
+    network.splitter_events.clear();
+    network.run_for(40_000);
+    let epochs = network
+        .splitter_events
+        .iter()
+        .filter_map(|event| match event {
+            SplitterEvent::BlockSealed { block, .. } => Some(block.epoch()),
+            _ => None,
+        });
+    // The first epoch, and two for each attempt after 0, 4, 8 and 16 s.
+    let epochs = BTreeSet::from_iter(epochs);
+    assert!((2..=9).contains(&epochs.len()), "{epochs:?}");
+    assert_eq!(list_sealers(&network), [0, 1]);
 }
 
 #[test]

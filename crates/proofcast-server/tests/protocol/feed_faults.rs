@@ -32,10 +32,6 @@ fn bytes_that_the_active_feed_lost_come_from_the_standby() {
 
 #[test]
 fn slow_feed_is_replaced_by_another_copy_or_after_a_cut_by_a_takeover() {
-    let limits = Limits {
-        prefix_join_burst: Some(100),
-        ..Limits::default()
-    };
     for (rates, is_cut, expected_takeover_count) in [
         ([10, 100], false, 0),
         ([70, 100], false, 0),
@@ -46,24 +42,47 @@ fn slow_feed_is_replaced_by_another_copy_or_after_a_cut_by_a_takeover() {
         ([30, 100], true, 1),
         ([80, 100], true, 1),
     ] {
-        let mut network = Network::create_without_feed(1, 1, 0, &limits);
-        // Across a cut, only timestamps show that a feed is slow.
-        (network.feed_lags, network.has_timestamps) = ([Some(0); 2], is_cut);
-        network.run_for(100);
-        network.add_viewers(TEAM_SIZE);
-        network.run_for(3_000);
-        (network.feed_rates, network.drops_server_messages) = (rates, is_cut);
-        network.run_for(35_000);
-        let counters = network.splitters[1].get_status(network.now).group.counters;
-        assert_eq!(
-            counters.takeover_count, expected_takeover_count,
-            "rates {rates:?}, is_cut {is_cut}"
-        );
-        // `assert_playback` allows a second beyond the lag of the active splitter's feed.
-        let best_lag = network.feed_lags.into_iter().min().flatten();
-        network.feed_lags = [best_lag.map(|lag| lag + 20); 2];
-        (0..TEAM_SIZE).for_each(|index| network.assert_playback(index));
+        for has_timestamps in [true, false] {
+            if has_timestamps || expected_takeover_count == 0 {
+                run_slow_feeds(rates, is_cut, has_timestamps, expected_takeover_count);
+            }
+        }
     }
+}
+
+/// Known issue: across a cut, only timestamps show that a feed is slow.
+#[test]
+#[should_panic(expected = "rates [30, 100], is_cut true")]
+fn slow_feed_without_timestamps_is_replaced_after_a_cut() {
+    run_slow_feeds([30, 100], true, false, 1);
+}
+
+fn run_slow_feeds(
+    rates: [usize; 2],
+    is_cut: bool,
+    has_timestamps: bool,
+    expected_takeover_count: u64,
+) {
+    let limits = Limits {
+        prefix_join_burst: Some(100),
+        ..Limits::default()
+    };
+    let mut network = Network::create_without_feed(1, 1, 0, &limits);
+    (network.feed_lags, network.has_timestamps) = ([Some(0); 2], has_timestamps);
+    network.run_for(100);
+    network.add_viewers(TEAM_SIZE);
+    network.run_for(3_000);
+    (network.feed_rates, network.drops_server_messages) = (rates, is_cut);
+    network.run_for(35_000);
+    let counters = network.splitters[1].get_status(network.now).group.counters;
+    assert_eq!(
+        counters.takeover_count, expected_takeover_count,
+        "rates {rates:?}, is_cut {is_cut}"
+    );
+    // `assert_playback` allows a second beyond the lag of the active splitter's feed.
+    let best_lag = network.feed_lags.into_iter().min().flatten();
+    network.feed_lags = [best_lag.map(|lag| lag + 20); 2];
+    (0..TEAM_SIZE).for_each(|index| network.assert_playback(index));
 }
 
 #[test]

@@ -61,6 +61,7 @@ pub struct Network {
     pub is_dropped: fn(&SentDatagram) -> bool,
     pub drops_connection_attempts: bool,
     pub drops_server_messages: bool,
+    pub is_envelope_dropped: fn(&[u8]) -> bool,
     /// Whether datagrams pass between splitters, whatever happens to their messages.
     pub delivers_beacons: bool,
     /// Whether each splitter is a group of its own, so that the other has the server index 1.
@@ -260,6 +261,7 @@ impl Network {
             is_dropped: |_| false,
             drops_connection_attempts: false,
             drops_server_messages: false,
+            is_envelope_dropped: |_| false,
             delivers_beacons: false,
             has_two_groups: false,
             drops_commits: false,
@@ -314,6 +316,7 @@ impl Network {
         });
         if let Some(receiver) = receiver
             && !self.drops_server_messages
+            && !(self.is_envelope_dropped)(envelope)
             && !self.cut_links.contains(&(sender, receiver))
             && !self.stopped_indices.contains(&receiver)
             && let Some(sender_index) = self.find_node_index(receiver, sender)

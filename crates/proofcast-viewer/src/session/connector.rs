@@ -254,6 +254,14 @@ impl Connector {
         }
     }
 
+    /// Ends a search of [`Self::start_trial_search`], because the own splitter has media again.
+    pub fn cancel_trial_search(&mut self) {
+        let is_trial = |search: &mut Search| search.is_trial && search.host_addresses.is_empty();
+        if let Some(search) = self.search.take_if(is_trial) {
+            close_connections(search.attempts, &mut self.events);
+        }
+    }
+
     /// Joins at `addresses` of other groups at once, beside a running search or else as a trial.
     pub fn try_hosts(&mut self, now: Time, addresses: Vec<SocketAddr>) {
         let search = self.search.get_or_insert_with(|| Search {

@@ -60,8 +60,10 @@ impl SplitterSession {
     }
 
     pub fn record_manifest(&mut self, now: Time, block_size: usize) {
-        if let Some(paths) = &mut self.paths {
-            paths.record_manifest(now, block_size);
+        if let Some(paths) = &mut self.paths
+            && paths.record_manifest(now, block_size)
+        {
+            self.connector.cancel_trial_search();
         }
     }
 

@@ -422,12 +422,15 @@ impl SplitterPaths {
         seal_datagram(link, origin, destination, needs_split, message, datagram)
     }
 
-    pub fn record_manifest(&mut self, now: Time, block_size: usize) {
+    /// Returns whether the block shows that the stream has media, and keeps up.
+    pub fn record_manifest(&mut self, now: Time, block_size: usize) -> bool {
         self.manifest_received_at = now;
-        if block_size > 0 && !self.is_stream_slow {
+        let has_media = block_size > 0 && !self.is_stream_slow;
+        if has_media {
             self.media_received_at = now;
         }
         self.mtu.record_block(now, block_size);
+        has_media
     }
 
     pub fn record_datagram(&mut self, now: Time, content_size: usize) {
