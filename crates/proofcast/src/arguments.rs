@@ -8,7 +8,7 @@ use clap::error::{ContextKind, ContextValue};
 use proofcast_node::network::canonicalize_address;
 use proofcast_node::redaction::redact_secrets;
 use proofcast_node::text_file::read_text_file;
-use proofcast_proto::StreamLink;
+use proofcast_proto::{StreamLink, StreamName};
 
 /// Parses `argument` as a stream link, or as the path of a file that holds one.
 pub fn load_link(argument: &str) -> anyhow::Result<StreamLink> {
@@ -73,6 +73,10 @@ pub fn redact_error(mut error: clap::Error) -> clap::Error {
         }
     }
     error
+}
+
+pub fn parse_rendition_name(text: &str) -> anyhow::Result<StreamName> {
+    text.parse().ok().context("a rendition's name has 1 to 64 characters of a-z, 0-9, '-', '_' and '.', and starts and ends with a letter or digit")
 }
 
 #[cfg(test)]

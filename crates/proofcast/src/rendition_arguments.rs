@@ -4,6 +4,8 @@ use anyhow::{Context, ensure};
 use proofcast_node::input::InputUrl;
 use proofcast_proto::{Ladder, StreamName};
 
+use crate::arguments::parse_rendition_name;
+
 #[derive(clap::Args)]
 pub struct FeedArguments {
     /// The MPEG-TS feed: udp://, rtp://, srt://, http(s)://, a file, or - for stdin. An edge has none
@@ -49,8 +51,4 @@ fn parse_rendition(text: &str) -> anyhow::Result<(StreamName, InputUrl)> {
         .filter(|(name, _)| !name.contains("://")))
     .context("expected NAME=URL, as in 720p=udp://127.0.0.1:5000")?;
     Ok((parse_rendition_name(name)?, url.parse()?))
-}
-
-pub fn parse_rendition_name(text: &str) -> anyhow::Result<StreamName> {
-    text.parse().ok().context("a rendition's name has 1 to 64 characters of a-z, 0-9, '-', '_' and '.', and starts and ends with a letter or digit")
 }

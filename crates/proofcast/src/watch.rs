@@ -18,7 +18,7 @@ use proofcast_proto::Role;
 use tokio::net::TcpListener;
 use tokio::task::{JoinHandle, JoinSet};
 
-use crate::arguments::{load_link, parse_listen_address, parse_rate_kbps};
+use crate::arguments::{load_link, parse_listen_address, parse_rate_kbps, parse_rendition_name};
 use crate::runtime::{block_on, listen_for_shutdown};
 use crate::ticket_file::{load_ticket, watch_ticket_file};
 
@@ -57,7 +57,7 @@ pub struct Arguments {
     #[arg(long = "max-peers", value_name = "COUNT", value_parser = clap::value_parser!(u16).range(8..))]
     max_peer_count: Option<u16>,
     /// Play at most this rendition of a ladder [default: the highest]
-    #[arg(long, value_name = "NAME", value_parser = crate::rendition_arguments::parse_rendition_name)]
+    #[arg(long, value_name = "NAME", value_parser = parse_rendition_name)]
     max_rendition: Option<proofcast_proto::StreamName>,
     /// Upload nothing and show this computer's address to no viewer; play from the cache or the splitter
     #[arg(long, conflicts_with_all = ["max_upload_kbps", "max_peer_count", "monitor_credential"])]
