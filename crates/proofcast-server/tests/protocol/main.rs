@@ -4,6 +4,7 @@ mod address_views;
 mod ban_replication;
 mod ban_retention;
 mod block_keys;
+mod bulletins;
 mod edges;
 mod election;
 mod feed_faults;

@@ -1,0 +1,87 @@
+//! The members of a mesh pass its changes on, and the splitter repairs what they withhold.
+
+use proofcast_proto::wire::{MeshNotice, Message, Notice, Signal};
+use proofcast_proto::{ContentKind, DatagramOutcome};
+use proofcast_splitter::Limits;
+use proofcast_viewer::lab::ViewerHooks;
+
+use crate::network::{Network, create_identity};
+
+const MEMBER_COUNT: usize = 48;
+const FORGER: usize = 1;
+
+#[test]
+fn bulletins_alone_expel_a_forger_also_after_a_takeover() {
+    for has_takeover in [false, true] {
+        let mut network = start_mesh();
+        if has_takeover {
+            network.stopped_indices.insert(0);
+            network.active_index = 1;
+            network.run_for(5_000);
+        }
+        send_forgery(&mut network);
+        network.run_for(1_200);
+        assert_eq!(count_holders(&network), 0, "has_takeover={has_takeover}");
+        network.run_for(4_000);
+        assert_eq!(count_unicasts(&network), 0, "has_takeover={has_takeover}");
+    }
+}
+
+#[test]
+fn forger_is_expelled_within_5_s_although_every_relay_withholds_the_bulletins() {
+    let mut network = start_mesh();
+    network.is_dropped =
+        |datagram| matches!(datagram.message, Message::Signal(Signal::Bulletin(_)));
+    send_forgery(&mut network);
+    network.run_for(5_000);
+    assert_eq!(count_holders(&network), 0);
+    assert!(count_unicasts(&network) >= MEMBER_COUNT / 2);
+}
+
+fn start_mesh() -> Network {
+    let limits = Limits {
+        prefix_join_burst: Some(100),
+        ..Limits::default()
+    };
+    let mut network = Network::create(1, 1, 0, &limits);
+    network.add_viewers(MEMBER_COUNT);
+    network.run_for(8_000);
+    assert_eq!(count_holders(&network), MEMBER_COUNT - 1);
+    network
+}
+
+fn send_forgery(network: &mut Network) {
+    let (block, _) = network.list_blocks()[0];
+    network.run_for(200);
+    network.datagrams.clear();
+    let number = block.get_chunk_number(0);
+    let forgery = network.create_burst(FORGER, ContentKind::Chunk, number, b"forged");
+    let outcome = network.send_to_viewer(FORGER, 0, &forgery);
+    assert_eq!(outcome, DatagramOutcome::Forged);
+}
+
+/// Counts the other viewers whose rosters list the forger.
+fn count_holders(network: &Network) -> usize {
+    let peer_id = create_identity(FORGER).public_key();
+    let holders = network.viewers.iter().enumerate().filter(|(index, node)| {
+        *index != FORGER
+            && (node.viewer.list_teammates()).any(|(_, entry)| entry.peer_id == peer_id)
+    });
+    holders.count()
+}
+
+/// Counts the expulsions and the changes of the mesh that went on a control stream.
+fn count_unicasts(network: &Network) -> usize {
+    let notices = network
+        .datagrams
+        .iter()
+        .flat_map(|datagram| &datagram.notices);
+    notices
+        .filter(|notice| {
+            matches!(
+                notice,
+                Notice::Expel(_) | Notice::Mesh(MeshNotice::Changes(_))
+            )
+        })
+        .count()
+}
