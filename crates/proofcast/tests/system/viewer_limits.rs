@@ -41,19 +41,21 @@ fn viewer_without_udp_joins_and_plays_every_stream_without_a_gap() {
     }
 }
 
-/// The viewer joins 1.45 s after a keyframe. See journal/joins-of-fast-streams.md.
+/// The seed selects the time since the last keyframe, and about four in ten fail. See journal/joins-of-fast-streams.md.
 #[test]
 #[should_panic(expected = "MISS-17")]
 fn viewer_without_udp_on_a_long_path_joins_a_fast_stream_without_a_gap() {
-    let report = Schedule {
-        bitrate_kbps: 20_000,
-        path: "delay_ms = 100".to_owned(),
-        recovered_at_s: 8.0,
-        ..Schedule::new(16, "udp_blocked")
+    for seed in [16, 0, 14, 15, 36] {
+        let report = Schedule {
+            bitrate_kbps: 20_000,
+            path: "delay_ms = 100".to_owned(),
+            recovered_at_s: 8.0,
+            ..Schedule::new(seed, "udp_blocked")
+        }
+        .run_checked();
+        let skipped_count = get_counter(&report, "viewer.skipped_chunk_count");
+        assert_eq!(skipped_count, 0, "MISS-17: the join skips chunks");
     }
-    .run_checked();
-    let skipped_count = get_counter(&report, "viewer.skipped_chunk_count");
-    assert_eq!(skipped_count, 0, "MISS-17: the join skips chunks");
 }
 
 #[test]
