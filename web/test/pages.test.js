@@ -223,10 +223,11 @@ describe("a stream with tickets", () => {
       window.cleanup = Proofcast.attach(window.video, options).then((player) => player.destroy());
     }, options);
     const route = await heldRoute;
-    const source = await page.evaluate(async (options) => {
+    await page.evaluate(async (options) => {
       window.player = await Proofcast.attach(window.video, options);
-      return window.video.src;
     }, options);
+    await page.waitForFunction(() => window.video.played.length > 0);
+    const source = await page.evaluate(() => window.video.src);
     await route.continue();
     assert.equal(await page.evaluate(() => window.cleanup.then(() => window.video.src)), source);
 
