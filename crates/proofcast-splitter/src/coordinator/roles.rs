@@ -40,12 +40,13 @@ impl Coordinator {
         for session in self.admission.list_waiting_members() {
             (self.cluster).handle_join_attempt(now, Joiner::Member(session), self.has_feed());
         }
-        self.cluster.report_missing_successor(now, &mut self.outbox);
         let local = create_local_state(&self.admission, self.shards.status());
         let is_member = |session| self.admission.members().get_location(session).is_some();
         if let Some(transition) = self.cluster.poll_transition(now, local, is_member) {
             self.change_role(now, transition);
         }
+        // A handover can end before the next tick.
+        self.cluster.report_missing_successor(now, &mut self.outbox);
         let sessions = self.cluster.take_stranded_members();
         if !sessions.is_empty()
             && let Some(activation) = self.create_activation(now, None, None)
