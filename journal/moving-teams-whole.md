@@ -34,6 +34,7 @@ so with 100 ms between two core nodes a dead group would never expire.
 - A `Leave` to the former group was to stop its turns. It carried the new route, so it reached the wrong shard, and an earlier one would have removed the viewer from the rosters of those
   who had not moved. The viewer now ignores the former group's addresses.
 - Tokens were replaced at most every 3 s. The first is often issued before the address is proven, and a host can then not reach the member. A new address now replaces it at once.
+- A host needed an unused team index. A group at its limit of teams, all half empty, then had room for nobody. It now exceeds the limit until it has merged the team.
 - In an outage of the whole core, each isolated edge redirected its members to the others, which admitted them. An isolated group now refuses a viewer that has played.
 
 ## Results
@@ -60,4 +61,5 @@ Only the exchange of landmarks with the sealer, and the offset in the welcome, a
 | `no_viewer_is_redirected_to_a_group_that_is_catching_up`, `group_that_is_catching_up_is_listed_as_such` | One test in which both groups wait, since a core node that has caught up now completes the other's records |
 | `landmark_gives_the_offset_between_two_timelines_of_one_stream` | Nothing on the server. The viewer's `playout::schedule_tests` enter other lineages without an offset. |
 | `carrier_nat_enters_at_once_and_stays_in_a_full_group` expected 2,000 of 3,200 without prefix fairness | All 3,200. The limit of 20 joins a second was a bug, and slowed the run of 10,080. |
+| The expected failure `loss_of_a_whole_group_costs_its_viewers_no_chunk` | It passes. Both of its groups are now core groups, as all were when it was written. |
 | The system test of a dead group expected errored seconds in the report | It has none to expect. |

@@ -52,11 +52,15 @@ fn standby_whose_feed_lags_by_5_s_resumes_within_3_s() {
 }
 
 #[test]
-#[should_panic(expected = "MISS-12")]
 fn loss_of_a_whole_group_costs_its_viewers_no_chunk() {
     let faults = "faults=[{ at_s = 8, kind = 'host_crash', host_index = 0, duration_s = 30 }]";
-    let ratio = run_two_groups(faults).metrics[&Metric::OnTimeRatio];
-    assert!(ratio == 1.0, "MISS-12: {ratio} on time");
+    let overrides = [
+        faults,
+        "population.initial_honest_count=8",
+        "deployment.core_group_count=2",
+    ];
+    let report = run_at_low_bitrate("small/group_drain", &overrides);
+    assert_eq!(report.metrics[&Metric::OnTimeRatio], 1.0);
 }
 
 #[test]

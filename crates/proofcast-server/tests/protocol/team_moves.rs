@@ -200,10 +200,8 @@ fn team_skips_a_host_that_is_lost_with_its_group_or_has_no_room() {
             26,
             |_, _| {},
             |config| {
-                config.limits.max_team_count = if config.group_name == full_group {
-                    1
-                } else {
-                    9
+                if config.group_name == full_group {
+                    (config.limits.max_team_count, config.limits.team_capacity) = (1, 2);
                 }
             },
         );
@@ -213,6 +211,17 @@ fn team_skips_a_host_that_is_lost_with_its_group_or_has_no_room() {
         assert_eq!(events.into_iter().find(is_join_or_lost_peer), None);
         assert_eq!(get_status(&network, expected_index).viewer_count, 26);
     }
+}
+
+#[test]
+fn host_without_an_unused_team_takes_one_that_fits_its_vacancies_and_then_merges_it() {
+    let mut network = start_site(12, |_, _| {}, |config| config.limits.max_team_count = 1);
+    network.stopped_indices.extend([2, 3, 4]);
+    let (events, max_stall) = observe_viewers(&mut network, 16_000);
+    assert!(max_stall < MAX_STALL, "{max_stall:?}");
+    assert!(!(events.iter()).any(|event| matches!(event, ViewerEvent::Connect { .. })));
+    let teams = get_status(&network, 0).teams;
+    assert!(teams.iter().map(|team| team.viewer_count).eq([12]));
 }
 
 #[test]

@@ -18,6 +18,7 @@ pub struct Arrivals(BTreeMap<TeamId, Arrival>);
 
 struct Arrival {
     team_index: usize,
+    team_size: usize,
     started_at: Time,
     /// Of the token by which each slot was taken, in Unix seconds.
     issue_times: BTreeMap<Slot, u64>,
@@ -32,6 +33,12 @@ impl Arrivals {
         (self.0.values()).any(|arrival| arrival.team_index == team_index)
     }
 
+    pub fn count_awaited_members(&self) -> usize {
+        (self.0.values())
+            .map(|arrival| arrival.team_size.saturating_sub(arrival.issue_times.len()))
+            .sum()
+    }
+
     /// Returns whether `claim` is newer than that of its slot's occupant, who has then left the team before.
     pub fn supersedes_occupant(&self, claim: &MoveClaim) -> bool {
         (self.0.get(&claim.team))
@@ -42,6 +49,7 @@ impl Arrivals {
     pub fn record_claim(&mut self, now: Time, claim: &MoveClaim, team_index: usize) {
         let arrival = self.0.entry(claim.team).or_insert(Arrival {
             team_index,
+            team_size: claim.team_size,
             started_at: now,
             issue_times: BTreeMap::new(),
         });

@@ -134,12 +134,12 @@ impl Admission {
 
     pub fn publish_group(&mut self, now: Time, status: GroupStatus, outbox: &mut Outbox) {
         let (name, can_admit) = (status.name.clone(), self.can_admit(now));
-        let unused_team = self.membership.placement().find_unused_team(self.members());
+        let max_hosted_size = (self.membership.placement()).get_max_hosted_size(self.members());
         let record = GroupRecord {
             published_at: now,
             addresses: self.addresses.list_addresses(),
             has_vacancy: can_admit && self.has_vacancy(now),
-            has_team_vacancy: self.can_host(now) && unused_team.is_some(),
+            max_hosted_size: max_hosted_size * usize::from(self.can_host(now)),
             status,
             failure_counts: self.joins.failure_counts().clone(),
         };

@@ -17,7 +17,7 @@ use super::member_table::MemberTable;
 use super::notice_table::NoticeTable;
 use super::shard_lags::ShardLags;
 use super::team_layout::TeamLayout;
-use crate::config::{Limits, SplitterConfig};
+use crate::config::{Limits, MAX_TEAM_COUNT, SplitterConfig};
 use crate::record::{MemberRecord, PrefixOrdinal};
 use crate::team::SETTLING_TIME;
 
@@ -127,13 +127,34 @@ impl Placement {
         self.shard_lags = shard_lags;
     }
 
-    /// Returns the index for a team of a lost group, if the limit on teams allows another.
-    pub fn find_unused_team(&self, members: &MemberTable) -> Option<usize> {
-        self.layout.list_closed_teams(members).find(|index| {
+    /// Returns the index for a lost group's team of `team_size`. It exceeds the limit on teams only if the
+    /// other teams have vacancies for all of its members, who enter those once they have arrived.
+    pub fn find_unused_team(&self, members: &MemberTable, team_size: usize) -> Option<usize> {
+        let max_count = self.limits.max_team_count;
+        let surplus_indices = (max_count as usize..(max_count * 2).min(MAX_TEAM_COUNT) as usize)
+            .filter(|index| !self.layout.is_open(*index))
+            .take_while(|_| team_size <= self.count_unpromised_vacancies(members));
+        (self
+            .layout
+            .list_closed_teams(members)
+            .chain(surplus_indices))
+        .find(|index| {
             (members.teams().get(*index)).is_none_or(|team| team.member_count() == 0)
                 && !self.arrivals.contains_index(*index)
                 && !self.shard_lags.is_stalled(*index)
         })
+    }
+
+    /// Returns the size of the largest team that this group could host. `usize::MAX` stands for any.
+    pub fn get_max_hosted_size(&self, members: &MemberTable) -> usize {
+        [usize::MAX, self.count_unpromised_vacancies(members)]
+            .into_iter()
+            .find(|size| self.find_unused_team(members, *size).is_some())
+            .unwrap_or(0)
+    }
+
+    fn count_unpromised_vacancies(&self, members: &MemberTable) -> usize {
+        (self.count_vacancies(members)).saturating_sub(self.arrivals.count_awaited_members())
     }
 
     /// Yields the open teams of `rendition`, starting at the one that the hash selects.
@@ -297,7 +318,8 @@ impl Placement {
     ) -> Option<Assignment> {
         let (teams, team_hash) = (members.teams(), record.get_team_hash());
         if record.is_hosted
-            && (teams[team_index].hosted_count() >= MIN_HOSTED_COUNT
+            && ((teams[team_index].hosted_count() >= MIN_HOSTED_COUNT
+                && team_index < self.limits.max_team_count as usize)
                 || self.arrivals.contains_index(team_index))
         {
             return None;

@@ -55,7 +55,7 @@ pub struct Directory {
     isolated_since: Option<Time>,
     /// When another group last passed on a viewer's report that this group had failed it.
     failure_reported_at: Option<Time>,
-    /// The other groups with their addresses, in a secret order. The first `host_count` can host a team.
+    /// The other groups with their addresses, in a secret order. The first `host_count` can host any team.
     fallback_groups: Vec<(GroupId, Vec<SocketAddr>)>,
     host_count: usize,
     /// Changes with those two.
@@ -170,9 +170,10 @@ impl Directory {
             .map(|(group, _)| *group)
     }
 
-    /// Returns whether this group is among `hosts`, and none of those before it can host a team.
-    pub fn is_first_host(&self, now: Time, hosts: &[GroupId]) -> bool {
-        let can_host = |group| (self.groups.get(group)).is_some_and(|entry| entry.can_host(now));
+    /// Returns whether this group is among `hosts`, and none of those before it can host a team of `team_size`.
+    pub fn is_first_host(&self, now: Time, hosts: &[GroupId], team_size: usize) -> bool {
+        let can_host =
+            |group| (self.groups.get(group)).is_some_and(|entry| entry.can_host(now, team_size));
         (hosts.iter()).find(|group| **group == self.own_group || can_host(*group))
             == Some(&self.own_group)
     }
@@ -332,7 +333,8 @@ impl Directory {
     /// A group keeps its rank while its record lasts, so all members of a team hold the same order while
     /// a loss is being detected.
     fn update_fallback_groups(&mut self, now: Time) {
-        let is_host = |entry: &Entry| entry.has_record(now) && entry.record.has_team_vacancy;
+        let is_host =
+            |entry: &Entry| entry.has_record(now) && entry.record.max_hosted_size == usize::MAX;
         let mut entries =
             Vec::from_iter((self.groups.iter()).filter(|(_, entry)| entry.received_at.is_some()));
         entries.sort_by_cached_key(|(_, entry)| {
@@ -367,8 +369,8 @@ impl Entry {
         self.has_record(now) && !self.is_lost(now)
     }
 
-    fn can_host(&self, now: Time) -> bool {
-        self.is_live(now) && self.record.has_team_vacancy
+    fn can_host(&self, now: Time, team_size: usize) -> bool {
+        self.is_live(now) && self.record.max_hosted_size >= team_size
     }
 }
 

@@ -24,8 +24,8 @@ pub struct GroupRecord {
     pub addresses: Vec<SocketAddr>,
     /// Whether the group would admit a new viewer. Unlike the counts in `status`, it leaves out crashed members.
     pub has_vacancy: bool,
-    /// Whether it would host a whole team of another group.
-    pub has_team_vacancy: bool,
+    /// The size of the largest team of another group that it would host. `usize::MAX` stands for any.
+    pub max_hosted_size: usize,
     pub status: GroupStatus,
     pub failure_counts: FailureCounts,
 }
@@ -38,7 +38,7 @@ type StoredFields = (Time, Vec<SocketAddr>, bool, GroupStatus);
 struct Extension {
     failure_counts: FailureCounts,
     catching_up_indices: Vec<usize>,
-    has_team_vacancy: bool,
+    max_hosted_size: usize,
 }
 
 /// Returns the status in a group's record in the store, unless another version wrote it.
@@ -76,7 +76,7 @@ impl GroupRecord {
         let extension = Extension {
             failure_counts: self.failure_counts,
             catching_up_indices,
-            has_team_vacancy: self.has_team_vacancy,
+            max_hosted_size: self.max_hosted_size,
         };
         encode_message(&(fields, extension))
     }
@@ -93,7 +93,7 @@ impl GroupRecord {
             published_at,
             addresses,
             has_vacancy,
-            has_team_vacancy: extension.has_team_vacancy,
+            max_hosted_size: extension.max_hosted_size,
             status,
             failure_counts: extension.failure_counts,
         })

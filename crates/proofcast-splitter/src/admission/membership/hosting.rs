@@ -90,8 +90,10 @@ impl Membership {
         let arrivals = &self.placement.arrivals;
         let team_index = arrivals.find_team_index(claim.team).or_else(|| {
             let is_lost = (directory.list_lost_groups(now)).any(|group| group == claim.team.group);
-            (self.placement.find_unused_team(&self.members))
-                .filter(|_| is_lost && directory.is_first_host(now, &claim.hosts))
+            (self
+                .placement
+                .find_unused_team(&self.members, claim.team_size))
+            .filter(|_| is_lost && directory.is_first_host(now, &claim.hosts, claim.team_size))
         })?;
         let location = Location {
             team_index,
