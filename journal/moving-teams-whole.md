@@ -15,7 +15,7 @@ The limit is the detection, one round trip and one delivery: about 0.4 s.
 | How does it reach the host? | In a TLS join | Kept only for viewers without UDP. 2,500 joins take about 4 s of CPU and pass the gate for newcomers. |
 | | **In one datagram under the old session key** | No public-key work. The answer is the takeover that a standby sends, so the viewer has no new state for it. |
 | Who decides that the group is lost? | The viewer | An attacker, or a viewer with an outage of its own, could open teams at other groups, each fed directly. |
-| | **The host, from the core's reports** | So the viewer may ask early and often. While no group is lost, a shard drops a request before any cryptography. |
+| | **The host, from the core's reports** | So the viewer may ask early and often. While no group is lost, a shard drops a request without the coordinator. |
 | Which host? | Rendezvous hashing of the team at the host | Five teams over three groups can split 4, 1, 0, and groups that know different sets disagree. |
 | | **A list in the token, rotated by the team's index** | The spread is even, and hosts only have to agree on who lives. Regions will only change how the list is ordered. |
 | What becomes of the team? | An ordinary open team | The placement hash would then reshuffle nearly all of its members, and a share of every other team. |
@@ -35,6 +35,8 @@ so with 100 ms between two core nodes a dead group would never expire.
   who had not moved. The viewer now ignores the former group's addresses.
 - Tokens were replaced at most every 3 s. The first is often issued before the address is proven, and a host can then not reach the member. A new address now replaces it at once.
 - A host needed an unused team index. A group at its limit of teams, all half empty, then had room for nobody. It now exceeds the limit until it has merged the team.
+- An independent check lost a group just after another had returned. A restarted host had never heard the lost group, a resumed one still held the old sessions, and the next host deferred to either for good.
+  A group that is not heard now counts as lost, a token replaces an older record, and a host waits for its predecessors only for a time.
 - In an outage of the whole core, each isolated edge redirected its members to the others, which admitted them. An isolated group now refuses a viewer that has played.
 
 ## Results

@@ -57,8 +57,8 @@ pub enum ShardInput {
     },
     KeyRevoked(Box<Revocation>),
     MatchStarted,
-    /// The groups whose teams may move here.
-    SetLostGroups(Vec<GroupId>),
+    /// The groups that live, whose teams do not move here.
+    SetHeardGroups(Vec<GroupId>),
     /// From a viewer that has returned after the end of its match.
     CountLateReports {
         peer_id: PeerId,

@@ -1,6 +1,5 @@
 //! When a whole group is lost, each of its teams continues at one other group, with the same peers.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use proofcast_proto::wire::{DeliveryMode, Message, MoveRequest, MoveToken, Notice, Signal};
@@ -225,6 +224,22 @@ fn host_without_an_unused_team_takes_one_that_fits_its_vacancies_and_then_merges
 }
 
 #[test]
+fn team_moves_back_to_a_group_that_has_just_resumed_with_its_old_sessions() {
+    let mut network = start_site(12, |_, _| {}, |_| {});
+    network.splitters[0].handle_command(network.now, Command::SetDraining(true));
+    network.run_for(1_500);
+    network.stopped_indices.extend(LOST_INDICES);
+    observe_viewers(&mut network, 5_000);
+    network.stopped_indices.remove(&2);
+    observe_viewers(&mut network, 1_500);
+    assert_eq!(count_members(&network), [0, 12, 12]);
+    network.stopped_indices.insert(4);
+    let (events, max_stall) = observe_viewers(&mut network, 4_000);
+    assert!(max_stall < MAX_STALL, "{max_stall:?}");
+    assert!(!(events.iter()).any(|event| matches!(event, ViewerEvent::Connect { .. })));
+}
+
+#[test]
 fn teams_of_a_core_group_move_while_another_core_replaces_its_sealer() {
     let mut network = Network::create_site(&[("a", 1, true), ("b", 1, true)]);
     for splitter in &mut network.splitters {
@@ -370,9 +385,9 @@ fn token_of_a_former_member_takes_no_slot_from_its_successor_and_expires() {
             }
             network.run_for(100);
         }
-        let member_counts =
-            BTreeSet::from([0, 4].map(|index| get_status(&network, index).viewer_count));
-        assert_eq!(member_counts, BTreeSet::from([0, has_successor.into()]));
+        // A later host cannot know that the slot is taken, and holds the former member in a team of its own.
+        let expected = vec![1; 2 * usize::from(has_successor)];
+        assert_eq!(list_team_sizes(&network, &[0, 4]), expected);
         if has_successor {
             network.assert_playback(1);
         }

@@ -47,10 +47,10 @@ impl Admission {
         for message in self.membership.remote_sessions_mut().take_queries() {
             (directory.exchange).send_account_message(None, message, outbox);
         }
-        let lost_groups = Vec::from_iter(directory.list_lost_groups(now));
-        if lost_groups != self.lost_groups {
-            self.lost_groups = lost_groups.clone();
-            outbox.send_to_shard(ShardInput::SetLostGroups(lost_groups));
+        let heard_groups = Vec::from_iter(directory.list_heard_groups(now));
+        if heard_groups != self.heard_groups {
+            self.heard_groups = heard_groups.clone();
+            outbox.send_to_shard(ShardInput::SetHeardGroups(heard_groups));
         }
         let must_move = self.is_active && (self.is_leaving || directory.is_isolated());
         if must_move && self.move_ordered_at.is_none() && directory.has_fallback_groups() {

@@ -103,7 +103,7 @@ pub struct Admission {
     /// As of the last tick. The other groups learn of a change at once.
     could_host: bool,
     /// As the shards have been told.
-    lost_groups: Vec<GroupId>,
+    heard_groups: Vec<GroupId>,
     shard_lags: ShardLags,
     /// When a viewer last opened a connection.
     viewer_connected_at: Option<Time>,
@@ -186,7 +186,7 @@ impl Admission {
             is_leaving: false,
             move_ordered_at: None,
             could_host: false,
-            lost_groups: Vec::new(),
+            heard_groups: Vec::new(),
             shard_lags: ShardLags::default(),
             viewer_connected_at: None,
         }

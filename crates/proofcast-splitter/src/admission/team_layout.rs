@@ -88,12 +88,13 @@ impl TeamLayout {
     }
 
     /// Opens or closes at most one team of `rendition` to suit its members and `newcomer_count` more, or as
-    /// many as [`Limits::min_team_count`] demands.
+    /// many as [`Limits::min_team_count`] demands. The teams of `arrivals` would take nobody, and stay closed.
     pub fn resize_rendition(
         &mut self,
         members: &MemberTable,
         rendition: RenditionIndex,
         newcomer_count: usize,
+        arrivals: &super::arrivals::Arrivals,
     ) {
         let count = self.select_team_count(members, rendition, newcomer_count);
         for index in Vec::from_iter(self.open_teams[rendition].iter().copied().skip(count)) {
@@ -104,6 +105,7 @@ impl TeamLayout {
             && let Some(index) = self.list_closed_teams(members).find(|index| {
                 (members.teams().get(*index))
                     .is_none_or(|team| team.member_count() == 0 || team.rendition() == rendition)
+                    && !arrivals.contains_index(*index)
             })
         {
             self.is_open[index] = true;

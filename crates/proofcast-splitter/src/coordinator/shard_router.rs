@@ -119,8 +119,8 @@ impl ShardRouter {
             ShardInput::KeyRevoked(revocation) => self.broadcast_input(self.shard_count, || {
                 ShardInput::KeyRevoked(revocation.clone())
             }),
-            ShardInput::SetLostGroups(groups) => self.broadcast_input(self.shard_count, || {
-                ShardInput::SetLostGroups(groups.clone())
+            ShardInput::SetHeardGroups(groups) => self.broadcast_input(self.shard_count, || {
+                ShardInput::SetHeardGroups(groups.clone())
             }),
             ShardInput::MatchStarted => {
                 self.broadcast_input(self.shard_count, || ShardInput::MatchStarted)

@@ -26,8 +26,8 @@ const MIN_REQUEST_INTERVAL: Duration = millis(80);
 
 pub struct Hosting {
     key: MoveTokenKey,
-    /// No request concerns the coordinator while this is empty.
-    pub lost_groups: Vec<GroupId>,
+    /// No request of their members concerns the coordinator.
+    pub heard_groups: Vec<GroupId>,
     /// The sessions whose requests were passed on since this time.
     requests: (Time, BTreeSet<SessionId>),
     /// By team index.
@@ -47,7 +47,7 @@ impl Hosting {
     pub fn new(config: &SplitterConfig) -> Self {
         Self {
             key: MoveTokenKey::new(&config.placement_secret, config.stream),
-            lost_groups: Vec::new(),
+            heard_groups: Vec::new(),
             requests: (Time::MIN, BTreeSet::new()),
             assemblies: BTreeMap::new(),
         }
@@ -59,7 +59,7 @@ impl Hosting {
 }
 
 impl Shard {
-    /// Takes a datagram of the unknown session `id`.
+    /// Takes a datagram that asks to move the session `id` here.
     pub(super) fn handle_move_request(
         &mut self,
         now: Time,
@@ -70,7 +70,7 @@ impl Shard {
         let Message::Signal(Signal::Move(request)) = &datagram.message else {
             return Err(DatagramOutcome::Unauthenticated);
         };
-        if hosting.lost_groups.is_empty() || !self.epoch.is_active() {
+        if !self.epoch.is_active() {
             return Err(DatagramOutcome::Ignored);
         }
         let next_block = request.next_block;
@@ -81,7 +81,7 @@ impl Shard {
         if now - hosting.requests.0 >= MIN_REQUEST_INTERVAL {
             hosting.requests = (now, BTreeSet::new());
         }
-        if !hosting.lost_groups.contains(&claim.team.group) {
+        if hosting.heard_groups.contains(&claim.team.group) {
             return Err(DatagramOutcome::Ignored);
         }
         if !hosting.requests.1.insert(id) {

@@ -226,7 +226,7 @@ impl Shard {
                 self.drain_team(now, team_index);
             }
             ShardInput::KeyRevoked(revocation) => self.announce_revocation(now, *revocation),
-            ShardInput::SetLostGroups(groups) => self.hosting.lost_groups = groups,
+            ShardInput::SetHeardGroups(groups) => self.hosting.heard_groups = groups,
             ShardInput::MatchStarted => self.epoch.record_match_start(),
             ShardInput::CountLateReports { peer_id, resume } => {
                 self.pings.count_late_reports(now, peer_id, &resume);
@@ -535,13 +535,12 @@ impl Shard {
             }
             _ => return Err(DatagramOutcome::Unauthenticated),
         };
-        let session = match (self.members.sessions.get_session(id), source) {
-            (Some(session), _) => session,
-            (None, Source::Udp(source)) => {
-                return self.handle_move_request(now, (id, source), datagram);
-            }
-            (None, Source::Tunnel(..)) => return Err(DatagramOutcome::Unauthenticated),
-        };
+        if let (Message::Signal(Signal::Move(_)), Source::Udp(source)) = (&datagram.message, source)
+        {
+            return self.handle_move_request(now, (id, source), datagram);
+        }
+        let session =
+            (self.members.sessions.get_session(id)).ok_or(DatagramOutcome::Unauthenticated)?;
         let Location { team_index, slot } = session.location();
         let team = &mut self.members.teams[team_index];
         match session.open_signal(now, stream, datagram)? {

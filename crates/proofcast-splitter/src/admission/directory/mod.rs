@@ -17,7 +17,7 @@ use self::record::{is_of_earlier_release, is_streaming};
 use super::placement::compute_group_rank;
 use crate::config::SplitterConfig;
 use crate::group_addresses::AddressVersion;
-use crate::move_claim::GroupId;
+use crate::move_claim::{GroupId, MoveClaim};
 use crate::status::{GroupStatus, StaleGroup};
 
 /// A group that has not been heard for this long is lost. A report waits for one interval at its sender
@@ -51,6 +51,8 @@ pub struct Directory {
     /// As of the active splitter's last heartbeat.
     is_leader_draining: Option<bool>,
     has_stream: bool,
+    /// The first tick.
+    started_at: Time,
     /// Since when this process has been cut off from the groups that have the stream.
     isolated_since: Option<Time>,
     /// When another group last passed on a viewer's report that this group had failed it.
@@ -85,6 +87,7 @@ impl Directory {
             drain_command: None,
             is_leader_draining: None,
             has_stream: false,
+            started_at: Time::MAX,
             isolated_since: None,
             failure_reported_at: None,
             fallback_groups: Vec::new(),
@@ -161,21 +164,30 @@ impl Directory {
         groups.map(|(group, _)| *group).collect()
     }
 
-    /// Yields the groups that have been live, and whose teams may now move.
-    pub fn list_lost_groups(&self, now: Time) -> impl Iterator<Item = GroupId> {
+    /// Yields this group and the others that the core hears, whose teams must not move.
+    pub fn list_heard_groups(&self, now: Time) -> impl Iterator<Item = GroupId> {
         (self.groups.iter())
-            .filter(move |(_, entry)| {
-                self.is_current(now) && entry.received_at.is_some() && entry.is_lost(now)
-            })
+            .filter(move |(_, entry)| !entry.is_lost(now))
             .map(|(group, _)| *group)
+            .chain([self.own_group])
     }
 
-    /// Returns whether this group is among `hosts`, and none of those before it can host a team of `team_size`.
-    pub fn is_first_host(&self, now: Time, hosts: &[GroupId], team_size: usize) -> bool {
-        let can_host =
-            |group| (self.groups.get(group)).is_some_and(|entry| entry.can_host(now, team_size));
-        (hosts.iter()).find(|group| **group == self.own_group || can_host(*group))
-            == Some(&self.own_group)
+    /// Returns whether the group of `claim` is lost, and it is this group's turn to host the team. Each
+    /// earlier host that seems able to has [`LOSS_TIMEOUT`] for that, since it may know less than this one.
+    pub fn should_host(&self, now: Time, claim: &MoveClaim) -> bool {
+        let Some(rank) = (claim.hosts.iter()).position(|group| *group == self.own_group) else {
+            return false;
+        };
+        let earlier_count = (claim.hosts[..rank].iter())
+            .filter_map(|group| self.groups.get(group))
+            .filter(|entry| entry.can_host(now, claim.team_size))
+            .count();
+        // A process that has started after the loss has never heard that group.
+        let entry = self.groups.get(&claim.team.group);
+        let lost_at = entry.map_or(Time::MIN, Entry::get_loss_time);
+        self.is_current(now)
+            && claim.team.group != self.own_group
+            && now >= lost_at.max(self.started_at) + LOSS_TIMEOUT * earlier_count as u32
     }
 
     pub fn list_live_groups(&self, now: Time) -> Vec<GroupStatus> {
@@ -249,6 +261,7 @@ impl Directory {
 
     /// Runs once per tick. `stream_idle_ms` is the time since this process last had media, if it ever has.
     pub fn handle_tick(&mut self, now: Time, stream_idle_ms: Option<u64>) {
+        self.started_at = self.started_at.min(now);
         self.has_stream = is_streaming(stream_idle_ms);
         let (contact_time, idle_time) = (
             self.exchange.get_contact_time(),
@@ -273,9 +286,8 @@ impl Directory {
             {
                 self.insert_record(now, report.group, record);
             }
-            if let Some(entry) = self.groups.get_mut(&report.group)
-                && now - report.silence >= entry.heard_at
-            {
+            let entry = self.groups.entry(report.group).or_default();
+            if now - report.silence >= entry.heard_at {
                 (entry.heard_at, entry.is_leaving) = (now - report.silence, report.is_leaving);
             }
         }
@@ -306,6 +318,8 @@ impl Directory {
     /// Yields the entries in the order of their names.
     fn list_entries(&self) -> impl Iterator<Item = &Entry> {
         let mut entries = Vec::from_iter(self.groups.values());
+        // A group is heard up to a second before its first record.
+        entries.retain(|entry| !entry.record.status.name.is_empty());
         entries.sort_by_key(|entry| &entry.record.status.name);
         entries.into_iter()
     }
@@ -361,8 +375,12 @@ impl Entry {
         (self.received_at).is_some_and(|time| now - time < RECORD_TIMEOUT)
     }
 
+    fn get_loss_time(&self) -> Time {
+        self.heard_at + LOSS_TIMEOUT * u32::from(!self.is_leaving)
+    }
+
     fn is_lost(&self, now: Time) -> bool {
-        self.is_leaving || now - self.heard_at >= LOSS_TIMEOUT
+        now >= self.get_loss_time()
     }
 
     fn is_live(&self, now: Time) -> bool {

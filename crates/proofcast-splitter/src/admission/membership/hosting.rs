@@ -38,8 +38,10 @@ impl Membership {
         let Some(location) = self.locate_claim(&claim, conditions) else {
             return false;
         };
-        if let Some(occupant) = self.members.get_record_at(location) {
-            self.remove_member(now, occupant.session, None, outbox);
+        let former = self.members.find_record(claim.record.peer_id);
+        let conflicts = [self.members.get_record_at(location), former];
+        for session in Vec::from_iter(conflicts.into_iter().flatten().map(|other| other.session)) {
+            self.remove_member(now, session, None, outbox);
         }
         (self.placement.arrivals).record_claim(now, &claim, location.team_index);
         self.allocate_teams(
@@ -74,26 +76,33 @@ impl Membership {
     /// Returns where the member of `claim` belongs, if this group is to host it.
     fn locate_claim(&self, claim: &MoveClaim, conditions: JoinConditions) -> Option<Location> {
         let (now, directory, record) = (conditions.now, conditions.directory, &claim.record);
+        let arrivals = &self.placement.arrivals;
         let age_s = (conditions.unix_time_s).saturating_sub(claim.issued_at_unix_s);
+        // This group may have been paused, and still hold a member that has moved away since.
+        let is_outdated = |known: &MemberRecord| {
+            let location = self.members.get_location(known.session);
+            let entered_at = location.and_then(|location| self.members.get_entry_time(location));
+            entered_at.is_some_and(|time| (now - time).as_secs() > age_s)
+                && location.is_some_and(|location| !arrivals.contains_index(location.team_index))
+        };
         let is_admissible = conditions.can_host
             && age_s <= TOKEN_LIFETIME.as_secs()
             && !conditions.match_state.has_ended
             && !conditions.match_state.has_match_ended(record.match_number)
             && (conditions.bans.check_viewer(record.peer_id, record.account)).is_ok()
             && !(record.is_monitor && conditions.revocations.contains_key(record.peer_id))
-            && self.members.find_record(record.peer_id).is_none()
-            && self.members.get_location(record.session).is_none()
+            && (self.members.find_record(record.peer_id)).is_none_or(is_outdated)
+            && (self.members.get_record(record.session))
+                .is_none_or(|known| known.peer_id == record.peer_id)
             && !self.is_account_full(now, record.account, record.peer_id);
         if !is_admissible {
             return None;
         }
-        let arrivals = &self.placement.arrivals;
         let team_index = arrivals.find_team_index(claim.team).or_else(|| {
-            let is_lost = (directory.list_lost_groups(now)).any(|group| group == claim.team.group);
             (self
                 .placement
                 .find_unused_team(&self.members, claim.team_size))
-            .filter(|_| is_lost && directory.is_first_host(now, &claim.hosts, claim.team_size))
+            .filter(|_| directory.should_host(now, claim))
         })?;
         let location = Location {
             team_index,

@@ -26,7 +26,12 @@ impl Membership {
     /// Opens or closes a team of each rendition to suit its members.
     pub fn resize_teams(&mut self, outbox: &mut Outbox) {
         for rendition in RenditionIndex::list_all(MAX_RENDITION_COUNT) {
-            (self.placement.layout).resize_rendition(&self.members, rendition, 0);
+            (self.placement.layout).resize_rendition(
+                &self.members,
+                rendition,
+                0,
+                &self.placement.arrivals,
+            );
         }
         self.allocate_teams(0, outbox);
     }
@@ -86,7 +91,12 @@ impl Membership {
         record: &MemberRecord,
         outbox: &mut Outbox,
     ) -> Option<usize> {
-        (self.placement.layout).resize_rendition(&self.members, record.rendition, 1);
+        (self.placement.layout).resize_rendition(
+            &self.members,
+            record.rendition,
+            1,
+            &self.placement.arrivals,
+        );
         self.allocate_teams(0, outbox);
         self.placement.select_team(&self.members, record)
     }
