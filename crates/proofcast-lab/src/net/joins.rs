@@ -33,16 +33,18 @@ impl PendingJoins {
         connection: ConnectionId,
         event: &ControlEvent,
     ) -> Option<(Time, Epoch)> {
-        let sent_at = self.0.remove(&connection)?;
-        let ControlEvent::Message(message) = event else {
-            return None;
-        };
-        match decode_message(message) {
-            Ok(SplitterMessage::Welcome(welcome)) => {
-                Some((sent_at, welcome.epoch.certificate.epoch))
-            }
+        let sent_at = *self.0.get(&connection)?;
+        let epoch = match event {
+            ControlEvent::Message(message) => match decode_message(message) {
+                Ok(SplitterMessage::Welcome(welcome)) => Some(welcome.epoch.certificate.epoch),
+                Ok(SplitterMessage::Refusal(_) | SplitterMessage::Redirect(_)) => None,
+                // Such as the match status, which precedes the answer.
+                _ => return None,
+            },
             _ => None,
-        }
+        };
+        self.0.remove(&connection);
+        Some((sent_at, epoch?))
     }
 }
 
@@ -67,6 +69,14 @@ mod tests {
         let refusal = encode_message(&refusal);
         assert_eq!(
             joins.handle_control(refused.0, &ControlEvent::Message(&refusal)),
+            None
+        );
+        let status = encode_message(&SplitterMessage::MatchStatus {
+            last_ended_match: None,
+            times: Default::default(),
+        });
+        assert_eq!(
+            joins.handle_control(first.0, &ControlEvent::Message(&status)),
             None
         );
         for (connection, sent_at) in [first, send_join(&mut joins, 4), second] {
