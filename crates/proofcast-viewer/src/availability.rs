@@ -160,6 +160,12 @@ impl BlockAvailability {
         self.first_offered_at
     }
 
+    /// Returns whether any neighbor has said that it holds the chunk at `index`.
+    pub fn is_offered(&self, index: usize) -> bool {
+        let chunk = ContentSet::from_index(Some(index));
+        (self.neighbors.values()).any(|neighbor| neighbor.held.intersects(chunk))
+    }
+
     /// Returns what the neighbor in `slot` has said that it holds.
     pub fn get_offer(&self, slot: Slot) -> ContentSet {
         self.neighbors

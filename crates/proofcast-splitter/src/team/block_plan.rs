@@ -167,6 +167,8 @@ pub struct BlockPlan {
     pub forwarding_duration: Duration,
     /// How many of a block's turns to neighbors include the manifest.
     pub manifest_count: usize,
+    /// How many further parity chunks go only to their relays' neighbors, where the others can request them.
+    pub reserve_count: usize,
     pub median_round_trip: Duration,
 }
 

@@ -32,8 +32,13 @@ const BASE_PARITY_RATIO: f64 = 0.08;
 /// What a member's tick and queue add to a hop, whose path takes about a round trip to the splitter.
 const HOP_DELAY: Duration = millis(30);
 
-/// A play deadline of fewer hops leaves too little time for a redispatch, so the team gets all parity.
+/// A play deadline of fewer hops leaves too little time for a redispatch, so the team gets all listed parity.
 const MIN_DEADLINE_HOP_COUNT: u32 = 16;
+
+/// Reserve parity spares a block that several relays fail the wait for a redispatch. A team has one such chunk for
+/// each `MEMBERS_PER_RESERVE_NEIGHBOR` members per neighbor, so a member downloads one in every few blocks.
+const MAX_RESERVE_COUNT: usize = 2;
+const MEMBERS_PER_RESERVE_NEIGHBOR: usize = 5;
 
 /// A member forwards a chunk only once it has the manifest. So turns include that, until a member gets this many
 /// copies from its neighbors' bursts. Nine members in ten then have it after one hop.
@@ -119,6 +124,9 @@ pub fn plan_stripes(input: PlanInput) -> BlockPlan {
             true => MAX_PARITY_RATIO,
             false => (BASE_PARITY_RATIO + input.loss_ratio).min(MAX_PARITY_RATIO),
         },
+        reserve_count: (member_count / median_degree.max(1) / MEMBERS_PER_RESERVE_NEIGHBOR)
+            .min(MAX_RESERVE_COUNT)
+            * usize::from(has_spare_uplink),
         manifest_count: manifest_count as usize / if has_spare_uplink { 1 } else { 4 },
         longest_burst: (relays.iter().map(|relay| get_burst_duration(relay)).max())
             .unwrap_or_default(),

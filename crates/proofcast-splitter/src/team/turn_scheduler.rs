@@ -31,6 +31,9 @@ const PATH_ALLOWANCE: Duration = millis(100);
 /// request, because a redispatch serves the whole team.
 const MAX_REDISPATCH_BACKLOG: Duration = millis(600);
 
+/// A team in which more turns fail may lack uplink, so its redispatches are not pushed.
+const MAX_HEALTHY_LOSS_RATIO: f64 = 0.1;
+
 #[derive(Default)]
 pub struct TurnScheduler {
     planner: RelayPlanner,
@@ -184,15 +187,18 @@ impl TurnScheduler {
             count,
         });
         let expires_at = context.now + delivery.parameters().get_receipt_window();
+        let reserve_end = (sent_count + plan.reserve_count).min(block.chunks.len());
         let dispatch = Dispatch::new(
             block.header.block,
             expires_at,
             slices.clone(),
-            sent_count - data_count,
+            reserve_end - data_count,
         );
         self.tracker.add_dispatch(dispatch);
         if scope == Scope::Stripe {
-            return self.assign_stripes(context, block, contents, scope, &[]);
+            self.assign_stripes(context, block, contents, scope, &[]);
+            let reserve = ContentSet::from_range(sent_count..reserve_end);
+            return self.assign_stripes(context, block, reserve, Scope::Neighbors, &[]);
         }
         self.assign_bursts(context, block, contents, slices.clone());
         for content in block.chunks[sent_count..].iter().take(probe_chunk_count) {
@@ -239,9 +245,19 @@ impl TurnScheduler {
             // The team has shrunk since the block's turns, and has no relays any more.
             push_contents(context, block, missing_contents);
         } else if slice.scope == Scope::Stripe {
-            // Pushes would also go to the members that have these chunks, and so deepen a shortage of uplink.
-            let scope = Scope::Neighbors;
-            let slice = Slice { scope, ..slice };
+            // Pushes also go to the members that have these chunks, and so would deepen a shortage of uplink.
+            let is_healthy = !is_repeated
+                && self.tracker.is_loss_measured()
+                && self.tracker.loss_ratio() < MAX_HEALTHY_LOSS_RATIO;
+            let scope = if is_healthy {
+                Scope::Stripe
+            } else {
+                Scope::Neighbors
+            };
+            let slice = Slice {
+                scope: Scope::Neighbors,
+                ..slice
+            };
             let contents = missing_contents
                 - self.assign_split_contents(context, block, &split_contents, slice);
             self.assign_stripes(context, block, contents, scope, &cut_off_reporters);

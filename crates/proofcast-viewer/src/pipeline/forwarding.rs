@@ -81,7 +81,15 @@ impl MediaPipeline {
             let supplier = (received_at <= due_at).then_some(sender.slot);
             self.pushes.record_chunk(view.now, supplier);
         }
-        if view.now <= due_at
+        // No request can have fetched a chunk that nobody has offered, such as a redispatched one.
+        let is_rare = || {
+            is_chunk
+                && self
+                    .availability
+                    .get_block(number.block())
+                    .is_none_or(|offers| !offers.is_offered(number.index()))
+        };
+        if (view.now <= due_at || is_rare())
             && (!is_chunk || (self.pushes).take_stripe_token(stripe, self.blocks.content_count()))
         {
             let subscribers = self.pushes.list_subscribers(stripe).collect();

@@ -36,7 +36,7 @@ pub(super) struct Policy {
 pub(super) struct PolicySelector {
     has_cache: bool,
     burst_delay: BurstDelayEstimator,
-    /// When a live block last lacked much within the time of the last resort.
+    /// When a live block last lacked much within the time of the last resort, or most when it was late.
     near_miss_at: Option<Time>,
 }
 
@@ -96,7 +96,9 @@ impl PolicySelector {
             view.get_round_trip() / 2 + delivery.block_interval() * u32::from(lacks_age),
         );
         let response_time = view.get_round_trip() + SOURCE_DELAY;
-        let has_time_to_retry = remaining_time > response_time * 2;
+        // With stripes, a neighbor is less likely to hold what the viewer lacks.
+        let has_time_to_retry =
+            remaining_time > response_time * (2 + u32::from(mode == Some(DeliveryMode::Stripes)));
         // On a long path the first request is also the last.
         let is_last_request =
             view.is_path_long() && remaining_time < response_time * 2 + SOURCE_DELAY;
@@ -187,7 +189,15 @@ impl PolicySelector {
         let is_near_miss = remaining_time
             < delivery.play_deadline().mul_f64(FALLBACK_DEADLINE_RATIO)
             && demand.count_missing_chunks() > SMALL_REQUEST_SIZE;
-        if is_near_miss && policy.prefers_fallback && !demand.precedes_bursts {
+        // Waiting longer would leave the fallback too little time for all the blocks that follow.
+        let is_mostly_missing = is_late
+            && demand.is_sealed
+            && has_team_had_time
+            && !is_congested
+            && demand.count_missing_chunks() * 2 > demand.data_count;
+        if (is_mostly_missing || (is_near_miss && policy.prefers_fallback))
+            && !demand.precedes_bursts
+        {
             self.near_miss_at = Some(now);
         }
         policy

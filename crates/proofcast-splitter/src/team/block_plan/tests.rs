@@ -194,7 +194,11 @@ fn any_team_gets_a_valid_plan() {
             assert!(
                 match plan.mode {
                     DeliveryMode::Mesh => 1.0..=uplink_kbps.min(45_000.0),
-                    _ => f64::MIN_POSITIVE..=MAX_CLAIM_FACTOR,
+                    // An uplink below three members' need, or an unmeasured one, lowers the weight in proportion.
+                    _ =>
+                        MIN_CLAIM_FACTOR
+                            * (f64::from(member.uplink_kbps.unwrap_or(1_500)) / 11_250.0).min(1.0)
+                            ..=MAX_CLAIM_FACTOR,
                 }
                 .contains(weight),
                 "{weight} for {member:?}"
