@@ -9,7 +9,7 @@ the store and heartbeats. [docs/sealing.md](../docs/sealing.md) has the rules th
 |---|---|---|
 | Where does a follower get the timeline? | From its block log, with about 5 bytes of notes for each write of the encoder | Replicating summaries to each follower, as before. That is an eighth of a stream for each of 79 followers, and needs snapshots, a fetch of payloads, a wait for missing payloads at a takeover, and a search for manifests in a feed. All of those are deleted. |
 | Who reports a feed? | Three candidates, by rank. One whose feed is ahead of the stream displaces another. | All: the sealer would lock 79 feeds and compare 6,320 pairs on each tick. |
-| Heartbeats | To all only from the sealer, the reporters and candidates without blocks | From all to all: 158,000 messages a second among 80 nodes (computed), against about 8,000 |
+| Heartbeats | To all only from the sealer, the reporters and candidates without blocks | From all to all: 158,000 messages a second among 80 nodes (computed). Now 2,419 with 24 nodes and 3,235 with 32, which is 101 messages and 8 kB a node. A test with 80 did not start, because their exchange of records exhausted the memory. |
 | What shows a live sealer? | Its heartbeat, or a core node with a newer block | The age of a witness's last block, which adds both path delays to every failover. An edge's word: a stolen key could prevent every election. |
 | Who decides when two sealers meet? | Only the lower epoch may stop | Both, on the same figures. The figures differ by a heartbeat, so both could stop. |
 | Does a standby seal while it offers? | Only once a viewer accepts, or nobody answers | At once. It would save a distant failover one trip to the viewers, and fork the timeline at every cut between two hosts. |
@@ -25,8 +25,15 @@ the store and heartbeats. [docs/sealing.md](../docs/sealing.md) has the rules th
 | Two standbys sealed within one tick | Each ranked itself as serving and the other, by its last heartbeat, as not | Ranks use the settled role. |
 | The loser's viewers missed 7 packets, or waited 2.1 s, at a heal | The survivor's epoch began ahead of them, or was too old to enter | The survivor always begins an epoch, at the rival's position. |
 | A one-way cut stopped the stream for all | The sealer's heartbeats arrived, and the subscriptions to it did not | Signs without blocks count for 1.5 s. |
+| Two sealers alternated every 2 s behind a full link | The one without blocks took over, lost as the weaker, and starved again | They stay apart for 4 to 64 s. |
+| A slow feed behind a cut was never replaced | The store's record had carried the sealer's progress | A stream that loses 1 s against the wall clock counts as no media. That needs timestamps, so `slow_feed_without_timestamps_is_replaced_after_a_cut` is a new expected failure. |
+| A standby without a feed became active, and new viewers stayed with a splitter without one | A trial join looked like a loss of the splitter, and went only to viewers without UDP | A join says that it is a trial. The feed-partition and kickoff campaigns went from 19 and 14 passes of 40 to 15 and 14 of 16. |
 | Any viewer could force an epoch every 2 s | It could show the announced certificate as a later epoch | An announcement has the lineage 0. |
 | A stolen key's epoch 2³² − 1 ended all elections | Shown epochs counted as used | They cause one reservation, whose result exceeds every epoch of the store. |
+
+Tests that went with their mechanism: `inherited_packets_are_sealed_when_a_lagging_feed_supplies_their_payloads`, because a block has its payloads, and
+`successor_waits_for_inherited_payloads_although_another_feed_is_ahead`, which `successor_with_a_lagging_feed_continues_after_the_newest_block` replaces.
+`successor_sends_again_what_was_sealed_while_udp_was_blocked` now checks the played bytes instead of an epoch's first position.
 
 ## One history instead of two
 
@@ -42,6 +49,9 @@ Each unlocked continuation is now checked. The table counts the seeds of 300 in 
 | The election alone: viewers no longer show the successor their manifests | Not run | 17 |
 | An outdated jump of the positions is dropped, and a viewer searches the gap of a lagging epoch | 4 | 14 |
 | The check of each continuation, and a contradiction below the played position counts as a lag | 1 | 4 to 9, as other changes shift the schedules |
+| A change between two copies is no change of source | 0 of 600 | 14 of 600 |
+
+So a stream without timestamps rewinds about twice as often as before. Its remaining cases are packets inside a gap of the viewer's, which no sample orders.
 
 ## The wait of 15 minutes
 

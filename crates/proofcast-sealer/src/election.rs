@@ -100,3 +100,78 @@ impl State {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ELIGIBLE: Evidence = Evidence {
+        is_discovery_complete: true,
+        is_eligible: true,
+        is_named: false,
+        is_sealer_silent: false,
+        is_stream_requested: false,
+        is_stream_behind: false,
+        better_candidate_count: 0,
+        should_hand_over: false,
+        challenge: None,
+    };
+
+    #[test]
+    fn candidate_leaves_each_better_one_its_time_while_the_takeover_stays_needed() {
+        let needed = Evidence {
+            is_sealer_silent: true,
+            is_stream_requested: true,
+            better_candidate_count: 2,
+            ..ELIGIBLE
+        };
+        let unrequested = Evidence {
+            is_stream_requested: false,
+            ..needed
+        };
+        let mut state = State::Following;
+        for (time_ms, evidence, is_sealing) in [
+            (0, needed, false),
+            (299, needed, false),
+            (300, unrequested, false),
+            (310, needed, false),
+            (609, needed, false),
+            (
+                610,
+                Evidence {
+                    is_eligible: false,
+                    ..needed
+                },
+                false,
+            ),
+            (620, needed, false),
+            (920, needed, true),
+        ] {
+            (state, _) = state.decide(Time::ZERO + millis(time_ms), &evidence);
+            assert_eq!(state == State::Sealing, is_sealing, "at {time_ms} ms");
+        }
+    }
+
+    #[test]
+    fn sealer_that_cannot_renew_stops_only_for_a_live_rival_with_a_higher_epoch() {
+        for (challenge, expected) in [
+            (Challenge::StrongerRival, [Some(Action::Stop); 2]),
+            (
+                Challenge::WeakerRival,
+                [Some(Action::RenewEpoch), Some(Action::Stop)],
+            ),
+            (Challenge::YieldingRival, [Some(Action::RenewEpoch), None]),
+            (Challenge::UnusableEpoch, [Some(Action::RenewEpoch), None]),
+        ] {
+            let actions = [true, false].map(|is_eligible| {
+                let evidence = Evidence {
+                    is_eligible,
+                    challenge: Some(challenge),
+                    ..ELIGIBLE
+                };
+                State::Sealing.decide(Time::ZERO, &evidence).1
+            });
+            assert_eq!(actions, expected, "{challenge:?}");
+        }
+    }
+}

@@ -1,6 +1,7 @@
 //! Which core node seals.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use proofcast_cluster::Channel;
 use proofcast_proto::wire::{Message, Notice, Signal};
@@ -94,6 +95,34 @@ fn sealers_that_hear_each_other_but_get_no_blocks_rarely_change_the_epoch() {
     let epochs = BTreeSet::from_iter(epochs);
     assert!((2..=9).contains(&epochs.len()), "{epochs:?}");
     assert_eq!(list_sealers(&network), [0, 1]);
+}
+
+#[test]
+fn traffic_of_many_candidates_is_linear_and_one_of_them_takes_over() {
+    static MESSAGE_COUNT: AtomicUsize = AtomicUsize::new(0);
+    static BYTE_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let group_count = 12;
+    let names = Vec::from_iter((0..group_count).map(|index| format!("group-{index:02}")));
+    let groups = Vec::from_iter(names.iter().map(|name| (name.as_str(), 2, true)));
+    let mut network = Network::create_site(&groups);
+    network.run_for(3_000);
+    assert_eq!(list_sealers(&network), [0]);
+    network.is_envelope_dropped = |envelope| {
+        if let Some((Channel::Candidate, _)) = Channel::split_envelope(envelope) {
+            MESSAGE_COUNT.fetch_add(1, Ordering::Relaxed);
+            BYTE_COUNT.fetch_add(envelope.len(), Ordering::Relaxed);
+        }
+        false
+    };
+    network.run_for(1_000);
+    let [message_count, byte_count] =
+        [&MESSAGE_COUNT, &BYTE_COUNT].map(|count| count.load(Ordering::Relaxed));
+    println!("{message_count} messages and {byte_count} bytes in 1 s");
+    // The sealer, three reporters and the successor each send 25 heartbeats to every other candidate.
+    assert!(message_count <= group_count * 2 * 135, "{message_count}");
+    network.stopped_indices.insert(0);
+    network.run_for(1_000);
+    assert_eq!(list_sealers(&network), [1]);
 }
 
 #[test]
