@@ -198,6 +198,17 @@ fn switch_without_room_leaves_playback_intact() {
 }
 
 #[test]
+fn empty_team_of_the_highest_rendition_keeps_no_viewer_out() {
+    let network = LadderNetwork::start(&[CORE], 2, |config| {
+        (config.limits.min_team_count, config.limits.max_team_count) = (2, 2)
+    });
+    assert_eq!(
+        [0, 1].map(|index| network.list_gapless_renditions(index)),
+        [[0], [1]]
+    );
+}
+
+#[test]
 fn failover_keeps_each_rendition_and_its_numbers_unique() {
     let mut network = LadderNetwork::start(&[CORE], 3 * TEAM_SIZE, |_| {});
     network.active_index = 1;

@@ -101,6 +101,13 @@ impl TeamLayout {
             self.is_open[index] = false;
         }
         self.open_teams[rendition].truncate(count);
+        let capacity = self.open_teams[rendition].len() * self.limits.team_capacity as usize;
+        if newcomer_count > 0
+            && members.count_rendition_members(rendition) >= capacity
+            && self.list_closed_teams(members).next().is_none()
+        {
+            self.close_empty_team(members, rendition);
+        }
         while self.open_teams[rendition].len() < count
             && let Some(index) = self.list_closed_teams(members).find(|index| {
                 (members.teams().get(*index))
@@ -124,6 +131,19 @@ impl TeamLayout {
             (0..count.min(MAX_TEAM_COUNT as usize)).filter(|index| !self.is_open[*index]),
         )
         .into_iter()
+    }
+
+    /// Frees an index for `rendition`, such as one that [`Limits::min_team_count`] has opened for another.
+    fn close_empty_team(&mut self, members: &MemberTable, rendition: RenditionIndex) {
+        let is_empty = |index: &usize| {
+            (members.teams().get(*index)).is_none_or(|team| team.member_count() == 0)
+        };
+        for (_, indices) in (self.open_teams.iter_mut()).filter(|(other, _)| *other != rendition) {
+            if let Some(position) = indices.iter().rposition(is_empty) {
+                self.is_open[indices.remove(position)] = false;
+                return;
+            }
+        }
     }
 
     fn select_team_count(
