@@ -153,9 +153,11 @@ fn each_link_class_plays_its_rendition_through_a_failover() {
         "stream.rendition_ratios=[0.5, 1.0]",
         "link_classes.2.max_rendition_index=0",
         "deployment.max_team_count=2",
+        "duration_s=18",
         "faults=[{ at_s = 6, kind = 'splitter_power_loss', region = 'west' }]",
         "criteria.required=[{ metric = 'played_bitrate_ratio', min = 1 }, { metric = 'on_time_ratio', min = 0.99 }, \
-         { metric = 'invalid_played_chunk_count', max = 0 }, { metric = 'reused_chunk_number_count', max = 0 }]",
+         { metric = 'invalid_played_chunk_count', max = 0 }, { metric = 'reused_chunk_number_count', max = 0 }, \
+         { metric = 'failover_missed_chunk_count', max = 0 }]",
     ]);
     assert_eq!(report.verdict, Verdict::Pass, "{report}");
 }
