@@ -112,3 +112,16 @@ Seed 16 still exceeds the bound on viewers' packets, at 2.05 times. Its twelve v
 | The same without its witness | 3 | 1 |
 
 That was not kept, and the two still run side by side. The probable cause, not traced, is that the budget's delay takes a constant queue for a route after 1 s, while the estimator's test lasts for up to 2 s.
+
+### Fresh seeds
+Of the seeds 3001 to 3300 with these three triggers, 141 of 150 pass, and none breaks a promise. The 2,000 seeds were not run.
+
+| Trigger | Failing seeds, of 50 | Seen |
+|---|---|---|
+| Slow viewers | 3228, 3264 | Untouched viewers at 98.4%. 2.5 times the packets when the CPU returns. |
+| Outage between peers, all with bounded teams | 3067, 3271, 3295 | Untouched viewers at 99.4% and 99.5%. 2.1 times the packets. |
+| Cache outage | 3046, 3118, 3214, 3268 | Untouched viewers at 93% and 95%. 2.0 and 2.2 times the packets. |
+
+In seed 3046 the hosts have 1.6 times their steady CPU. They change the generation or the epoch 15 times in 12 s, until 3 s after the outage has ended. That loop is the most serious of the nine, and its cause is not traced.
+
+`saturated_splitter` still fails at full size: its worst class has 99.77% error-free seconds, against 99.5% before and 99.7% at 8d62bb2, and the other four have 100%.

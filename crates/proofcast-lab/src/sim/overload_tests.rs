@@ -78,8 +78,35 @@ fn viewers_recover_from_the_loss_of_a_group() {
 
 #[test]
 #[should_panic(expected = "the schedule fails")]
+fn cache_outage_at_most_doubles_the_packets_of_the_viewers() {
+    for seed in [16, 3268] {
+        assert_passes(create_overload_scenario(seed));
+    }
+}
+
+/// In seed 3046 the hosts lack CPU, and take over from each other until after the outage.
+#[test]
+#[should_panic(expected = "the schedule fails")]
 fn cache_outage_spares_the_viewers_that_do_not_use_the_cache() {
-    assert_passes(create_overload_scenario(16));
+    for seed in [3046, 3118] {
+        assert_passes(create_overload_scenario(seed));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the schedule fails")]
+fn slow_viewers_neither_harm_the_others_nor_double_their_packets() {
+    for seed in [3264, 3228] {
+        assert_passes(create_overload_scenario(seed));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the schedule fails")]
+fn bounded_team_has_no_error_at_the_start_of_an_outage_between_other_peers() {
+    for seed in [3067, 3271, 3295] {
+        assert_passes(create_overload_scenario(seed));
+    }
 }
 
 fn assert_passes(scenario: Scenario) {
