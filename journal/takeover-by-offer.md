@@ -20,6 +20,26 @@ It also began an epoch. An edge has no store, feed or epoch key, so it could not
 
 Beacons stay, as a second carrier of the heartbeat. Without them a full uplink would cause offers just when viewers lose pongs.
 
+## Measurements
+`sim`, seed 1, at full size. Each cell has the failover latency (until a team's first viewer resumes), its 99th percentile over the viewers, and the missed pairs of viewer and chunk.
+
+| Scenario | 8d62bb2 | By offer |
+|---|---|---|
+| `match_night` | 927 ms, 975 ms, 0 | 562 ms, 663 ms, 0 |
+| `match_night_bounded` | 978 ms, 1,149 ms, 2 | 559 ms, 669 ms, 0 |
+| `liar_takeover` | Not run | 315 ms, 488 ms, 0 |
+| `limits/short_deadline` | 903 ms, 1,199 ms, 69,576 | 580 ms, 659 ms, 315 |
+| `limits/two_failures` | 1,710 ms, 1,885 ms, 16,144 | 1,310 ms, 1,296 ms, 2,187 |
+| `limits/distant_splitters` | 3,105 ms, 6,584 ms, 352,042 | 1,279 ms, 1,531 ms, 3,841 |
+
+`lab faults` passes 150 of 150 takeover schedules, some with the store down, and 60 of 60 partition schedules.
+
+The three limits still miss chunks, and two exceed 0.8 s at the 99th percentile. In `two_failures` the second failure comes 0.8 s after the first.
+With distant splitters, detection, the acceptance, the takeover and the spread through the team add up to over 0.85 s. `sim/fault_tests.rs` has both as expected failures.
+
+At 500 members and 25 Mb/s, the announcements, the pongs and the snapshot for the next standby take the uplink for 200 to 400 ms before the first turn leaves.
+That is the next thing to shorten. The predecessor's expulsions already wait.
+
 ## Wrong guesses and failures
 - **Any unanswered ping is a silence.** MTU probes and the pings that follow a train are padded, are dropped on purpose, and are not repeated. A viewer whose MTU fell moved between the splitters for ever. Only plain pings count now.
 - **The stream's copy for a standby is free.** It crosses the same capped uplink. Uncharged, it cut the estimate of a 25 Mb/s link to 13 Mb/s, and TCP left one replica with 358 of 483 members and the logs 2 s behind. In `two_failures`, charging it took the missed pairs from 8,934 to 795, together with the next two changes.

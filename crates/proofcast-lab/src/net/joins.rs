@@ -41,6 +41,7 @@ impl PendingJoins {
                 // Such as the match status, which precedes the answer.
                 _ => return None,
             },
+            ControlEvent::Opened | ControlEvent::Authenticated(_) => return None,
             _ => None,
         };
         self.0.remove(&connection);
@@ -77,6 +78,10 @@ mod tests {
         });
         assert_eq!(
             joins.handle_control(first.0, &ControlEvent::Message(&status)),
+            None
+        );
+        assert_eq!(
+            joins.handle_control(second.0, &ControlEvent::Authenticated(PublicKey([1; 32]))),
             None
         );
         for (connection, sent_at) in [first, send_join(&mut joins, 4), second] {

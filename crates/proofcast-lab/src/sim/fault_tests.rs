@@ -39,6 +39,39 @@ fn small_team_plays_through_a_partition_on_under_4_streams_of_uplink() {
     assert!(ratio >= 0.99, "TEST-3: a viewer gets {ratio}");
 }
 
+/// journal/takeover-by-offer.md has the figures at full size, where these faults also cost chunks.
+#[test]
+#[should_panic(expected = "viewers resume after")]
+fn viewers_resume_within_800_ms_from_distant_splitters() {
+    assert_fast_resumption(&[
+        "deployment.splitter_delay_ms=135",
+        "faults=[{ at_s = 10, kind = 'splitter_power_loss' }]",
+    ]);
+}
+
+#[test]
+#[should_panic(expected = "viewers resume after")]
+fn viewers_resume_within_800_ms_from_two_failures() {
+    let faults = "faults=[
+        { at_s = 10, kind = 'splitter_power_loss' },
+        { at_s = 10.35, kind = 'splitter_power_loss' },
+    ]";
+    assert_fast_resumption(&["deployment.standby_host_count=2", faults]);
+}
+
+fn assert_fast_resumption(overrides: &[&str]) {
+    let report = run_at_low_bitrate(
+        "small/team_of_1",
+        &[
+            overrides,
+            &["duration_s=20", "population.initial_honest_count=12"],
+        ]
+        .concat(),
+    );
+    let latency_ms = report.metrics[&Metric::FailoverLatencyP99Ms];
+    assert!(latency_ms <= 800.0, "viewers resume after {latency_ms} ms");
+}
+
 #[test]
 #[should_panic(expected = "MISS-11")]
 fn standby_whose_feed_lags_by_5_s_resumes_within_3_s() {
