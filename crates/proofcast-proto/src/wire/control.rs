@@ -124,6 +124,9 @@ pub enum Notice {
     RenditionStart(Box<RenditionStart>),
     /// Answers a [`RenditionRequest`] that changes nothing, as for lack of room.
     RenditionKept,
+    /// Asks the viewer to try these processes of the group, which may have the media that this one lacks.
+    /// Unlike after [`Self::Redirect`], it is still served.
+    Trial(Vec<SocketAddr>),
 }
 
 /// Corrects the match number that a viewer got from a splitter which was cut off from the store.

@@ -55,7 +55,7 @@ const MAX_SKEW: Duration = millis(8_000);
 /// that the failure of a standby whose feed leads stalls nobody.
 pub const MAX_LAG: Duration = millis(1_000);
 
-/// A reporter that has been silent for this long is awaited no more.
+/// The longest wait for a reporter that has gone silent, whose link may be about to recover.
 const REPORTER_TIMEOUT: Duration = millis(1_000);
 
 /// A new timeline starts this far back, to include what arrived while the role or the source was decided.
@@ -366,7 +366,7 @@ impl Ingest {
                 match (self.selector).select_packet(now, &self.feeds, packets, end_time) {
                     Decision::Append(selection) => selection,
                     Decision::Await(source) => {
-                        let silent_since = self.feeds[&source].get_known_until(now);
+                        let silent_since = self.feeds[&source].get_known_until(now).max(end_time);
                         if now - silent_since < REPORTER_TIMEOUT {
                             break Progress::Repairing;
                         }

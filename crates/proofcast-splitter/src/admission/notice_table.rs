@@ -104,7 +104,7 @@ impl SentNotices {
                 .filter_map(|index| addresses.select_address(*index, Some(self.address))),
         );
         if !addresses.is_empty() {
-            outbox.send_notice(session, Notice::Redirect(addresses));
+            outbox.send_notice(session, Notice::Trial(addresses));
         }
     }
 

@@ -83,14 +83,10 @@ impl SplitterSession {
             }
             Notice::MoveToken(token) => self.team_move.set_token(token),
             Notice::Move => self.team_move.handle_order(now),
-            Notice::Redirect(addresses) => {
-                match (addresses.iter()).any(|address| paths.contains_address(*address)) {
-                    true if paths.is_tunneled() => {
-                        self.connector.start_trial_search(now, addresses)
-                    }
-                    true => (self.connector).start_trial_search(now + TRIAL_DELAY, addresses),
-                    false => self.connector.start_search(now, addresses, false),
-                }
+            Notice::Redirect(addresses) => self.connector.start_search(now, addresses, false),
+            Notice::Trial(addresses) => {
+                let delay = TRIAL_DELAY * u32::from(!paths.is_tunneled());
+                self.connector.start_trial_search(now + delay, addresses)
             }
             Notice::MatchEnd { end, times } => self.handle_match_end(now, &end, times),
             Notice::Revocation(revocation) => _ = self.handle_revocation(now, revocation, random),
