@@ -33,4 +33,6 @@ With the row before it, promise 2's worst case is a takeover of 3 s plus 1.2 s.
 - **Announcements ahead of pongs,** at first. A pong that the successor had queued as a standby then arrived after its takeover, and the viewer joined again. Reordering on the path could do the same, so the viewer now ignores it.
 
 ## What is left
+With the later changes to delivery, seed 1 has 99.88% error-free seconds, its worst class 99.77%, and an expulsion of 3.7 s. That is just under the target of 99.9%.
+
 The takeover still loses about 14,000 pairs of viewer and chunk, in the window that the metrics exclude. Its announcements are 550 bytes for each member, and repeat a certificate that `NextEpoch` has sent.
