@@ -38,6 +38,10 @@ impl RecordSet {
 
     /// Sends the snapshots, log entries and heartbeats that are due.
     pub(super) fn update_links(&mut self, now: Time) {
+        // Nodes that resume together would otherwise answer each message with a heartbeat to all others.
+        if self.is_paused {
+            return;
+        }
         let mut next_index = 0;
         while let Some((&node_index, link)) = self.links.range_mut(next_index..).next() {
             next_index = node_index + 1;

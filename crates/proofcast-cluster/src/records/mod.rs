@@ -84,6 +84,8 @@ pub struct RecordSet {
     store_read_at: Option<Time>,
     /// When the process resumed from a pause, until the store or a core node has updated it.
     stale_since: Option<Time>,
+    /// Until the next tick, every input is preceded by another [`RecordInput::Paused`].
+    is_paused: bool,
     outputs: VecDeque<RecordOutput>,
 
     // An edge leaves the rest empty.
@@ -177,6 +179,7 @@ impl RecordSet {
             is_loaded: false,
             store_read_at: None,
             stale_since: None,
+            is_paused: false,
             outputs: VecDeque::new(),
             log: Vec::new(),
             recent: RecentBans::default(),
@@ -318,10 +321,11 @@ impl RecordSet {
             RecordInput::Loaded { read_at } => self.handle_store_read(now, read_at),
             RecordInput::OtherwiseReady => self.catch_up.start_grace_period(now),
             RecordInput::Paused => {
-                self.stale_since = Some(now);
+                (self.stale_since, self.is_paused) = (Some(now), true);
                 self.links.values_mut().for_each(Link::request_snapshot);
             }
             RecordInput::Tick { is_active } => {
+                self.is_paused = false;
                 self.update_links(now);
                 self.update_holders(now, is_active);
             }

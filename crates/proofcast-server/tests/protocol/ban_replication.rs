@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use proofcast_cluster::Channel;
 use proofcast_proto::*;
 use proofcast_splitter::{Ban, BanKey, DurableRecord, Limits, SplitterEvent, StoreEvent};
 
@@ -101,4 +102,24 @@ fn collect_merged_bans(network: &mut Network) -> Vec<Ban> {
         _ => None,
     });
     bans.collect()
+}
+
+#[test]
+fn core_nodes_that_resume_together_send_a_few_record_messages_per_link() {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+    static MESSAGE_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let names = Vec::from_iter((0..12).map(|index| format!("group-{index:02}")));
+    let groups = Vec::from_iter(names.iter().map(|name| (name.as_str(), 2, true)));
+    let mut network = Network::create_site(&groups);
+    network.run_for(500);
+    network.is_envelope_dropped = |envelope| {
+        if let Some((Channel::Records, _)) = Channel::split_envelope(envelope) {
+            MESSAGE_COUNT.fetch_add(1, Ordering::Relaxed);
+        }
+        false
+    };
+    network.now = network.now + proofcast_proto::millis(2_000);
+    network.run_for(200);
+    let message_count = MESSAGE_COUNT.load(Ordering::Relaxed);
+    assert!(message_count <= 24 * 23 * 15, "{message_count}");
 }
