@@ -57,8 +57,7 @@ That is the next thing to shorten. The predecessor's expulsions already wait.
 ## Tests that were replaced
 | Before | Now |
 |---|---|
-| Partition schedules forbade any activation in a cut between servers | Only if the group has members. An empty group's standby serves after 1 s, and merges at the heal. `repro/record/link_failure_before_kickoff.py` fails for this reason alone: nobody joins again or misses a packet. |
-| `repro/record/random_fault_run.py`, rule B5: no two activations log one epoch | The lab's `reused_chunk_number_count`. A takeover keeps the epoch, so the script reports B5. |
+| Partition schedules forbade any activation in a cut between servers | Only if the group has members. An empty group's standby serves after 1 s, and merges at the heal. `repro/record/link_failure_before_kickoff.py` fails for this reason alone: nobody joins again or misses a packet, which `cut_before_the_first_join_costs_no_viewer_its_splitter_its_session_or_a_chunk` asserts. Only the store could tell that cut from a failure, after which a cache needs the standby. The count of activations is an expected failure in `system/partitions.rs`. |
 | `status.rs` allowed one errored second per viewer | Across a failover, also a block at each edge of each gap: the gaps now fall on whole seconds. The old limit is the expected failure `four_gaps_are_reported_to_within_one_second`. |
 | `silent_majority_only_delays_a_takeover`: 750 ms | 1,200 ms, until the viewers follow. A minority must be stranded first. |
 | `nearby_liars_cause_no_takeover_and_delay_no_needed_one`, `queue_on_the_uplink_causes_no_takeover_and_delays_no_needed_one` | `nearby_liars_move_no_distant_viewer_and_prevent_no_needed_takeover`. Behind a queue of 300 to 500 ms the last viewer follows after 1.6 s; the detector's limit was 450 ms and two round trips. |

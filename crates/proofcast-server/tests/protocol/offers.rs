@@ -151,6 +151,28 @@ fn both_sides_of_a_partition_play_and_merge_without_a_join() {
     }
 }
 
+/// The standby cannot tell the cut from a failure, and a cache may need its stream. So it serves nobody until the heal.
+#[test]
+fn cut_before_the_first_join_costs_no_viewer_its_splitter_its_session_or_a_chunk() {
+    let mut network = Network::create(1, 1, 0, &proofcast_splitter::Limits::default());
+    network.run_for(2_000);
+    network.cut_link(0, 1);
+    network.run_for(3_000);
+    network.add_viewers(8);
+    network.run_for(5_000);
+    network.cut_links.clear();
+    network.run_for(12_000);
+    let roles = [0, 1].map(|index| network.splitters[index].get_status(network.now).role);
+    assert_eq!(roles, [SplitterRole::Active, SplitterRole::Standby]);
+    assert_eq!(count_takeover_notices(&network), 0);
+    for (index, node) in network.viewers.iter().enumerate() {
+        network.assert_playback(index);
+        let joins =
+            (node.events.iter()).filter(|event| matches!(event, ViewerEvent::Joined { .. }));
+        assert_eq!(joins.count(), 1, "viewer {index}");
+    }
+}
+
 #[test]
 fn splitters_that_started_apart_merge_into_the_one_with_more_viewers() {
     let mut network = create_group(2);
