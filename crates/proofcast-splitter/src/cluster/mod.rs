@@ -315,7 +315,6 @@ impl Cluster {
     pub fn report_missing_successor(&mut self, now: Time, outbox: &mut Outbox) {
         if let Some(shutdown) = self.shutdown.as_mut().filter(|_| self.role.is_active())
             && (now - shutdown.started_at >= READINESS_DELAY
-                || self.role.successor_index().is_some()
                 || !self.servers.has_running_server(now))
             && (self.servers.list_heartbeats(now))
                 .all(|(_, heartbeat)| heartbeat.state.readiness != Readiness::Ready)

@@ -8,7 +8,7 @@ use super::active::ActiveSplitter;
 use super::role::{Demand, LeaderState, Observation};
 use super::server_table::Successor;
 use super::standby::Standby;
-use super::{Cluster, LocalState, Role};
+use super::{Cluster, LocalState, READINESS_DELAY, Role};
 use crate::server_message::{ActiveState, Heartbeat, TakeoverRank};
 use crate::status::Readiness;
 
@@ -243,6 +243,8 @@ impl Cluster {
             })
         };
         let named_index = self.role.successor_index();
+        let awaits_readiness = (self.shutdown.as_ref())
+            .is_some_and(|shutdown| now - shutdown.started_at < READINESS_DELAY);
         // One that lacks a feed would need another's sealer.
         let is_unready = |index| {
             (self.servers.get_heartbeat(now, index))
@@ -250,6 +252,9 @@ impl Cluster {
         };
         (self.servers.list_successors(now).filter(is_suitable))
             .map(|successor| successor.server_index)
+            .filter(|index| {
+                !(awaits_readiness && is_unready(*index) && Some(*index) != named_index)
+            })
             .min_by_key(|index| (Some(*index) != named_index, is_unready(*index), *index))
     }
 }
