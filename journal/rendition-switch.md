@@ -25,7 +25,8 @@ Down-switches have no budget, since their viewers cannot wait. Up-switches share
 It fails on delivery, with 48% error-free seconds, for two reasons:
 
 - The two core groups, 120 ms apart, took the sealing from each other about 80 times between the first joins and the loss of one at 80 s. Every class suffered from that.
-  It needs no ladder, only a congested link between the cores: 100 viewers with `regions.1.transit_kbps=70000` reproduce it within 20 s. With 200 viewers, no attackers and the full link, it did not occur, and every television was error-free for 4 s after the warmup.
+  It needs no ladder, only a congested link between the cores: 100 viewers with `regions.1.transit_kbps=70000` reproduce it within 20 s, as does the expected failure
+  `congested_link_between_core_groups_rarely_changes_the_epoch`. With 200 viewers, no attackers and the full link, it did not occur, and every television was error-free for 4 s after the warmup.
 - Cellular viewers stay at a rendition above their downlink (0.05% to 14% error-free), because nothing switches them yet.
 
 ## What remains

@@ -1,21 +1,26 @@
 # Tests that the redesign replaced
 
 A replaced fault test must be as strict as before, by the judgment of someone who did not write the change. This compares every test function, test helper, campaign
-and scenario of `bdec686` with the redesign. Ports to a new API, new cases, and expected failures that now pass are left out. No seed and no scenario's criterion has changed.
+and scenario of `bdec686` with the redesign. Ports to a new API, new cases, and expected failures that now pass are left out. No scenario's criterion has changed.
+The check ends at `515dd81`. One expected failure has other seeds, `cache_outage_spares_the_viewers_that_do_not_use_the_cache`, and its old seed is kept under `cache_outage_at_most_doubles_the_packets_of_the_viewers`.
 
 ## Not as strict when first checked
 | Test | Change | Outcome |
 |---|---|---|
-| `status::heavy_loss_*` | The upper limit on errored seconds grew by a block at each edge of a gap | Open |
-| `failure_detector`: `silent_majority_only_delays_a_takeover`, `nearby_liars_cause_no_takeover_and_delay_no_needed_one`, `queue_on_the_uplink_causes_no_takeover_and_delays_no_needed_one`; `standby_replaces_a_live_leader_whose_key_is_revoked` | Deleted. `protocol/offers.rs` had liars, but no distance, queue, silent majority or revocation. | Open |
-| `slow_feed_is_replaced_by_another_copy_or_after_a_cut_by_a_takeover` | Its cut cases gained timestamps | Open |
-| `viewers_leave_a_group_that_falls_behind_another_and_none_is_sent_there` | Its replacement lacked the constant lags and two slow feeds, and did not check the lag | Open |
-| `any_team_gets_a_valid_plan` | A relay's weight lost its lower bound | Open |
+| `status::heavy_loss_*` | The upper limit on errored seconds grew by a block at each edge of a gap | The old limit is the expected failure `four_gaps_are_reported_to_within_one_second`. |
+| `failure_detector`: `silent_majority_only_delays_a_takeover`, `nearby_liars_cause_no_takeover_and_delay_no_needed_one`, `queue_on_the_uplink_causes_no_takeover_and_delays_no_needed_one`; `standby_replaces_a_live_leader_whose_key_is_revoked` | Deleted. `protocol/offers.rs` had liars, but no distance, queue, silent majority or revocation. | Ported. No needless takeover, as before. A needed one is slower: 1.2 s with a silent majority, from 0.75, and 1.7 s behind 300 to 500 ms, from 1.05 to 1.45. |
+| `slow_feed_is_replaced_by_another_copy_or_after_a_cut_by_a_takeover` | Its cut cases gained timestamps | It runs with and without. The one case that fails is the expected failure `slow_feed_without_timestamps_is_replaced_after_a_cut`, a regression. |
+| `viewers_leave_a_group_that_falls_behind_another_and_none_is_sent_there` | Its replacement lacked the constant lags and two slow feeds, and did not check the lag | Restored, with every byte and the lag checked. |
+| `any_team_gets_a_valid_plan` | A relay's weight lost its lower bound | It has one again, in proportion to the uplink. |
+| `monitors_spread_viewers_leave_a_dead_group_and_the_end_survives_a_failover` | No longer expects errored seconds in the report | The move of teams has removed them. Only `report/tests.rs` now checks that errored seconds reach a report; no test on real processes does. |
 
 ## Weaker, because the behavior has changed on purpose
 | Before | Now | What is no longer guaranteed |
 |---|---|---|
 | `live_record_delays_no_takeover_from_a_splitter_without_its_process_or_its_feed`, `new_standby_without_members_takes_over_only_after_the_discovery_timeout`, `standby_that_reaches_no_viewer_does_not_take_over`, `starting_process_does_not_wait_for_an_expired_splitter_whose_links_it_refuses`, and the partition campaign's limit on activations | `standby_without_members_takes_over_at_a_closed_port_or_after_an_unanswered_offer`, `viewers_move_to_the_side_of_a_cut_that_has_the_feed`, `starting_process_serves_once_it_has_ruled_out_an_active_one`. The campaign's limit applies only with viewers. | A standby that is cut off and has no members becomes active beside a live splitter. The store no longer prevents that. |
+| The reproduction `link_failure_before_kickoff`, which still fails | `cut_before_the_first_join_costs_no_viewer_its_splitter_its_session_or_a_chunk` | One activation, for the same reason. The test is as strict on sessions and stricter on output. It lacks the variant with `--no-peers` viewers. |
+| `token_of_a_former_member_takes_no_slot_from_its_successor_and_expires` | The same | A former member with a valid token can get a team of its own at a second host. |
+| `team_skips_a_host_that_is_lost_with_its_group_or_has_no_room` | Its full host has two slots | A host at `max_team_count` now takes a team that fits its vacancies. |
 | `takeover_needs_a_certified_later_generation_and_is_never_undone`, `earlier_generation_gets_no_viewer_back_unless_its_successor_is_revoked` | `takeover_needs_a_certificate_and_a_silent_or_consenting_splitter`, `replayed_takeover_opens_no_stream_again`, `welcome_of_an_earlier_epoch_is_answered_with_the_later_one` | Generations have no order. Epochs still have. |
 | `check_epochs` in `tests/independent`: each activation has a higher epoch | No lower one | That check no longer implies unique chunk numbers. Only the lab's `reused_chunk_number_count` tests them. |
 | `larger_lineage_wins_although_it_is_between_two_rounds_of_pings` | `larger_audience_wins_...` | The merge takes up to 600 ms, from 100. The winner is still chosen without pings. |

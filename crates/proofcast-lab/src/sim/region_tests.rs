@@ -162,6 +162,22 @@ fn each_link_class_plays_its_rendition_through_a_failover() {
     assert_eq!(report.verdict, Verdict::Pass, "{report}");
 }
 
+/// Heartbeats cross the link and the stream does not, so each core group takes the sealing from the other.
+#[test]
+#[should_panic(expected = "the sealers alternate")]
+fn congested_link_between_core_groups_rarely_changes_the_epoch() {
+    let report = run_plan(&[
+        "stream.bitrate_steps.0.bitrate_kbps=1000",
+        "duration_s=20",
+        "deployment.splitter_host_count=2",
+        "deployment.standby_host_count=0",
+        "deployment.max_team_count=2",
+        "regions.1.transit_kbps=8000",
+    ]);
+    let change_count = report.to_string().matches("is active in epoch").count();
+    assert!(change_count <= 6, "the sealers alternate: {change_count}");
+}
+
 fn create_plan(overrides: &[&str]) -> Plan {
     let defaults = [
         "stream.bitrate_steps.0.bitrate_kbps=300",
