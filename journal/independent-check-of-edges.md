@@ -21,8 +21,9 @@ With overlapping faults and feeds that lag by 2 to 3 s, viewers missed up to 3 s
 ## Findings
 | Finding | Reproduction |
 |---|---|
-| Teams miss their move, and stall for 3 s, if their group is lost just after another has restarted or resumed. | `record/team_misses_move_after_return.py`: 6 of 10 runs fail, and both controls pass. |
-| A group with under 15 viewers refused a join as at capacity for 4 s, during such a loss. | Seen once, with `--seed 5 --groups 2,2,1 --core 2 --overlap` |
+| Teams miss their move, and stall for 3 s, if their group is lost just after another has restarted or resumed. | `record/team_misses_move_after_return.py`: 6 of 10 runs failed, and both controls passed. With b54a4a9, all 12 pass. |
+| A team froze until its next move if an epoch began while it assembled at its host. The host announced itself with the epochs of the time of the request, and nothing repeats an `EpochStart`. A shard now adds the last one that it has announced. | `team_gets_the_epoch_that_begins_while_it_assembles`. With `--seed 6 --groups 1,1,1 --core 2` and faults of whole groups, 2 of 5 runs showed it before, and 0 of 12 after. |
+| A group with under 15 viewers refused a join as at capacity for 4 s, during such a loss. | Seen once, with `--seed 5 --groups 2,2,1 --core 2 --overlap`, and not in one more run with b54a4a9 |
 | Viewers without peers or UDP log that the splitter has no uplink left for them, on loopback. Three did so within 1.5 s of joining, before any fault. | 12 viewers in 7 runs. Four runs without faults did not show it. |
 | A report had 16 expulsions for 14 bans. A paused group probably counts a member that has moved. | Seen once |
 | Six forgers were not expelled within 15 s. They had probably no teammate to forge for, which the logs do not show. | Five runs |

@@ -48,3 +48,10 @@ That is 5 to 6 for each core node, down from 34 to 35. With all groups in the co
 | `other_group_gets_an_uncommitted_ban_at_once_or_when_its_link_opens`, which copied messages by hand | The same on linked groups, for a core group and an edge group |
 | `group_added_during_a_match_exchanges_bans_in_both_directions_without_the_store`, which prevented redirects by locking the directory | The same with drains |
 | `waiting_pass_stands_in_only_for_a_ticket_that_is_not_valid` | `waiting_pass_excuses_only_the_expiry_of_a_ticket_of_its_account` |
+
+## Heartbeats after a pause
+A process reports a pause before every input until its next tick, and each report asked all links for a snapshot at once. Core nodes that were late together thus answered each message with a heartbeat to all others:
+885,000 with 28 nodes, and no bound with 80. Heartbeats now wait for that tick. `core_nodes_that_resume_together_send_a_few_record_messages_per_link` exhausts the memory without this.
+
+## Not done
+The report charges an outage to the group to which its viewers report it, which after a move is the host.

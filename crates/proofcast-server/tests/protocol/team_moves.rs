@@ -393,3 +393,23 @@ fn token_of_a_former_member_takes_no_slot_from_its_successor_and_expires() {
         }
     }
 }
+
+#[test]
+fn team_gets_the_epoch_that_begins_while_it_assembles() {
+    let mut network = start_site(16, |_, _| {}, |_| {});
+    // The drain makes group `c` the host, and five late members keep the team assembling.
+    network.splitters[0].handle_command(network.now, Command::SetDraining(true));
+    network.run_for(2_500);
+    network.is_dropped = |datagram| {
+        matches!(datagram.message, Message::Signal(Signal::Move(_)))
+            && get_node_index(datagram.source) >= 11
+    };
+    network.stopped_indices.extend(LOST_INDICES);
+    network.run_for(500);
+    network.splitters[0].handle_command(network.now, Command::Shutdown);
+    network.run_for(500);
+    network.is_dropped = |_| false;
+    let (_, max_stall) = observe_viewers(&mut network, 3_000);
+    assert!(max_stall < MAX_STALL, "{max_stall:?}");
+    assert_eq!(list_team_sizes(&network, &[4]), [16]);
+}

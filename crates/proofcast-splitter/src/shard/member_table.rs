@@ -1,10 +1,13 @@
 //! A shard's members: each has a slot in a team and a session, whose stream carries the team's changes.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use proofcast_proto::wire::{EpochStart, Notice, Takeover};
-use proofcast_proto::{ControlStreamId, Route, SessionId, Slot, Time, Urgency, millis};
+use proofcast_proto::{
+    ControlStreamId, RenditionIndex, Route, SessionId, Slot, Time, Urgency, millis,
+};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -33,6 +36,8 @@ pub struct MemberTable {
     pub random: StdRng,
     team_config: TeamConfig,
     forwards_signalling: bool,
+    /// The last announced epoch of each rendition. It can be newer than an [`Activation`] that has waited for its team.
+    latest_starts: BTreeMap<RenditionIndex, EpochStart>,
 }
 
 impl MemberTable {
@@ -44,6 +49,7 @@ impl MemberTable {
             random: StdRng::from_seed(seed),
             team_config: TeamConfig::new(config),
             forwards_signalling: config.limits.forwards_signalling,
+            latest_starts: BTreeMap::new(),
         }
     }
 
@@ -144,9 +150,14 @@ impl MemberTable {
         session.reset_stream(Some(stream_id));
         session.push_notice(now, &Notice::Takeover(takeover.into()), urgency);
         let known_epoch = session.last_ping.map(|ping| ping.epoch);
-        let starts = Vec::from_iter(
+        let mut starts = Vec::from_iter(
             (activation.epochs.iter())
                 .filter(|start| start.certificate.rendition() == team.rendition()),
+        );
+        let last_epoch = starts.last().map(|start| start.certificate.epoch);
+        starts.extend(
+            (self.latest_starts.get(&team.rendition()))
+                .filter(|start| Some(start.certificate.epoch) > last_epoch),
         );
         // The member of a ladder may have missed a change of the catalog.
         let is_ladder = |start: &EpochStart| {
@@ -170,6 +181,7 @@ impl MemberTable {
     }
 
     pub fn announce_epoch(&mut self, now: Time, start: &EpochStart) {
+        (self.latest_starts).insert(start.certificate.rendition(), start.clone());
         let (notice, urgency) = (
             Notice::EpochStart(start.clone().into()),
             self.get_announcement_urgency(),
