@@ -55,3 +55,81 @@ A growing team now gets no optional edges. Two hops reach 75%, and three all.
 Wrong guesses there: no demotions, judging by neighbors alone, smaller offers, no failure detection and earlier requests each left it between 44% and 61%.
 
 A push is open-loop, so it stays worse than a request where uplinks have no slack. The whole `weak_uplinks` has 99.3% to 99.5% error-free seconds instead of 100%, all lost after its takeover.
+Reserve parity and a pushed redispatch for healthy teams came later. With those and small blocks, the cut's takeover missed 2,000 pairs instead of 20,700; the old design misses 11,300.
+
+## What each part gains
+
+Source to output on `bounded_without_attackers`, seed 1. The graph's fix was not run without pushes, so a part of its gain may be available to requests too.
+
+| Build | p50/p99, ms | Download, streams |
+|---|---|---|
+| Requests | 522/982 | 1.29 |
+| Pushes on the old graph | 509/946 | 1.34 |
+| Pushes on the new graph | 326/567 | 1.26 |
+| That with blocks of 24; with a 10 ms tick on the old graph | 275/536; 44 ms less | 1.28 |
+| Blocks of 24 without failure detection; also without the limit on a supplier's share | 271/528; 265/505 | 1.28 |
+| Blocks that end with a frame | 245/516 | 1.27 |
+
+Failure detection and the share cost 10 ms without attackers. With them, `attacks/hostile_parents` has 100% error-free seconds at 350/655 ms (blocks that end with a frame).
+`lab search` from that file, with 50 members for 24 s, found no errored second in 47 candidates. That is a short search; its worst p99 was 1,152 ms.
+
+## Where the time goes
+
+One run each. A temporary trace covered a fifth of the honest viewers. Its times count from the seal plus one path from the splitter, about 17 ms.
+"Frames" is commit cffa26d, on the branch `frame-blocks`.
+
+| p50/p99, ms | `match_night` | Frames | `_bounded` | Frames | Without attackers | Limit |
+|---|---|---|---|---|---|---|
+| Age of a block's first byte at its seal | 157/170 | 40/60 | 157/170 | 40/60 | 157/170 | 0 |
+| Manifest verified | 65/183 | 42/136 | 65/150 | 57/147 | 77/158 | 32 |
+| Chunk, from its relay | 117/248 | 90/221 | 98/185 | 73/162 | 111/194 | 32 |
+| Chunk, after one forwarder (68%) | | | 147/264 | 122/237 | 163/273 | 64 |
+| Chunk, after two (25%) | | | 186/318 | 158/293 | 211/340 | 96 |
+| Chunk, if requested (1 to 2%; includes joins) | 357/2,237 | 325/2,187 | 391/2,174 | 364/2,179 | 454/1,890 | |
+| Any chunk verified | 122/379 | 94/347 | 156/366 | 129/348 | 174/370 | |
+| Played, after the wait for earlier chunks | 213/542 | 178/510 | 222/571 | 180/558 | 239/475 | |
+| **Source to output** | 320/603 | 227/515 | 331/647 | 230/589 | 346/584 | About 110 |
+| Before; target | 307/586 | 220/450 | 355/798 | 250/650 | 522/982; 320/720 | |
+| Download, streams | 1.20 | 1.24 | 1.28 | 1.305 | 1.26 | 1.10 |
+| Datagrams in; wakeups, a second | | | 359; 62 | 391; 61 | 352; 62 | 285 |
+
+A hop takes 40 to 50 ms: about 30 on the path, and 10 for the tick. Members wait, and their uplinks hardly queue. A block plays when its slowest needed chunk has arrived,
+so the median follows the third hop. The slowest 1% are blocks that lost more than their parity, and the second of the failover.
+
+Pushes serve a team about as well as a mesh's bursts: 331/647 against 320/603 ms, for 0.07 more download, and 2.3 streams of the splitter's UDP against 3.1.
+The mesh keeps the better tail. A member outside a mesh still requests the stream, because two slices give one chunk two relays, and so no single tree.
+
+## Blocks that end with a frame: not merged
+
+That branch seals once 14 chunks and 50 ms have passed. It gains 90 to 100 ms at the median in both modes, and the p50 targets need it. What stands in the way:
+
+- The scaled `partitioned_full_team` and `two_regions` broke promise 4 with it. The cause was not found. Several limits count requests or blocks, and it triples both.
+- It triples the requests to the HTTP cache, and the cache's system tests were not run with it.
+- With a threshold of 12 chunks, `standby_that_was_cut_off_for_longer_than_its_buffer_continues_exactly` skipped a part of a 1 s loop. 14 only keeps that clip's blocks as they were.
+- `worldwide_team` fell to 96.8%, because five failed relays are likelier among 18 than thirteen among 60. With six parity chunks for a small block it has 99.2%, against 97.5% to 98.5% without the branch.
+
+The branch also had narrow downlinks unsubscribe. That gained nothing on them (99.90% against 99.96%), and a kickoff's queue made 12% of the viewers of one seed request the stream for 2 minutes. It is removed there.
+
+## A wave of joins
+
+A run of 10,080 real viewers was slower in its kickoff than with requests. `limits/kickoff` shows it: a team fills in 3 s. The run of 16 s had these figures:
+
+| Build | p50/p99, ms | Startup p95, ms |
+|---|---|---|
+| Requests | 510/1,201 | 1,322 |
+| Pushes | 953/1,338 | 2,158 |
+| Only the oldest fifth relays | 652/1,113 | 2,119 |
+| That, with all parity | 585/1,061 | 2,249 |
+| The oldest two fifths, all parity, and larger offers, which gain nothing alone | 562/998 | 2,124 |
+| **The oldest two fifths and all parity** | 514/1,364 | 2,132 |
+
+Most relays were too new for anybody to have a route to them: routes take rounds to spread, and a member learns the team's count of slots only from its next pong.
+The startup remains slower. The probable cause is that a newcomer's first blocks are not pushed to it, while its suppliers are as new, and nobody announces chunks unasked any more.
+
+## Tests replaced
+
+| Removed or changed | Replacement |
+|---|---|
+| `each_neighbor_gets_a_whole_stripe_before_the_next` | `only_verified_content_is_forwarded_and_only_until_its_timeout`, and the tests in `pushes/tests.rs` |
+| `turn_of_a_full_chunk_leaves_room_only_for_a_tag` | The same with one more byte, because a push is now the largest datagram |
+| The lowest weight in `any_team_gets_a_valid_plan` | It is in proportion to an uplink below three members' need, because one relay now bursts to all its neighbors |
