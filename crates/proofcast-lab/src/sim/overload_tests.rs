@@ -84,9 +84,8 @@ fn cache_outage_at_most_doubles_the_packets_of_the_viewers() {
     }
 }
 
-/// In seed 3046 the hosts lack CPU, and take over from each other until after the outage.
+/// In seed 3046 the hosts lack CPU.
 #[test]
-#[should_panic(expected = "the schedule fails")]
 fn cache_outage_spares_the_viewers_that_do_not_use_the_cache() {
     for seed in [3046, 3118] {
         assert_passes(create_overload_scenario(seed));

@@ -78,13 +78,23 @@ pub fn plan_stripes(input: PlanInput) -> BlockPlan {
     let max_excused_miss_rate = miss_rates
         .get((member_count as f64 * MAX_DEMOTED_RATIO) as usize)
         .copied();
+    // In a wave of joins only the stripes of the first members have routes, so the oldest two fifths relay.
+    let mut ages = Vec::from_iter(relays.iter().map(|relay| relay.age));
+    ages.sort_unstable_by(|left, right| right.cmp(left));
+    let oldest_count = ages.len() * 2 / 5;
+    let is_growing = (ages.get(oldest_count)).is_some_and(|age| *age < ROUTING_DURATION);
+    let min_age = match is_growing {
+        true => (ages.get(oldest_count.max(min_count * 2)))
+            .map_or(Duration::ZERO, |age| ROUTING_DURATION.min(*age)),
+        false => ROUTING_DURATION,
+    };
     // The reasons against a member, the gravest first.
     let list_defects = |member: &RelayProfile| {
         [
             is_demoted(member) && Some(member.miss_rate) > max_excused_miss_rate,
             member.is_in_grace_period || member.neighbor_count * 2 < median_degree,
             get_burst_duration(member) > burst_budget * 2,
-            member.age < ROUTING_DURATION,
+            member.age < min_age,
             get_burst_duration(member) > burst_budget,
         ]
     };
@@ -92,7 +102,10 @@ pub fn plan_stripes(input: PlanInput) -> BlockPlan {
     let count_fit = |defect_count| {
         relays.partition_point(|member| !list_defects(member)[..defect_count].contains(&true))
     };
-    let target_count = (member_count as f64 * MIN_RELAY_RATIO) as usize;
+    let mut target_count = (member_count as f64 * MIN_RELAY_RATIO) as usize;
+    if is_growing {
+        target_count = target_count.min(count_fit(4).max(min_count).max(1));
+    }
     relays.truncate(count_fit(5).max(target_count.min(count_fit(3).max(min_count).max(1))));
 
     let get_uplink =
@@ -120,7 +133,7 @@ pub fn plan_stripes(input: PlanInput) -> BlockPlan {
                 weight * relay.compute_claim_factor(median_miss_rate),
             )
         })),
-        parity_ratio: match has_short_deadline || !input.is_loss_measured {
+        parity_ratio: match has_short_deadline || is_growing || !input.is_loss_measured {
             true => MAX_PARITY_RATIO,
             false => (BASE_PARITY_RATIO + input.loss_ratio).min(MAX_PARITY_RATIO),
         },
