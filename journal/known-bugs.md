@@ -183,7 +183,7 @@ Models found these bugs, and a model that wrote none of the fixes compiled this 
 | WRONG-21 | Documents disagreed on block keys and on bans at an address | **Fixed** in docs/cache.md and docs/monitoring.md. The code was right. | `forger_behind_a_carrier_nat_keeps_only_its_own_address_from_relaying_and_nobody_from_watching` | [receive-only-members](receive-only-members.md) |
 | **Crashes and hangs** | | | | |
 | HANG-1 | Once, a feed did not resume after its encoder's pause | **Not reproducible** in 177 runs of its test. The cause of the one failure is unknown. | `ban_survives_a_crash_before_the_report_is_read` | [system-tests](system-tests.md), [unconfirmed-leads](unconfirmed-leads.md) |
-| HANG-2 | A host link below `uplink_kbps` fails its group | **Fixed**. **Open** for the first congestion of a link with a short queue, for a policer or a takeover in a full team, and for a false alarm beside one distant healthy viewer. | `viewers_are_served_in_full_or_refused_on_a_link_below_the_configured_uplink`, `slow_downlinks_cost_a_healthy_viewer_nothing`, `random_loss_on_all_downlinks_refuses_nobody`; XF: `first_congestion_of_a_link_with_a_short_queue_costs_no_chunk`, XF: `slow_downlinks_beside_one_distant_viewer_refuse_nobody` | [narrow-host-link](narrow-host-link.md) |
+| HANG-2 | A host link below `uplink_kbps` fails its group | **Fixed**. **Open** for the first congestion of a link with a short queue, for a policer or a takeover in a full team, and for a false alarm beside one distant healthy viewer. | `viewers_are_served_in_full_or_refused_on_a_link_below_the_configured_uplink`, `slow_downlinks_cost_a_healthy_viewer_nothing`, `random_loss_on_all_downlinks_refuses_nobody`; XF: `lasting_congestion_of_a_link_with_a_short_queue_spares_the_served_viewers`, XF: `first_congestion_of_a_link_with_a_short_queue_costs_no_chunk`, XF: `slow_downlinks_beside_one_distant_viewer_refuse_nobody` | [narrow-host-link](narrow-host-link.md) |
 | HANG-3 | Collapse under CPU starvation | **Not a correctness bug**: it recurs when a process gets under 4% of a core, which is a lack of capacity. The rewinds are WRONG-5. | None | [unconfirmed-leads](unconfirmed-leads.md) |
 | HANG-4 | The coordinator stalled at 4,000 joins a second | **Open**. No attempt, no expected failure. The symptom went without a known cause. | None | [shards](shards.md) |
 | HANG-5 | Splitter memory grew under overload | **Not reproducible** as growth without a bound: it levels off near 50 MiB in starved runs of up to 5 minutes. | None | [splitter-memory](splitter-memory.md), [unconfirmed-leads](unconfirmed-leads.md) |

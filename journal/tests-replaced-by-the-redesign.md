@@ -12,13 +12,14 @@ The check ends at `515dd81`. One expected failure has other seeds, `cache_outage
 | `slow_feed_is_replaced_by_another_copy_or_after_a_cut_by_a_takeover` | Its cut cases gained timestamps | It runs with and without. The one case that fails is the expected failure `slow_feed_without_timestamps_is_replaced_after_a_cut`, a regression. |
 | `viewers_leave_a_group_that_falls_behind_another_and_none_is_sent_there` | Its replacement lacked the constant lags and two slow feeds, and did not check the lag | Restored, with every byte and the lag checked. |
 | `any_team_gets_a_valid_plan` | A relay's weight lost its lower bound | It has one again, in proportion to the uplink. |
+| `viewers_are_served_in_full_or_refused_on_a_link_below_the_configured_uplink` | Seed 3 fails since `ec619fa`: a served viewer without UDP plays 17% | That seed is the expected failure `lasting_congestion_of_a_link_with_a_short_queue_spares_the_served_viewers`. Leaving that commit's one new byte out of the sealer's report makes it pass, so it exposes HANG-2. Seeds 8 to 31 pass. This row is by the author of the change. |
 | `monitors_spread_viewers_leave_a_dead_group_and_the_end_survives_a_failover` | No longer expects errored seconds in the report | The move of teams has removed them. Only `report/tests.rs` now checks that errored seconds reach a report; no test on real processes does. |
 
 ## Weaker, because the behavior has changed on purpose
 | Before | Now | What is no longer guaranteed |
 |---|---|---|
 | `live_record_delays_no_takeover_from_a_splitter_without_its_process_or_its_feed`, `new_standby_without_members_takes_over_only_after_the_discovery_timeout`, `standby_that_reaches_no_viewer_does_not_take_over`, `starting_process_does_not_wait_for_an_expired_splitter_whose_links_it_refuses`, and the partition campaign's limit on activations | `standby_without_members_takes_over_at_a_closed_port_or_after_an_unanswered_offer`, `viewers_move_to_the_side_of_a_cut_that_has_the_feed`, `starting_process_serves_once_it_has_ruled_out_an_active_one`. The campaign's limit applies only with viewers. | A standby that is cut off and has no members becomes active beside a live splitter. The store no longer prevents that. |
-| The reproduction `link_failure_before_kickoff`, which still fails | `cut_before_the_first_join_costs_no_viewer_its_splitter_its_session_or_a_chunk` | One activation, for the same reason. The test is as strict on sessions and stricter on output. It lacks the variant with `--no-peers` viewers. |
+| The reproduction `link_failure_before_kickoff`, which still fails | `cut_before_the_first_join_costs_no_viewer_its_splitter_its_session_or_a_chunk` | One activation, for the same reason. The test is as strict on sessions and stricter on output. It lacks the variant with `--no-peers` viewers. The count of activations is an expected failure in `system/partitions.rs`. |
 | `token_of_a_former_member_takes_no_slot_from_its_successor_and_expires` | The same | A former member with a valid token can get a team of its own at a second host. |
 | `team_skips_a_host_that_is_lost_with_its_group_or_has_no_room` | Its full host has two slots | A host at `max_team_count` now takes a team that fits its vacancies. |
 | `takeover_needs_a_certified_later_generation_and_is_never_undone`, `earlier_generation_gets_no_viewer_back_unless_its_successor_is_revoked` | `takeover_needs_a_certificate_and_a_silent_or_consenting_splitter`, `replayed_takeover_opens_no_stream_again`, `welcome_of_an_earlier_epoch_is_answered_with_the_later_one` | Generations have no order. Epochs still have. |
