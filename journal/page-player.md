@@ -78,3 +78,39 @@ on streams without a cache, but the gateway selector takes its first round trip 
 With eight WebKitGTK processes on a loaded machine, one run of 16 still needed a second session, against about half before. The cause is unknown, so its test allows that.
 
 The native page at first got the held-back frame at the end of a match. A match can end inside a frame, and Chromium then failed on it instead of ending, in 11 of 16 runs.
+
+## Requests (bdec686) against pushes (e55f6e0)
+
+The commits ran alternately, three times each, as release builds with Chromium 156 on 32 virtual AMD EPYC cores. Each run made both measurements below, one after the other.
+The commits differ in more than delivery. The host was shared, and the virtual CPUs waited longer for it in the runs of bdec686 (522, 430 and 292 s against 195, 355 and 136 s),
+so part of each gain may be noise.
+
+Ten tabs at 40 ms and 0.5% loss, for 40 s. The check allows 800 ms at p50, 1,000 ms at p95 and no freeze over 200 ms. Every second of every run was error-free.
+
+| Commit, run | Encoder to screen, p50; p95 | Freezes, longest | CPU steal | Check |
+|---|---|---|---|---|
+| bdec686, 1 | 735; 930 ms | 4, 987 ms | 22% | Failed |
+| bdec686, 2 | 662; 764 ms | 2, 583 ms | 0% | Failed |
+| bdec686, 3 | 681; 788 ms | 1, 600 ms | 8% | Failed |
+| e55f6e0, 1 | 598; 686 ms | 0 | 4% | Passed |
+| e55f6e0, 2 | 615; 718 ms | 6, 583 ms | 1% | Failed |
+| e55f6e0, 3 | 586; 668 ms | 0 | 0% | Passed |
+
+Pushes did not end the freezes. The six of run 2 were in six different tabs, and their cause was not investigated.
+
+`web/benchmark/main.js --tabs 16 --hostile 4 --seconds 30`, with the figure of p2p-media-loader in parentheses. Its delay was 19.2 to 19.5 s at p50.
+Every run had 4 bans and no stopped honest tab.
+
+| Commit, run | Cores per tab | Encoder to screen, p50; p95 | First picture, p50; slowest | Offload | Upload, in streams | Errored seconds | Frozen samples |
+|---|---|---|---|---|---|---|---|
+| bdec686, 1 | 0.437 (0.232) | 723; 1,022 ms | 438; 1,949 ms (416; 1,379) | 81.0% (88.1%) | 1.37 | 0 of 473 | 0 of 961 |
+| bdec686, 2 | 0.593 (0.287) | 1,762; 3,444 ms | 298; 1,261 ms (342; 820) | 34.6% (88.9%) | 1.45 | 56 of 471 | 127 of 961 |
+| bdec686, 3 | 0.449 (0.229) | 694; 853 ms | 547; 823 ms (456; 658) | 81.2% (92.1%) | 1.37 | 0 of 469 | 1 of 960 |
+| e55f6e0, 1 | 0.398 (0.222) | 671; 884 ms | 557; 826 ms (512; 637) | 92.1% (92.1%) | 1.56 | 0 of 470 | 0 of 962 |
+| e55f6e0, 2 | 0.466 (0.261) | 729; 985 ms | 452; 793 ms (442; 759) | 92.1% (89.3%) | 1.55 | 0 of 468 | 0 of 963 |
+| e55f6e0, 3 | 0.426 (0.229) | 674; 841 ms | 613; 886 ms (393; 542) | 92.2% (91.3%) | 1.55 | 0 of 468 | 0 of 961 |
+
+Offload rose by 11 points, and upload by 13%. The ranges of cores per tab overlap. Relative to p2p-media-loader in the same run, they fell from 1.88 to 2.07 times to 1.79 to 1.86 times,
+which is far from the target of 0.25 cores and no more than theirs.
+
+For reference, one run of version 0.2.0 with 32 honest and 8 hostile tabs for 60 s had 0.43 cores per tab (0.24), a delay of 1.5 s at p50 and 2.2 s at p95, and 90.9% offload (93.2%).
