@@ -51,7 +51,7 @@ Each unlocked continuation is now checked. The table counts the seeds of 300 in 
 | The check of each continuation, and a contradiction below the played position counts as a lag | 1 | 4 to 9, as other changes shift the schedules |
 | A change between two copies is no change of source | 0 of 600 | 14 of 600 |
 
-So a stream without timestamps rewinds about twice as often as before. Its remaining cases are packets inside a gap of the viewer's, which no sample orders.
+So a stream without timestamps rewound about twice as often as before. [Those cases](forward-only-output.md#streams-without-timestamps) have since been fixed.
 
 ## The wait of 15 minutes
 

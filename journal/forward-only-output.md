@@ -49,6 +49,26 @@ splitter's input only to stay within the 10 s. Its unit test went with it; `stan
   Only a step back within one feed is a restart. The sealer also skips a woken feed's packets that the timeline has had, which the backlog filter used to drop by their rate.
 - A restarted standby with another encoder, 100 s behind, then reported no feed: its own history of the timeline was too short for a proof. The active splitter now answers a feed's history with the timeline's.
 
+## Streams without timestamps
+
+After the election, 16 of the seeds 0 to 599 of `run_random_takeovers` rewound a viewer. In each, media of unknown order was treated as new. `media_without_timestamps_and_a_known_order_is_skipped` has seeds of each cause.
+
+| Cause | Seeds | Fix |
+|---|---|---|
+| The played media had a gap without a flag: a loss of a multiple of 16 packets, or an epoch that no landmark confirmed. The viewer searches only for gaps that it knows. | 31, 78, 80, 138, 225, 265, 357, 404 | A silence of over two blocks and an unconfirmed epoch count as possible gaps. |
+| An epoch repeated 7 packets, all after the newest landmark | 143, 193, 295 | The last played packet is a landmark. |
+| A second takeover discarded the search for a gap's end | 465, 541 | The search lasts until a chunk plays. |
+| An older landmark matched, and the newest was contradicted | 299 | That starts a search. |
+| Within one epoch, the sealer changed to a leading copy without a lock, and then back to the lagging one | 131, 352 | It skips that copy until it locks, for at most the largest skew, 8 s. |
+
+The viewer's fixes leave 2 of 600, and the sealer's then none. Viewers play 2.4% fewer packets in these runs.
+Counting the skipped packets in the sealer's history fixed neither of its seeds, because the feeds' own outages hide the count.
+
+Of the seeds 600 to 1499, which were not used for the fixes, 985 and 1256 still rewind. The successor's epoch confirms the viewer's position, and then continues after a discontinuity with its own lagging feed.
+The viewer trusts a confirmed epoch. Why the sealer does not skip those packets was not traced. `successor_with_a_lagging_feed_repeats_nothing_after_a_confirmed_position` is the expected failure.
+
+The searches are also bounded. A copy that lags by more than a search lasts can still repeat media, as can one that fills a short loss of a multiple of 16 packets.
+
 ## What no evidence decides
 
 | Case | What happens |

@@ -302,6 +302,11 @@ impl SourceHistory {
             && !(is_loop(self) || is_loop(other))
     }
 
+    /// Returns whether both histories have a sampled payload, even one from before an outage.
+    pub fn shares_payload_with(&self, other: &Self) -> bool {
+        self.payloads.shares_sample_with(&other.payloads)
+    }
+
     /// Orders the packet of `offered` that has `index` by the count of packets since the newest
     /// payload that both histories have.
     pub fn order_payload(&self, offered: &Self, index: u64) -> SourceOrder {

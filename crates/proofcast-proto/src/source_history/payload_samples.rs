@@ -1,6 +1,6 @@
 //! The samples of a stream without timestamps: packets that are selected, and ranked, by their content.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use proofcast_media::Packet;
 use serde::{Deserialize, Serialize};
@@ -94,6 +94,12 @@ impl PayloadSamples {
         (other.samples.iter().rev())
             .filter(|sample| sample.index >= other.outage_index)
             .find_map(|sample| Some((*indices.get(&sample.fingerprint)?)? - sample.index?))
+    }
+
+    pub fn shares_sample_with(&self, other: &Self) -> bool {
+        let unique = self.samples.iter().filter(|sample| sample.index.is_some());
+        let fingerprints: HashSet<_> = unique.map(|sample| sample.fingerprint).collect();
+        (other.samples.iter()).any(|sample| fingerprints.contains(&sample.fingerprint))
     }
 
     /// A sample without an index is as old as the next one that has an index.

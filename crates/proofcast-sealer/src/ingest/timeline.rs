@@ -23,6 +23,8 @@ pub struct Timeline {
     /// For the packets of blocks. Those of feeds bring their steps.
     step_clock: StepClock,
     decayed_byte_count: f64,
+    /// When it last changed to an unlocked copy without timestamps, and so skipped an unknown count of packets.
+    pub(super) copy_changed_at: Option<Time>,
 }
 
 impl Timeline {

@@ -236,6 +236,38 @@ fn takeover_right_after_a_gap_repeats_nothing() {
     }
 }
 
+/// See journal/forward-only-output.md for the cause that each group of seeds has.
+#[test]
+fn media_without_timestamps_and_a_known_order_is_skipped() {
+    let seeds_by_cause: [(&str, &[u64]); 5] = [
+        ("gap without a flag", &[31, 78, 138, 404]),
+        ("repeat after the newest landmark", &[143, 193]),
+        ("second takeover during a gap search", &[465, 541]),
+        ("match before a contradicted landmark", &[299]),
+        ("sealer returns to a lagging copy", &[131, 352]),
+    ];
+    for (cause, seeds) in seeds_by_cause {
+        for seed in seeds {
+            assert!(
+                run_random_takeovers(*seed, false).is_sorted_by(|a, b| a < b),
+                "seed {seed}: {cause}"
+            );
+        }
+    }
+}
+
+/// An expected failure. See "Streams without timestamps" in journal/forward-only-output.md.
+#[test]
+#[should_panic(expected = "the output moved backward")]
+fn successor_with_a_lagging_feed_repeats_nothing_after_a_confirmed_position() {
+    for seed in [985, 1256] {
+        assert!(
+            run_random_takeovers(seed, false).is_sorted_by(|a, b| a < b),
+            "seed {seed}: the output moved backward"
+        );
+    }
+}
+
 /// Cuts each splitter off in turn while the feeds lag and fail. Returns the played packets' indices.
 fn run_random_takeovers(seed: u64, has_timestamps: bool) -> Vec<usize> {
     let mut random = StdRng::seed_from_u64(seed);

@@ -9,6 +9,7 @@ use proofcast_media::{Packet, Timestamp, split_packets};
 
 use proofcast_proto::{Epoch, Fingerprint, PACKET_SIZE, Time, millis};
 
+use super::media_order::MAX_BLOCK_SPAN;
 use crate::block_buffer::Block;
 
 /// After this long without a timestamp, a packet with only a payload serves as a landmark.
@@ -166,6 +167,24 @@ impl Landmarks {
         }
     }
 
+    /// Makes the last played packet a landmark, so that a repeat of less than [`MIN_LANDMARK_DISTANCE`] matches.
+    pub fn add_end_landmark(&mut self) {
+        let position = self.end_position.wrapping_sub(PACKET_SIZE as u64);
+        if let Some(packet) = self.last_packet.as_ref().map(Packet::new)
+            && !(packet.is_null() || packet.is_unit_start())
+            && (self.history.front()).is_some_and(|newest| newest.position != position)
+        {
+            self.history.push_front(PlayedPacket {
+                position,
+                fingerprint: Fingerprint::new(packet),
+                timestamp: Timestamp::parse(packet),
+                sealed_at: self.end_sealed_at,
+                played_duration: self.played_duration,
+                precedes_gap: false,
+            });
+        }
+    }
+
     /// Records that `packets` of `block` have been played from `position` on.
     pub fn record_packets(&mut self, block: &Block, position: u64, packets: &[u8]) {
         let sealed_at = block.sealed_at();
@@ -174,7 +193,12 @@ impl Landmarks {
         };
         let (epoch, has_gap) = (header.block.epoch(), header.has_discontinuity);
         if std::mem::replace(&mut self.end_epoch, epoch) == epoch {
-            self.played_duration += sealed_at - self.end_sealed_at;
+            let interval = sealed_at - self.end_sealed_at;
+            self.played_duration += interval;
+            // Without timestamps, a loss of a multiple of 16 packets shows only as a silence.
+            if interval > MAX_BLOCK_SPAN * 2 && self.find_newest_timed().is_none() {
+                self.record_gap();
+            }
         }
         // The positions of the landmarks stay in ascending order when an epoch has stale ones.
         if position < self.end_position {

@@ -101,9 +101,8 @@ struct EpochEntry {
     is_lagging: bool,
 }
 
-/// The search of a new epoch's blocks for the packets that were played after a gap.
+/// The search for the packets that were played after a gap. It continues across epochs until a chunk plays.
 struct GapSearch {
-    epoch: Epoch,
     /// The newest landmark that has matched.
     landmark: Option<Fingerprint>,
     deadline: Time,
@@ -390,14 +389,13 @@ impl Playout {
             }
             (self.position, self.epoch_entry.is_lagging) = (None, true);
         }
+        self.landmarks.add_end_landmark();
         let alignment = self.landmarks.align_with(list_chunks(blocks, self.block));
         self.position =
             (alignment.as_ref().map(|alignment| alignment.end_position)).or(self.position);
         if alignment.is_none() && self.sources.has_timestamps() {
             return self.locate_by_timestamps(now, blocks, block, positions, is_contradicted);
         }
-        self.gap_search
-            .take_if(|search| search.epoch != self.block.epoch());
         // A jump of the positions explains a break of the continuity counter.
         let is_adjacent = Some(positions.start) <= self.position;
         let may_differ = self.gap_search.is_some()
@@ -405,11 +403,20 @@ impl Playout {
             || (alignment.is_none() && is_end_contradicted && is_adjacent)
             || self.epoch_entry.has_discontinuity
             || self.epoch_entry.is_lagging;
+        // Unless the newest landmark matches, nothing shows that the epoch continues without a gap.
+        let is_continued = (self.landmarks).compare_newest(list_chunks(blocks, self.block));
+        if is_continued != Some(true) {
+            self.landmarks.record_gap();
+        }
         match alignment.map(|alignment| alignment.landmark_before_gap) {
             None if self.may_precede_playback(block, positions.start, may_differ) => {
                 PositionCheck::InsideGap
             }
             Some(landmark @ Some(_)) => self.search_gap_end(block, landmark),
+            Some(None) if is_continued == Some(false) => {
+                self.epoch_entry.is_lagging = true;
+                self.search_gap_end(block, None)
+            }
             None if may_differ => self.search_gap_end(block, None),
             _ => PositionCheck::Playable,
         }
@@ -531,7 +538,6 @@ impl Playout {
         self.gap_search
             .take_if(|search| landmark.is_some() && search.landmark != landmark);
         let search = self.gap_search.get_or_insert(GapSearch {
-            epoch: self.block.epoch(),
             landmark,
             deadline: block.sealed_at() + duration,
         });
@@ -623,6 +629,7 @@ impl Playout {
         let start = positions.start.max(self.position.unwrap_or(0));
         let bytes = media.slice((start - positions.start) as usize..);
         self.landmarks.record_packets(block, start, &bytes);
+        self.gap_search = None;
         self.gate.record_media(&bytes);
         let epoch = number.epoch();
         if std::mem::replace(&mut self.played_epoch, epoch) != epoch {
