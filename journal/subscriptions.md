@@ -57,3 +57,8 @@ The stream had 3 Mb/s, and a link was still one connection. With 80 edges the ma
 With nftables, seven sets of cuts of 5 s among two core nodes and two edges, up to a path of three links, cost 24 viewers no errored second of 1,752 and began no epoch.
 
 A site of 0.2.0 with two groups and three bans started under this build with its own files: from SQLite and etcd, after SIGTERM and SIGKILL, and with the second group as a core group and as edges.
+
+## A regression on a short uplink
+A standby now gets the whole stream over the active splitter's uplink, where it used to get fingerprints. That is 1.1 streams for each standby, whatever the number of teams, so only a host with a few streams of uplink notices it.
+`limits/short_splitter_uplink` has one team and 2.5 streams. At full size on seed 1 it fell from 100% to 23% error-free seconds, with an expulsion of 13.6 s, and it is error-free again once the takeover has left no standby.
+With 3.6 streams it passes with 100%. The file is an expected failure. The untried fix is that a candidate with its own feed asks only for manifests and signatures, and takes the media from that feed.
