@@ -32,3 +32,13 @@ The median is about three times the limit. Blocks that end with a frame take abo
 
 `hidden_signed_forgery` passes with an expulsion of 4,961 ms, against the 5,000 of promise 2. The cause was not traced; the unicast retry of a bulletin comes after 3.5 s.
 `many_withholders` had 100% a few commits earlier, and that difference was not traced either.
+
+## Fault campaigns on fresh seeds
+At 3ba20a0, from seed 700,001. The takeover campaign is worse than at 06eeb09, where 1,998 of 2,000 passed; the last 150 that were run during the redesign had all passed. No failure was traced.
+
+| Kind | Passed | Failing seeds, less 700,000 |
+|---|---|---|
+| `takeover` | 989 of 1,000 | Expulsions of 10.7 and 7.1 s: 110, 795. Missed chunks: 164, 255, 257, 335, 411, 483, 749, 850, 981. |
+| `edge-outage` | 200 of 200 | |
+| `partition` | 99 of 100 | A stall of 1,020 ms: 90 |
+| `overload` | 57 of 60 | Join waves: 10, 16. A cache outage: 30. |

@@ -225,6 +225,24 @@ fn schedules_with_a_second_fault_miss_no_chunk() {
     }
 }
 
+/// A regression since 0.2.0, not traced: the ban follows the detection by 10.5 s.
+#[test]
+#[should_panic(expected = "FAIL expulsion_latency_max_ms")]
+fn forger_is_expelled_within_5_s_while_servers_and_the_store_fail_in_turn() {
+    let plan = Plan::new(create_scenario(700_110));
+    let report = run_scenario(&plan, NonZeroUsize::MIN, |_| {});
+    assert_eq!(report.verdict, Verdict::Pass, "{report}");
+}
+
+/// A regression since 0.2.0, not traced: the worst of 1,000 schedules misses 1,006 chunks.
+#[test]
+#[should_panic(expected = "FAIL failover_missed_chunk_count")]
+fn takeover_among_other_server_faults_misses_no_chunk() {
+    let plan = Plan::new(create_scenario(700_749));
+    let report = run_scenario(&plan, NonZeroUsize::MIN, |_| {});
+    assert_eq!(report.verdict, Verdict::Pass, "{report}");
+}
+
 #[test]
 fn fault_schedules_are_valid_files_and_cover_every_server_fault() {
     let (mut kinds, mut crash_triggers) = (BTreeSet::new(), BTreeSet::new());
