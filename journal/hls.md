@@ -83,3 +83,8 @@ The first playlist of a running viewer took 12 ms, because it is packaged from t
 
 One CI run in four failed in `hls-parser` after a viewer's freeze: a part that was not its segment's last had under 85% of the target. The playlist was not kept. By reading, only a part that begins with a keyframe
 could be that short, which the specification allows and that parser does not. Such a part now gets the same minimum as the others. The failure was not reproduced, so this cause is inferred.
+
+## An intermittent stall with a 6 s GOP
+
+In `hls.test.js`, the step that freezes the viewer for 5 s takes 22 to 31 s with a 6 s GOP. In 2 of 10 runs since the servers' redesign it took 60 and 70 s, and in the first of those Shaka then showed no new frame
+in the next step, which failed the test. hls.js played on. The cause is unknown, and so is whether the redesign has a part in it. The test is unchanged.
