@@ -117,14 +117,13 @@ fn read_proof(store: &mut dyn Store, subject: String) -> anyhow::Result<(PeerId,
 fn pardon_account(store: &mut dyn Store, account: AccountSelector) -> anyhow::Result<()> {
     let now_unix_ms = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64;
     let guilty_peers = AccountHistory::load(store, account)?.pardon_bans(store, now_unix_ms)?;
-    let mut output = io::stdout().lock();
     if guilty_peers.is_empty() {
-        writeln!(output, "The account is already pardoned.")?;
+        println!("The account is already pardoned.");
     } else {
         wait_for_replication(store)?;
     }
     for peer_id in guilty_peers {
-        writeln!(output, "Pardoned the account. Peer {peer_id} stays banned.")?;
+        println!("Pardoned the account. Peer {peer_id} stays banned.");
     }
     Ok(())
 }

@@ -1,5 +1,9 @@
 //! Live video relay that proves forgers guilty and expels them.
 
+// Unlike the standard macros, these ignore a closed pipe, so a command completes and keeps its exit status.
+#[macro_use(print, println)]
+extern crate anstream;
+
 mod arguments;
 mod logging;
 mod runtime;

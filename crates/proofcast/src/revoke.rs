@@ -1,7 +1,6 @@
 //! `proofcast revoke`, which needs only the root key, and `proofcast publish-revocation`, which
 //! needs only the store.
 
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
@@ -143,7 +142,7 @@ fn print_dependent_bans(store: &mut dyn Store, splitter_key: PublicKey) -> anyho
                 && proof.epoch.splitter.subject == splitter_key
                 && printed_peers.insert(proof.accused)
             {
-                writeln!(std::io::stdout(), "{}", proof.accused)?;
+                println!("{}", proof.accused);
             }
         }
         if entries.len() < BAN_PAGE_SIZE {

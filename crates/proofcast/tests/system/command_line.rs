@@ -40,6 +40,20 @@ fn keys_are_private_and_never_overwritten() -> Result<()> {
 }
 
 #[test]
+fn closed_standard_output_changes_neither_the_effect_nor_the_exit_status() -> Result<()> {
+    let broadcast = create_broadcast(1)?;
+    for arguments in [
+        "init other --splitter 127.0.0.1:7000",
+        "link --config other/splitter.toml",
+    ] {
+        let (_, writer) = std::io::pipe()?;
+        let output = broadcast.build_command(arguments).stdout(writer).output()?;
+        assert!(output.status.success(), "{arguments}: {output:?}");
+    }
+    Ok(())
+}
+
+#[test]
 fn version_1_files_work_even_with_a_byte_order_mark_and_crlf() -> Result<()> {
     let mut broadcast = create_broadcast(1)?;
     for entry in fs::read_dir(concat!(
