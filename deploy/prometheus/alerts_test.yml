@@ -192,3 +192,70 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: full }
             exp_annotations: { summary: "Splitter full cannot write to the store, which may be full." }
+
+  - name: an edge alerts when it loses the core, and never about a feed or the store
+    interval: 1m
+    input_series:
+      - { series: 'proofcast_core{instance="edge"}', values: 0 0 0 }
+      - { series: 'proofcast_active{instance="edge"}', values: 1 1 1 }
+      - { series: 'proofcast_viewers{instance="edge"}', values: 9 9 9 }
+      - { series: 'proofcast_directory_current{instance="edge"}', values: 0 0 0 }
+      - { series: 'proofcast_store_idle_seconds{instance="edge"}', values: 0 0 60 }
+    alert_rule_test:
+      - { eval_time: 90s, alertname: ProofcastStoreNotWritable, exp_alerts: [] }
+      - { eval_time: 2m, alertname: ProofcastFeedStalled, exp_alerts: [] }
+      - { eval_time: 2m, alertname: ProofcastStoreUnreachable, exp_alerts: [] }
+      - eval_time: 2m
+        alertname: ProofcastEdgeIsolated
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: edge }
+            exp_annotations: { summary: Edge edge reaches no core node. }
+
+  - name: takeovers in a group and changes of the sealer are separate alerts
+    interval: 1m
+    input_series:
+      - { series: 'proofcast_active{group="east"}', values: 1 0 1 0 1 0 }
+      - { series: 'proofcast_active{group="west"}', values: 1x5 }
+      - { series: 'proofcast_epoch{group="west"}', values: 1+1x5 }
+      - { series: 'proofcast_sealer{group="east"}', values: 1x5 }
+      - { series: 'proofcast_sealer{group="west"}', values: 1x5 }
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: ProofcastRepeatedFailovers
+        exp_alerts:
+          - exp_labels: { severity: warning, group: east }
+            exp_annotations: { summary: Group east changed its active splitter more than 4 times in 10 minutes. }
+      - eval_time: 5m
+        alertname: ProofcastRepeatedSealerChanges
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: The stream changed its epoch more than 4 times in 10 minutes. }
+      - eval_time: 5m
+        alertname: ProofcastMultipleSealers
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: More than one core node seals the stream. }
+
+  - name: an outage counts in the group that had it, and in its rendition
+    interval: 15s
+    input_series:
+      - { series: 'proofcast_active{group="west"}', values: 1x16 }
+      - { series: 'proofcast_viewer_seconds_total{group="west"}', values: 0+1920x16 }
+      - { series: 'proofcast_errored_viewer_seconds_total{group="west"}', values: 0x16 }
+      - { series: 'proofcast_viewer_seconds_total{group="west",former_group="east"}', values: 0+960x16 }
+      - { series: 'proofcast_errored_viewer_seconds_total{group="west",former_group="east"}', values: 0+480x16 }
+      - { series: 'proofcast_rendition_viewers{group="west",rendition="low"}', values: 5x16 }
+      - { series: 'proofcast_rendition_viewers{group="west",rendition="high"}', values: 5x16 }
+      - { series: 'proofcast_rendition_viewer_seconds_total{group="west",rendition="high"}', values: 0+960x16 }
+      - { series: 'proofcast_rendition_errored_viewer_seconds_total{group="west",rendition="high"}', values: 0+480x16 }
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: ProofcastPlaybackErrors
+        exp_alerts:
+          - exp_labels: { severity: warning, group: east }
+            exp_annotations: { summary: Viewers of group east report errors in more than 1% of seconds. }
+      - eval_time: 4m
+        alertname: ProofcastRenditionErrors
+        exp_alerts:
+          - exp_labels: { severity: warning, rendition: high }
+            exp_annotations: { summary: Viewers of rendition high report errors in more than 1% of seconds. }

@@ -3,6 +3,7 @@
 //! docs/architecture.md shows which part owns which state.
 
 mod admission;
+mod audience_figures;
 mod beacon;
 mod block_archive;
 mod cluster;
@@ -36,6 +37,7 @@ pub use crate::admission::{
     HandshakeDecision, HandshakeRequest, PrefixBudget, compute_team_index, decode_group_status,
     get_address_prefix,
 };
+pub use crate::audience_figures::{AudienceFigures, Breakdown};
 pub use crate::config::{ConfigError, Limits, SplitterConfig};
 pub use crate::delivery_config::DeliveryConfig;
 pub use crate::event::{

@@ -1,5 +1,6 @@
 //! The messages between the coordinator and a shard. They share nothing else.
 
+use crate::audience_figures::Deliveries;
 use crate::beacon::BeaconReceiver;
 use crate::event::SplitterEvent;
 use crate::shard::MemberTransfer;
@@ -21,7 +22,6 @@ use proofcast_proto::{
 use crate::load_budget::SpareLoad;
 use crate::move_claim::{GroupId, MoveClaim};
 use crate::record::{Location, MemberRecord, MemberState};
-use crate::shard::SourceTotals;
 use crate::team::TeamSummary;
 
 /// From the coordinator to a shard. A team index counts the teams of all shards.
@@ -188,6 +188,7 @@ pub struct ShardStatus {
     pub follower_count: usize,
     pub spare_load: SpareLoad,
     pub counters: ShardCounters,
+    pub deliveries: Deliveries,
 }
 
 /// The shard's part of [`crate::SplitterCounters`].
@@ -200,9 +201,6 @@ pub struct ShardCounters {
     pub dropped_fallback_chunk_count: u64,
     pub sent_datagram_byte_count: u64,
     pub sent_control_byte_count: u64,
-    pub viewer_second_count: u64,
-    pub errored_viewer_second_count: u64,
-    pub sources: SourceTotals,
     pub datagrams: DatagramCounts,
 }
 
@@ -214,6 +212,9 @@ impl ShardStatus {
             merged.member_heard_at = merged.member_heard_at.max(status.member_heard_at);
             merged.follower_count += status.follower_count;
             merged.counters.add_counters(&status.counters);
+            for (key, figures) in &status.deliveries {
+                *merged.deliveries.entry(*key).or_default() += *figures;
+            }
         }
         let with_teams = statuses.iter().filter(|status| !status.teams.is_empty());
         if with_teams.clone().next().is_some() {
@@ -238,9 +239,6 @@ impl ShardCounters {
         self.dropped_fallback_chunk_count += other.dropped_fallback_chunk_count;
         self.sent_datagram_byte_count += other.sent_datagram_byte_count;
         self.sent_control_byte_count += other.sent_control_byte_count;
-        self.viewer_second_count += other.viewer_second_count;
-        self.errored_viewer_second_count += other.errored_viewer_second_count;
-        self.sources.add_totals(&other.sources);
         self.datagrams.add_counts(&other.datagrams);
     }
 }

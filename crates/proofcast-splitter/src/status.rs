@@ -8,7 +8,11 @@ use proofcast_proto::Epoch;
 use proofcast_proto::wire::DatagramCounts;
 use proofcast_proto::wire::DeliveryMode;
 
+use crate::audience_figures::Breakdown;
 use crate::match_tracker::MatchState;
+
+/// A core node reads the store four times a second, and passes over an unresponsive member in 2 s.
+const STORE_OUTAGE_THRESHOLD_MS: u64 = 3_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SplitterStatus {
@@ -176,6 +180,9 @@ pub struct GroupStatus {
     pub monitor_count: usize,
     #[serde(rename = "match")]
     pub match_state: MatchState,
+    /// The layout of the other fields is a stored format, so a group's record has this in its extension.
+    #[serde(skip_serializing_if = "Option::is_none", skip_deserializing)]
+    pub breakdown: Option<Breakdown>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -208,11 +215,6 @@ pub struct RenditionStatus {
     pub feed_idle_ms: Option<u64>,
     pub viewer_count: usize,
     pub team_count: usize,
-    /// This rendition's parts of the [`SplitterCounters`] of the same meaning.
-    pub viewer_second_count: u64,
-    pub errored_viewer_second_count: u64,
-    pub peer_byte_count: u64,
-    pub due_media_byte_count: u64,
 }
 
 /// Totals since the process started.
@@ -265,6 +267,12 @@ impl SplitterStatus {
                 self.awaited_hosts.join(" and ")
             )
         })
+    }
+
+    /// Returns whether this core node's requests fail, or have had no answer for [`STORE_OUTAGE_THRESHOLD_MS`].
+    pub fn has_store_outage(&self) -> bool {
+        self.is_core
+            && (self.store_error.is_some() || self.store_idle_ms > Some(STORE_OUTAGE_THRESHOLD_MS))
     }
 
     pub fn list_rendition_problems(&self) -> impl Iterator<Item = &str> {

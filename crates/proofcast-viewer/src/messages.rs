@@ -111,6 +111,8 @@ pub(crate) enum StreamUpdate {
     StreamState {
         has_started: bool,
     },
+    /// The active splitter's group, and the rendition that it serves.
+    PlaybackLabel(proofcast_proto::wire::PlaybackLabel),
     PlaybackReportAcknowledged {
         sequence: u16,
     },

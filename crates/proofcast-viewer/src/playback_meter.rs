@@ -3,10 +3,11 @@
 //! Seconds are those in which the media reached the splitter, on the viewer's clock. A wait for a
 //! repair that meets the play deadline therefore costs nothing, and one lost chunk costs one second.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use proofcast_proto::wire::{MediaPath, PlaybackReport};
+use proofcast_proto::wire::{MediaPath, PlaybackLabel, PlaybackReport};
 use proofcast_proto::{Time, millis};
 
 /// Joining and fetching the first picture may take this long before seconds count.
@@ -28,8 +29,12 @@ pub(crate) struct PlaybackMeter {
     played_at: Option<Time>,
     /// Whether chunks were skipped after the last played media.
     has_gap: bool,
-    /// The part of `totals` that has gone into reports.
-    reported: SecondCounts,
+    /// The label of the next second to be counted.
+    label: Option<PlaybackLabel>,
+    /// The later labels, by the index of their first second.
+    next_labels: BTreeMap<u64, PlaybackLabel>,
+    /// The part of `totals` that no report has covered. No entry is empty.
+    unreported: BTreeMap<Option<PlaybackLabel>, SecondCounts>,
     reported_sources: Sources,
     /// It is repeated unchanged until a splitter acknowledges it.
     pending_report: Option<PlaybackReport>,
@@ -70,7 +75,9 @@ impl PlaybackMeter {
             media_end_time: None,
             played_at: None,
             has_gap: false,
-            reported: SecondCounts::default(),
+            label: None,
+            next_labels: BTreeMap::new(),
+            unreported: BTreeMap::new(),
             reported_sources: Sources::default(),
             pending_report: None,
             next_sequence: 0,
@@ -119,6 +126,26 @@ impl PlaybackMeter {
         self.handle_stream_state(now, false);
     }
 
+    /// The seconds that have begun by `now` keep the previous label, although they are counted later.
+    pub fn set_label(&mut self, now: Time, label: PlaybackLabel) {
+        match self
+            .next_labels
+            .values()
+            .next_back()
+            .or(self.label.as_ref())
+        {
+            None => self.label = Some(label),
+            Some(latest) if *latest == label => {}
+            Some(_) => {
+                let index = match now < self.start_time {
+                    true => 0,
+                    false => (now - self.start_time).as_secs() + 1,
+                };
+                self.next_labels.insert(index, label);
+            }
+        }
+    }
+
     pub fn set_match_ended(&mut self, has_match_ended: bool) {
         self.has_match_ended = has_match_ended;
     }
@@ -153,19 +180,21 @@ impl PlaybackMeter {
     pub fn poll_report(&mut self, sources: Sources) -> Option<PlaybackReport> {
         if self.pending_report.is_none()
             && self.phase == StreamPhase::Live
-            && self.reported != self.totals
+            && let Some((&label, counts)) =
+                (self.unreported.iter_mut()).max_by_key(|(_, counts)| counts.errored)
         {
             let max_count = u64::from(PlaybackReport::MAX_SECOND_COUNT);
-            let errored = (self.totals.errored - self.reported.errored).min(max_count);
-            let error_free =
-                (self.totals.error_free - self.reported.error_free).min(max_count - errored);
-            self.reported.errored += errored;
-            self.reported.error_free += error_free;
+            let errored = counts.errored.min(max_count);
+            let error_free = counts.error_free.min(max_count - errored);
+            counts.errored -= errored;
+            counts.error_free -= error_free;
+            self.unreported.retain(|_, counts| counts.get_sum() > 0);
             let report = PlaybackReport {
                 sequence: self.next_sequence,
                 error_free_second_count: error_free as u8,
                 errored_second_count: errored as u8,
                 path: sources.path,
+                label,
                 ..PlaybackReport::default()
             };
             let take_bytes = |total: u64, reported: &mut u64| {
@@ -204,16 +233,34 @@ impl PlaybackMeter {
         self.is_second_errored |= is_errored;
         let completed_count = (end_time - self.start_time)
             .as_secs()
-            .saturating_sub(self.totals.error_free + self.totals.errored);
+            .saturating_sub(self.totals.get_sum());
         if completed_count > 0 {
-            self.totals.add_seconds(1, self.is_second_errored);
-            self.totals.add_seconds(completed_count - 1, is_errored);
+            self.add_seconds(1, self.is_second_errored);
+            self.add_seconds(completed_count - 1, is_errored);
             self.is_second_errored = is_errored;
+        }
+    }
+
+    fn add_seconds(&mut self, count: u64, is_errored: bool) {
+        let end_index = self.totals.get_sum() + count;
+        while self.totals.get_sum() < end_index {
+            let index = self.totals.get_sum();
+            let later_labels = self.next_labels.split_off(&(index + 1));
+            let due_labels = std::mem::replace(&mut self.next_labels, later_labels);
+            self.label = due_labels.into_values().next_back().or(self.label);
+            let change_index = self.next_labels.keys().next().unwrap_or(&end_index);
+            let count = end_index.min(*change_index) - index;
+            self.totals.add_seconds(count, is_errored);
+            (self.unreported.entry(self.label).or_default()).add_seconds(count, is_errored);
         }
     }
 }
 
 impl SecondCounts {
+    fn get_sum(self) -> u64 {
+        self.error_free + self.errored
+    }
+
     fn add_seconds(&mut self, count: u64, is_errored: bool) {
         if is_errored {
             self.errored += count;
@@ -291,6 +338,32 @@ mod tests {
         meter.handle_stream_state(get_time(20_000), true);
         play_media(&mut meter, 19_000..30_000, 20_000);
         assert_eq!(meter.totals().errored, 0, "WRONG-10: the wait was counted");
+    }
+
+    #[test]
+    fn outage_keeps_the_label_of_the_group_that_the_viewer_has_left() {
+        let [first, second] = [1, 2].map(|byte| PlaybackLabel {
+            group: proofcast_proto::wire::GroupTag([byte; 4]),
+            ..PlaybackLabel::default()
+        });
+        let mut meter = PlaybackMeter::new(Time::ZERO);
+        meter.set_label(Time::ZERO, first);
+        play_media(&mut meter, 0..5_500, 0);
+        meter.set_label(get_time(9_600), second);
+        meter.record_gaps(1);
+        play_media(&mut meter, 9_500..13_100, 9_700);
+        let reports = meter.list_unacknowledged_reports().into_iter();
+        let counts = reports.map(|report| {
+            (
+                report.label,
+                report.error_free_second_count,
+                report.errored_second_count,
+            )
+        });
+        assert_eq!(
+            Vec::from_iter(counts),
+            [(Some(first), 2, 5), (Some(second), 3, 0)]
+        );
     }
 
     #[test]

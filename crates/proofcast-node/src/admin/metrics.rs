@@ -1,10 +1,12 @@
 //! The Prometheus text exposition of one process. The number of series is bounded.
 
+use std::collections::BTreeMap;
+
 use proofcast_media::RenditionFault;
 use proofcast_proto::wire::DatagramCounts;
 use proofcast_splitter::{
-    ProcessState, Readiness, RenditionStatus, SplitterCounters, SplitterRole, SplitterStatus,
-    TeamStatus,
+    AudienceFigures, Breakdown, ProcessState, Readiness, RenditionStatus, SplitterCounters,
+    SplitterRole, SplitterStatus, TeamStatus,
 };
 
 use crate::origin::OriginCounters;
@@ -26,6 +28,8 @@ const READINESS_STATES: [(&str, Readiness); 10] = [
 
 /// The name without its `proofcast_` prefix, the value, and the help text.
 type Metric = (&'static str, f64, &'static str);
+
+type AudienceField = fn(&AudienceFigures) -> u64;
 
 pub(super) fn render_metrics(status: &SplitterStatus) -> String {
     let counters = &status.group.counters;
@@ -73,6 +77,10 @@ pub(super) fn render_metrics(status: &SplitterStatus) -> String {
         text += &format!("proofcast_readiness{{state=\"{state}\"}} {value}\n");
     }
     text += &render_rendition_metrics(status);
+    let breakdown = status.group.breakdown.clone().unwrap_or_default();
+    text += &render_second_metrics(status, &breakdown);
+    text += &render_audience_metrics("rendition", &breakdown.renditions);
+    text += &render_audience_metrics("region", &breakdown.regions);
     let ProcessState { key, version, .. } = status.get_own_state();
     text += &format_metadata(
         "splitter_info",
@@ -105,16 +113,11 @@ pub(super) fn render_origin_metrics(counters: &OriginCounters) -> String {
 #[rustfmt::skip]
 fn render_rendition_metrics(status: &SplitterStatus) -> String {
     type Field = fn(&RenditionStatus) -> u64;
-    let metrics: [(&str, &str, Field, &str); 9] = [
-        ("viewers", "gauge", |entry| entry.viewer_count as u64, "Viewers of the group, by rendition."),
+    let metrics: [(&str, &str, Field, &str); 4] = [
         ("teams", "gauge", |entry| entry.team_count as u64, "Teams with viewers, by rendition."),
         ("bytes_per_second", "gauge", |entry| u64::from(entry.bitrate_kbps) * 125, "The bitrate in the catalog of a ladder."),
         ("stopped", "gauge", |entry| (entry.fault == Some(RenditionFault::FeedStopped)).into(), "1 while the rendition has no feed, and another has."),
         ("misaligned", "gauge", |entry| entry.fault.is_some_and(|fault| fault != RenditionFault::FeedStopped).into(), "1 while its keyframes or timestamps differ from the lowest rendition's."),
-        ("viewer_seconds_total", "counter", |entry| entry.viewer_second_count, "Viewer-seconds by rendition, as viewers report them."),
-        ("errored_viewer_seconds_total", "counter", |entry| entry.errored_viewer_second_count, "Those with missing media."),
-        ("viewer_peer_bytes_total", "counter", |entry| entry.peer_byte_count, "Bytes that its viewers received from teammates, as they report them."),
-        ("due_media_bytes_total", "counter", |entry| entry.due_media_byte_count, "Its sealed bytes times its viewer count."),
     ];
     let mut text = String::new();
     for (name, kind, get_value, help) in metrics {
@@ -125,6 +128,73 @@ fn render_rendition_metrics(status: &SplitterStatus) -> String {
         }
     }
     text
+}
+
+/// The series without a label has the seconds of this group. Each other group has one from the start,
+/// because `rate` misses the increase with which a series appears.
+fn render_second_metrics(status: &SplitterStatus, breakdown: &Breakdown) -> String {
+    let mut former_groups = breakdown.former_groups.clone();
+    for group in &status.other_groups {
+        former_groups.entry(group.name.clone()).or_default();
+    }
+    let counters = &status.group.counters;
+    let metrics: [(&str, u64, AudienceField, &str); 2] = [
+        (
+            "viewer_seconds_total",
+            counters.viewer_millisecond_count / 1_000,
+            |figures| figures.viewer_second_count,
+            "Seconds of the live stream, as viewers report them. Those with former_group were spent in that group.",
+        ),
+        (
+            "errored_viewer_seconds_total",
+            counters.errored_viewer_second_count,
+            |figures| figures.errored_second_count,
+            "Viewer-seconds with missing media, with the same label.",
+        ),
+    ];
+    let mut text = String::new();
+    for (name, total, get_value, help) in metrics {
+        let own_count = total - former_groups.values().map(get_value).sum::<u64>();
+        text += &format_metadata(name, "counter", help);
+        text += &format!("proofcast_{name} {own_count}\n");
+        text += &format_series(name, "former_group", &former_groups, get_value);
+    }
+    text
+}
+
+#[rustfmt::skip]
+fn render_audience_metrics(label: &str, parts: &BTreeMap<String, AudienceFigures>) -> String {
+    let metrics: [(&str, &str, AudienceField, &str); 7] = [
+        ("viewers", "gauge", |figures| figures.viewer_count, "Viewers of the group"),
+        ("viewer_seconds_total", "counter", |figures| figures.viewer_second_count, "Viewer-seconds, as viewers report them"),
+        ("errored_viewer_seconds_total", "counter", |figures| figures.errored_second_count, "Viewer-seconds with missing media"),
+        ("viewer_peer_bytes_total", "counter", |figures| figures.peer_byte_count, "Bytes that viewers received from teammates"),
+        ("viewer_cache_bytes_total", "counter", |figures| figures.cache_byte_count, "Bytes that viewers received from the HTTP cache"),
+        ("sent_bytes_total", "counter", |figures| figures.sent_byte_count, "Bytes sent to members"),
+        ("due_media_bytes_total", "counter", |figures| figures.due_byte_count, "Sealed media bytes times the viewer count"),
+    ];
+    String::from_iter(metrics.map(|(name, kind, get_value, help)| {
+        let name = format!("{label}_{name}");
+        format_metadata(&name, kind, &format!("{help}, by {label}.")) + &format_series(&name, label, parts, get_value)
+    }))
+}
+
+fn format_series(
+    name: &str,
+    label: &str,
+    parts: &BTreeMap<String, AudienceFigures>,
+    get_value: AudienceField,
+) -> String {
+    String::from_iter(parts.iter().map(|(value, figures)| {
+        let value = value
+            .replace('\\', "\\\\")
+            .replace('"', "\\\"")
+            .replace('\n', "\\n");
+        format!(
+            "proofcast_{name}{{{label}=\"{value}\"}} {}\n",
+            get_value(figures)
+        )
+    }))
 }
 
 fn format_metadata(name: &str, kind: &str, help: &str) -> String {
@@ -138,10 +208,12 @@ fn list_gauges(status: &SplitterStatus) -> Vec<Metric> {
     let compute_max = |field: fn(&TeamStatus) -> f64| teams.iter().map(field).fold(0.0, f64::max);
     let mut gauges = vec![
         ("active", f64::from(status.role == SplitterRole::Active), "1 on the active splitter, 0 on a standby."),
+        ("core", f64::from(status.is_core), "1 on a core node, 0 on an edge."),
+        ("sealer", f64::from(status.is_sealer), "1 on the core node that seals the stream."),
         ("ready", f64::from(status.is_ready), "1 once the process has caught up on the bans and the role is decided."),
         ("catching_up", f64::from(status.is_catching_up), "1 while a process that has started waits for the bans of the store and of its group."),
         ("draining", f64::from(group.is_draining), "1 while the group moves its viewers to other groups."),
-        ("epoch", f64::from(status.epoch.0), "The epoch of the group's active splitter."),
+        ("epoch", f64::from(status.epoch.0), "The sealer's epoch."),
         ("standbys", group.standby_count as f64, "Other processes of the group that could take over."),
         ("unreachable_splitters", group.splitters.iter().filter(|splitter| splitter.state.is_none()).count() as f64, "Other processes of the group whose heartbeats do not arrive."),
         ("directory_current", f64::from(status.is_directory_current && status.store_error.is_none()), "1 while a core node's requests to the store succeed, or an edge reaches a core node."),
@@ -158,8 +230,8 @@ fn list_gauges(status: &SplitterStatus) -> Vec<Metric> {
         ("max_shortfall_ratio", compute_max(|team| team.shortfall_ratio), "The highest share of relay turns for which a team has no uplink."),
         ("revoked_keys", status.get_own_state().revoked_key_count as f64, "Revoked keys that this process knows."),
         ("bans", group.ban_count as f64, "Banned identities."),
-        ("pending_bans", group.pending_ban_count as f64, "Bans in force that the store has not confirmed."),
-        ("stream_bytes_per_second", f64::from(group.stream_kbps) * 1e3 / 8.0, "The rate at which the group's active splitter seals media."),
+        ("pending_bans", group.pending_ban_count as f64, "Bans in force that are not confirmed as durable."),
+        ("stream_bytes_per_second", f64::from(group.stream_kbps) * 1e3 / 8.0, "The rate at which sealed media reaches the group's active splitter."),
         ("feed_bytes_per_second", f64::from(status.feed_kbps) * 1e3 / 8.0, "The rate of this process's own feed."),
         ("feed_above_limit", f64::from(status.is_feed_above_limit()), "1 while this process's own feed exceeds the highest supported rate."),
     ];
@@ -167,10 +239,10 @@ fn list_gauges(status: &SplitterStatus) -> Vec<Metric> {
         gauges.push(("feed_idle_seconds", idle_ms as f64 / 1e3, "Time since this process's own feed last delivered."));
     }
     if let Some(idle_ms) = status.store_idle_ms {
-        gauges.push(("store_idle_seconds", idle_ms as f64 / 1e3, "Time since this process last read the store."));
+        gauges.push(("store_idle_seconds", idle_ms as f64 / 1e3, "Time since this core node, or for an edge any core node, last read the store."));
     }
     if let Some(idle_ms) = group.stream_idle_ms {
-        gauges.push(("stream_idle_seconds", idle_ms as f64 / 1e3, "Time since the group's active splitter last sealed media."));
+        gauges.push(("stream_idle_seconds", idle_ms as f64 / 1e3, "Time since sealed media last reached the group's active splitter."));
     }
     if let Some(remaining_s) = status.get_own_state().certificate_remaining_s {
         gauges.push(("certificate_remaining_seconds", remaining_s as f64, "Time until this process's certificate expires."));
@@ -187,7 +259,7 @@ fn list_counters(counters: &SplitterCounters) -> Vec<Metric> {
         ("expulsions_total", counters.expulsion_count as f64, "Members expelled on a proof."),
         ("rejected_reports_total", counters.rejected_report_count as f64, "Accusations without a valid proof."),
         ("takeovers_total", counters.takeover_count as f64, "Takeovers by this process."),
-        ("sealed_blocks_total", counters.sealed_block_count as f64, "Blocks signed."),
+        ("sealed_blocks_total", counters.sealed_block_count as f64, "Sealed blocks served."),
         ("redispatched_chunks_total", counters.redispatched_chunk_count as f64, "Chunks sent again through other relays."),
         ("repair_chunks_total", counters.repair_chunk_count as f64, "Chunks sent in reply to repair requests."),
         ("fallback_chunks_total", counters.fallback_chunk_count as f64, "Chunks sent in place of relays, to teams that the splitter feeds itself."),
@@ -200,8 +272,6 @@ fn list_counters(counters: &SplitterCounters) -> Vec<Metric> {
         ("sent_control_bytes_total", counters.sent_control_byte_count as f64, "Bytes sent on control connections."),
         ("viewer_peer_bytes_total", counters.peer_byte_count as f64, "Bytes that viewers received from teammates, as they report them."),
         ("viewer_cache_bytes_total", counters.cache_byte_count as f64, "Bytes that viewers received from the HTTP cache, as they report them."),
-        ("viewer_seconds_total", counters.viewer_millisecond_count as f64 / 1e3, "Seconds of the live stream, summed over viewers, as they report them."),
-        ("errored_viewer_seconds_total", counters.errored_viewer_second_count as f64, "Viewer-seconds with missing media, as viewers report them."),
     ]
 }
 

@@ -106,6 +106,10 @@ impl AdminServer {
                 build_asset_route("text/javascript", include_str!("assets/dashboard.js")),
             )
             .route(
+                "/figures.js",
+                build_asset_route("text/javascript", include_str!("assets/figures.js")),
+            )
+            .route(
                 "/health.js",
                 build_asset_route("text/javascript", include_str!("assets/health.js")),
             )
@@ -123,7 +127,7 @@ impl AdminServer {
                 build_drain_route(context.is_draining, store.clone(), false),
             )
             .merge(bans::build_router(store.clone(), context.stream))
-            .merge(report::build_router(store))
+            .merge(report::build_router(store, context.status.clone()))
             .layer(middleware::from_fn_with_state(
                 self.policy,
                 access::check_request,

@@ -482,7 +482,7 @@ fn dashboard_alerts_on_the_faults_of_every_group() {
             "Group east: the feed of east:1 exceeds the 20 Mb/s limit.",
             "Group east: the feed of east:2 delivers no media.",
             "Group east: the certificate of east:1 expires in 20.0 days.",
-            "Group east: no standby is ready to take over.",
+            "Groups east, west: no standby is ready to take over.",
             "Group west: the stream has had no media for 15 s.",
             "Group west: splitter west:2 is unreachable.",
             "Group listed: no splitter has reported since this one started.",

@@ -11,8 +11,8 @@ use super::record::Record;
 /// interval's, one of each of two matches, and the mark of a match's last figures.
 const REPEATED_RECORD_COUNT: usize = 4;
 
-/// Exceeds a record of five minutes tenfold.
-const MAX_RECORD_SIZE: usize = 32 * 1024;
+/// Fits a record of five minutes with six renditions and viewers of 32 regions.
+const MAX_RECORD_SIZE: usize = 64 * 1024;
 
 /// On an edge: the latest records, oldest first.
 #[derive(Default)]

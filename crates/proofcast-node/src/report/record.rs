@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 
 pub const SAMPLE_INTERVAL_S: u64 = 10;
 
-/// A record is rewritten every second until it is full, so it stays near 2 kB.
+/// A record is rewritten every second until it is full, so it stays near 2 kB, and 1.2 kB more for each rendition or region.
 const RECORD_INTERVAL_S: u64 = 300;
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 
 /// A sample at 100 Gb/s stays below it, and the sum of a whole match's samples cannot overflow.
 const MAX_EDGE_COUNT: u64 = 1 << 42;
@@ -47,7 +47,25 @@ pub struct Counts {
     /// Format version 2 stores those of all samples after the fields of version 1.
     #[serde(skip)]
     pub sources: SourceCounts,
+    /// Format version 3 stores this and `parts` after the fields of version 2.
+    #[serde(skip)]
+    pub store_outage_ms: u64,
+    /// A part has no parts itself.
+    #[serde(skip)]
+    pub parts: BTreeMap<Part, Counts>,
 }
+
+/// A named part of the audience.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Part {
+    Rendition(String),
+    Region(String),
+    /// See [`proofcast_splitter::Breakdown::former_groups`].
+    FormerGroup(String),
+}
+
+/// What format version 3 adds to a sample: `store_outage_ms` and `parts`.
+type SampleExtension = (u64, Vec<(Part, Counts, SourceCounts)>);
 
 /// From where the viewers' media came, as they report it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -120,17 +138,32 @@ impl Record {
 
     pub fn encode(&self) -> Vec<u8> {
         let sources = Vec::from_iter(self.samples.iter().map(|sample| &sample.counts.sources));
-        encode_message(&(FORMAT_VERSION, self, sources)).into()
+        let extensions = self.samples.iter().map(|Sample { counts, .. }| {
+            let parts = (counts.parts.iter()).map(|(part, counts)| (part, counts, &counts.sources));
+            (counts.store_outage_ms, Vec::from_iter(parts))
+        });
+        encode_message(&(FORMAT_VERSION, self, sources, Vec::from_iter(extensions))).into()
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
-        let (mut record, sources): (Self, Vec<SourceCounts>) = match bytes {
-            [1, fields @ ..] => return decode_message(fields).ok(),
-            [FORMAT_VERSION, fields @ ..] => decode_message(fields).ok()?,
-            _ => return None,
-        };
+        let ((mut record, sources), extensions): ((Self, Vec<SourceCounts>), Vec<SampleExtension>) =
+            match bytes {
+                [1, fields @ ..] => return decode_message(fields).ok(),
+                [2, fields @ ..] => (decode_message(fields).ok()?, Vec::new()),
+                [FORMAT_VERSION, fields @ ..] => decode_message(fields).ok()?,
+                _ => return None,
+            };
         for (sample, sources) in record.samples.iter_mut().zip(sources) {
             sample.counts.sources = sources;
+        }
+        for (Sample { counts, .. }, (store_outage_ms, parts)) in
+            record.samples.iter_mut().zip(extensions)
+        {
+            counts.store_outage_ms = store_outage_ms;
+            counts.parts = BTreeMap::from_iter(
+                (parts.into_iter())
+                    .map(|(part, counts, sources)| (part, Counts { sources, ..counts })),
+            );
         }
         Some(record)
     }
@@ -142,7 +175,7 @@ pub fn read_records(store: &mut dyn Store, number: MatchNumber) -> Result<Vec<Re
     Result::from_iter(rows.iter().map(|(key, bytes)| {
         Record::decode(bytes).ok_or_else(|| {
             StoreError::Corrupt(format!(
-                "report record {key:?} is not in format version 1 or {FORMAT_VERSION}"
+                "report record {key:?} is not in format version 1 to {FORMAT_VERSION}"
             ))
         })
     }))
@@ -195,9 +228,15 @@ impl Counts {
             self.expulsion_count,
             self.sources.peer_byte_count,
             self.sources.cache_byte_count,
+            self.store_outage_ms,
         ];
         let seconds = self.sources.viewer_seconds_by_path.values().copied();
-        counts.into_iter().chain(seconds).fold(0, u64::max)
+        let parts = self.parts.values().map(Self::get_largest_count);
+        counts
+            .into_iter()
+            .chain(seconds)
+            .chain(parts)
+            .fold(0, u64::max)
     }
 }
 
@@ -215,6 +254,10 @@ impl AddAssign for Counts {
         self.sources.cache_byte_count += other.sources.cache_byte_count;
         for (path, count) in other.sources.viewer_seconds_by_path {
             *self.sources.viewer_seconds_by_path.entry(path).or_default() += count;
+        }
+        self.store_outage_ms += other.store_outage_ms;
+        for (part, counts) in other.parts {
+            *self.parts.entry(part).or_default() += counts;
         }
     }
 }

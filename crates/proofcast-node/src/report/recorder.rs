@@ -7,12 +7,14 @@ use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use proofcast_proto::MatchNumber;
-use proofcast_splitter::{SplitterCounters, SplitterRole, SplitterStatus};
+use proofcast_splitter::{
+    AudienceFigures, Breakdown, SplitterCounters, SplitterRole, SplitterStatus,
+};
 use proofcast_store::Store;
 use tokio::sync::{oneshot, watch};
 
 use super::edge_figures::{FigureReceiver, FigureSender};
-use super::record::{Counts, Record, SAMPLE_INTERVAL_S, Sample, SourceCounts};
+use super::record::{Counts, Part, Record, SAMPLE_INTERVAL_S, Sample, SourceCounts};
 use super::spool::ReportSpool;
 use super::writer::{RecordUpdate, RecordWriter};
 use crate::clock::get_unix_time;
@@ -213,6 +215,9 @@ impl Recorder {
         let mut audience =
             (status.viewer_count).saturating_sub(status.silent_viewer_count + group.monitor_count);
         let mut counts = count_changes(&previous, &status);
+        if status.has_store_outage() {
+            counts.store_outage_ms = active_ms;
+        }
 
         // The counters do not tell the matches apart. A new viewer's first 3 s do not count, so nearly
         // all seconds are those of the earlier match while that has members.
@@ -247,6 +252,13 @@ impl Recorder {
         // Viewers that missed the end of the match report their last seconds without being admitted.
         if self.live_match == Some(state.number) && (is_serving || counts.viewer_second_count > 0) {
             (counts.active_ms, counts.audience_ms) = (active_ms, active_ms * audience as u64);
+            for (part, figures) in
+                list_parts(&status).filter(|(_, figures)| figures.viewer_count > 0)
+            {
+                let part_counts = counts.parts.entry(part).or_default();
+                part_counts.audience_ms =
+                    counts.audience_ms * figures.viewer_count / status.viewer_count.max(1) as u64;
+            }
             (update.records).extend([self.add_counts(state.number, &group.name, unix_s, counts)]);
         }
         if is_active
@@ -309,6 +321,8 @@ fn count_changes(previous: &SplitterStatus, current: &SplitterStatus) -> Counts 
     Counts {
         active_ms: 0,
         audience_ms: 0,
+        store_outage_ms: 0,
+        parts: count_part_changes(previous, current),
         viewer_second_count: get_increase(|counters| counters.viewer_millisecond_count / 1_000),
         errored_second_count: get_increase(|counters| counters.errored_viewer_second_count),
         due_byte_count: get_increase(|counters| counters.due_media_byte_count),
@@ -323,4 +337,46 @@ fn count_changes(previous: &SplitterStatus, current: &SplitterStatus) -> Counts 
             viewer_seconds_by_path: seconds_by_path.filter(|(_, count)| *count > 0).collect(),
         },
     }
+}
+
+/// Leaves out the parts without a change.
+fn count_part_changes(
+    previous: &SplitterStatus,
+    current: &SplitterStatus,
+) -> BTreeMap<Part, Counts> {
+    let previous_parts = BTreeMap::from_iter(list_parts(previous));
+    let changes = list_parts(current).map(|(part, figures)| {
+        let previous = previous_parts.get(&part).copied().unwrap_or_default();
+        let increase = figures.combine_counts(previous, u64::saturating_sub);
+        let counts = Counts {
+            viewer_second_count: increase.viewer_second_count,
+            errored_second_count: increase.errored_second_count,
+            due_byte_count: increase.due_byte_count,
+            sent_byte_count: increase.sent_byte_count,
+            sources: SourceCounts {
+                peer_byte_count: increase.peer_byte_count,
+                cache_byte_count: increase.cache_byte_count,
+                ..SourceCounts::default()
+            },
+            ..Counts::default()
+        };
+        (part, counts)
+    });
+    BTreeMap::from_iter(changes.filter(|(_, counts)| *counts != Counts::default()))
+}
+
+/// A single rendition is left out, because it repeats the totals.
+fn list_parts(status: &SplitterStatus) -> impl Iterator<Item = (Part, AudienceFigures)> {
+    let Breakdown {
+        mut renditions,
+        regions,
+        former_groups,
+    } = status.group.breakdown.clone().unwrap_or_default();
+    renditions.retain(|_, _| status.renditions.len() > 1);
+    let convert_names = |entries: BTreeMap<_, _>, create_part: fn(String) -> Part| {
+        (entries.into_iter()).map(move |(name, figures)| (create_part(name), figures))
+    };
+    convert_names(renditions, Part::Rendition)
+        .chain(convert_names(regions, Part::Region))
+        .chain(convert_names(former_groups, Part::FormerGroup))
 }

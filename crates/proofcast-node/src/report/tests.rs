@@ -2,7 +2,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use proofcast_proto::MatchNumber;
-use proofcast_splitter::{SplitterRole, SplitterStatus};
+use proofcast_splitter::{AudienceFigures, Breakdown, SplitterRole, SplitterStatus};
 use proofcast_store::{Fault, MemoryStore, Store, StoreConfig, Table, open_store};
 
 use super::edge_figures::{FigureReceiver, FigureSender};
@@ -73,7 +73,7 @@ impl Process {
 }
 
 fn read_report(store: &mut MemoryStore, number: u32) -> Option<MatchReport> {
-    MatchReport::read(store, MatchNumber(number)).unwrap()
+    MatchReport::read(store, "", MatchNumber(number)).unwrap()
 }
 
 #[test]
@@ -102,6 +102,7 @@ fn report_is_complete_across_a_failover_a_move_and_a_store_outage() {
         offload_ratio: Some(0.75),
         failover_count: 1,
         expulsion_count: 2,
+        store_outage_s: 0,
     };
     assert_eq!(report.totals, expected);
     assert_eq!(report.groups["east"].viewer_second_count, 4_200);
@@ -185,8 +186,73 @@ fn version_1_records_are_read_across_pages() {
         offload_ratio: Some(0.75),
         failover_count: 1_000,
         expulsion_count: 3_000,
+        store_outage_s: 0,
     };
     assert_eq!(read_report(store, 1).unwrap().totals, expected);
+}
+
+#[test]
+fn version_2_record_is_read() {
+    const RECORD: &[u8] =
+        b"\x02\x04main\x01\x0a\x64\x64\x04\x01\x08\x02\x01\x03\x01\x05\x02\x01\x04mesh\x04";
+    let store = &mut MemoryStore::new();
+    let key = "0000000001/000000000000/0000000000000000";
+    store.put_record(Table::Reports, key, RECORD).unwrap();
+    let totals = read_report(store, 1).unwrap().totals;
+    assert_eq!(
+        (totals.sources.peer_byte_count, totals.offload_ratio),
+        (5, Some(0.5))
+    );
+    assert_eq!(totals.sources.viewer_seconds_by_path["mesh"], 4);
+}
+
+#[test]
+fn report_divides_the_audience_and_charges_seconds_to_the_group_that_served_them() {
+    let store = &mut MemoryStore::new();
+    Process::new("east", 10).run_seconds(store, 0..10);
+    let mut host = Process::new("main", 40);
+    host.status.renditions = vec![Default::default(); 2];
+    (host.status.is_core, host.status.store_idle_ms) = (true, Some(9_000));
+    host.status.group.counters.errored_viewer_second_count = 9;
+    let create_part = |name: &str, viewer_count, errored_second_count| {
+        let figures = AudienceFigures {
+            viewer_count,
+            viewer_second_count: 20,
+            errored_second_count,
+            cache_byte_count: 10,
+            sent_byte_count: viewer_count,
+            due_byte_count: 80,
+            ..AudienceFigures::default()
+        };
+        (name.to_owned(), figures)
+    };
+    host.status.group.breakdown = Some(Breakdown {
+        renditions: [create_part("low", 10, 5), create_part("high", 30, 4)].into(),
+        regions: [create_part("europe", 40, 9)].into(),
+        former_groups: [create_part("east", 0, 7), create_part("unknown", 0, 1)].into(),
+    });
+    host.run_seconds(store, 0..10);
+
+    let report = read_report(store, 1).unwrap();
+    let get_seconds =
+        |figures: &Figures| (figures.viewer_second_count, figures.errored_second_count);
+    assert_eq!(get_seconds(&report.totals), (500, 9));
+    assert_eq!(
+        Vec::from_iter(report.groups.values().map(get_seconds)),
+        [(120, 7), (380, 2)]
+    );
+    let low = &report.renditions["low"];
+    assert_eq!(
+        (
+            low.peak_viewer_count,
+            low.error_free_second_ratio,
+            low.offload_ratio
+        ),
+        (Some(10), Some(0.75), Some(0.75))
+    );
+    assert_eq!(report.regions["europe"].peak_viewer_count, Some(40));
+    assert_eq!(report.timeline[0].viewers_by_rendition["high"], 30);
+    assert_eq!(report.totals.store_outage_s, 10);
 }
 
 #[test]

@@ -38,7 +38,7 @@ pub use link::PendingFragment;
 pub use link::compute_cookie;
 pub use mesh::{Bulletin, Expulsion, MeshChanges, MeshNotice, MeshPosition};
 pub use move_token::{MoveRequest, MoveToken, MoveTokenKey};
-pub use playback_report::{MediaPath, PlaybackReport};
+pub use playback_report::{GroupTag, MediaPath, PlaybackLabel, PlaybackReport};
 pub use reader::Malformed;
 pub(crate) use reader::Reader;
 pub use refusal::{Refusal, TicketError};

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::RenditionIndex;
+
 /// The part of a viewer's playback that none of its earlier reports covered.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PlaybackReport {
@@ -15,10 +17,23 @@ pub struct PlaybackReport {
     pub peer_byte_count: u32,
     /// Bytes received from the HTTP cache.
     pub cache_byte_count: u32,
+    /// What served the viewer in these seconds. `None` before any splitter has.
+    pub label: Option<PlaybackLabel>,
 }
 
+/// A group and a rendition. An error is often reported only after it has made the viewer leave them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PlaybackLabel {
+    pub group: GroupTag,
+    pub rendition: RenditionIndex,
+}
+
+/// A hash of a group's name.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct GroupTag(pub [u8; 4]);
+
 /// How media reaches a viewer.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[non_exhaustive]
 pub enum MediaPath {

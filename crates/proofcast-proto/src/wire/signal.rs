@@ -226,6 +226,8 @@ pub struct Pong {
     pub queue_delay_ms: u16,
     /// The sequence of the ping's playback report, if that has been counted.
     pub acknowledged_report: Option<u16>,
+    /// For the label of the viewer's playback reports.
+    pub group: super::GroupTag,
     /// Whether this splitter has sealed any media.
     pub has_stream_started: bool,
 

@@ -1,6 +1,7 @@
 //! The control plane of a splitter: connects the sealer's subscription, the cluster, admission and the shards.
 
 mod audience;
+mod audience_totals;
 mod groups;
 mod renditions;
 mod roles;
@@ -49,6 +50,7 @@ pub struct Coordinator {
     /// The latest epoch that a viewer has shown.
     shown_epoch: Option<VerifiedEpoch>,
     statistics: SealStatistics,
+    audience_totals: audience_totals::AudienceTotals,
     /// Whether the process has an HTTP origin.
     has_origin: bool,
     cluster: Cluster,
@@ -87,6 +89,7 @@ impl Coordinator {
             served: ServedStream::new(config.delivery.parameters()),
             shown_epoch: None,
             statistics: SealStatistics::default(),
+            audience_totals: Default::default(),
             has_origin: false,
             messages: MessageFilter::default(),
             cluster: Cluster::new(now, config.clone(), random.random()),
@@ -279,7 +282,7 @@ impl Coordinator {
             ShardOutput::JoinProbe(nonce, source) => {
                 (self.admission).answer_probe(now, nonce, source, &mut self.outbox)
             }
-            ShardOutput::Status(status) => self.shards.handle_status(now, shard_index, *status),
+            ShardOutput::Status(status) => self.handle_shard_status(now, shard_index, *status),
         }
     }
 
@@ -337,6 +340,7 @@ impl Coordinator {
             config: &self.config,
             sealer: self.sealer.as_ref(),
             statistics: &self.statistics,
+            audience_totals: &self.audience_totals,
             cluster: &self.cluster,
             served: &self.served,
             admission: &self.admission,

@@ -1,6 +1,6 @@
 //! How much media this process has sealed, for the status.
 
-use proofcast_proto::{MAX_RENDITION_COUNT, RenditionIndex, Time};
+use proofcast_proto::Time;
 
 use crate::status::SplitterCounters;
 use proofcast_cluster::RateMeter;
@@ -9,7 +9,6 @@ use proofcast_cluster::RateMeter;
 pub struct SealStatistics {
     stream_meter: RateMeter,
     dropped_byte_count: u64,
-    due_byte_counts: [u64; MAX_RENDITION_COUNT],
     sealed_block_count: u64,
 }
 
@@ -18,15 +17,10 @@ impl SealStatistics {
         &self.stream_meter
     }
 
-    pub fn get_due_byte_count(&self, rendition: RenditionIndex) -> u64 {
-        self.due_byte_counts[rendition.as_usize()]
-    }
-
     /// Returns `counters` with those of the media filled in.
     pub fn add_counters(&self, counters: SplitterCounters) -> SplitterCounters {
         SplitterCounters {
             dropped_feed_byte_count: self.dropped_byte_count,
-            due_media_byte_count: self.due_byte_counts.iter().sum(),
             sealed_block_count: self.sealed_block_count,
             ..counters
         }
@@ -40,15 +34,8 @@ impl SealStatistics {
         }
     }
 
-    pub fn record_block(
-        &mut self,
-        now: Time,
-        rendition: RenditionIndex,
-        byte_count: usize,
-        viewer_count: usize,
-    ) {
+    pub fn record_block(&mut self, now: Time, byte_count: usize) {
         self.sealed_block_count += 1;
-        self.due_byte_counts[rendition.as_usize()] += byte_count as u64 * viewer_count as u64;
         self.stream_meter.record_bytes(now, byte_count);
     }
 }

@@ -184,12 +184,8 @@ impl Coordinator {
             message.dropped_byte_count,
             self.cluster.takeover_count() > 0,
         );
-        let members = self.admission.members();
-        let viewer_count = self.create_view(now).count_audience()
-            * members.count_rendition_members(rendition)
-            / members.member_count().max(1);
-        self.statistics
-            .record_block(now, rendition, block.media.len(), viewer_count);
+        self.statistics.record_block(now, block.media.len());
+        self.count_due_bytes(now, rendition, block.media.len());
         if is_own {
             self.outbox.push_event(SplitterEvent::BlockSealed {
                 rendition,

@@ -3,9 +3,10 @@
 use proofcast_proto::Route;
 use std::time::Duration;
 
-use proofcast_proto::wire::{MediaPath, SplitterMessage, Welcome, WelcomeSignature};
+use proofcast_proto::wire::{SplitterMessage, Welcome, WelcomeSignature};
 use proofcast_proto::{Time, millis};
 
+use super::audience_totals::{AudienceNames, AudienceTotals};
 use super::seal_statistics::SealStatistics;
 use super::served_stream::ServedStream;
 use crate::admission::{AcceptedJoin, Admission, Service};
@@ -43,6 +44,7 @@ pub struct CoordinatorView<'a> {
     pub config: &'a SplitterConfig,
     pub sealer: Option<&'a CandidateStatus>,
     pub statistics: &'a SealStatistics,
+    pub audience_totals: &'a AudienceTotals,
     pub cluster: &'a Cluster,
     pub served: &'a ServedStream,
     pub admission: &'a Admission,
@@ -291,6 +293,13 @@ impl CoordinatorView<'_> {
                 .map_or(String::new(), |address| address.to_string()),
             state: get_state(index),
         });
+        let names = AudienceNames {
+            now,
+            admission,
+            served: self.served,
+        };
+        let mut totals = self.audience_totals.clone();
+        totals.add_deliveries(names, &self.shard.deliveries);
         GroupStatus {
             name: config.group_name.clone(),
             is_draining: admission.directory().is_draining(),
@@ -309,11 +318,12 @@ impl CoordinatorView<'_> {
             ban_count: admission.records().bans().count_peers(),
             pending_ban_count: admission.records().pending_ban_count(),
             stream_kbps: active_state.sealed_kbps,
-            counters: self.get_counters(),
+            counters: totals.add_counters(self.get_counters()),
             stream_idle_ms: active_state.sealed_idle_ms,
             splitters: splitters.collect(),
             monitor_count: members.count_monitors(),
             match_state: admission.match_state(),
+            breakdown: Some(totals.into_breakdown(names)),
         }
     }
 
@@ -347,7 +357,6 @@ impl CoordinatorView<'_> {
         Vec::from_iter(entries.map(|(index, entry)| {
             let arrived_at =
                 (self.sealer).and_then(|status| status.feed_arrivals[index.as_usize()]);
-            let totals = self.shard.counters.sources.renditions[index.as_usize()];
             let teams = members
                 .teams()
                 .iter()
@@ -360,10 +369,6 @@ impl CoordinatorView<'_> {
                 feed_idle_ms: arrived_at.map(|time| (self.now - time).as_millis() as u64),
                 viewer_count: members.count_rendition_members(index),
                 team_count: teams.filter(|team| team.rendition() == index).count(),
-                viewer_second_count: totals.second_count,
-                errored_viewer_second_count: totals.errored_second_count,
-                peer_byte_count: totals.peer_byte_count,
-                due_media_byte_count: self.statistics.get_due_byte_count(index),
             }
         }))
     }
@@ -386,13 +391,6 @@ impl CoordinatorView<'_> {
             dropped_fallback_chunk_count: shard.dropped_fallback_chunk_count,
             sent_datagram_byte_count: shard.sent_datagram_byte_count,
             sent_control_byte_count: shard.sent_control_byte_count + self.control_byte_count,
-            viewer_millisecond_count: shard.viewer_second_count * 1_000,
-            errored_viewer_second_count: shard.errored_viewer_second_count,
-            peer_byte_count: shard.sources.peer_byte_count,
-            cache_byte_count: shard.sources.cache_byte_count,
-            viewer_seconds_by_path: (MediaPath::ALL.into_iter().map(MediaPath::get_label))
-                .zip(shard.sources.second_counts)
-                .collect(),
             datagrams: shard.datagrams,
             ..self.statistics.add_counters(self.admission.get_counters())
         }

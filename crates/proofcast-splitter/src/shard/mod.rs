@@ -46,7 +46,6 @@ use self::link_estimator::LinkEstimator;
 use self::member_table::MemberTable;
 use self::ping_responder::{PingContext, PingResponder};
 use self::playback_ledger::LedgerEntry;
-pub use self::playback_ledger::SourceTotals;
 use self::renditions::RenditionMedia;
 use self::session::Session;
 use self::transmitter::Transmitter;
@@ -346,13 +345,12 @@ impl Shard {
             member_heard_at: self.member_heard_at,
             follower_count: self.followers.count_followers(),
             spare_load: self.get_spare_load(),
+            deliveries: (self.transmitter)
+                .add_sent_bytes(self.pings.playback_ledger().deliveries().clone()),
             counters: ShardCounters {
                 repair_chunk_count: self.fallback.budget().granted_chunk_count(),
                 fallback_chunk_count: self.direct_chunk_count,
                 dropped_fallback_chunk_count: self.fallback.budget().refused_chunk_count(),
-                viewer_second_count: self.pings.playback_ledger().second_count(),
-                errored_viewer_second_count: self.pings.playback_ledger().errored_second_count(),
-                sources: self.pings.playback_ledger().sources(),
                 sent_datagram_byte_count: self.transmitter.egress.datagram_byte_count(),
                 sent_control_byte_count: self.transmitter.egress.control_byte_count(),
                 ..self.counters
@@ -363,6 +361,8 @@ impl Shard {
     fn report_status(&mut self) {
         self.outputs
             .push_back(ShardOutput::Status(Box::new(self.get_status())));
+        self.pings.playback_ledger_mut().clear_deliveries();
+        self.transmitter.clear_sent_bytes();
     }
 
     fn handle_member_input(&mut self, now: Time, id: SessionId, input: MemberInput) {

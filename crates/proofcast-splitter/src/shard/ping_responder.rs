@@ -42,7 +42,7 @@ impl PingResponder {
         Self {
             // A viewer reads a changed cookie as a NAT rebinding, so no restart may change it.
             cookie_secret: blake3::derive_key("proofcast 1 cookie", &config.placement_secret),
-            playback_ledger: PlaybackLedger::default(),
+            playback_ledger: PlaybackLedger::new(&config.group_name),
         }
     }
 
@@ -75,17 +75,11 @@ impl PingResponder {
         &self.playback_ledger
     }
 
-    /// Counts the reports of a viewer that has missed the end of the match. It has no team, so they
-    /// count as the lowest rendition's.
+    /// Counts the reports of a viewer that has missed the end of the match.
     pub fn count_late_reports(&mut self, now: Time, peer_id: PeerId, resume: &Resume) {
         for report in &resume.playback_reports {
-            self.playback_ledger.handle_report(
-                now,
-                peer_id,
-                resume.session,
-                RenditionIndex::LOWEST,
-                *report,
-            );
+            self.playback_ledger
+                .handle_report(now, peer_id, resume.session, None, *report);
         }
     }
 
@@ -138,7 +132,7 @@ impl PingResponder {
                         now,
                         session.peer_id(),
                         id,
-                        rendition,
+                        Some((location.team_index, rendition)),
                         *report,
                     );
                     outcome != ReportOutcome::RateLimited
@@ -170,6 +164,7 @@ impl PingResponder {
             hold_time_ms: 0,
             queue_delay_ms: u16::try_from(queue_delay.as_millis()).unwrap_or(u16::MAX),
             acknowledged_report: acknowledged_report.map(|report| report.sequence),
+            group: self.playback_ledger.own_group(),
             has_stream_started: epoch.has_stream_started(),
 
             // Only a proven address gets a large reply, so a spoofed ping amplifies nothing.

@@ -1,9 +1,10 @@
 //! Decides which playback reports count: each one once, and only so many seconds per identity.
 
 use proofcast_proto::rate_limit::TokenBucket;
-use proofcast_proto::wire::{MediaPath, PlaybackReport};
-use proofcast_proto::{MAX_RENDITION_COUNT, PeerId, RenditionIndex, SessionId, Time};
+use proofcast_proto::wire::{GroupTag, PlaybackReport};
+use proofcast_proto::{PeerId, RenditionIndex, SessionId, Time};
 
+use crate::audience_figures::{AudienceFigures, Deliveries, DeliveryKey, compute_group_tag};
 use crate::expiring_map::ExpiringMap;
 
 /// No splitter can verify an outage that it did not see. An identity may report this many seconds
@@ -11,31 +12,12 @@ use crate::expiring_map::ExpiringMap;
 const BURST_SECOND_COUNT: f64 = 2.0 * PlaybackReport::MAX_SECOND_COUNT as f64;
 const MAX_REPORT_RATE: f64 = 2.0;
 
-#[derive(Default)]
 pub struct PlaybackLedger {
+    own_group: GroupTag,
     /// An entry outlives its session, so a rejoin neither repeats a report nor refills the budget early.
     entries: ExpiringMap<PeerId, LedgerEntry>,
-    /// Totals of the accepted reports.
-    second_count: u64,
-    errored_second_count: u64,
-    sources: SourceTotals,
-}
-
-/// From where the viewers' media came, as they report it.
-#[derive(Clone, Copy, Default)]
-pub struct SourceTotals {
-    pub peer_byte_count: u64,
-    pub cache_byte_count: u64,
-    /// In the order of [`MediaPath::ALL`].
-    pub second_counts: [u64; MediaPath::ALL.len()],
-    pub renditions: [RenditionTotals; MAX_RENDITION_COUNT],
-}
-
-#[derive(Clone, Copy, Default)]
-pub struct RenditionTotals {
-    pub second_count: u64,
-    pub errored_second_count: u64,
-    pub peer_byte_count: u64,
+    /// The accepted reports since the shard's last status.
+    deliveries: Deliveries,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,28 +34,15 @@ pub struct LedgerEntry {
     budget: TokenBucket,
 }
 
-impl SourceTotals {
-    pub fn add_totals(&mut self, other: &Self) {
-        self.peer_byte_count += other.peer_byte_count;
-        self.cache_byte_count += other.cache_byte_count;
-        for (total, count) in self.second_counts.iter_mut().zip(other.second_counts) {
-            *total += count;
-        }
-        for (total, counts) in self.renditions.iter_mut().zip(other.renditions) {
-            total.add_totals(counts);
-        }
-    }
-}
-
-impl RenditionTotals {
-    fn add_totals(&mut self, other: Self) {
-        self.second_count += other.second_count;
-        self.errored_second_count += other.errored_second_count;
-        self.peer_byte_count += other.peer_byte_count;
-    }
-}
-
 impl PlaybackLedger {
+    pub fn new(group_name: &str) -> Self {
+        Self {
+            own_group: compute_group_tag(group_name),
+            entries: ExpiringMap::default(),
+            deliveries: Deliveries::new(),
+        }
+    }
+
     /// Removes the entry of a member that moves to another shard.
     pub fn take_entry(&mut self, peer_id: PeerId) -> Option<LedgerEntry> {
         self.entries.remove(&peer_id)
@@ -85,24 +54,25 @@ impl PlaybackLedger {
         }
     }
 
-    pub fn second_count(&self) -> u64 {
-        self.second_count
+    pub fn own_group(&self) -> GroupTag {
+        self.own_group
     }
 
-    pub fn errored_second_count(&self) -> u64 {
-        self.errored_second_count
+    pub fn deliveries(&self) -> &Deliveries {
+        &self.deliveries
     }
 
-    pub fn sources(&self) -> SourceTotals {
-        self.sources
+    pub fn clear_deliveries(&mut self) {
+        self.deliveries.clear();
     }
 
+    /// `team` is the index and the rendition of the viewer's team, if it has one.
     pub fn handle_report(
         &mut self,
         now: Time,
         peer_id: PeerId,
         session: SessionId,
-        rendition: RenditionIndex,
+        team: Option<(usize, RenditionIndex)>,
         report: PlaybackReport,
     ) -> ReportOutcome {
         let mut entry = self.entries.remove(&peer_id).unwrap_or(LedgerEntry {
@@ -118,17 +88,22 @@ impl PlaybackLedger {
             ReportOutcome::Duplicate
         } else if entry.budget.try_take(now, report.count_seconds() as f64) {
             entry.last_report = Some((session, report.sequence));
-            self.second_count += report.count_seconds();
-            self.errored_second_count += u64::from(report.errored_second_count);
-            self.sources.peer_byte_count += report.limit_byte_count(report.peer_byte_count.into());
-            self.sources.cache_byte_count +=
-                report.limit_byte_count(report.cache_byte_count.into());
-            self.sources.second_counts[report.path as usize] += report.count_seconds();
-            self.sources.renditions[rendition.as_usize()].add_totals(RenditionTotals {
-                second_count: report.count_seconds(),
+            let (team_index, rendition) = team.unzip();
+            let (group, label_rendition) =
+                (report.label.map(|label| (label.group, label.rendition))).unzip();
+            let key = DeliveryKey {
+                team_index,
+                rendition: label_rendition.or(rendition).unwrap_or_default(),
+                former_group: group.filter(|group| *group != self.own_group),
+                path: report.path,
+            };
+            *self.deliveries.entry(key).or_default() += AudienceFigures {
+                viewer_second_count: report.count_seconds(),
                 errored_second_count: report.errored_second_count.into(),
                 peer_byte_count: report.limit_byte_count(report.peer_byte_count.into()),
-            });
+                cache_byte_count: report.limit_byte_count(report.cache_byte_count.into()),
+                ..AudienceFigures::default()
+            };
             ReportOutcome::Accepted
         } else {
             ReportOutcome::RateLimited
@@ -142,6 +117,7 @@ impl PlaybackLedger {
 mod tests {
     use super::ReportOutcome::{Accepted, Duplicate};
     use super::*;
+    use proofcast_proto::wire::MediaPath;
     use proofcast_proto::{PublicKey, millis};
 
     fn submit_report(
@@ -157,18 +133,12 @@ mod tests {
             ..PlaybackReport::default()
         };
         let now = Time::ZERO + millis(time_ms);
-        ledger.handle_report(
-            now,
-            PublicKey([1; 32]),
-            SessionId(session),
-            RenditionIndex::LOWEST,
-            report,
-        )
+        ledger.handle_report(now, PublicKey([1; 32]), SessionId(session), None, report)
     }
 
     #[test]
     fn bytes_count_once_and_only_as_far_as_their_seconds_allow() {
-        let mut ledger = PlaybackLedger::default();
+        let mut ledger = PlaybackLedger::new("main");
         for (sequence, error_free_second_count, cache_byte_count) in
             [(0, 2, 700), (0, 2, 700), (1, 0, u32::MAX)]
         {
@@ -179,21 +149,21 @@ mod tests {
                 path: MediaPath::Cache,
                 ..PlaybackReport::default()
             };
-            ledger.handle_report(
-                Time::ZERO,
-                PublicKey([1; 32]),
-                SessionId(1),
-                RenditionIndex::LOWEST,
-                report,
-            );
+            ledger.handle_report(Time::ZERO, PublicKey([1; 32]), SessionId(1), None, report);
         }
-        assert_eq!(ledger.sources().cache_byte_count, 700);
-        assert_eq!(ledger.sources().second_counts[MediaPath::Cache as usize], 2);
+        let totals = (ledger.deliveries().iter()).map(|(key, figures)| {
+            (
+                key.path,
+                figures.viewer_second_count,
+                figures.cache_byte_count,
+            )
+        });
+        assert_eq!(Vec::from_iter(totals), [(MediaPath::Cache, 2, 700)]);
     }
 
     #[test]
     fn report_counts_once_across_reordering_rejoins_and_restarts() {
-        let mut ledger = PlaybackLedger::default();
+        let mut ledger = PlaybackLedger::new("main");
         for (time_ms, session, sequence, expected) in [
             (0, 1, u16::MAX, Accepted),
             (1, 1, u16::MAX, Duplicate),
@@ -212,19 +182,22 @@ mod tests {
     #[test]
     #[should_panic(expected = "WRONG-11")]
     fn identity_adds_no_more_errored_seconds_than_have_passed() {
-        let mut ledger = PlaybackLedger::default();
+        let mut ledger = PlaybackLedger::new("main");
         for step in 0..=100 {
             submit_report(&mut ledger, step * 1_000, 1, step as u16);
         }
         assert!(
-            ledger.errored_second_count() <= 100,
+            ledger
+                .deliveries()
+                .values()
+                .all(|figures| figures.errored_second_count <= 100),
             "WRONG-11: false seconds count"
         );
     }
 
     #[test]
     fn identity_that_floods_and_rejoins_adds_one_burst_and_twice_real_time() {
-        let mut ledger = PlaybackLedger::default();
+        let mut ledger = PlaybackLedger::new("main");
         let accepted_count = (0..=10_000)
             .filter(|&step| submit_report(&mut ledger, step * 100, step, step as u16) == Accepted)
             .count();

@@ -5,13 +5,14 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use proofcast_proto::wire::{Message, Refusal, Signal, SplitterMessage, encode_message};
-use proofcast_proto::{ControlStream, Time};
+use proofcast_proto::{ControlStream, MAX_RENDITION_COUNT, RenditionIndex, Time};
 
 use super::egress::{EgressScheduler, Path, Transmit};
 use super::member_table::MemberTable;
 use super::path_sampler::PathSampler;
 use super::session::Session;
 use super::session_table::SessionTable;
+use crate::audience_figures::{Deliveries, DeliveryKey};
 use crate::event::SplitterEvent;
 use crate::message::ShardOutput;
 use crate::record::{Location, MemberState};
@@ -21,6 +22,8 @@ pub struct Transmitter {
     pub paths: PathSampler,
     /// They precede the queues of `egress`: second fragments, beacons, and those for removed members.
     sealed_datagrams: VecDeque<(Vec<u8>, SocketAddr)>,
+    /// By team index: the bytes of each rendition since the shard's last status.
+    sent_byte_counts: Vec<[u64; MAX_RENDITION_COUNT]>,
 }
 
 impl Transmitter {
@@ -29,7 +32,27 @@ impl Transmitter {
             egress: EgressScheduler::new(uplink_kbps),
             paths: PathSampler::default(),
             sealed_datagrams: VecDeque::new(),
+            sent_byte_counts: Vec::new(),
         }
+    }
+
+    pub fn add_sent_bytes(&self, mut deliveries: Deliveries) -> Deliveries {
+        for (team_index, counts) in self.sent_byte_counts.iter().enumerate() {
+            for (index, &count) in (0..).zip(counts).filter(|(_, count)| **count > 0) {
+                let key = DeliveryKey {
+                    team_index: Some(team_index),
+                    rendition: RenditionIndex(index),
+                    former_group: None,
+                    path: Default::default(),
+                };
+                deliveries.entry(key).or_default().sent_byte_count += count;
+            }
+        }
+        deliveries
+    }
+
+    pub fn clear_sent_bytes(&mut self) {
+        self.sent_byte_counts.clear();
     }
 
     pub fn push_sealed_datagram(&mut self, datagram: Vec<u8>, address: SocketAddr) {
@@ -114,6 +137,9 @@ impl Transmitter {
         let (path, second_fragment) = session.seal_message(&message, state, path, datagram)?;
         let byte_count = datagram.len() + second_fragment.as_ref().map_or(0, Vec::len);
         self.egress.record_message(now, &message, path, byte_count);
+        let team_count = self.sent_byte_counts.len().max(team_index + 1);
+        self.sent_byte_counts.resize(team_count, Default::default());
+        self.sent_byte_counts[team_index][team.rendition().as_usize()] += byte_count as u64;
         (self.paths).record_message(
             id,
             &message,

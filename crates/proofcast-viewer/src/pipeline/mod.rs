@@ -278,6 +278,7 @@ impl MediaPipeline {
             StreamUpdate::StreamState { has_started } => {
                 self.meter.handle_stream_state(now, has_started)
             }
+            StreamUpdate::PlaybackLabel(label) => self.meter.set_label(now, label),
             StreamUpdate::PlaybackReportAcknowledged { sequence } => {
                 self.meter.acknowledge_report(sequence)
             }

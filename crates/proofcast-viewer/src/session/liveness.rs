@@ -5,7 +5,7 @@ use super::{PingReport, SessionEvent, SplitterPaths, SplitterSession};
 use crate::api::{ServiceState, ViewerEvent};
 use crate::egress::Train;
 use crate::messages::{PingUrgency, Recipient, StreamUpdate};
-use proofcast_proto::wire::{Pong, Refusal, Signal};
+use proofcast_proto::wire::{PlaybackLabel, Pong, Refusal, Signal};
 use proofcast_proto::{DatagramOutcome, Time};
 use std::net::SocketAddr;
 
@@ -125,6 +125,10 @@ impl SplitterSession {
             if epoch == Some(block.epoch()) {
                 let (has_started, unsealed_at) = (pong.has_stream_started, result.ping_sent_at);
                 self.update_stream(StreamUpdate::StreamState { has_started });
+                self.update_stream(StreamUpdate::PlaybackLabel(PlaybackLabel {
+                    group: pong.group,
+                    rendition: pong.rendition,
+                }));
                 let event = (self.follower).handle_pong(now, &result, pong.sealer_time, block);
                 self.push_events(event);
                 self.update_stream(StreamUpdate::BlockUnsealed { block, unsealed_at });

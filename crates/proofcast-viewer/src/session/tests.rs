@@ -131,6 +131,7 @@ fn create_pong(ping: Ping, cookie_byte: u8) -> Signal {
         hold_time_ms: 0,
         queue_delay_ms: 0,
         acknowledged_report: None,
+        group: Default::default(),
         has_stream_started: true,
 
         is_padded: false,

@@ -1,14 +1,12 @@
 //! `proofcast report`
 
-use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::Context;
 use proofcast_lab::report::render_page;
 use proofcast_node::records::read_match_state;
 use proofcast_node::report::MatchReport;
-use proofcast_proto::{MatchNumber, StreamName};
-use serde::Serialize;
+use proofcast_proto::MatchNumber;
 
 use crate::stream_arguments::StreamArguments;
 
@@ -24,28 +22,18 @@ pub struct Arguments {
     html: Option<PathBuf>,
 }
 
-#[derive(Serialize)]
-struct StreamReport {
-    stream_name: StreamName,
-    #[serde(flatten)]
-    report: MatchReport,
-}
-
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let config = arguments.stream.load_config()?;
     let store = &mut *config.open_existing_store()?;
     let latest_number = read_match_state(store)?.number.0;
     let number = arguments.match_number.unwrap_or(latest_number);
-    let report = StreamReport {
-        stream_name: config.stream.name(),
-        report: MatchReport::read(store, MatchNumber(number))?.with_context(|| {
+    let report = MatchReport::read(store, config.stream.name().as_str(), MatchNumber(number))?.with_context(|| {
             format!("the store has no figures of match {number}; the stream's latest match is {latest_number}, and --match selects another")
-        })?,
-    };
+        })?;
     if let Some(path) = arguments.html {
         let page = render_page("Proofcast match report", include_str!("page.js"), &report)?;
         std::fs::write(&path, page).with_context(|| format!("cannot write {}", path.display()))?;
     }
-    let json = serde_json::to_string_pretty(&report)? + "\n";
-    Ok(io::stdout().write_all(json.as_bytes())?)
+    println!("{}", serde_json::to_string_pretty(&report)?);
+    Ok(())
 }

@@ -1,6 +1,8 @@
 // Server data enters the page only as text nodes and element properties, never as markup.
 
+import { computeSum, recordSample, samples } from "./figures.js";
 import {
+  compareStates,
   countReadyStandbys,
   formatRate,
   getFeedState,
@@ -8,7 +10,6 @@ import {
   getReadinessState,
   getRenditionState,
   getStaleGroupState,
-  hasStream,
   isCoreGroup,
   listAlerts,
   listLiveGroups,
@@ -20,14 +21,10 @@ const REPORT_POLL_INTERVAL_MS = 5000;
 const REQUEST_TIMEOUT_MS = 8000;
 // A status that takes longer is overdue: a standby may have taken over by then.
 const STALE_TIMEOUT_MS = 1500;
-// Ratios cover this window, because viewers report errored seconds in batches.
-const RATIO_WINDOW_MS = 30_000;
-const MAX_SAMPLE_COUNT = 300;
+// The threshold of the alert rule ProofcastPlaybackErrors.
+const MIN_ERROR_FREE_RATIO = 0.99;
 const BAN_PAGE_SIZE = 8;
 
-const samples = [];
-// The counters and the role of each process when it last reported, and that time, by its address.
-const previousReadings = new Map();
 // The `before` parameter of each page that the operator has opened beyond the newest.
 const banCursors = [];
 // The last rendered data of each list. An unchanged list keeps its focus and text selection.
@@ -38,10 +35,10 @@ let latestReport;
 let latestStatus = null;
 
 const getElement = (id) => document.getElementById(id);
-const computeSum = (items, getValue) => items.reduce((sum, item) => sum + getValue(item), 0);
 const formatCount = (count) => count.toLocaleString("en-US");
 const formatPercent = (ratio, digitCount) =>
   Number.isFinite(ratio) ? `${(100 * ratio).toFixed(digitCount)}%` : "–";
+const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 
 function createElement(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
@@ -71,81 +68,6 @@ async function fetchJson(path, method = "GET") {
   const response = await fetch(url, { method, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
   if (!response.ok) throw Object.assign(new Error(await response.text()), { httpStatus: response.status });
   return response.json();
-}
-
-/**
- * Returns the counter increases of each group's active splitter since the sample at `startMs`.
- * `durationMs` is 0 unless one process was active in both samples, because only that gives a rate.
- */
-function computeIncreases(status, startMs, endMs) {
-  return listLiveGroups(status).flatMap((group) => {
-    const { name, counters, splitters } = group;
-    const reporter =
-      group === status.group ? splitters[status.splitter_index] : splitters.find(({ state }) => state?.role === "active");
-    if (!reporter) return [];
-    const isActive = group !== status.group || status.role === "active";
-    const reading = previousReadings.get(reporter.address);
-    previousReadings.set(reporter.address, { counters, isActive, timeMs: endMs });
-    if (!isActive) return [];
-    const previous = reading?.counters ?? counters;
-    const hasRestarted = Object.keys(counters).some((counter) => counters[counter] < previous[counter]);
-    const getIncrease = (counter) => counters[counter] - (hasRestarted ? 0 : previous[counter]);
-    return {
-      name,
-      durationMs: reading?.isActive && reading.timeMs === startMs && !hasRestarted ? endMs - startMs : 0,
-      viewerSeconds: getIncrease("viewer_millisecond_count") / 1000,
-      erroredSeconds: getIncrease("errored_viewer_second_count"),
-      droppedBytes: getIncrease("dropped_feed_byte_count"),
-      peerBytes: getIncrease("peer_byte_count"),
-      cacheBytes: getIncrease("cache_byte_count"),
-      pathSeconds: Object.entries(counters.viewer_seconds_by_path).map(([path, count]) => ({
-        path,
-        count: count - (hasRestarted ? 0 : previous.viewer_seconds_by_path[path]),
-      })),
-      dueBytes: getIncrease("due_media_byte_count"),
-      sentBytes: getIncrease("sent_datagram_byte_count") + getIncrease("sent_control_byte_count"),
-    };
-  });
-}
-
-/** Sums each group's rate of `field` over the time in which that group was measured. */
-function computeRateKbps(groups, increases, field) {
-  const rates = groups.map((group) => {
-    const measured = increases.filter(({ name, durationMs }) => name === group.name && durationMs > 0);
-    return (8 * computeSum(measured, (increase) => increase[field])) / computeSum(measured, ({ durationMs }) => durationMs);
-  });
-  return rates.some(Number.isFinite) ? computeSum(rates.filter(Number.isFinite), (rate) => rate) : NaN;
-}
-
-function recordSample(status) {
-  const endMs = performance.now();
-  const startMs = samples.at(-1)?.endMs ?? endMs;
-  const sample = {
-    startMs,
-    endMs,
-    increases: computeIncreases(status, startMs, endMs),
-    viewerCount: computeSum(listLiveGroups(status), (group) => group.viewer_count),
-  };
-  if (samples.push(sample) > MAX_SAMPLE_COUNT) samples.shift();
-  const recentSamples = samples.filter((other) => endMs - other.endMs < RATIO_WINDOW_MS);
-  const increases = recentSamples.flatMap((other) => other.increases);
-  const getTotal = (field) => computeSum(increases, (increase) => increase[field]);
-  const computeComplement = (part, whole) =>
-    getTotal(whole) > 0 ? Math.max(0, 1 - part / getTotal(whole)) : NaN;
-  sample.errorFreeRatio = computeComplement(getTotal("erroredSeconds"), "viewerSeconds");
-  const paidBytes = getTotal("sentBytes") + getTotal("cacheBytes");
-  sample.offloadRatio = listLiveGroups(status).some(hasStream) ? computeComplement(paidBytes, "dueBytes") : NaN;
-  const getRateKbps = (field) => computeRateKbps(sample.increases, increases, field);
-  sample.periodMs = endMs - (recentSamples.find((other) => other.increases.length > 0)?.startMs ?? endMs);
-  [sample.peerKbps, sample.cacheKbps, sample.sentKbps] = ["peerBytes", "cacheBytes", "sentBytes"].map(getRateKbps);
-  sample.viewersByPath = new Map();
-  for (const { path, count } of increases.flatMap(({ pathSeconds }) => pathSeconds).filter(({ count }) => count > 0)) {
-    const viewerCount = (sample.viewerCount * count) / getTotal("viewerSeconds");
-    sample.viewersByPath.set(path, (sample.viewersByPath.get(path) ?? 0) + viewerCount);
-  }
-  sample.droppingGroupNames = new Set(increases.filter(({ droppedBytes }) => droppedBytes > 0).map(({ name }) => name));
-  latestStatus = status;
-  return sample;
 }
 
 function formatMatchCount(count = 0) {
@@ -209,11 +131,13 @@ function renderAlerts(alerts) {
   renderList("alerts", alerts, ([className, text]) => createElement("li", { className }, text));
 }
 
-function renderGroups(status) {
+/** Lists the groups and the splitters with the most severe states first. */
+function renderGroups(status, sample) {
   const groups = [
     ...listLiveGroups(status).map((group) => ({ ...group, state: getGroupState(group) })),
     ...status.stale_groups.map((stale) => ({ ...stale.last_status, state: getStaleGroupState(status, stale), isStale: true })),
-  ].sort((left, right) => left.name.localeCompare(right.name));
+  ].map((group) => ({ ...group, recent: sample.groups.get(group.name), whole: latestReport?.groups[group.name] }));
+  groups.sort((left, right) => compareStates(left.state, right.state) || compareNames(left.name, right.name));
   const getKind = (name, index) => {
     if (!isCoreGroup(status, { name })) return "edge";
     const { sealer } = status.subscription;
@@ -228,8 +152,49 @@ function renderGroups(status) {
       ...(state && !isStale && { role: state.role, feed: isCoreGroup(status, { name }) ? getFeedState(state) : undefined, key: state.key, version: state.version }),
     })),
   );
+  splitters.sort((left, right) => compareStates(left.readiness, right.readiness));
   renderList("groups", groups, createGroupRow);
   renderList("splitters", splitters, createSplitterRow);
+  renderStateCounts("group-states", groups.map(({ state }) => state));
+  renderStateCounts("splitter-states", splitters.map(({ readiness }) => readiness));
+}
+
+function renderStateCounts(id, states) {
+  const labels = states.map(([, label]) => label);
+  const badges = states.flatMap(([severity, label], index) =>
+    labels.indexOf(label) === index ? [[severity, `${labels.filter((other) => other === label).length} ${label}`]] : [],
+  );
+  renderList(id, badges, createBadge);
+}
+
+function renderParts(status, sample) {
+  const describePart = (field, name) => ({
+    name,
+    viewerCount: sample[field].get(name)?.viewerCount ?? 0,
+    share: (sample[field].get(name)?.viewerCount ?? 0) / sample.viewerCount,
+    recent: sample[field].get(name),
+    whole: latestReport?.[field][name],
+  });
+  const renditions = status.renditions.map((rendition) => ({ ...rendition, ...describePart("renditions", rendition.name) }));
+  const regionNames = [...new Set([...sample.regions.keys(), ...Object.keys(latestReport?.regions ?? {})])].sort(compareNames);
+  getElement("ladder").hidden = renditions.length < 2;
+  getElement("region-panel").hidden = regionNames.length === 0;
+  renderList("renditions", renditions.reverse(), (rendition) =>
+    createPartRow(rendition, createBadge(getRenditionState(rendition.fault)), formatRate(rendition.bitrate_kbps || NaN)),
+  );
+  renderList("regions", regionNames.map((name) => describePart("regions", name)), (region) => createPartRow(region));
+}
+
+function createPartRow(part, ...cells) {
+  const meter = createElement("meter", { value: part.share || 0, title: `${formatPercent(part.share, 0)} of the audience` });
+  return createRow([part.name, ...cells, meter, part.viewerCount, ...createRatioCells(part)]);
+}
+
+/** `recent` has the ratios of the window, and `whole` those of the match's report. */
+function createRatioCells({ recent, whole }) {
+  const createErrorFreeCell = (ratio) =>
+    createElement("span", { className: (ratio ?? 1) < MIN_ERROR_FREE_RATIO ? "warning" : "" }, formatPercent(ratio, 2));
+  return [createErrorFreeCell(recent?.errorFreeRatio), createErrorFreeCell(whole?.error_free_second_ratio), formatPercent(recent?.offloadRatio, 1)];
 }
 
 function createSplitterRow({ address, groupName, kind, role = "–", feed: [className, feedText] = ["", "–"], readiness, key, version = "–" }) {
@@ -253,16 +218,22 @@ function createGroupRow(group) {
     group.short_team_count,
     countReadyStandbys(group),
     formatRate(group.stream_kbps),
-    formatMatchCount(latestReport?.groups[group.name]?.expulsion_count),
-    formatMatchCount(latestReport?.groups[group.name]?.failover_count),
   ];
-  return createRow([group.name, createBadge(group.state), ...(group.isStale ? figures.fill("–") : figures)]);
+  return createRow([
+    group.name,
+    createBadge(group.state),
+    ...(group.isStale ? figures.fill("–") : figures),
+    ...createRatioCells(group),
+    formatMatchCount(group.whole?.expulsion_count),
+    formatMatchCount(group.whole?.failover_count),
+  ]);
 }
 
 function createTeamRow(team, index) {
   const className = team.shortfall_ratio > 0 ? "warning" : "";
   return createRow([
     index,
+    team.renditionName ?? "–",
     team.viewer_count,
     team.relay_count,
     team.demoted_count,
@@ -270,20 +241,6 @@ function createTeamRow(team, index) {
     team.monitor_count,
     formatPercent(team.parity_ratio, 0),
     createElement("span", { className }, formatPercent(team.shortfall_ratio, 0)),
-  ]);
-}
-
-function createRenditionRow(rendition) {
-  const { fault, viewer_second_count, errored_viewer_second_count, peer_byte_count, due_media_byte_count } = rendition;
-  return createRow([
-    rendition.name,
-    createBadge(getRenditionState(fault)),
-    formatRate(rendition.bitrate_kbps || NaN),
-    rendition.viewer_count,
-    rendition.team_count,
-    formatPercent(1 - errored_viewer_second_count / viewer_second_count, 2),
-    // Viewers count headers and parity too.
-    formatPercent(Math.min(peer_byte_count / due_media_byte_count, 1), 0),
   ]);
 }
 
@@ -313,12 +270,13 @@ async function refreshStatus() {
     status = await fetchJson("api/status");
     renderHeader(status);
     const sample = recordSample(status);
+    latestStatus = status;
     renderAlerts(listAlerts(status, sample.droppingGroupNames));
     renderCards(status, sample);
-    renderGroups(status);
-    getElement("ladder").hidden = status.renditions.length < 2;
-    renderList("renditions", status.renditions, createRenditionRow);
-    renderList("teams", status.teams, createTeamRow);
+    renderGroups(status, sample);
+    renderParts(status, sample);
+    const teams = status.teams.map((team) => ({ ...team, renditionName: status.renditions[team.rendition_index]?.name }));
+    renderList("teams", teams, createTeamRow);
     document.body.classList.remove("stale");
   } catch (error) {
     if (status || error instanceof SyntaxError) renderStale("unknown", `This page cannot show the status; reload it: ${error.message}`);

@@ -7,7 +7,9 @@ const STORE_OUTAGE_THRESHOLD_MS = 3000;
 const SECONDS_PER_DAY = 86400;
 const CERTIFICATE_WARNING_DAYS = 30;
 const CERTIFICATE_CRITICAL_DAYS = 7;
-const SEVERITY_ORDER = ["critical", "warning", "info"];
+const SEVERITY_ORDER = ["critical", "warning", "info", "ok"];
+// An alert that several groups have in common names this many of them.
+const MAX_LISTED_GROUP_COUNT = 6;
 const READINESS_LABELS = {
   ready: "ready",
   loading_bans: "loading bans",
@@ -24,6 +26,7 @@ const READINESS_LABELS = {
 export const formatRate = (kbps) => (Number.isFinite(kbps) ? `${(kbps / 1000).toFixed(1)} Mb/s` : "–");
 export const listLiveGroups = (status) => [status.group, ...status.other_groups];
 export const isCoreGroup = (status, { name }) => status.subscription.core_group_names.includes(name);
+export const compareStates = ([left], [right]) => SEVERITY_ORDER.indexOf(left) - SEVERITY_ORDER.indexOf(right);
 export const hasStream = (group) => isFlowing(group.stream_idle_ms);
 
 const isFlowing = (idleMs) => idleMs !== null && idleMs <= STALL_THRESHOLD_MS;
@@ -71,7 +74,12 @@ export function getFeedState({ feed_idle_ms, feed_kbps, is_feed_above_limit }) {
 /** `droppingGroupNames` is the set of groups that have lately dropped feed bytes. */
 export function listAlerts(status, droppingGroupNames) {
   const alerts = [];
-  const addGroupAlert = (name, [severity, text]) => alerts.push([severity, `Group ${name}: ${text}.`]);
+  const groupAlerts = new Map();
+  // The groups' idle times differ by the age of their records.
+  const addGroupAlert = (name, [severity, text]) => {
+    const key = text.replace(/for \d+ s$/, "");
+    groupAlerts.set(key, { severity, text, names: [], ...groupAlerts.get(key) }).get(key).names.push(name);
+  };
   for (const group of listLiveGroups(status)) {
     for (const alert of generateGroupAlerts(group, isCoreGroup(status, group))) addGroupAlert(group.name, alert);
   }
@@ -91,7 +99,14 @@ export function listAlerts(status, droppingGroupNames) {
   if (status.role === "standby") {
     alerts.push(["info", "This is a standby. The active splitter has this group’s delivery figures."]);
   }
-  return alerts.sort(([left], [right]) => SEVERITY_ORDER.indexOf(left) - SEVERITY_ORDER.indexOf(right));
+  for (const { severity, text, names } of groupAlerts.values()) alerts.push([severity, `${formatGroupNames(names)}: ${text}.`]);
+  return alerts.sort(compareStates);
+}
+
+function formatGroupNames(names) {
+  const omittedCount = names.length - MAX_LISTED_GROUP_COUNT;
+  const list = names.slice(0, MAX_LISTED_GROUP_COUNT).join(", ") + (omittedCount > 0 ? ` and ${omittedCount} more` : "");
+  return `${names.length > 1 ? "Groups" : "Group"} ${list}`;
 }
 
 function* generateStoreAlerts({ store_idle_ms, store_error, is_core, is_directory_current }) {

@@ -39,6 +39,7 @@ struct Extension {
     failure_counts: FailureCounts,
     catching_up_indices: Vec<usize>,
     max_hosted_size: usize,
+    breakdown: Option<crate::Breakdown>,
 }
 
 /// Returns the status in a group's record in the store, unless another version wrote it.
@@ -67,6 +68,7 @@ impl GroupRecord {
                 catching_up_indices.push(index);
             }
         }
+        let breakdown = self.status.breakdown.take();
         let fields: StoredFields = (
             self.published_at,
             self.addresses,
@@ -77,6 +79,7 @@ impl GroupRecord {
             failure_counts: self.failure_counts,
             catching_up_indices,
             max_hosted_size: self.max_hosted_size,
+            breakdown,
         };
         encode_message(&(fields, extension))
     }
@@ -89,6 +92,7 @@ impl GroupRecord {
             let is_catching_up = extension.catching_up_indices.contains(&index);
             process.state = (process.state.take()).map(|state| state.with_catch_up(is_catching_up));
         }
+        status.breakdown = extension.breakdown;
         Some(Self {
             published_at,
             addresses,
